@@ -47,5 +47,5 @@ pub use schema::{Relation, RelationColumn, Schema};
 pub use split::split_statements;
 pub use template::Template;
 pub use translate::{ParameterSource, Translation, translate};
-pub use types::{get_type_size, oid};
+pub use types::{JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, get_type_size, oid};
 pub use value::Value;

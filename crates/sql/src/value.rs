@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::quoting::quote_string;
 use crate::types::oid;
 
 #[derive(Clone, Debug, PartialEq)]
@@ -30,6 +31,23 @@ impl<'a> Value<'a> {
             Self::Real(_) => Some(oid::FLOAT8),
             Self::Text(_) => Some(oid::TEXT),
             Self::Blob(_) => Some(oid::BYTEA),
+        }
+    }
+
+    /// Returns an SQLite expression for this value that needs no parentheses as an operand.
+    pub fn to_sql_literal(&self) -> String {
+        match self {
+            Self::Null => "NULL".to_owned(),
+            Self::Integer(integer @ 0..) => integer.to_string(),
+            Self::Integer(integer) => format!("({integer})"),
+            Self::Real(real) if real.is_infinite() => format!("({}e999)", real.signum()),
+            Self::Real(real) => format!("({real:?})"),
+            // SQL text ends at a zero byte.
+            Self::Text(text) if text.contains('\0') => {
+                format!("CAST(x'{}' AS TEXT)", hex::encode(&**text))
+            }
+            Self::Text(text) => quote_string(text),
+            Self::Blob(blob) => format!("x'{}'", hex::encode(blob)),
         }
     }
 

@@ -1,4 +1,4 @@
-//! PostgreSQL's types, and which of them a type name in SQL denotes.
+//! The rows of `pg_type`: each type's OID, size and names.
 
 use tenure_protocol::statement::TypeOid;
 

@@ -1,0 +1,283 @@
+//! The types of columns and expressions, and the form in which SQLite stores their values.
+//!
+//! Each type has one stored form. Under the type's collation, SQLite compares and sorts stored forms
+//! as PostgreSQL does the values, so indexes and unique constraints need nothing else.
+
+mod names;
+mod oids;
+
+use std::fmt;
+
+use tenure_protocol::statement::TypeOid;
+
+pub(crate) use self::oids::*;
+pub use self::oids::{get_type_size, oid};
+
+/// The collation of `numeric`. The `sqlite3` shell has one with this name and order.
+pub const NUMERIC_COLLATION: &str = "decimal";
+pub const JSONB_COLLATION: &str = "jsonb";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct NumericModifier {
+    pub precision: u16,
+    pub scale: i16,
+}
+
+/// A type with its modifier. Each variant's comment gives its stored form.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Type {
+    /// The integer 0 or 1.
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Oid,
+    /// A real that is exactly a 32-bit float.
+    Float4,
+    Float8,
+    /// Text as PostgreSQL prints it, such as `-12.50`.
+    Numeric(Option<NumericModifier>),
+    Text,
+    Name,
+    Varchar(Option<u32>),
+    /// Text, padded with spaces to the length.
+    Char(Option<u32>),
+    Bytea,
+    /// `2024-05-06`, `infinity` or `-infinity`.
+    Date,
+    /// `07:08:09.5`. The modifier is the number of fractional digits.
+    Time(Option<u8>),
+    /// `2024-05-06 07:08:09.5`, `infinity` or `-infinity`.
+    Timestamp(Option<u8>),
+    /// Like `Timestamp`, in UTC.
+    Timestamptz(Option<u8>),
+    /// Lower-case text with hyphens.
+    Uuid,
+    /// The text as sent.
+    Json,
+    /// Text as PostgreSQL prints it.
+    Jsonb,
+    /// A JSON array of stored forms, with blobs in hexadecimal. No column has this type.
+    Array(&'static Type),
+    /// A `numeric` column of an unmarked table: an integer or a real.
+    LegacyNumeric,
+    /// SQLite's dynamic type: a value of any storage class.
+    Any,
+    /// A string literal, NULL or parameter that has not been given a type yet.
+    Unknown,
+}
+
+/// The types that have an OID of their own, without modifiers.
+static BASE_TYPES: [Type; 20] = [
+    Type::Int4,
+    Type::Int8,
+    Type::Text,
+    Type::Bool,
+    Type::Int2,
+    Type::Oid,
+    Type::Float4,
+    Type::Float8,
+    Type::NUMERIC,
+    Type::Name,
+    Type::Varchar(None),
+    Type::Char(None),
+    Type::Bytea,
+    Type::Date,
+    Type::TIME,
+    Type::TIMESTAMP,
+    Type::TIMESTAMPTZ,
+    Type::Uuid,
+    Type::Json,
+    Type::Jsonb,
+];
+
+impl Type {
+    pub const NUMERIC: Self = Self::Numeric(None);
+    pub const TIME: Self = Self::Time(None);
+    pub const TIMESTAMP: Self = Self::Timestamp(None);
+    pub const TIMESTAMPTZ: Self = Self::Timestamptz(None);
+
+    /// Returns `None` for a type that Tenure lacks, and `Unknown` for an unspecified one.
+    pub fn from_oid(type_oid: TypeOid) -> Option<Self> {
+        let base_type = BASE_TYPES.iter().find(|base| base.get_oid() == type_oid);
+        match (base_type, type_oid) {
+            (Some(base_type), _) => Some(*base_type),
+            (None, TypeOid::UNSPECIFIED | UNKNOWN) => Some(Self::Unknown),
+            (None, _) => Self::from_oid(find_element_type(type_oid)?)?.to_array(),
+        }
+    }
+
+    /// Returns the type that clients see.
+    pub fn get_oid(self) -> TypeOid {
+        match self {
+            Self::Bool => oid::BOOL,
+            Self::Int2 => oid::INT2,
+            Self::Int4 => oid::INT4,
+            Self::Int8 => oid::INT8,
+            Self::Oid => oid::OID,
+            Self::Float4 => oid::FLOAT4,
+            Self::Float8 => oid::FLOAT8,
+            Self::Numeric(_) | Self::LegacyNumeric => oid::NUMERIC,
+            Self::Text | Self::Any | Self::Unknown => oid::TEXT,
+            Self::Name => oid::NAME,
+            Self::Varchar(_) => oid::VARCHAR,
+            Self::Char(_) => oid::BPCHAR,
+            Self::Bytea => oid::BYTEA,
+            Self::Date => oid::DATE,
+            Self::Time(_) => oid::TIME,
+            Self::Timestamp(_) => oid::TIMESTAMP,
+            Self::Timestamptz(_) => oid::TIMESTAMPTZ,
+            Self::Uuid => oid::UUID,
+            Self::Json => oid::JSON,
+            Self::Jsonb => oid::JSONB,
+            Self::Array(element) => find_array_type(element.get_oid()).unwrap_or(oid::TEXT),
+        }
+    }
+
+    /// Returns the array type with these elements, or `None` if this is an array.
+    pub fn to_array(self) -> Option<Self> {
+        let is_element = |base: &&Self| base.get_oid() == self.get_oid();
+        BASE_TYPES.iter().find(is_element).map(Self::Array)
+    }
+
+    /// Returns PostgreSQL's `atttypmod`.
+    pub fn get_modifier(self) -> i32 {
+        match self {
+            Self::Numeric(Some(NumericModifier { precision, scale })) => {
+                (i32::from(precision) << 16 | i32::from(scale) & 0x7ff) + 4
+            }
+            Self::Varchar(Some(length)) | Self::Char(Some(length)) => length as i32 + 4,
+            Self::Time(Some(precision))
+            | Self::Timestamp(Some(precision))
+            | Self::Timestamptz(Some(precision)) => precision.into(),
+            _ => -1,
+        }
+    }
+
+    /// The inverse of [`Self::get_modifier`].
+    #[must_use]
+    pub fn with_modifier(self, modifier: i32) -> Self {
+        let length = u32::try_from(modifier.saturating_sub(4)).ok();
+        let precision = u8::try_from(modifier).ok();
+        match self {
+            Self::Numeric(_) => Self::Numeric(length.map(|bits| NumericModifier {
+                precision: (bits >> 16) as u16,
+                scale: ((bits & 0x7ff) ^ 0x400) as i16 - 0x400,
+            })),
+            Self::Varchar(_) => Self::Varchar(length),
+            Self::Char(_) => Self::Char(length),
+            Self::Time(_) => Self::Time(precision),
+            Self::Timestamp(_) => Self::Timestamp(precision),
+            Self::Timestamptz(_) => Self::Timestamptz(precision),
+            other => other,
+        }
+    }
+
+    #[must_use]
+    pub fn without_modifier(self) -> Self {
+        self.with_modifier(-1)
+    }
+
+    /// Returns the name in `pg_type`, or that of the elements. A cast gives its column this name.
+    pub fn get_catalog_name(self) -> &'static str {
+        match self {
+            Self::Array(element) => element.get_catalog_name(),
+            _ => find_type_info(self.get_oid()).map_or("text", TypeInfo::get_catalog_name),
+        }
+    }
+
+    pub fn is_integer(self) -> bool {
+        matches!(self, Self::Int2 | Self::Int4 | Self::Int8)
+    }
+
+    pub fn is_float(self) -> bool {
+        matches!(self, Self::Float4 | Self::Float8)
+    }
+
+    pub fn is_number(self) -> bool {
+        self.is_integer()
+            || self.is_float()
+            || matches!(self, Self::Numeric(_) | Self::LegacyNumeric)
+    }
+
+    pub fn is_string(self) -> bool {
+        matches!(
+            self,
+            Self::Text | Self::Name | Self::Varchar(_) | Self::Char(_)
+        )
+    }
+
+    pub fn is_temporal(self) -> bool {
+        matches!(
+            self,
+            Self::Date | Self::Time(_) | Self::Timestamp(_) | Self::Timestamptz(_)
+        )
+    }
+
+    /// Returns whether values can be compared, sorted and grouped.
+    pub fn is_comparable(self) -> bool {
+        !matches!(self, Self::Json | Self::Array(_))
+    }
+
+    /// Returns the SQLite affinity that leaves the stored form unchanged, or `""` for none.
+    pub fn get_affinity(self) -> &'static str {
+        match self {
+            Self::Bool | Self::Int2 | Self::Int4 | Self::Int8 | Self::Oid => "INTEGER",
+            Self::Float4 | Self::Float8 => "REAL",
+            Self::Bytea => "BLOB",
+            Self::LegacyNumeric => "NUMERIC",
+            Self::Any => "",
+            _ => "TEXT",
+        }
+    }
+
+    /// Returns the collation that compares the stored form, unless that is SQLite's default.
+    pub fn get_collation(self) -> Option<&'static str> {
+        match self {
+            Self::Numeric(_) => Some(NUMERIC_COLLATION),
+            Self::Char(_) => Some("RTRIM"),
+            Self::Jsonb => Some(JSONB_COLLATION),
+            _ => None,
+        }
+    }
+
+    /// Returns the SQLite expression `sql`, which has this type, as an operand of a comparison or as
+    /// a sort key. SQLite passes a `COLLATE` in any subexpression upward, so that is overridden.
+    pub fn collate(self, sql: String) -> String {
+        let has_type_collation = |rest: &str| {
+            let names = [NUMERIC_COLLATION, "RTRIM", JSONB_COLLATION];
+            names.iter().any(|name| rest.starts_with(name))
+        };
+        match self.get_collation() {
+            Some(collation) => format!("({sql} COLLATE {collation})"),
+            None if matches!(self.get_affinity(), "TEXT" | "")
+                && sql.split(" COLLATE ").skip(1).any(has_type_collation) =>
+            {
+                format!("({sql} COLLATE BINARY)")
+            }
+            None => sql,
+        }
+    }
+}
+
+impl fmt::Display for Type {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let name = get_type_name(self.get_oid());
+        match *self {
+            Self::Numeric(Some(NumericModifier { precision, scale })) => {
+                write!(formatter, "{name}({precision},{scale})")
+            }
+            Self::Varchar(Some(length)) | Self::Char(Some(length)) => {
+                write!(formatter, "{name}({length})")
+            }
+            Self::Time(Some(precision))
+            | Self::Timestamp(Some(precision))
+            | Self::Timestamptz(Some(precision)) => {
+                formatter.write_str(&name.replacen(' ', &format!("({precision}) "), 1))
+            }
+            Self::Any => formatter.write_str("any"),
+            Self::Unknown => formatter.write_str("unknown"),
+            _ => formatter.write_str(&name),
+        }
+    }
+}

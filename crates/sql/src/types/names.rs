@@ -1,0 +1,112 @@
+//! Which type a type name in SQL denotes.
+
+use std::ops::RangeInclusive;
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::{NumericModifier, Type, find_column_type, find_type};
+use crate::errors::{create_type_error, create_unsupported_error};
+
+const MAX_STRING_LENGTH: i64 = 10 << 20;
+const MAX_TIME_PRECISION: i64 = 6;
+
+/// PostgreSQL's types that Tenure lacks, each with its alternative.
+const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
+    (
+        &["interval"],
+        "Use datetime(t, '+1 day') or unixepoch(a) - unixepoch(b), and store seconds.",
+    ),
+    (
+        &["timetz", "time with time zone"],
+        "Use time or timestamptz.",
+    ),
+    (&["money"], "Use numeric."),
+    (&["bit", "varbit", "bit varying"], "Use bigint or bytea."),
+    (&["tsvector", "tsquery"], "Use an FTS5 virtual table."),
+    (
+        &["point", "box", "line", "lseg", "path", "polygon", "circle"],
+        "Use a column for each coordinate, or an R*Tree virtual table.",
+    ),
+    (
+        &[
+            "int4range",
+            "int8range",
+            "numrange",
+            "daterange",
+            "tsrange",
+            "tstzrange",
+        ],
+        "Use a column for each bound.",
+    ),
+    (&["inet", "cidr", "macaddr", "xml"], "Use text."),
+];
+
+impl Type {
+    /// `name` is in lower case with single spaces, and ends in `[]` for an array.
+    pub fn from_name(name: &str, modifiers: &[i64]) -> Result<Self, SqlError> {
+        if let Some(element_name) = name.strip_suffix("[]") {
+            let element = Self::from_name(element_name, modifiers)?;
+            let array = element.to_array().filter(|_| element.get_modifier() < 0);
+            return array.ok_or_else(|| {
+                let hint = "Use a one-dimensional array of a type without a length or precision.";
+                create_unsupported_error(&format!("an array of {element}"), hint)
+            });
+        }
+        let base_type = find_type(name).and_then(Self::from_oid);
+        let base_type = base_type.ok_or_else(|| create_missing_type_error(name))?;
+        let check = |quantity: &str, value: i64, range: RangeInclusive<i64>| {
+            range.contains(&value).then_some(value).ok_or_else(|| {
+                let (minimum, maximum) = range.into_inner();
+                let message = format!(
+                    "{quantity} {value} for type {name} must be between {minimum} and {maximum}"
+                );
+                SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+            })
+        };
+        Ok(match (base_type, modifiers) {
+            (Self::Char(_), []) if name != "bpchar" => Self::Char(Some(1)),
+            (_, []) => base_type,
+            (Self::Float8, &[bits]) if name == "float" => match check("precision", bits, 1..=53)? {
+                ..=24 => Self::Float4,
+                _ => Self::Float8,
+            },
+            (Self::Numeric(_), &[precision] | &[precision, _]) => {
+                let scale = modifiers.get(1).copied().unwrap_or(0);
+                Self::Numeric(Some(NumericModifier {
+                    precision: check("precision", precision, 1..=1000)? as u16,
+                    scale: check("scale", scale, -1000..=1000)? as i16,
+                }))
+            }
+            (Self::Varchar(_) | Self::Char(_), &[length]) => {
+                base_type.with_modifier(check("length", length, 1..=MAX_STRING_LENGTH)? as i32 + 4)
+            }
+            (Self::Time(_) | Self::Timestamp(_) | Self::Timestamptz(_), &[precision]) => {
+                let precision = precision.min(MAX_TIME_PRECISION);
+                let precision = check("precision", precision, 0..=MAX_TIME_PRECISION)?;
+                base_type.with_modifier(precision as i32)
+            }
+            _ => {
+                let message = format!("invalid type modifier for type \"{name}\"");
+                return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+            }
+        })
+    }
+
+    /// Returns the type of an unmarked table's column that was declared as `declared_type`.
+    pub fn from_legacy_declaration(declared_type: &str) -> Self {
+        match find_column_type(declared_type).and_then(Self::from_oid) {
+            Some(Self::Numeric(_)) => Self::LegacyNumeric,
+            // Firebird's `BLOB SUB_TYPE TEXT` has text affinity.
+            Some(Self::Bytea) if declared_type.to_ascii_lowercase().contains("text") => Self::Text,
+            found => found.unwrap_or(Self::Any),
+        }
+    }
+}
+
+fn create_missing_type_error(name: &str) -> SqlError {
+    let mut unsupported_types = UNSUPPORTED_TYPES.iter();
+    match unsupported_types.find(|(names, _)| names.contains(&name)) {
+        Some((_, hint)) => create_unsupported_error(&format!("the type {name}"), hint),
+        None => create_type_error(name),
+    }
+}
