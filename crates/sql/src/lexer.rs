@@ -88,9 +88,9 @@ impl<'a> Lexer<'a> {
             self.offset += match rest.as_bytes() {
                 [b' ' | b'\t' | b'\n' | b'\r' | 0x0c, ..] => 1,
                 [0xef, 0xbb, 0xbf, ..] => 3, // A byte order mark.
-                [b'-', b'-', ..] => rest.find('\n').unwrap_or(rest.len()),
-                [b'/', b'*', ..] => match rest[2..].find("*/") {
-                    Some(length) => length + 4,
+                [b'-', b'-', ..] => rest.find(['\n', '\r']).unwrap_or(rest.len()),
+                [b'/', b'*', ..] => match scan_comment(rest.as_bytes()) {
+                    Some(length) => length,
                     None => return,
                 },
                 _ => return,
@@ -140,16 +140,34 @@ fn scan_token(text: &str) -> Option<(Kind, usize)> {
         }
         [_, _, _, _, _, b'[', ..] if bytes[..5].eq_ignore_ascii_case(b"ARRAY") => (Kind::Symbol, 6),
         [first, ..] if is_word_byte(*first) => (Kind::Word, skip_while(bytes, 1, is_word_byte)),
-        [b'-', b'>', b'>', ..] | [b'!', b'~', b'*', ..] => (Kind::Symbol, 3),
+        [b'!', b'~', b'~', b'*', ..] => (Kind::Symbol, 4),
+        [b'-' | b'#', b'>', b'>', ..] | [b'!', b'~', b'*' | b'~', ..] | [b'~', b'~', b'*', ..] => (Kind::Symbol, 3),
         [b'<' | b'>' | b'!' | b'=', b'=', ..]
-        | [b'-' | b'<' | b'>' | b'@', b'>', ..]
+        | [b'-' | b'<' | b'>' | b'@' | b'#', b'>', ..]
+| [b'<' | b'^' | b'@', b'@', ..]
+| [b'#', b'-', ..]
+| [b'&', b'&', ..]
         | [b':', b':', ..]
         | [b'|', b'|', ..]
+| [b'|', b'/', b' ' | b'(' | b'0'..=b'9', ..]
         | [b'<', b'<', ..]
         | [b'!', b'~', ..]
-        | [b'~', b'*', ..] => (Kind::Symbol, 2),
+        | [b'~', b'*' | b'~', ..] => (Kind::Symbol, 2),
         _ => (Kind::Symbol, 1),
     })
+}
+
+/// Scans a block comment. These nest, as in PostgreSQL.
+fn scan_comment(bytes: &[u8]) -> Option<usize> {
+    let (mut depth, mut index) = (1_usize, 2);
+    while depth > 0 {
+        match bytes.get(index..index + 2)? {
+            b"/*" => (depth, index) = (depth + 1, index + 2),
+            b"*/" => (depth, index) = (depth - 1, index + 2),
+            _ => index += 1,
+        }
+    }
+    Some(index)
 }
 
 fn is_word_byte(byte: u8) -> bool {

@@ -1,0 +1,259 @@
+//! PostgreSQL's grammar and precedence, extended with the syntax that only SQLite has.
+
+use std::any::TypeId;
+use std::cell::Cell;
+
+use sqlparser::ast::{BinaryOperator, DataType, Expr, UnaryOperator};
+use sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence, SQLiteDialect};
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::Token;
+
+const POSTGRESQL: PostgreSqlDialect = PostgreSqlDialect {};
+/// An infix hook must clone its left operand, which takes quadratic time in a chain.
+const MAX_CLONED_TOKEN_COUNT: usize = 1 << 22;
+
+/// `sqlparser` enables some syntax by a dialect's type instead of a method.
+#[derive(Clone, Copy, Debug)]
+pub(super) enum Identity {
+    PostgreSql,
+    Sqlite,
+}
+
+#[derive(Debug)]
+pub(super) struct UnionDialect {
+    identity: Identity,
+    cloned_token_count: Cell<usize>,
+}
+
+impl UnionDialect {
+    pub fn new(identity: Identity) -> Self {
+        Self {
+            identity,
+            cloned_token_count: Cell::new(0),
+        }
+    }
+
+    /// Parses the right operand of `GLOB` or `MATCH`.
+    fn parse_match(
+        &self,
+        parser: &mut Parser<'_>,
+        left: &Expr,
+        op: BinaryOperator,
+    ) -> Result<Expr, ParserError> {
+        if !matches!(left, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
+            self.cloned_token_count
+                .update(|count| count + parser.index());
+            if self.cloned_token_count.get() > MAX_CLONED_TOKEN_COUNT {
+                return Err(ParserError::RecursionLimitExceeded);
+            }
+        }
+        Ok(Expr::BinaryOp {
+            right: Box::new(parser.parse_subexpr(self.prec_value(Precedence::Like))?),
+            left: Box::new(left.clone()),
+            op,
+        })
+    }
+}
+
+macro_rules! enable_features {
+    ($($method:ident),* $(,)?) => {
+        $(fn $method(&self) -> bool {
+            true
+        })*
+    };
+}
+
+impl Dialect for UnionDialect {
+    // PostgreSQL's.
+    enable_features! {
+        allow_extract_custom,
+        allow_extract_single_quotes,
+        supports_add_column_if_not_exists,
+        supports_alter_column_type_using,
+        supports_array_typedef_with_brackets,
+        supports_bitwise_shift_operators,
+        supports_comment_on,
+        supports_create_index_with_clause,
+        supports_create_table_like_parenthesized,
+        supports_cte_materialization,
+        supports_empty_projections,
+        supports_exclude_constraint,
+        supports_filter_during_aggregation,
+        supports_group_by_expr,
+        supports_insert_table_alias,
+        supports_interval_options,
+        supports_notnull_operator,
+        supports_order_by_using_operator,
+        supports_sql_option_without_value,
+        supports_table_inheritance_markers,
+        supports_comma_separated_trim,
+    }
+    // SQLite's.
+    enable_features! {
+        supports_asc_desc_in_column_definition,
+        supports_comma_join_constraint,
+        supports_cross_join_constraint,
+        supports_double_eq_assignment,
+        supports_in_empty_list,
+        supports_in_table_expression,
+        supports_indexed_by,
+        supports_is_operator,
+        supports_limit_comma,
+        supports_parens_around_table_factor,
+        supports_string_literal_column_names,
+    }
+
+    fn dialect(&self) -> TypeId {
+        match self.identity {
+            Identity::PostgreSql => TypeId::of::<PostgreSqlDialect>(),
+            Identity::Sqlite => TypeId::of::<SQLiteDialect>(),
+        }
+    }
+
+    fn is_identifier_start(&self, character: char) -> bool {
+        POSTGRESQL.is_identifier_start(character)
+    }
+
+    fn is_identifier_part(&self, character: char) -> bool {
+        POSTGRESQL.is_identifier_part(character)
+    }
+
+    fn is_reserved_for_identifier(&self, keyword: Keyword) -> bool {
+        matches!(keyword, Keyword::CASE | Keyword::NOT | Keyword::EXISTS)
+    }
+
+    fn is_column_alias(&self, keyword: &Keyword, parser: &mut Parser<'_>) -> bool {
+        use Keyword::{END, FETCH, FOR, OFFSET, ON, WINDOW, WITH};
+        !matches!(keyword, END | FETCH | FOR | OFFSET | ON | WINDOW | WITH)
+            && SQLiteDialect {}.is_column_alias(keyword, parser)
+    }
+
+    fn is_table_alias(&self, keyword: &Keyword, parser: &mut Parser<'_>) -> bool {
+        !matches!(keyword, Keyword::INDEXED | Keyword::NOT)
+            && POSTGRESQL.is_table_alias(keyword, parser)
+    }
+
+    fn is_table_factor(&self, keyword: &Keyword, parser: &mut Parser<'_>) -> bool {
+        SQLiteDialect {}.is_table_factor(keyword, parser)
+    }
+
+    fn is_custom_type_typed_string(&self, first_keyword: Keyword, is_qualified: bool) -> bool {
+        POSTGRESQL.is_custom_type_typed_string(first_keyword, is_qualified)
+    }
+
+    fn prec_value(&self, precedence: Precedence) -> u8 {
+        POSTGRESQL.prec_value(precedence)
+    }
+
+    fn get_next_precedence(&self, parser: &Parser<'_>) -> Option<Result<u8, ParserError>> {
+        // `sqlparser` ranks these with the comparisons, or with `::`.
+        let is_generic_operator = match &parser.peek_token_ref().token {
+            Token::Word(word) if word.keyword == Keyword::OPERATOR => {
+                if parser.peek_nth_token_ref(1).token != Token::LParen {
+                    return Some(Ok(self.prec_unknown()));
+                }
+                true
+            }
+            Token::Tilde
+            | Token::TildeAsterisk
+            | Token::ExclamationMarkTilde
+            | Token::ExclamationMarkTildeAsterisk
+            | Token::DoubleTilde
+            | Token::DoubleTildeAsterisk
+            | Token::ExclamationMarkDoubleTilde
+            | Token::ExclamationMarkDoubleTildeAsterisk
+            | Token::CaretAt => true,
+            _ => false,
+        };
+        match is_generic_operator {
+            true => Some(Ok(self.prec_value(Precedence::PgOther))),
+            false => POSTGRESQL.get_next_precedence(parser),
+        }
+    }
+
+    fn parse_prefix(&self, parser: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
+        let op = match (
+            &parser.peek_token_ref().token,
+            &parser.peek_nth_token_ref(1).token,
+        ) {
+            // The default first tries every operand as a type name, and formats the error.
+            (Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_), _) => {
+                return Some(parser.parse_value().map(Expr::Value));
+            }
+            (_, Token::LParen | Token::SingleQuotedString(_))
+                if matches!(parser.peek_token_ref().token, Token::Word(_)) =>
+            {
+                return None;
+            }
+            (Token::Word(word), _) if word.keyword == Keyword::NoKeyword => {
+                return Some(parser.parse_identifier().map(Expr::Identifier));
+            }
+            (Token::Word(word), _) if starts_clause(word.keyword) => {
+                return Some(parser.expected_ref("an expression", parser.peek_token_ref()));
+            }
+            (Token::Minus, _) => UnaryOperator::Minus,
+            (Token::Plus, _) => UnaryOperator::Plus,
+            _ => return None,
+        };
+        // A sign binds more tightly than `^` and `COLLATE`, and less tightly than `::`.
+        parser.advance_token();
+        let operand = parser.parse_subexpr(self.prec_value(Precedence::DoubleColon) - 1);
+        Some(operand.map(|operand| apply_unary_operator(op, operand)))
+    }
+
+    fn parse_infix(
+        &self,
+        parser: &mut Parser<'_>,
+        left: &Expr,
+        _precedence: u8,
+    ) -> Option<Result<Expr, ParserError>> {
+        for (keyword, op) in [
+            (Keyword::GLOB, BinaryOperator::Glob),
+            (Keyword::MATCH, BinaryOperator::Match),
+        ] {
+            if parser.parse_keyword(keyword) {
+                return Some(self.parse_match(parser, left, op));
+            }
+            if parser.parse_keywords(&[Keyword::NOT, keyword]) {
+                let test = self.parse_match(parser, left, op);
+                return Some(test.map(|test| apply_unary_operator(UnaryOperator::Not, test)));
+            }
+        }
+        None
+    }
+
+    /// Parses the type names of several words that SQLite's documentation lists.
+    fn parse_data_type(&self, parser: &mut Parser<'_>) -> Option<Result<DataType, ParserError>> {
+        let is_at = |words: &[&str]| {
+            words.iter().enumerate().all(|(index, expected)| {
+                matches!(&parser.peek_nth_token_ref(index).token,
+                    Token::Word(word) if word.value.eq_ignore_ascii_case(expected))
+            })
+        };
+        if is_at(&["unsigned", "big", "int"]) {
+            (0..3).for_each(|_| parser.advance_token());
+            return Some(Ok(DataType::BigInt(None)));
+        }
+        (is_at(&["varying", "character"]) || is_at(&["native", "character"])).then(|| {
+            (0..2).for_each(|_| parser.advance_token());
+            Ok(DataType::Varchar(parser.parse_optional_character_length()?))
+        })
+    }
+}
+
+/// Returns whether both dialects reserve `keyword`, which `sqlparser` would accept as a column.
+fn starts_clause(keyword: Keyword) -> bool {
+    use Keyword::{AND, AS, FROM, GROUP, HAVING, LIMIT, OR, ORDER, SELECT, UNION, WHERE};
+    matches!(
+        keyword,
+        AND | AS | FROM | GROUP | HAVING | LIMIT | OR | ORDER | SELECT | UNION | WHERE
+    )
+}
+
+fn apply_unary_operator(op: UnaryOperator, operand: Expr) -> Expr {
+    Expr::UnaryOp {
+        op,
+        expr: Box::new(operand),
+    }
+}

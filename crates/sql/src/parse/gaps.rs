@@ -1,0 +1,107 @@
+//! Respells the few clauses that `sqlparser` lacks as ones that it has.
+
+use sqlparser::ast::Ident;
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+
+/// Separates a frame's `EXCLUDE` clause from the window name that carries it. No identifier has it.
+const EXCLUSION_SEPARATOR: char = '\0';
+/// Bounds the search for the start of a clause.
+const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
+
+/// Respells the clause that ends `tokens`, if it is one of them.
+pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{FOR, INTO, KEY, NO, OR, REPLACE, SHARE, UPDATE};
+    let end = tokens.len();
+    match (&tokens[end - 1].token, get_last_keywords(tokens)) {
+        (Token::Comma, _) => join_locked_tables(tokens),
+        (Token::RParen, _) => move_frame_exclusion(tokens),
+        (_, [FOR, NO, KEY, UPDATE]) => drop(tokens.drain(end - 3..end - 1)),
+        (_, [_, FOR, KEY, SHARE]) => drop(tokens.remove(end - 2)),
+        (_, [_, first, REPLACE, INTO]) if first != OR => {
+            let span = tokens[end - 2].span;
+            let words = ["INSERT", "OR"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span));
+            tokens.splice(end - 2..end - 2, words);
+        }
+        _ => {}
+    }
+}
+
+pub(super) fn get_keyword(token: &TokenWithSpan) -> Keyword {
+    match &token.token {
+        Token::Word(word) => word.keyword,
+        _ => Keyword::NoKeyword,
+    }
+}
+
+fn get_last_keywords<const COUNT: usize>(tokens: &[TokenWithSpan]) -> [Keyword; COUNT] {
+    std::array::from_fn(|index| match (tokens.len() + index).checked_sub(COUNT) {
+        Some(index) => get_keyword(&tokens[index]),
+        None => Keyword::NoKeyword,
+    })
+}
+
+/// `FOR UPDATE OF a, b` becomes `FOR UPDATE OF a.b`, which PostgreSQL's grammar leaves unused.
+fn join_locked_tables(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{FOR, OF, SHARE, UPDATE};
+    let [preceding @ .., _, comma] = tokens else {
+        return;
+    };
+    let mut preceding = &*preceding;
+    for _ in 0..MAX_CLAUSE_TOKEN_COUNT {
+        match preceding {
+            [rest @ .., _, period] if period.token == Token::Period => preceding = rest,
+            _ => break,
+        }
+    }
+    if matches!(get_last_keywords(preceding), [FOR, UPDATE | SHARE, OF]) {
+        comma.token = Token::Period;
+    }
+}
+
+/// Moves the `EXCLUDE` clause at the end of a window definition into the name of its base window.
+fn move_frame_exclusion(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{CURRENT, EXCLUDE, FOLLOWING, GROUP, NO, PRECEDING, ROW, TIES};
+    let end = tokens.len() - 1;
+    let (exclusion, start) = match get_last_keywords(&tokens[..end]) {
+        [ROW | PRECEDING | FOLLOWING, EXCLUDE, CURRENT, ROW] => ("CURRENT ROW", end - 3),
+        [ROW | PRECEDING | FOLLOWING, EXCLUDE, NO, _] => ("NO OTHERS", end - 3),
+        [_, ROW | PRECEDING | FOLLOWING, EXCLUDE, GROUP] => ("GROUP", end - 2),
+        [_, ROW | PRECEDING | FOLLOWING, EXCLUDE, TIES] => ("TIES", end - 2),
+        _ => return,
+    };
+    let mut depth = 1;
+    let is_opening = |index: &usize| {
+        depth += i32::from(tokens[*index].token == Token::RParen);
+        depth -= i32::from(tokens[*index].token == Token::LParen);
+        depth == 0
+    };
+    let Some(opening) = (0..start).rev().take(MAX_CLAUSE_TOKEN_COUNT).find(is_opening) else {
+        return;
+    };
+    tokens.drain(start..end);
+    let first = &tokens[opening + 1];
+    if matches!(
+        get_keyword(first),
+        Keyword::PARTITION | Keyword::ORDER | Keyword::ROWS | Keyword::RANGE | Keyword::GROUPS
+    ) {
+        let name = TokenWithSpan::new(Token::make_word("", None), first.span);
+        tokens.insert(opening + 1, name);
+    }
+    if let Token::Word(word) = &mut tokens[opening + 1].token {
+        word.value = format!("{}{EXCLUSION_SEPARATOR}{exclusion}", word.value);
+    }
+}
+
+/// Returns the base window and the frame exclusion, such as `TIES`, of a window definition.
+pub(crate) fn split_window_name(name: Option<&Ident>) -> (Option<Ident>, Option<&str>) {
+    let parts = name.and_then(|name| Some((name, name.value.split_once(EXCLUSION_SEPARATOR)?)));
+    let Some((name, (base, exclusion))) = parts else {
+        return (name.cloned(), None);
+    };
+    let base = (!base.is_empty()).then(|| Ident {
+        value: base.to_owned(),
+        ..*name
+    });
+    (base, Some(exclusion))
+}

@@ -1,0 +1,131 @@
+//! Parses SQL text into `sqlparser`'s syntax tree.
+//!
+//! The tokens come from [`crate::lexer`], so the parser and the gateway's splitter agree on where
+//! each string and comment ends. The `column` of a span is a byte offset plus one.
+
+mod depth;
+mod dialect;
+mod gaps;
+mod tokens;
+mod upsert;
+
+use sqlparser::ast;
+use sqlparser::keywords::Keyword;
+use sqlparser::parser::{Parser, ParserError};
+use sqlparser::tokenizer::{Token, TokenWithSpan};
+use tenure_protocol::SqlError;
+
+pub(crate) use self::depth::create_depth_error;
+use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
+use self::dialect::{Identity, UnionDialect};
+pub(crate) use self::gaps::split_window_name;
+use self::tokens::tokenize;
+pub(crate) use self::upsert::{ConflictTarget, Upsert};
+use crate::errors::create_syntax_error;
+use crate::lexer::Lexer;
+
+/// PostgreSQL's `NAMEDATALEN` minus one.
+const MAX_IDENTIFIER_LENGTH: usize = 63;
+/// The parser recurses up to three times for one pair of parentheses, and once for each operator
+/// whose right operand is open.
+const MAX_RECURSION_DEPTH: usize = 5 * MAX_NESTING_DEPTH;
+
+/// A query, `INSERT`, `UPDATE` or `DELETE`.
+pub(crate) struct DataStatement {
+    pub statement: ast::Statement,
+    /// The `ON CONFLICT` clauses of an `INSERT`.
+    pub upserts: Vec<Upsert>,
+    /// The `RETURNING` clause after `upserts`.
+    pub returning: Option<Vec<ast::SelectItem>>,
+}
+
+pub(crate) fn parse_data_statement(sql: &str) -> Result<DataStatement, SqlError> {
+    let mut tokens = tokenize(sql)?;
+    upsert::detach_upserts(&mut tokens);
+    let parse = |parser: &mut Parser<'_>| {
+        let statement = match parser.peek_keyword(Keyword::TABLE) {
+            true => ast::Statement::Query(parser.parse_query()?),
+            false => parser.parse_statement()?,
+        };
+        let upserts = upsert::parse_upserts(parser)?;
+        let returning = (!upserts.is_empty() && parser.parse_keyword(Keyword::RETURNING))
+            .then(|| parser.parse_comma_separated(Parser::parse_select_item))
+            .transpose()?;
+        Ok(DataStatement {
+            statement,
+            upserts,
+            returning,
+        })
+    };
+    run_parser(tokens, Identity::PostgreSql, parse).map_err(|error| convert_error(sql, &error))
+}
+
+pub(crate) fn parse_statement(sql: &str) -> Result<ast::Statement, SqlError> {
+    parse_with(sql, |parser| parser.parse_statement())
+}
+
+pub(crate) fn parse_expression(sql: &str) -> Result<ast::Expr, SqlError> {
+    parse_with(sql, |parser| parser.parse_expr())
+}
+
+pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
+    parse_with(sql, |parser| parser.parse_query())
+}
+
+/// Calls `parse`, which must consume all of `sql`. After a syntax error it calls `parse` again, with
+/// the column and table options that `sqlparser` reserves for SQLite.
+pub(crate) fn parse_with<T>(
+    sql: &str,
+    mut parse: impl FnMut(&mut Parser<'_>) -> Result<T, ParserError>,
+) -> Result<T, SqlError> {
+    run_parser(tokenize(sql)?, Identity::PostgreSql, &mut parse).or_else(|first_error| {
+        run_parser(tokenize(sql)?, Identity::Sqlite, &mut parse).map_err(|second_error| {
+            let get_offset = |error: &ParserError| find_error_offset(error).unwrap_or(sql.len());
+            convert_error(sql, &std::cmp::max_by_key(second_error, first_error, get_offset))
+        })
+    })
+}
+
+fn run_parser<T>(
+    tokens: Vec<TokenWithSpan>,
+    identity: Identity,
+    parse: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>,
+) -> Result<T, ParserError> {
+    let dialect = UnionDialect::new(identity);
+    let mut parser = Parser::new(&dialect)
+        .with_recursion_limit(MAX_RECURSION_DEPTH)
+        .with_tokens_with_locations(tokens);
+    let result = parse(&mut parser)?;
+    while parser.consume_token(&Token::SemiColon) {}
+    parser.expect_token(&Token::EOF)?;
+    Ok(result)
+}
+
+/// `sqlparser` reports a position only at the end of its message.
+fn find_error_offset(error: &ParserError) -> Option<usize> {
+    let ParserError::ParserError(message) = error else {
+        return None;
+    };
+    let (_, column) = message.rsplit_once(" at Line: 1, Column: ")?;
+    column.parse::<usize>().ok()?.checked_sub(1)
+}
+
+fn convert_error(sql: &str, error: &ParserError) -> SqlError {
+    if *error == ParserError::RecursionLimitExceeded {
+        return create_nesting_error();
+    }
+    let rest = find_error_offset(error).and_then(|offset| sql.get(offset..));
+    let token = rest.and_then(|rest| Lexer::new(rest).next());
+    create_syntax_error(token.map(|token| token.text))
+}
+
+/// Returns the name that `identifier` denotes: in lower case unless it is quoted, and truncated as in
+/// PostgreSQL.
+pub(crate) fn fold_identifier(identifier: &ast::Ident) -> String {
+    let text = &identifier.value;
+    let name = &text[..text.floor_char_boundary(MAX_IDENTIFIER_LENGTH)];
+    match identifier.quote_style {
+        Some(_) => name.to_owned(),
+        None => name.to_ascii_lowercase(),
+    }
+}

@@ -1,0 +1,214 @@
+//! Converts the lexer's tokens into `sqlparser`'s.
+//!
+//! Every kind of string arrives decoded, as a `SingleQuotedString`, and every parameter as `$n`.
+
+use sqlparser::keywords::Keyword;
+use sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::depth::DepthEstimator;
+use super::gaps::normalize_suffix;
+use crate::errors::{create_syntax_error, create_unsupported_error};
+use crate::lexer::{self, Kind, Lexer};
+use crate::parameters::ParameterNumbering;
+use crate::quoting::{decode_string, unquote_text};
+
+pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
+    if sql.contains('\0') {
+        let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
+        return Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message));
+    }
+    let mut tokenizer = Tokenizer {
+        sql,
+        tokens: Vec::with_capacity((sql.len() / 3).min(1024)),
+        numbering: ParameterNumbering::default(),
+        previous: None,
+    };
+    let mut depth = DepthEstimator::default();
+    for token in Lexer::new(sql) {
+        if !tokenizer.is_after_period() {
+            depth.add_token(&token)?;
+        }
+        tokenizer.convert_token(&token)?;
+        normalize_suffix(&mut tokenizer.tokens);
+        tokenizer.previous = Some(token);
+    }
+    Ok(tokenizer.tokens)
+}
+
+struct Tokenizer<'a> {
+    sql: &'a str,
+    tokens: Vec<TokenWithSpan>,
+    numbering: ParameterNumbering,
+    previous: Option<lexer::Token<'a>>,
+}
+
+impl Tokenizer<'_> {
+    fn is_after_period(&self) -> bool {
+        self.previous.is_some_and(|previous| previous.text == ".")
+    }
+
+    fn push_token(&mut self, token: Token, source: &lexer::Token<'_>) {
+        let locate = |offset: usize| Location::new(1, offset as u64 + 1);
+        let span = Span::new(locate(source.start), locate(source.get_end_offset()));
+        self.tokens.push(TokenWithSpan { token, span });
+    }
+
+    fn convert_token(&mut self, source: &lexer::Token<'_>) -> Result<(), SqlError> {
+        let text = source.text;
+        let token = match source.kind {
+            Kind::Word if source.matches_text("ISNULL") => {
+                self.push_token(Token::make_keyword("IS"), source);
+                Token::make_keyword("NULL")
+            }
+            Kind::Word => convert_word(text, self.is_after_period()),
+            Kind::QuotedName if text.starts_with('[') => self.convert_brackets(source)?,
+            Kind::QuotedName => Token::make_word(&unquote_text(text), Some('"')),
+            Kind::String | Kind::EscapeString | Kind::DollarString => self.convert_string(source)?,
+            Kind::Blob => Token::HexStringLiteral(text[2..text.len() - 1].to_owned()),
+            Kind::Number => Token::Number(text.to_owned(), false),
+            Kind::Parameter => {
+                Token::Placeholder(format!("${}", self.numbering.assign_number(text)?))
+            }
+            Kind::NamedParameter => {
+                let hint = "Number the parameters: $1, $2 and so on.";
+                return Err(create_unsupported_error("a named parameter", hint));
+            }
+            Kind::Symbol if source.matches_text("ARRAY[") => {
+                self.push_token(Token::make_keyword("ARRAY"), source);
+                Token::LBracket
+            }
+            Kind::Symbol => self.convert_symbol(source)?,
+            Kind::Unterminated => return Err(create_syntax_error(Some(text))),
+        };
+        self.push_token(token, source);
+        Ok(())
+    }
+
+    /// Returns the previous token, if nothing separates it from `source`.
+    fn find_adjacent_token(&self, source: &lexer::Token<'_>) -> Option<lexer::Token<'_>> {
+        (self.previous).filter(|previous| previous.get_end_offset() == source.start)
+    }
+
+    /// Brackets quote a name in SQLite, and are a subscript or part of an array type in PostgreSQL.
+    fn convert_brackets(&mut self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {
+        let name = unquote_text(source.text);
+        let follows_brackets = self.previous.is_some_and(|token| token.text == "[]");
+        if name.is_empty() && !follows_brackets {
+            self.push_token(Token::LBracket, source);
+            return Ok(Token::RBracket);
+        }
+        let is_operand = |token: lexer::Token<'_>| {
+            (token.is_name() || token.text == ")" || token.kind == Kind::Parameter)
+                && !token.is_any(&["AS", "SELECT", "FROM", "WHERE", "BY", "TABLE"])
+        };
+        let is_value = name.starts_with(|first: char| first.is_ascii_digit() || "'$".contains(first));
+        if self.find_adjacent_token(source).is_some_and(is_operand)
+            || (is_value && self.previous.is_some_and(is_operand))
+        {
+            let hint = "Store a JSON array, and read it with -> or json_each.";
+            return Err(create_unsupported_error("a subscript", hint));
+        }
+        Ok(Token::make_word(&name, Some('"')))
+    }
+
+    fn convert_string(&mut self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {
+        let value = decode_string(source)?.into_owned();
+        let Some(previous) = self.previous.filter(|_| source.kind == Kind::String) else {
+            return Ok(Token::SingleQuotedString(value));
+        };
+        let gap = &self.sql[previous.get_end_offset()..source.start];
+        if gap.is_empty() && previous.matches_text("N") {
+            self.tokens.pop();
+            return Ok(Token::NationalStringLiteral(value));
+        }
+        if gap.is_empty() && previous.matches_text("B") {
+            return Err(create_unsupported_error("a bit string", "Use an integer."));
+        }
+        // A line break joins two strings into one.
+        if previous.is_string()
+            && gap.contains(['\n', '\r'])
+            && let Some(Token::SingleQuotedString(prefix)) = self.tokens.pop().map(|it| it.token)
+        {
+            // The escapes of a leading E'...' string apply to the later parts.
+            if value.contains('\\') {
+                let feature = "a backslash in the continuation of a string";
+                return Err(create_unsupported_error(feature, "Join the parts with ||."));
+            }
+            return Ok(Token::SingleQuotedString(prefix + &value));
+        }
+        Ok(Token::SingleQuotedString(value))
+    }
+
+    fn convert_symbol(&self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {
+        Ok(match source.text {
+            "," => Token::Comma,
+            "(" => Token::LParen,
+            ")" => Token::RParen,
+            "." => Token::Period,
+            ";" => Token::SemiColon,
+            "]" => Token::RBracket,
+            "::" => Token::DoubleColon,
+            "=" => Token::Eq,
+            "==" => Token::DoubleEq,
+            "<>" | "!=" => Token::Neq,
+            "<" => Token::Lt,
+            ">" => Token::Gt,
+            "<=" => Token::LtEq,
+            ">=" => Token::GtEq,
+            "+" => Token::Plus,
+            "-" => Token::Minus,
+            "*" => Token::Mul,
+            "/" => Token::Div,
+            "%" => Token::Mod,
+            "^" => Token::Caret,
+            "||" => Token::StringConcat,
+            "|" => Token::Pipe,
+            "&" if (self.find_adjacent_token(source)).is_some_and(|it| it.matches_text("U"))
+                && self.sql[source.get_end_offset()..].starts_with(['\'', '"']) =>
+            {
+                let hint = r"Use E'\uXXXX'.";
+                return Err(create_unsupported_error("the prefix U&", hint));
+            }
+            "&" => Token::Ampersand,
+            "<<" => Token::ShiftLeft,
+            ">>" => Token::ShiftRight,
+            "->" => Token::Arrow,
+            "->>" => Token::LongArrow,
+            "~" => Token::Tilde,
+            "~*" => Token::TildeAsterisk,
+            "!~" => Token::ExclamationMarkTilde,
+            "!~*" => Token::ExclamationMarkTildeAsterisk,
+            "~~" => Token::DoubleTilde,
+            "~~*" => Token::DoubleTildeAsterisk,
+            "!~~" => Token::ExclamationMarkDoubleTilde,
+            "!~~*" => Token::ExclamationMarkDoubleTildeAsterisk,
+            "^@" => Token::CaretAt,
+            "@" => Token::AtSign,
+            "|/" => Token::PGSquareRoot,
+            "#" | "#>" | "#>>" | "#-" | "@>" | "<@" | "&&" | "@@" => {
+                Token::CustomBinaryOperator(source.text.to_owned())
+            }
+            other => return Err(create_syntax_error(Some(other))),
+        })
+    }
+}
+
+/// `sqlparser` knows the keywords of many other dialects, some of which it parses in every one.
+/// Here they are ordinary names, so the syntax tree cannot hold those clauses.
+fn convert_word(text: &str, is_qualified: bool) -> Token {
+    use Keyword::*;
+    let mut token = Token::make_word(text, None);
+    if let Token::Word(word) = &mut token
+        && (is_qualified
+            || matches!(word.keyword, ANTI | APPLY | ASOF | CLUSTER | CONNECT | CONNECT_BY_ROOT)
+            || matches!(word.keyword, CONVERT | DIRECTORY | DISTRIBUTE | DIV | FORMAT | MEMBER)
+            || matches!(word.keyword, MINUS | OUTPUT | OVERWRITE | PIVOT | PREWHERE | QUALIFY)
+            || matches!(word.keyword, RLIKE | SAFE_CAST | SAMPLE | SEMI | SETTINGS | SORT)
+            || matches!(word.keyword, STRAIGHT_JOIN | TOP | TRY_CAST | UNPIVOT | XOR)
+            || matches!(word.keyword, CEIL | FLOOR | UNNEST | STRUCT | MATCH_RECOGNIZE))
+    {
+        word.keyword = NoKeyword;
+    }
+    token
+}
