@@ -19,6 +19,8 @@ mod infer;
 mod insert;
 mod lexer;
 mod parameters;
+#[allow(dead_code, unused_imports)]
+mod parse;
 mod portable;
 mod quoting;
 mod rewrite;

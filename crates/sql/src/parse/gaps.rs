@@ -20,7 +20,8 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
         (_, [_, FOR, KEY, SHARE]) => drop(tokens.remove(end - 2)),
         (_, [_, first, REPLACE, INTO]) if first != OR => {
             let span = tokens[end - 2].span;
-            let words = ["INSERT", "OR"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span));
+            let words =
+                ["INSERT", "OR"].map(|word| TokenWithSpan::new(Token::make_keyword(word), span));
             tokens.splice(end - 2..end - 2, words);
         }
         _ => {}
@@ -76,7 +77,11 @@ fn move_frame_exclusion(tokens: &mut Vec<TokenWithSpan>) {
         depth -= i32::from(tokens[*index].token == Token::LParen);
         depth == 0
     };
-    let Some(opening) = (0..start).rev().take(MAX_CLAUSE_TOKEN_COUNT).find(is_opening) else {
+    let Some(opening) = (0..start)
+        .rev()
+        .take(MAX_CLAUSE_TOKEN_COUNT)
+        .find(is_opening)
+    else {
         return;
     };
     tokens.drain(start..end);

@@ -81,7 +81,10 @@ pub(crate) fn parse_with<T>(
     run_parser(tokenize(sql)?, Identity::PostgreSql, &mut parse).or_else(|first_error| {
         run_parser(tokenize(sql)?, Identity::Sqlite, &mut parse).map_err(|second_error| {
             let get_offset = |error: &ParserError| find_error_offset(error).unwrap_or(sql.len());
-            convert_error(sql, &std::cmp::max_by_key(second_error, first_error, get_offset))
+            convert_error(
+                sql,
+                &std::cmp::max_by_key(second_error, first_error, get_offset),
+            )
         })
     })
 }

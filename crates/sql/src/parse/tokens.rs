@@ -16,7 +16,10 @@ use crate::quoting::{decode_string, unquote_text};
 pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     if sql.contains('\0') {
         let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
-        return Err(SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message));
+        return Err(SqlError::new(
+            SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+            message,
+        ));
     }
     let mut tokenizer = Tokenizer {
         sql,
@@ -64,7 +67,9 @@ impl Tokenizer<'_> {
             Kind::Word => convert_word(text, self.is_after_period()),
             Kind::QuotedName if text.starts_with('[') => self.convert_brackets(source)?,
             Kind::QuotedName => Token::make_word(&unquote_text(text), Some('"')),
-            Kind::String | Kind::EscapeString | Kind::DollarString => self.convert_string(source)?,
+            Kind::String | Kind::EscapeString | Kind::DollarString => {
+                self.convert_string(source)?
+            }
             Kind::Blob => Token::HexStringLiteral(text[2..text.len() - 1].to_owned()),
             Kind::Number => Token::Number(text.to_owned(), false),
             Kind::Parameter => {
@@ -102,7 +107,8 @@ impl Tokenizer<'_> {
             (token.is_name() || token.text == ")" || token.kind == Kind::Parameter)
                 && !token.is_any(&["AS", "SELECT", "FROM", "WHERE", "BY", "TABLE"])
         };
-        let is_value = name.starts_with(|first: char| first.is_ascii_digit() || "'$".contains(first));
+        let is_value =
+            name.starts_with(|first: char| first.is_ascii_digit() || "'$".contains(first));
         if self.find_adjacent_token(source).is_some_and(is_operand)
             || (is_value && self.previous.is_some_and(is_operand))
         {
@@ -201,12 +207,27 @@ fn convert_word(text: &str, is_qualified: bool) -> Token {
     let mut token = Token::make_word(text, None);
     if let Token::Word(word) = &mut token
         && (is_qualified
-            || matches!(word.keyword, ANTI | APPLY | ASOF | CLUSTER | CONNECT | CONNECT_BY_ROOT)
-            || matches!(word.keyword, CONVERT | DIRECTORY | DISTRIBUTE | DIV | FORMAT | MEMBER)
-            || matches!(word.keyword, MINUS | OUTPUT | OVERWRITE | PIVOT | PREWHERE | QUALIFY)
-            || matches!(word.keyword, RLIKE | SAFE_CAST | SAMPLE | SEMI | SETTINGS | SORT)
+            || matches!(
+                word.keyword,
+                ANTI | APPLY | ASOF | CLUSTER | CONNECT | CONNECT_BY_ROOT
+            )
+            || matches!(
+                word.keyword,
+                CONVERT | DIRECTORY | DISTRIBUTE | DIV | FORMAT | MEMBER
+            )
+            || matches!(
+                word.keyword,
+                MINUS | OUTPUT | OVERWRITE | PIVOT | PREWHERE | QUALIFY
+            )
+            || matches!(
+                word.keyword,
+                RLIKE | SAFE_CAST | SAMPLE | SEMI | SETTINGS | SORT
+            )
             || matches!(word.keyword, STRAIGHT_JOIN | TOP | TRY_CAST | UNPIVOT | XOR)
-            || matches!(word.keyword, CEIL | FLOOR | UNNEST | STRUCT | MATCH_RECOGNIZE))
+            || matches!(
+                word.keyword,
+                CEIL | FLOOR | UNNEST | STRUCT | MATCH_RECOGNIZE
+            ))
     {
         word.keyword = NoKeyword;
     }
