@@ -42,6 +42,9 @@ pub struct Completion {
     /// Covers everything that the reply could have observed or written. `None` only for a reply
     /// without rows or error from within one write transaction, whose end is gated instead.
     pub gate_lsn: Option<Lsn>,
+    /// Set if a freeze suspended the request. The steps before this index have run, and `reply` has
+    /// their outputs. The others had no effect, and must be sent again with `reply.state`.
+    pub resume_step: Option<usize>,
 }
 
 /// Pages or records from another node that do not fit this database, which they leave unchanged.

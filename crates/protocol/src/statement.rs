@@ -34,7 +34,8 @@ impl Format {
     }
 }
 
-/// Names something that exists only in one writer's memory. Unique across the cluster.
+/// Names something that exists only in a writer's memory. Unique across the cluster. `writer` created
+/// it, and a handoff may have moved it since.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct StateId {
     pub writer: WriterId,
@@ -51,6 +52,9 @@ pub struct PragmaSet(pub u32);
 pub struct SessionState {
     /// The open transaction. A writer that does not have it refuses the request with `40001`.
     pub transaction: Option<StateId>,
+    /// The number of steps that `transaction` has run. A writer whose copy of it has run another
+    /// number refuses the request with `40001`.
+    pub step_count: u32,
     /// The session's temp objects. A writer that does not have them refuses with `57P02`.
     pub temp_objects: Option<StateId>,
     pub pragmas: PragmaSet,

@@ -58,6 +58,7 @@ pub async fn execute_request(
             Completion {
                 reply,
                 gate_lsn: Some(shared.store.get_head().lsn),
+                resume_step: None,
             }
         }
     }
@@ -297,6 +298,7 @@ impl<'a> RunningRequest<'a> {
                 state,
             },
             gate_lsn: (!can_skip_gate).then(|| self.shared.store.get_head().lsn),
+            resume_step: None,
         }
     }
 }
