@@ -13,10 +13,10 @@ use tenure_protocol::{NodeId, Role};
 
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
 use super::{ApiError, ApiResult, JsonBody};
+use crate::catalog::stored::{self, FORMAT_VERSION};
 use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, RestoredLog};
 use crate::driver::Controller;
 use crate::planner::plan_restoration;
-use crate::raft::FORMAT_VERSION;
 
 /// Enough for several hundred thousand databases.
 pub(super) const MAX_BACKUP_SIZE: usize = 512 << 20;
@@ -43,16 +43,16 @@ pub(super) struct RestoreBody {
 
 impl Backup {
     fn decode_catalog(&self) -> ApiResult<(Catalog, u64)> {
-        if self.format_version != FORMAT_VERSION {
+        if self.format_version > FORMAT_VERSION {
             return Err(ApiError::invalid(format!(
-                "the backup has format version {}, and this build reads version {FORMAT_VERSION}",
+                "the backup has format version {}, and this build reads versions 1 to {FORMAT_VERSION}",
                 self.format_version
             )));
         }
         let decode = || {
             (crc32fast::hash(self.catalog.as_bytes()) == self.checksum).then_some(())?;
             let bytes = BASE64_STANDARD.decode(&self.catalog).ok()?;
-            let catalog: Catalog = postcard::from_bytes_exact(&bytes).ok()?;
+            let catalog: Catalog = stored::decode_value(&bytes).ok()?;
             catalog.get_cluster_id().map(|id| (catalog, id))
         };
         decode().ok_or_else(|| ApiError::invalid("the backup is corrupt"))
@@ -75,7 +75,7 @@ pub(super) async fn create_backup(
         if catalog.is_restoring() {
             return Err(ApiError::from(CatalogError::Restoring));
         }
-        let bytes = postcard::to_vec(catalog).map_err(ApiError::unavailable)?;
+        let bytes = stored::encode_value(catalog);
         Ok((bytes, catalog.iter_by_name(None, |_| true).count()))
     })?;
     let catalog = BASE64_STANDARD.encode(bytes);

@@ -1,6 +1,5 @@
 //! What can be proposed to the catalog, and what it answers.
 
-use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::{
     ConcurrencyControl, DatabaseId, DatabaseSettings, Epoch, HandoffId, Lsn, NodeId, Revision,
@@ -9,7 +8,7 @@ use tenure_protocol::{
 
 use super::{Cleanup, HandoffRequest, Health, HistoryCommand, RestoreStep};
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
     Register(Registration),
     /// The changes of one probe round go together, so that no writer fails over to a node that the
@@ -33,14 +32,14 @@ pub enum Command {
 }
 
 /// Ignored unless `incarnation` is the node's current one.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HealthChange {
     pub node: NodeId,
     pub incarnation: Revision,
     pub health: Health,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NewDatabase {
     pub name: String,
     pub verifier: ScramVerifier,
@@ -51,7 +50,7 @@ pub struct NewDatabase {
     pub acceptor_count: usize,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct SettingsPatch {
     pub idle_timeout_ms: Option<u64>,
     pub session_state: Option<SessionStatePolicy>,
@@ -61,7 +60,7 @@ pub struct SettingsPatch {
     pub retention_ms: Option<u64>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum DatabaseCommand {
     UpdateSettings(SettingsPatch),
     SetVerifier(ScramVerifier),

@@ -1,6 +1,6 @@
 //! One database's entry in the catalog.
 
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::handoff::PhaseDurations;
@@ -11,7 +11,7 @@ use tenure_protocol::{
 
 use super::History;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Database {
     pub id: DatabaseId,
     pub name: String,
@@ -41,7 +41,7 @@ pub struct Database {
 }
 
 /// The page server process that may upload the database's layers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Uploader {
     pub node: NodeId,
     pub node_incarnation: Revision,
@@ -50,7 +50,7 @@ pub struct Uploader {
 
 /// A database has a valid seal or a writer, never neither: one of the two is what a restarted
 /// acceptor recovers from.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Lifecycle {
     /// The log is sealed at `lsn` and the newest term.
     Stopped {
@@ -61,7 +61,7 @@ pub enum Lifecycle {
 }
 
 /// A writer or candidate, and the compute process that hosts it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Instance {
     pub location: WriterLocation,
     pub node_incarnation: Revision,
@@ -69,7 +69,7 @@ pub struct Instance {
     pub is_marked_lost: bool,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Assignment {
     pub writer: Instance,
     /// The newest term granted to `writer`.
@@ -84,7 +84,7 @@ pub struct Assignment {
     pub stop: Option<Stop>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Candidate {
     pub instance: Instance,
     /// While this is set the candidate may be serving, and the old writer gets no newer term.
@@ -93,13 +93,13 @@ pub struct Candidate {
     pub is_contested: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stop {
     pub id: Revision,
     pub is_wake_requested: bool,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum HandoffRequester {
     Operator,
@@ -107,7 +107,7 @@ pub enum HandoffRequester {
     Autoscaler,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HandoffRequest {
     pub requester: HandoffRequester,
     pub size: Option<Size>,
@@ -115,7 +115,7 @@ pub struct HandoffRequest {
     pub policy: Option<SessionStatePolicy>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HandoffState {
     InProgress,
     /// In progress, but it ends as cancelled unless its candidate has been elected.
@@ -125,7 +125,7 @@ pub enum HandoffState {
     Failed,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Handoff {
     pub id: HandoffId,
     pub request: HandoffRequest,
@@ -154,7 +154,7 @@ impl Handoff {
 }
 
 /// A call that an earlier change made necessary. It stays here until its node has answered.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Cleanup {
     /// A writer that handed off `is_retiring`: it first answers the requests still on their way.
     RemoveWriter {

@@ -8,7 +8,6 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport, Pins};
 use tenure_protocol::{DatabaseId, Lsn, Revision, Role};
@@ -22,7 +21,7 @@ use super::{
 /// The number of branches that refer to each object, by its owner and nonce. No entry is empty.
 pub(super) type PinCounts = BTreeMap<DatabaseId, BTreeMap<u64, u32>>;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
     pub retention_ms: u64,
     /// The ancestors' objects that the database may still refer to.
@@ -41,14 +40,14 @@ impl History {
     }
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Creation {
     pub database: Database,
     /// `None` for an import.
     pub ancestor: Option<DatabaseId>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum HistoryCommand {
     /// The first index is durable and ends at `lsn`.
     FinishCreation {

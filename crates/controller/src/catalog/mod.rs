@@ -17,11 +17,11 @@ mod nodes;
 mod placement;
 mod restoration;
 mod storage;
+pub mod stored;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::probe::LiveGateways;
 use tenure_protocol::{DatabaseId, NodeId, Revision, Role};
@@ -39,7 +39,7 @@ pub use history::{Creation, History, HistoryCommand};
 pub use nodes::{Health, NodeEntry, Nodes};
 pub use restoration::{RestoreStep, RestoredDatabase, RestoredLog};
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
     revision: Revision,
     time_us: u64,

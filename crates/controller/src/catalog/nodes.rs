@@ -4,7 +4,6 @@
 use std::collections::BTreeMap;
 use std::ops::Index;
 
-use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::compute_control::WriterConfig;
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::messages::page_server::LogSource;
@@ -12,7 +11,7 @@ use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route};
 
 use super::{CatalogError, Database, Effect, HealthChange, Instance, Outcome};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
     Up,
     /// Its writers are lost and it receives no new work.
@@ -22,14 +21,14 @@ pub enum Health {
     Expired,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct NodeEntry {
     pub registration: Registration,
     pub incarnation: Revision,
     pub health: Health,
     pub is_draining: bool,
     /// Set from the operator's removal until the node registers again.
-    is_removed: bool,
+    pub(super) is_removed: bool,
     /// The number of logs, page sets, or writers and candidates placed on the node.
     pub database_count: u32,
     /// For a compute node, `database_count` by shard.
@@ -60,8 +59,8 @@ impl NodeEntry {
     }
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Nodes(BTreeMap<NodeId, NodeEntry>);
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Nodes(pub(super) BTreeMap<NodeId, NodeEntry>);
 
 impl Index<&NodeId> for Nodes {
     type Output = NodeEntry;

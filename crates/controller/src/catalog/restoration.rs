@@ -5,7 +5,6 @@
 //! can have issued. The databases stay aside until the last command, so that nothing is started or
 //! deleted on the strength of half a catalog. See `journal/catalog-restore.md`.
 
-use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
@@ -16,7 +15,7 @@ use super::{
     storage,
 };
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum RestoreStep {
     /// Requires a catalog without databases, and discards any unfinished restoration.
     Begin {
@@ -34,7 +33,7 @@ pub enum RestoreStep {
     },
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RestoredDatabase {
     pub id: DatabaseId,
     pub definition: NewDatabase,
@@ -44,7 +43,7 @@ pub struct RestoredDatabase {
     pub borrowed_objects: Vec<BorrowedObject>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RestoredLog {
     /// The object store has everything, through this LSN.
     Uploaded(Lsn),

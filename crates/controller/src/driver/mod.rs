@@ -16,6 +16,7 @@ mod wakes;
 mod watchers;
 
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -29,11 +30,12 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Options;
+use crate::catalog::stored::{self, Stored};
 use crate::catalog::{
     Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Outcome, RestoreStep,
 };
 use crate::planner::FailureDetector;
-use crate::raft::{Replica, ReplicaError, StateMachine};
+use crate::raft::{Payload, Replica, ReplicaError, StateMachine};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
 use reconciler::WorkQueue;
@@ -43,6 +45,19 @@ use watchers::Watchers;
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause before the leader's own work is repeated after Raft has refused it.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
+
+impl<T: Stored> Payload for T {
+    fn encode(&self) -> Vec<u8> {
+        stored::encode_value(self)
+    }
+
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        stored::decode_value(bytes).map_err(|error| {
+            let message = format!("cannot decode the stored catalog: {error}");
+            io::Error::new(io::ErrorKind::InvalidData, message)
+        })
+    }
+}
 
 impl StateMachine for Catalog {
     /// A command, and the Unix time of its proposal in microseconds.

@@ -11,7 +11,8 @@ use std::path::Path;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-pub const FORMAT_VERSION: u16 = 1;
+/// Version 1 has the same frames. Its builds cannot decode a payload that has a version of its own.
+const FORMAT_VERSION: u16 = 2;
 const PREFIX_LENGTH: usize = 12;
 
 /// Ties a file to one member of one cluster, so that a changed member list is noticed.
@@ -122,9 +123,9 @@ fn parse_frame(bytes: &[u8]) -> Option<&[u8]> {
 
 fn check_header(payload: &[u8], expected: MemberIdentity) -> Result<(), ReadError> {
     let version: u16 = decode_value(payload)?;
-    if version != FORMAT_VERSION {
+    if !(1..=FORMAT_VERSION).contains(&version) {
         return Err(ReadError::Incompatible(format!(
-            "it has format version {version}, and this build reads version {FORMAT_VERSION}"
+            "it has format version {version}, and this build reads versions 1 to {FORMAT_VERSION}"
         )));
     }
     let actual = decode_value::<FileHeader>(payload)?.identity;

@@ -23,17 +23,23 @@ mod supervisor;
 mod tests;
 mod types;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use std::io;
+
 use tenure_protocol::Revision;
 
-pub use file_format::FORMAT_VERSION;
 pub use replica::{Leadership, Replica, ReplicaConfig, ReplicaError};
 pub use storage::OpenError;
 
-/// The replicated state. Its serialized form is the snapshot, so it must round-trip completely.
-pub trait StateMachine: Default + Serialize + DeserializeOwned + Send + Sync + 'static {
-    type Command: Serialize + DeserializeOwned + Send + 'static;
+/// The contents of a log entry or a snapshot. `decode` must accept what any earlier build encoded.
+pub trait Payload: Sized {
+    fn encode(&self) -> Vec<u8>;
+
+    fn decode(bytes: &[u8]) -> io::Result<Self>;
+}
+
+/// The replicated state. Its encoding is the snapshot, so it must round-trip completely.
+pub trait StateMachine: Default + Payload + Send + Sync + 'static {
+    type Command: Payload + Send + 'static;
     type Outcome: Send + Sync + 'static;
 
     /// Applies a committed command. `revision` is never zero and increases strictly, with gaps.

@@ -12,7 +12,7 @@ use tenure_rpc::{ClusterSecret, Incoming};
 use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
-use super::file_format::{self, MemberIdentity};
+use super::file_format::MemberIdentity;
 use super::log_store::LogReader;
 use super::members::Members;
 use super::network::{Network, RaftService};
@@ -20,7 +20,7 @@ use super::restart::Restart;
 use super::state_store::{self, AppliedState, StateStore};
 use super::storage::{self, OpenError, Storage};
 use super::types::{EncodedCommand, Types};
-use super::{StateMachine, service, supervisor};
+use super::{Payload, StateMachine, service, supervisor};
 
 const QUORUM_TIMEOUT: Duration = Duration::from_secs(5);
 const BARRIER_RETRY_INTERVAL: Duration = Duration::from_millis(20);
@@ -54,8 +54,6 @@ pub enum ReplicaError {
     Unavailable,
     #[error("the command has {byte_count} bytes, and the limit is {MAX_COMMAND_BYTES}")]
     CommandTooLarge { byte_count: usize },
-    #[error("cannot encode the command: {0}")]
-    Encode(String),
 }
 
 pub(super) struct Shared<S: StateMachine> {
@@ -147,8 +145,7 @@ impl<S: StateMachine> Replica<S> {
         &self,
         command: S::Command,
     ) -> Result<(Revision, S::Outcome), ReplicaError> {
-        let encoded = file_format::encode_value(&command)
-            .map_err(|error| ReplicaError::Encode(error.to_string()))?;
+        let encoded = command.encode();
         if encoded.len() > MAX_COMMAND_BYTES {
             return Err(ReplicaError::CommandTooLarge {
                 byte_count: encoded.len(),

@@ -12,9 +12,9 @@ use bytes::Bytes;
 use openraft::storage::RaftSnapshotBuilder;
 use tenure_protocol::Revision;
 
-use super::StateMachine;
 use super::file_format::{self, MemberIdentity, ReadError};
 use super::types::{LogId, Snapshot, SnapshotMeta, Types};
+use super::{Payload, StateMachine};
 
 /// The newest snapshot, on disk and in memory.
 pub struct SnapshotFile {
@@ -92,14 +92,13 @@ impl<S: StateMachine> RaftSnapshotBuilder<Types> for SnapshotBuilder<S> {
         let (file, base, meta) = (self.file.clone(), self.base.clone(), self.meta.clone());
         let commands = self.commands.clone();
         let build = move || {
-            let mut state: S =
-                base.map_or_else(|| Ok(S::default()), |base| file_format::decode_value(&base))?;
+            let mut state = base.map_or_else(|| Ok(S::default()), |base| S::decode(&base))?;
             for (revision, command) in commands {
-                state.apply(revision, file_format::decode_value(&command)?);
+                state.apply(revision, Payload::decode(&command)?);
             }
             let snapshot = Snapshot {
                 meta,
-                snapshot: file_format::encode_value(&state)?.into(),
+                snapshot: state.encode().into(),
             };
             file.save_if_newer(&snapshot)?;
             Ok(snapshot)

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use super::snapshot::{SnapshotBuilder, SnapshotFile};
 use super::types::{Entry, LocalOutcome, LogId, Snapshot, SnapshotMeta, Types};
-use super::{StateMachine, file_format};
+use super::{Payload, StateMachine};
 
 #[derive(Default)]
 pub struct AppliedState<S> {
@@ -75,7 +75,7 @@ impl<S: StateMachine> StateStore<S> {
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(encoded) => {
-                command = Some(file_format::decode_value(&encoded.0)?);
+                command = Some(Payload::decode(&encoded.0)?);
                 self.recent_commands.push((revision, encoded.0));
             }
             EntryPayload::Membership(membership) => {
@@ -140,7 +140,7 @@ impl<S: StateMachine> RaftStateMachine<Types> for StateStore<S> {
         };
         let (applied, file) = (self.applied.clone(), self.snapshot_file.clone());
         let install = move || -> io::Result<()> {
-            let state: S = file_format::decode_value(&snapshot.snapshot)?;
+            let state = S::decode(&snapshot.snapshot)?;
             file.save_if_newer(&snapshot)?;
             let revision = get_revision(snapshot.meta.last_log_id);
             // The previous state is dropped after the lock is released.

@@ -4,25 +4,34 @@ use std::sync::Arc;
 
 use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
-use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 use tenure_protocol::Revision;
 
-use super::StateMachine;
 use super::file_format::MemberIdentity;
 use super::log_store::LogStore;
 use super::state_store::StateStore;
 use super::storage::open_storage;
 use super::types::Types;
+use super::{Payload, StateMachine};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 struct EmptyState;
 
+impl Payload for EmptyState {
+    fn encode(&self) -> Vec<u8> {
+        Vec::new()
+    }
+
+    fn decode(_: &[u8]) -> std::io::Result<Self> {
+        Ok(Self)
+    }
+}
+
 impl StateMachine for EmptyState {
-    type Command = ();
+    type Command = Self;
     type Outcome = ();
 
-    fn apply(&mut self, _: Revision, (): ()) {}
+    fn apply(&mut self, _: Revision, _: Self) {}
 }
 
 struct DirectoryStoreBuilder;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use tenure_controller::catalog::{
     Assignment, Catalog, Command, Database, DatabaseCommand, Effect, Handoff, HandoffRequest,
-    HandoffRequester, Health, HealthChange, NewDatabase, Outcome,
+    HandoffRequester, Health, HealthChange, NewDatabase, Outcome, stored,
 };
 use tenure_controller::planner::{Call, CallId, Planner, Reply};
 use tenure_protocol::messages::acceptor_control::AcceptorResponse;
@@ -192,8 +192,8 @@ impl Script {
 
     /// The new leader starts from a snapshot, and remembers no call.
     pub fn change_leader(&mut self) {
-        let snapshot = postcard::to_vec(&self.catalog).unwrap();
-        let restored: Catalog = postcard::from_bytes(&snapshot).unwrap();
+        let snapshot = stored::encode_value(&self.catalog);
+        let restored: Catalog = stored::decode_value(&snapshot).unwrap();
         assert_eq!(restored, self.catalog);
         self.catalog = restored;
         self.planner = Planner::new(self.id);

@@ -5,9 +5,8 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
-use tenure_controller::raft::{OpenError, Replica, ReplicaConfig, StateMachine};
+use tenure_controller::raft::{OpenError, Payload, Replica, ReplicaConfig, StateMachine};
 use tenure_protocol::Revision;
 use tenure_rpc::{ClusterSecret, Listener};
 use tokio::sync::watch;
@@ -17,8 +16,18 @@ use tokio::time::{Instant, sleep};
 const NO_LEADER_PERIOD: Duration = Duration::from_secs(3);
 
 /// Every applied command, with its revision.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct CommandList(pub Vec<(Revision, String)>);
+
+impl Payload for CommandList {
+    fn encode(&self) -> Vec<u8> {
+        self.0.encode()
+    }
+
+    fn decode(bytes: &[u8]) -> std::io::Result<Self> {
+        Payload::decode(bytes).map(Self)
+    }
+}
 
 impl StateMachine for CommandList {
     type Command = String;

@@ -1,0 +1,153 @@
+//! The stored layout of every type. A released tag or field order never changes, and the order of a
+//! type's own declaration has no effect on it.
+
+use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
+use tenure_protocol::messages::handoff::PhaseDurations;
+use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::{
+    ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role, Seal,
+    SessionStatePolicy, Size, TermGrant, WriterLocation,
+};
+
+use super::codec::{DecodeError, Decoder, Stored, decode_field, store_enums, store_structs};
+use crate::catalog::*;
+
+store_enums! {
+    Command {
+        0 => Register(registration),
+        1 => SetHealth(changes),
+        2 => SetDraining { node, is_draining },
+        3 => RemoveNode(node),
+        4 => Restore(epoch, step),
+        5 => CreateDatabase(database),
+        6 => Database(id, command),
+        7 => BeginCreation { database, ancestor },
+        8 => History(id, command),
+    }
+    DatabaseCommand {
+        0 => UpdateSettings(patch),
+        1 => SetVerifier(verifier),
+        2 => Delete,
+        3 => Wake,
+        4 => Writer(writer, request),
+        5 => MarkLost(writer),
+        6 => FailOver(writer),
+        7 => BeginStop(writer),
+        8 => AbandonStop { stop },
+        9 => Seal { stop, newest_term, lsn },
+        10 => WakeUnsealed { stop },
+        11 => RequestHandoff(request),
+        12 => AdvanceHandoff,
+        13 => CancelHandoff(handoff),
+        14 => DropCandidate { candidate, is_confirmed, reason },
+        15 => RepairStorage,
+        16 => RepairUploader,
+        17 => SwapSealedAcceptors(seal),
+        18 => FinishCleanups(cleanups),
+    }
+    WriterRequest {
+        0 => RenewTerm { held_term, is_final_lsn_outstanding },
+        1 => IssueHandoffTerm { held_term, candidate },
+        2 => ReportServing { term, phases },
+        3 => ReportMembersCaughtUp { term },
+        4 => ReportIdle,
+        5 => ReportHandoffFailed { candidate, reason },
+        6 => ReportLost { reason },
+        7 => ListSessions,
+    }
+    HistoryCommand {
+        0 => FinishCreation { verifier, lsn, borrowed_objects },
+        1 => AbandonCreation,
+        2 => FinishCollection { changed_at, report },
+    }
+    RestoreStep {
+        0 => Begin { cluster_id },
+        1 => AddNode { registration, is_draining },
+        2 => AddDatabases(databases),
+        3 => Finish { fenced_acceptors },
+    }
+    RestoredLog { 0 => Uploaded(lsn), 1 => Open, 2 => Deleted }
+
+    Lifecycle { 0 => Stopped { lsn }, 1 => Awake(assignment), 2 => Deleted }
+    Cleanup {
+        0 => RemoveWriter { writer, is_retiring },
+        1 => CancelHandoff { writer, candidate },
+        2 => AdoptSeal { acceptor, revision },
+        3 => RemoveLog { acceptor, term },
+        4 => Detach { page_server, revision },
+        5 => DeleteLayers { page_server, revision },
+    }
+
+    HandoffRequester { 0 => Operator, 1 => Drain, 2 => Autoscaler }
+    HandoffState { 0 => InProgress, 1 => Cancelling, 2 => Completed, 3 => Cancelled, 4 => Failed }
+
+    Health { 0 => Up, 1 => Down, 2 => Expired }
+    Role { 0 => Gateway, 1 => Controller, 2 => Compute, 3 => Acceptor, 4 => PageServer }
+    Size { 0 => Small, 1 => Medium, 2 => Large }
+    SessionStatePolicy { 0 => Pin, 1 => Migrate }
+    ConcurrencyControl { 0 => Lock, 1 => Hybrid, 2 => Optimistic }
+}
+
+store_structs! {
+    Catalog {
+        revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
+        restored_databases,
+    }
+
+    NodeEntry {
+        registration, incarnation, health, is_draining, is_removed, database_count, shard_loads,
+    }
+    Registration {
+        peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,
+        replaced_incarnation,
+    }
+    Peer { id, address }
+    HealthChange { node, incarnation, health }
+
+    Database {
+        id, name, verifier, size, settings, is_autoscaled, config_revision, newest_term, acceptors,
+        next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
+        cleanups,
+    }
+    NewDatabase { name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count }
+    ScramVerifier { salt, iteration_count, stored_key, server_key }
+    DatabaseSettings { idle_timeout_ms, session_state, max_sessions, concurrency_control }
+    SettingsPatch {
+        idle_timeout_ms, session_state, max_sessions, concurrency_control, is_autoscaled,
+        retention_ms,
+    }
+
+    Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }
+    Instance { location, node_incarnation, is_marked_lost }
+    WriterLocation { id, node, shard }
+    TermGrant { term, issued_at, membership, consumed_seal }
+    Membership { members, new_members }
+    ConsumedSeal { seal, consumed_at }
+    Seal { term, lsn }
+    Stop { id, is_wake_requested }
+
+    Candidate { instance, grant, is_contested }
+    HandoffRequest { requester, size, node, policy }
+    Handoff {
+        id, request, size, state, from_node, to_nodes, failure, requested_at_us, ended_at_us,
+        phases,
+    }
+    PhaseDurations { prepare, wait, drain, elect, thaw_count }
+
+    Uploader { node, node_incarnation, generation }
+    History { retention_ms, borrowed_objects, changed_at }
+    BorrowedObject { owner, nonce }
+    CollectionReport { borrowed_objects, is_complete }
+    Creation { database, ancestor }
+    RestoredDatabase { id, definition, log, holders, borrowed_objects }
+}
+
+impl Stored for Nodes {
+    fn encode(&self, output: &mut Vec<u8>) {
+        self.0.encode(output);
+    }
+
+    fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
+        Stored::decode(decoder).map(Self)
+    }
+}

@@ -1,0 +1,364 @@
+//! The values that the files in `golden/` encode, by name. Together they have every stored variant.
+//!
+//! In an existing sample, a new field must have the value that older versions decode to.
+
+use std::collections::BTreeMap;
+use std::num::NonZeroU32;
+use std::time::Duration;
+
+use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
+use tenure_protocol::messages::handoff::PhaseDurations;
+use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::*;
+
+use crate::catalog::*;
+
+#[rustfmt::skip]
+pub fn list_commands() -> Vec<(&'static str, Command)> {
+    use DatabaseCommand as Edit;
+    let edit = |command| Command::Database(DatabaseId(300), command);
+    let request = |request| edit(Edit::Writer(WriterId(301), request));
+    let restore = |step| Command::Restore(Epoch(2), step);
+    let edit_history = |command| Command::History(DatabaseId(302), command);
+    let (term, candidate, stop) = (Term(303), WriterId(304), Revision(305));
+    vec![
+        ("register", Command::Register(build_registration(Role::Compute))),
+        ("set_health", Command::SetHealth(list_health_changes())),
+        ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true }),
+        ("remove_node", Command::RemoveNode("n2".into())),
+        ("create_database", Command::CreateDatabase(build_definition().into())),
+
+        ("restore_begin", restore(RestoreStep::Begin { cluster_id: u64::MAX })),
+        ("restore_add_node", restore(RestoreStep::AddNode {
+            registration: build_registration(Role::Acceptor), is_draining: true,
+        })),
+        ("restore_add_databases", restore(RestoreStep::AddDatabases(list_restored_databases()))),
+        ("restore_finish", restore(RestoreStep::Finish { fenced_acceptors: vec!["a1".into()] })),
+
+        ("begin_creation", Command::BeginCreation {
+            database: build_definition().into(), ancestor: Some(DatabaseId(7)),
+        }),
+        ("finish_creation", edit_history(HistoryCommand::FinishCreation {
+            verifier: VERIFIER, lsn: Lsn(8), borrowed_objects: vec![BORROWED_OBJECT],
+        })),
+        ("abandon_creation", edit_history(HistoryCommand::AbandonCreation)),
+        ("finish_collection", edit_history(HistoryCommand::FinishCollection {
+            changed_at: Some(Revision(9)),
+            report: CollectionReport { borrowed_objects: vec![BORROWED_OBJECT], is_complete: true },
+        })),
+
+        ("update_settings", edit(Edit::UpdateSettings(build_settings_patch()))),
+        ("set_verifier", edit(Edit::SetVerifier(VERIFIER))),
+        ("delete", edit(Edit::Delete)),
+        ("wake", edit(Edit::Wake)),
+        ("mark_lost", edit(Edit::MarkLost(WriterId(10)))),
+        ("fail_over", edit(Edit::FailOver(WriterId(11)))),
+        ("begin_stop", edit(Edit::BeginStop(WriterId(12)))),
+        ("abandon_stop", edit(Edit::AbandonStop { stop })),
+        ("seal", edit(Edit::Seal { stop, newest_term: term, lsn: Lsn(13) })),
+        ("wake_unsealed", edit(Edit::WakeUnsealed { stop })),
+
+        ("request_handoff", edit(Edit::RequestHandoff(build_request(HandoffRequester::Operator)))),
+        ("advance_handoff", edit(Edit::AdvanceHandoff)),
+        ("cancel_handoff", edit(Edit::CancelHandoff(HandoffId(14)))),
+        ("drop_candidate", edit(Edit::DropCandidate {
+            candidate, is_confirmed: true, reason: "timeout".into(),
+        })),
+
+        ("repair_storage", edit(Edit::RepairStorage)),
+        ("repair_uploader", edit(Edit::RepairUploader)),
+        ("swap_sealed_acceptors", edit(Edit::SwapSealedAcceptors(SEAL))),
+        ("finish_cleanups", edit(Edit::FinishCleanups(list_cleanups()))),
+
+        ("renew_term", request(WriterRequest::RenewTerm {
+            held_term: term, is_final_lsn_outstanding: true,
+        })),
+        ("issue_handoff_term", request(WriterRequest::IssueHandoffTerm {
+            held_term: term, candidate,
+        })),
+        ("report_serving", request(WriterRequest::ReportServing { term, phases: Some(PHASES) })),
+        ("report_members_caught_up", request(WriterRequest::ReportMembersCaughtUp { term })),
+        ("report_idle", request(WriterRequest::ReportIdle)),
+        ("report_handoff_failed", request(WriterRequest::ReportHandoffFailed {
+            candidate, reason: "refused".into(),
+        })),
+        ("report_lost", request(WriterRequest::ReportLost { reason: "deposed".into() })),
+        ("list_sessions", request(WriterRequest::ListSessions)),
+    ]
+}
+
+pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
+    vec![
+        ("empty_catalog", Catalog::default()),
+        ("catalog", build_catalog()),
+    ]
+}
+
+const VERIFIER: ScramVerifier = ScramVerifier {
+    salt: [1; 16],
+    iteration_count: 4096,
+    stored_key: [2; 32],
+    server_key: [3; 32],
+};
+const BORROWED_OBJECT: BorrowedObject = BorrowedObject {
+    owner: DatabaseId(20),
+    nonce: 0x0123_4567_89ab_cdef,
+};
+const SEAL: Seal = Seal {
+    term: Term(21),
+    lsn: Lsn(22),
+};
+const PHASES: PhaseDurations = PhaseDurations {
+    prepare: Duration::from_millis(1023),
+    wait: Some(Duration::from_millis(24)),
+    drain: Some(Duration::from_micros(25)),
+    elect: Some(Duration::from_nanos(26)),
+    thaw_count: 27,
+};
+
+fn build_catalog() -> Catalog {
+    let roles = [
+        Role::Gateway,
+        Role::Controller,
+        Role::Compute,
+        Role::Acceptor,
+        Role::PageServer,
+    ];
+    let nodes = roles
+        .map(build_node)
+        .map(|node| (node.get_id().clone(), node));
+    let databases = [
+        build_database(30, Lifecycle::Stopped { lsn: Lsn(31) }),
+        Database {
+            handoffs: list_handoffs(),
+            ..build_database(32, Lifecycle::Awake(build_assignment().into()))
+        },
+        Database {
+            cleanups: list_cleanups(),
+            ..build_database(33, Lifecycle::Deleted)
+        },
+    ];
+    let creation = Creation {
+        database: build_database(34, Lifecycle::Stopped { lsn: Lsn::ZERO }),
+        ancestor: Some(DatabaseId(30)),
+    };
+    Catalog {
+        revision: Epoch(1).build_revision(35),
+        time_us: 1_700_000_000_000_036,
+        cluster_id: Some(37),
+        nodes: Nodes(nodes.into()),
+        databases: databases.map(|database| (database.id, database)).into(),
+        ids_by_name: [("database-30".into(), DatabaseId(30))].into(),
+        creations: [(DatabaseId(34), creation)].into(),
+        pin_counts: [(DatabaseId(20), BTreeMap::from([(38, 39)]))].into(),
+        restored_databases: Some(list_restored_databases()),
+    }
+}
+
+fn build_peer(id: &str) -> Peer {
+    Peer {
+        id: id.into(),
+        address: format!("{id}:6450").into(),
+    }
+}
+
+fn build_registration(role: Role) -> Registration {
+    Registration {
+        peer: build_peer(&role.to_string()),
+        role,
+        size: Some(Size::Medium),
+        shard_count: 40,
+        max_writer_count: NonZeroU32::new(41),
+        failure_domain: Some("rack-1".into()),
+        sql_address: Some("sql:6430".into()),
+        nonce: 42,
+        replaced_incarnation: Revision(43),
+    }
+}
+
+fn build_node(role: Role) -> NodeEntry {
+    NodeEntry {
+        registration: build_registration(role),
+        incarnation: Revision(44),
+        health: Health::Down,
+        is_draining: role == Role::Compute,
+        is_removed: role == Role::Gateway,
+        database_count: 45,
+        shard_loads: [(46, 47)].into(),
+    }
+}
+
+fn list_health_changes() -> Vec<HealthChange> {
+    let build_change = |health| HealthChange {
+        node: "n3".into(),
+        incarnation: Revision(48),
+        health,
+    };
+    Vec::from([Health::Up, Health::Down, Health::Expired].map(build_change))
+}
+
+fn build_settings(concurrency_control: ConcurrencyControl) -> DatabaseSettings {
+    DatabaseSettings {
+        idle_timeout_ms: 300_000,
+        session_state: SessionStatePolicy::Pin,
+        max_sessions: 1000,
+        concurrency_control,
+    }
+}
+
+fn build_settings_patch() -> SettingsPatch {
+    SettingsPatch {
+        idle_timeout_ms: Some(50),
+        session_state: Some(SessionStatePolicy::Migrate),
+        max_sessions: Some(51),
+        concurrency_control: Some(ConcurrencyControl::Lock),
+        is_autoscaled: Some(true),
+        retention_ms: Some(52),
+    }
+}
+
+fn build_definition() -> NewDatabase {
+    NewDatabase {
+        name: "shop".into(),
+        verifier: VERIFIER,
+        size: Size::Small,
+        settings: build_settings(ConcurrencyControl::Hybrid),
+        is_autoscaled: false,
+        retention_ms: 53,
+        acceptor_count: 3,
+    }
+}
+
+fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
+    Database {
+        id: DatabaseId(id),
+        name: format!("database-{id}"),
+        verifier: VERIFIER,
+        size: Size::Large,
+        settings: build_settings(ConcurrencyControl::Optimistic),
+        is_autoscaled: true,
+        config_revision: Revision(54),
+        newest_term: Term(55),
+        acceptors: vec!["a1".into(), "a2".into()],
+        next_acceptors: Some(vec!["a3".into()]),
+        leaving_acceptors: vec!["a4".into()],
+        page_servers: vec!["p1".into()],
+        uploader: Some(Uploader {
+            node: "p1".into(),
+            node_incarnation: Revision(56),
+            generation: Revision(57),
+        }),
+        lifecycle,
+        history: History {
+            retention_ms: 58,
+            borrowed_objects: vec![BORROWED_OBJECT],
+            changed_at: Some(Revision(59)),
+        },
+        handoffs: Vec::new(),
+        cleanups: Vec::new(),
+    }
+}
+
+fn build_instance(id: u64) -> Instance {
+    Instance {
+        location: WriterLocation {
+            id: WriterId(id),
+            node: build_peer("c1"),
+            shard: 60,
+        },
+        node_incarnation: Revision(61),
+        is_marked_lost: true,
+    }
+}
+
+fn build_grant(term: Term) -> TermGrant {
+    TermGrant {
+        term,
+        issued_at: Revision(62),
+        membership: Membership {
+            members: vec![build_peer("a1")],
+            new_members: Some(vec![build_peer("a3")]),
+        },
+        consumed_seal: Some(ConsumedSeal {
+            seal: SEAL,
+            consumed_at: Revision(63),
+        }),
+    }
+}
+
+fn build_assignment() -> Assignment {
+    Assignment {
+        writer: build_instance(64),
+        grant: build_grant(Term(65)),
+        serving_term: Some(Term(66)),
+        lost_writer: Some(WriterId(67)),
+        failed_start_count: 68,
+        candidate: Some(Candidate {
+            instance: build_instance(69),
+            grant: Some(build_grant(Term(70))),
+            is_contested: true,
+        }),
+        stop: Some(Stop {
+            id: Revision(71),
+            is_wake_requested: true,
+        }),
+    }
+}
+
+fn build_request(requester: HandoffRequester) -> HandoffRequest {
+    HandoffRequest {
+        requester,
+        size: Some(Size::Large),
+        node: Some("c2".into()),
+        policy: Some(SessionStatePolicy::Migrate),
+    }
+}
+
+fn list_handoffs() -> Vec<Handoff> {
+    let build_handoff = |requester, state| Handoff {
+        id: HandoffId(72),
+        request: build_request(requester),
+        size: Size::Medium,
+        state,
+        from_node: Some("c1".into()),
+        to_nodes: vec!["c2".into()],
+        failure: Some("timeout".into()),
+        requested_at_us: 73,
+        ended_at_us: Some(74),
+        phases: Some(PHASES),
+    };
+    vec![
+        build_handoff(HandoffRequester::Operator, HandoffState::Completed),
+        build_handoff(HandoffRequester::Operator, HandoffState::Cancelled),
+        build_handoff(HandoffRequester::Operator, HandoffState::Failed),
+        build_handoff(HandoffRequester::Drain, HandoffState::Cancelling),
+        build_handoff(HandoffRequester::Autoscaler, HandoffState::InProgress),
+    ]
+}
+
+#[rustfmt::skip]
+fn list_cleanups() -> Vec<Cleanup> {
+    vec![
+        Cleanup::RemoveWriter { writer: build_instance(80), is_retiring: false },
+        Cleanup::CancelHandoff { writer: build_instance(81), candidate: WriterId(82) },
+        Cleanup::AdoptSeal { acceptor: "a1".into(), revision: Revision(83) },
+        Cleanup::RemoveLog { acceptor: "a4".into(), term: Term(84) },
+        Cleanup::Detach { page_server: "p1".into(), revision: Revision(85) },
+        Cleanup::DeleteLayers { page_server: "p2".into(), revision: Revision(86) },
+    ]
+}
+
+fn list_restored_databases() -> Vec<RestoredDatabase> {
+    let build_entry = |log| RestoredDatabase {
+        id: DatabaseId(87),
+        definition: build_definition(),
+        log,
+        holders: vec!["a1".into()],
+        borrowed_objects: vec![BORROWED_OBJECT],
+    };
+    vec![
+        build_entry(RestoredLog::Uploaded(Lsn(88))),
+        build_entry(RestoredLog::Open),
+        build_entry(RestoredLog::Deleted),
+    ]
+}
