@@ -12,7 +12,7 @@ use tenure_protocol::statement::TypeOid;
 
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{convert_string_value, unquote_text};
-use crate::schema::Schema;
+use crate::rewrite::old_schema::Schema;
 use crate::translate::{ParameterSource, Translation, translate};
 use crate::types::oid;
 use crate::value::Value;

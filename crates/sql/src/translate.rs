@@ -7,8 +7,8 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, TypeOid};
 
 use crate::infer::{ResultShape, find_pragma_column_type, infer_types};
+use crate::rewrite::old_schema::Schema;
 use crate::rewrite::{declare_derived_table, rewrite_sql};
-use crate::schema::Schema;
 use crate::types::{UNKNOWN, find_column_type, oid};
 
 /// Where an execution has the values of a translation's parameters.

@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use rusqlite::OptionalExtension;
 use tenure_protocol::SqlError;
+use tenure_sql::schema::{Row, SchemaSource};
 use tenure_sql::{Relation, RelationColumn, RowidTable, Schema, has_insert_into};
 
-use crate::sqlite::Handle;
+use crate::sqlite::{Handle, read_rows};
 
 /// What was found since the schema last changed, by lowercase name.
 #[derive(Default)]
@@ -112,6 +113,16 @@ fn load_rowid_kind(
         rowid_index,
         has_sequences,
     }))))
+}
+
+impl SchemaSource for Handle {
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        self.run_trusted(|connection| read_rows(connection, sql, parameters))
+    }
+
+    fn has_temp_database(&self) -> bool {
+        self.get_temp_version().is_some()
+    }
 }
 
 impl Schema for ConnectionSchema<'_> {

@@ -34,7 +34,7 @@ pub(crate) use self::functions::find_pragma_column_type;
 use self::scope::{Columns, Source};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::unquote_text;
-use crate::schema::Schema;
+use crate::rewrite::old_schema::Schema;
 
 /// Bounds the stack. Anything deeper has an unknown type.
 const MAX_DEPTH: usize = 128;

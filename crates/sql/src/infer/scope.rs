@@ -13,7 +13,7 @@ use tenure_protocol::statement::{Column, TypeOid};
 use super::Analyzer;
 use super::functions::find_pragma_column_type;
 use super::lattice::Inferred;
-use crate::schema::{Relation, RelationColumn};
+use crate::rewrite::old_schema::{Relation, RelationColumn};
 use crate::types::{find_column_type, oid};
 
 /// SQLite's limit on the tables of a join.

@@ -8,7 +8,7 @@ use super::rewrite_sql;
 use crate::cursor::Cursor;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
-use crate::schema::Schema;
+use crate::rewrite::old_schema::Schema;
 use crate::types::{get_type_name, widen_type};
 
 /// Returns a CREATE TABLE with the types of `columns` and an INSERT, which together replace `sql`.

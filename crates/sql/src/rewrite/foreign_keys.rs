@@ -11,7 +11,7 @@ use crate::errors::create_unsupported_error;
 use crate::functions::{REFUSE_FUNCTION, REFUSE_VIOLATION_FUNCTION};
 use crate::lexer::Token;
 use crate::quoting::{quote_name, quote_string};
-use crate::schema::Schema;
+use crate::rewrite::old_schema::Schema;
 
 const PLACEHOLDER: &str = "CONSTRAINT tenure_placeholder CHECK (1)";
 const SCHEMA_EDIT_PREFIX: &str = "UPDATE OR ABORT ";

@@ -12,6 +12,7 @@ mod definitions;
 mod derived_table;
 mod expressions;
 mod foreign_keys;
+pub(crate) mod old_schema;
 mod statements;
 mod tables;
 
@@ -24,7 +25,7 @@ use tenure_protocol::{SqlError, SqlState};
 use crate::catalog::{self, CatalogUsage};
 use crate::cursor::Cursor;
 use crate::parameters::ParameterNumbering;
-use crate::schema::Schema;
+use crate::rewrite::old_schema::Schema;
 use crate::split::split_statements;
 use crate::translate::ParameterSource;
 

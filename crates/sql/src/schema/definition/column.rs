@@ -1,0 +1,272 @@
+//! The definition of a column.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
+use super::{Constraint, Expression, Marker, Parser, TypeName};
+use crate::errors::create_unsupported_error;
+use crate::lexer::Token;
+use crate::quoting::{quote_name, quote_string, unquote_text};
+use crate::types::Type;
+
+/// Names the `CHECK` that admits only the stored form of a column's type.
+const TYPE_CHECK_NAME: &str = "tenure_type";
+/// The sequence options that describe how rowids are generated.
+const DEFAULT_SEQUENCE_OPTIONS: [&str; 12] = [
+    "START WITH 1",
+    "START 1",
+    "INCREMENT BY 1",
+    "INCREMENT 1",
+    "MINVALUE 1",
+    "MAXVALUE 2147483647",
+    "MAXVALUE 9223372036854775807",
+    "MAXVALUE 32767",
+    "NO MINVALUE",
+    "NO MAXVALUE",
+    "NO CYCLE",
+    "CACHE 1",
+];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ColumnDefinition {
+    pub name: String,
+    pub type_name: TypeName,
+    pub data_type: Type,
+    pub is_legacy: bool,
+    /// SQLite reads `default` for the rows that were stored before the column was added.
+    pub is_added: bool,
+    /// Holds the constraint's `ON CONFLICT` clause, which may be empty.
+    pub not_null: Option<String>,
+    pub default: Option<Expression>,
+    pub identity: Option<Identity>,
+    pub generated: Option<Expression>,
+    /// The value of `generated` is stored in the row.
+    pub is_stored: bool,
+    /// A declared collation, other than that of `data_type`.
+    pub collation: Option<String>,
+}
+
+/// How the column that gets the next id was declared.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Identity {
+    /// SQLite's `INTEGER PRIMARY KEY`.
+    Rowid,
+    Serial,
+    ByDefault,
+    Always,
+}
+
+impl ColumnDefinition {
+    pub fn new(name: String, type_name: TypeName, data_type: Type) -> Self {
+        Self {
+            name,
+            type_name,
+            data_type,
+            is_legacy: false,
+            is_added: false,
+            not_null: None,
+            default: None,
+            identity: None,
+            generated: None,
+            is_stored: false,
+            collation: None,
+        }
+    }
+
+    /// Returns the condition that fails unless the column's value has the stored form of its type.
+    pub fn render_type_check(&self) -> Option<String> {
+        let is_implied = self.generated.is_some() || self.is_legacy;
+        let (name, data_type) = (quote_name(&self.name), self.data_type);
+        (!is_implied).then(|| {
+            format!(
+                "pg_check({name}, {}, {})",
+                data_type.get_oid().0,
+                data_type.get_modifier()
+            )
+        })
+    }
+}
+
+impl fmt::Display for ColumnDefinition {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&quote_name(&self.name))?;
+        if !self.is_legacy {
+            let marker = Marker {
+                type_name: Some(encode_type(self.data_type)),
+                identity: self.identity,
+                is_added: self.is_added,
+                ..Marker::default()
+            };
+            write!(formatter, " {marker}")?;
+        }
+        write!(formatter, " {}", self.type_name)?;
+        match (&self.collation, self.data_type.get_collation()) {
+            (Some(collation), _) => write!(formatter, " COLLATE {}", quote_name(collation))?,
+            (None, Some(collation)) if !self.is_legacy => {
+                write!(formatter, " COLLATE {collation}")?
+            }
+            (None, _) => {}
+        }
+        if let Some(conflict_clause) = &self.not_null {
+            write!(formatter, " NOT NULL{conflict_clause}")?;
+        }
+        if let Some(default) = &self.default {
+            write!(formatter, " DEFAULT {default}")?;
+        }
+        if let Some(expression) = &self.generated {
+            let storage = if self.is_stored { "STORED" } else { "VIRTUAL" };
+            write!(formatter, " GENERATED ALWAYS AS ({expression}) {storage}")?;
+        }
+        match self.render_type_check() {
+            Some(check) => write!(formatter, " CONSTRAINT {TYPE_CHECK_NAME} CHECK ({check})"),
+            None => Ok(()),
+        }
+    }
+}
+
+impl Parser<'_> {
+    /// Adds the column's keys and checks to `constraints`.
+    pub fn take_column(
+        &mut self,
+        constraints: &mut Vec<Constraint>,
+    ) -> Result<ColumnDefinition, SqlError> {
+        let mut column = self.take_column_name_and_type()?;
+        while self
+            .peek()
+            .is_some_and(|token| !token.is_any(&[",", ")", ";"]))
+        {
+            let name = self.take_constraint_name()?;
+            if let Some(kind) = self.take_constraint_kind(Some(&mut column))? {
+                if !self.is_stored || column.is_legacy || name != TYPE_CHECK_NAME {
+                    constraints.push(Constraint { name, kind });
+                }
+            } else if !self.accept_column_clause(&mut column)?
+                && !self.accept_deferral(constraints)?
+                && name.is_empty()
+            {
+                return Err(self.create_error());
+            }
+        }
+        Ok(column)
+    }
+
+    fn take_column_name_and_type(&mut self) -> Result<ColumnDefinition, SqlError> {
+        let name = self.take_new_name()?;
+        let marker = self.peek_marker().unwrap_or_default();
+        let mut type_name = self.take_type_name()?;
+        let data_type = match &marker.type_name {
+            Some(name) => decode_type(name)?,
+            None if self.is_stored => type_name.resolve_legacy_type(),
+            None => type_name.resolve_type()?,
+        };
+        let is_serial = !self.is_stored && type_name.find_serial_type().is_some();
+        if !self.is_stored {
+            type_name.adjust_affinity(data_type);
+        }
+        Ok(ColumnDefinition {
+            is_legacy: self.is_stored && marker.type_name.is_none(),
+            is_added: marker.is_added,
+            identity: marker.identity.or(is_serial.then_some(Identity::Serial)),
+            ..ColumnDefinition::new(name, type_name, data_type)
+        })
+    }
+
+    fn accept_column_clause(&mut self, column: &mut ColumnDefinition) -> Result<bool, SqlError> {
+        let has_value =
+            column.default.is_some() || column.identity.is_some() || column.generated.is_some();
+        let is_value =
+            (self.peek()).is_some_and(|token| token.is_any(&["DEFAULT", "GENERATED", "AS"]));
+        if has_value && is_value && !self.is_stored {
+            let message = format!(
+                "multiple default values specified for column \"{}\"",
+                column.name
+            );
+            return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
+        }
+        if self.accept("NOT NULL") {
+            column.not_null = Some(self.take_conflict_clause()?);
+        } else if self.accept("NULL") {
+            self.take_conflict_clause()?;
+        } else if self.accept("DEFAULT") {
+            column.default = Some(self.take_default()?);
+        } else if self.accept("COLLATE") {
+            let implied = column
+                .data_type
+                .get_collation()
+                .filter(|_| !column.is_legacy);
+            column.collation = self
+                .take_collation()?
+                .filter(|name| Some(&**name) != implied);
+        } else if let Some(identity) = self.take_identity()? {
+            column.identity = Some(identity);
+        } else if self.accept_any(&["GENERATED ALWAYS AS", "AS"]) {
+            column.generated = Some(self.take_parenthesized_expression()?);
+            column.is_stored = !self.accept("VIRTUAL") && self.accept("STORED");
+        } else {
+            return Ok(false);
+        }
+        Ok(true)
+    }
+
+    /// Consumes `GENERATED ... AS IDENTITY` if it comes next.
+    pub fn take_identity(&mut self) -> Result<Option<Identity>, SqlError> {
+        let identity = if self.accept("GENERATED ALWAYS AS IDENTITY") {
+            Identity::Always
+        } else if self.accept("GENERATED BY DEFAULT AS IDENTITY") {
+            Identity::ByDefault
+        } else {
+            return Ok(None);
+        };
+        let has_options = self.accept("(");
+        while has_options && !self.accept(")") {
+            if self.accept("SEQUENCE NAME") {
+                self.take_qualified_name()?;
+            } else if !self.accept_any(&DEFAULT_SEQUENCE_OPTIONS) {
+                let feature = "an identity column with sequence options";
+                return Err(create_unsupported_error(feature, "Remove the options."));
+            }
+        }
+        Ok(Some(identity))
+    }
+
+    /// Consumes the expression after `DEFAULT`, which has no delimiter of its own.
+    pub fn take_default(&mut self) -> Result<Expression, SqlError> {
+        const VALUE_KEYWORDS: [&str; 6] = [
+            "NULL",
+            "TRUE",
+            "FALSE",
+            "CURRENT_DATE",
+            "CURRENT_TIME",
+            "CURRENT_TIMESTAMP",
+        ];
+        // SQLite reads an identifier here as a string.
+        if self.is_stored
+            && let Ok(name) =
+                self.take_if(|token| token.is_name() && !token.is_any(&VALUE_KEYWORDS))
+        {
+            let sql = quote_string(&unquote_text(name.text));
+            return Ok(Expression { sql, source: None });
+        }
+        let is_end = |token: Token<'_>| {
+            token.is_any(&COLUMN_CLAUSE_KEYWORDS) || token.is_any(&[",", ")", ";"])
+        };
+        self.capture_expression(|parser| {
+            let mut depth = 0_usize;
+            loop {
+                let token = parser.take_if(|token| depth > 0 || !token.is_any(&[",", ")"]))?;
+                if token.is_any(&["(", "CASE", "ARRAY["]) {
+                    depth += 1;
+                } else if token.is_any(&[")", "END", "]"]) {
+                    depth = depth.saturating_sub(1);
+                }
+                if depth == 0 && parser.peek().is_none_or(is_end) {
+                    return Ok(());
+                }
+            }
+        })
+    }
+}

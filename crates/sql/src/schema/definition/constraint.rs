@@ -1,0 +1,317 @@
+//! Keys, checks and foreign keys. One that is written inside a column becomes a table constraint.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::SqlError;
+
+use super::{ColumnDefinition, Expression, IndexKey, Parser, TypeName, join_items, join_names};
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_name;
+use crate::schema::{MAX_NAME_LENGTH, Namespace};
+
+const NO_ACTION: &str = "NO ACTION";
+const ACTIONS: [&str; 5] = [NO_ACTION, "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"];
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Constraint {
+    /// Empty until an unnamed constraint is given its default name.
+    pub name: String,
+    pub kind: ConstraintKind,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) enum ConstraintKind {
+    Key(Key),
+    Check(Expression),
+    Foreign(ForeignKey),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum KeyKind {
+    Primary,
+    Unique,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Key {
+    pub kind: KeyKind,
+    pub columns: Vec<IndexKey>,
+    pub is_autoincrement: bool,
+    pub conflict_clause: String,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ForeignKey {
+    pub columns: Vec<String>,
+    /// The schema that the client named. It is not stored.
+    pub parent_namespace: Option<Namespace>,
+    pub parent: String,
+    /// Empty for the parent's primary key.
+    pub parent_columns: Vec<String>,
+    pub on_update: &'static str,
+    pub on_delete: &'static str,
+    pub is_deferrable: bool,
+    pub is_deferred: bool,
+}
+
+impl Constraint {
+    pub fn get_key(&self) -> Option<&Key> {
+        match &self.kind {
+            ConstraintKind::Key(key) => Some(key),
+            _ => None,
+        }
+    }
+
+    pub fn get_foreign_key(&self) -> Option<&ForeignKey> {
+        match &self.kind {
+            ConstraintKind::Foreign(key) => Some(key),
+            _ => None,
+        }
+    }
+}
+
+impl KeyKind {
+    pub fn get_keywords(self) -> &'static str {
+        match self {
+            Self::Primary => "PRIMARY KEY",
+            Self::Unique => "UNIQUE",
+        }
+    }
+}
+
+impl ForeignKey {
+    /// Returns the clauses that follow the parent's columns, each after a space.
+    pub fn render_clauses(&self) -> String {
+        let mut text = String::new();
+        for (event, action) in [("UPDATE", self.on_update), ("DELETE", self.on_delete)] {
+            if action != NO_ACTION {
+                text.extend([" ON ", event, " ", action]);
+            }
+        }
+        text.extend(self.is_deferrable.then_some(" DEFERRABLE"));
+        text.extend(self.is_deferred.then_some(" INITIALLY DEFERRED"));
+        text
+    }
+}
+
+impl fmt::Display for Constraint {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "CONSTRAINT {} ", quote_name(&self.name))?;
+        match &self.kind {
+            ConstraintKind::Key(key) => write!(
+                formatter,
+                "{} ({}{}){}",
+                key.kind.get_keywords(),
+                join_items(&key.columns),
+                if key.is_autoincrement {
+                    " AUTOINCREMENT"
+                } else {
+                    ""
+                },
+                key.conflict_clause
+            ),
+            ConstraintKind::Check(condition) => write!(formatter, "CHECK ({condition})"),
+            ConstraintKind::Foreign(key) => {
+                let (columns, parent) = (join_names(&key.columns), quote_name(&key.parent));
+                write!(formatter, "FOREIGN KEY ({columns}) REFERENCES {parent}")?;
+                if !key.parent_columns.is_empty() {
+                    write!(formatter, " ({})", join_names(&key.parent_columns))?;
+                }
+                formatter.write_str(&key.render_clauses())
+            }
+        }
+    }
+}
+
+/// Yields the names that PostgreSQL tries for an unnamed constraint or index, in its order.
+pub(crate) fn generate_names<'a>(
+    table_name: &'a str,
+    column_names: &[String],
+    label: &'a str,
+) -> impl Iterator<Item = String> + use<'a> {
+    let columns = column_names.join("_");
+    (0_usize..).map(move |number| {
+        let label = match number {
+            0 => label.to_owned(),
+            _ => format!("{label}{number}"),
+        };
+        let separator = if columns.is_empty() { "" } else { "_" };
+        let available = MAX_NAME_LENGTH - label.len() - separator.len() - 1;
+        // The longer part is shortened first.
+        let columns_length =
+            (columns.len()).min((available / 2).max(available.saturating_sub(table_name.len())));
+        let table = &table_name[..table_name.floor_char_boundary(available - columns_length)];
+        let columns = &columns[..columns.floor_char_boundary(columns_length)];
+        format!("{table}{separator}{columns}_{label}")
+    })
+}
+
+impl Parser<'_> {
+    pub fn is_at_table_constraint(&self) -> bool {
+        let keywords = ["CONSTRAINT", "PRIMARY", "UNIQUE", "CHECK", "FOREIGN"];
+        self.peek().is_some_and(|token| token.is_any(&keywords))
+            || self.is_at_phrase("EXCLUDE USING")
+            || self.is_at_phrase("EXCLUDE (")
+    }
+
+    /// Adds the constraint to `constraints`.
+    pub fn take_table_constraint(
+        &mut self,
+        constraints: &mut Vec<Constraint>,
+    ) -> Result<(), SqlError> {
+        let name = self.take_constraint_name()?;
+        match self.take_constraint_kind(None)? {
+            Some(kind) => constraints.push(Constraint { name, kind }),
+            // SQLite accepts a name that nothing follows.
+            None if self.is_stored && !name.is_empty() => {}
+            None => return Err(self.create_error()),
+        }
+        self.accept_deferral(constraints).map(drop)
+    }
+
+    /// Returns an empty name unless `CONSTRAINT` comes next.
+    pub(super) fn take_constraint_name(&mut self) -> Result<String, SqlError> {
+        match self.accept("CONSTRAINT") {
+            true => self.take_new_name(),
+            false => Ok(String::new()),
+        }
+    }
+
+    /// `column` is the column whose definition contains the constraint, if one does.
+    pub(super) fn take_constraint_kind(
+        &mut self,
+        column: Option<&mut ColumnDefinition>,
+    ) -> Result<Option<ConstraintKind>, SqlError> {
+        Ok(Some(if self.accept("PRIMARY KEY") {
+            ConstraintKind::Key(self.take_key(KeyKind::Primary, column)?)
+        } else if self.accept("UNIQUE") {
+            ConstraintKind::Key(self.take_key(KeyKind::Unique, column)?)
+        } else if self.accept("CHECK") {
+            let condition = self.take_parenthesized_expression()?;
+            self.take_conflict_clause()?;
+            self.accept("NO INHERIT");
+            ConstraintKind::Check(condition)
+        } else if column.is_none() && self.accept("FOREIGN KEY") {
+            let columns = self.take_parenthesized_list(Self::take_name)?;
+            ConstraintKind::Foreign(self.take_reference(columns)?)
+        } else if let Some(column) = column.filter(|_| self.is_at("REFERENCES")) {
+            ConstraintKind::Foreign(self.take_reference(vec![column.name.clone()])?)
+        } else if self.is_at("EXCLUDE") {
+            let hint = "Use a unique index or a trigger.";
+            return Err(create_unsupported_error("an exclusion constraint", hint));
+        } else {
+            return Ok(None);
+        }))
+    }
+
+    fn take_key(
+        &mut self,
+        kind: KeyKind,
+        column: Option<&mut ColumnDefinition>,
+    ) -> Result<Key, SqlError> {
+        self.skip_nulls_distinct()?;
+        let (columns, mut is_autoincrement);
+        if let Some(column) = column {
+            let is_descending = !self.accept("ASC") && self.accept("DESC");
+            // Unlike the equivalent table constraint, this form does not make the column the rowid.
+            if is_descending && column.type_name.is_rowid_type() {
+                column.type_name = TypeName::from_word("INT");
+            }
+            let key = IndexKey {
+                is_descending,
+                ..IndexKey::for_column(&column.name)
+            };
+            (columns, is_autoincrement) = (vec![key], false);
+        } else {
+            self.expect("(")?;
+            columns = self.take_list(Self::take_index_key)?;
+            is_autoincrement = self.accept("AUTOINCREMENT");
+            self.expect(")")?;
+        }
+        self.skip_storage_clause("INCLUDE")?;
+        self.skip_storage_clause("WITH")?;
+        let conflict_clause = self.take_conflict_clause()?;
+        is_autoincrement |= self.accept("AUTOINCREMENT");
+        Ok(Key {
+            kind,
+            columns,
+            is_autoincrement,
+            conflict_clause,
+        })
+    }
+
+    pub(super) fn skip_nulls_distinct(&mut self) -> Result<(), SqlError> {
+        if !self.accept("NULLS DISTINCT") && self.accept("NULLS NOT DISTINCT") {
+            let hint = "Use a unique index on coalesce(column, value).";
+            return Err(create_unsupported_error("NULLS NOT DISTINCT", hint));
+        }
+        Ok(())
+    }
+
+    fn take_reference(&mut self, columns: Vec<String>) -> Result<ForeignKey, SqlError> {
+        self.expect("REFERENCES")?;
+        let parent = self.take_qualified_name()?;
+        let mut key = ForeignKey {
+            columns,
+            parent_namespace: parent.namespace,
+            parent: parent.name,
+            parent_columns: self.take_optional_names()?,
+            on_update: NO_ACTION,
+            on_delete: NO_ACTION,
+            is_deferrable: false,
+            is_deferred: false,
+        };
+        loop {
+            if self.accept("ON UPDATE") {
+                key.on_update = self.take_phrase(&ACTIONS)?;
+            } else if self.accept("ON DELETE") {
+                key.on_delete = self.take_phrase(&ACTIONS)?;
+            } else if self.is_stored && self.accept("ON INSERT") {
+                self.take_phrase(&ACTIONS)?;
+            } else if self.accept("MATCH") {
+                if self.take_name()? != "simple" && key.columns.len() > 1 && !self.is_stored {
+                    let hint = "Add a CHECK that all of the columns or none of them are NULL.";
+                    return Err(create_unsupported_error("MATCH other than SIMPLE", hint));
+                }
+            } else {
+                return Ok(key);
+            }
+        }
+    }
+
+    /// Applies `DEFERRABLE` and `INITIALLY`, if they come next, to the last of `constraints`.
+    pub(super) fn accept_deferral(
+        &mut self,
+        constraints: &mut [Constraint],
+    ) -> Result<bool, SqlError> {
+        let start = self.get_consumed_end();
+        let is_forbidden = self.accept("NOT DEFERRABLE");
+        let is_deferrable = self.accept("DEFERRABLE");
+        let is_deferred = !self.accept("INITIALLY IMMEDIATE")
+            && self.accept("INITIALLY DEFERRED")
+            && !is_forbidden;
+        // SQLite applies them to the last foreign key.
+        let is_target = |constraint: &&mut Constraint| {
+            !self.is_stored || constraint.get_foreign_key().is_some()
+        };
+        match constraints
+            .iter_mut()
+            .rfind(is_target)
+            .map(|last| &mut last.kind)
+        {
+            _ if self.get_consumed_end() == start => return Ok(false),
+            Some(ConstraintKind::Foreign(key)) => {
+                key.is_deferrable = is_deferrable || is_deferred;
+                key.is_deferred = is_deferred;
+            }
+            _ if (is_deferrable || is_deferred) && !self.is_stored => {
+                let feature = "a deferrable constraint other than a foreign key";
+                return Err(create_unsupported_error(feature, "Remove DEFERRABLE."));
+            }
+            _ => {}
+        }
+        Ok(true)
+    }
+}

@@ -1,0 +1,49 @@
+//! The comments that carry, inside a stored definition, what SQLite cannot express.
+//!
+//! SQLite keeps comments through `ALTER TABLE`, `VACUUM` and `.dump`. Markers are a stored format:
+//! a field may be added, and none may change its meaning.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Identity, KeyKind};
+
+const PREFIX: &str = "/*tenure ";
+
+#[derive(Debug, Default, Serialize, Deserialize)]
+pub(super) struct Marker {
+    /// After a column's name: its PostgreSQL type.
+    #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
+    pub type_name: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub identity: Option<Identity>,
+    /// After a column's name: rows that are older than the column store no value for it.
+    #[serde(rename = "added", default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_added: bool,
+    /// After an index's name: the constraint that it implements.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub constraint: Option<KeyKind>,
+    /// After a view's name: the PostgreSQL types of its columns.
+    #[serde(rename = "types", skip_serializing_if = "Option::is_none")]
+    pub type_names: Option<Vec<String>>,
+    /// Before an expression or a query: what the client wrote.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub source: Option<String>,
+}
+
+impl Marker {
+    /// `gap` is the text between two tokens.
+    pub fn find_in(gap: &str) -> Option<Self> {
+        let (json, _) = gap.split_once(PREFIX)?.1.split_once("*/")?;
+        serde_json::from_str(json).ok()
+    }
+}
+
+impl fmt::Display for Marker {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let json = serde_json::to_string(self).map_err(|_| fmt::Error)?;
+        // Without a slash, a client's text can neither end the comment nor open another.
+        write!(formatter, "{PREFIX}{}*/", json.replace('/', "\\u002f"))
+    }
+}

@@ -1,0 +1,204 @@
+//! Names, expressions and markers: the terminals of the definition grammar.
+
+use std::ops::{Deref, DerefMut};
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::{Expression, Marker};
+use crate::cursor::Cursor;
+use crate::errors::abbreviate_text;
+use crate::lexer::Kind;
+use crate::quoting::unquote_text;
+use crate::schema::{Namespace, truncate_name};
+
+/// SQLite's limit on columns, which also bounds every other list.
+const MAX_LIST_LENGTH: usize = 2000;
+const CONFLICT_RESOLUTIONS: [&str; 5] = ["ROLLBACK", "ABORT", "FAIL", "IGNORE", "REPLACE"];
+
+#[derive(Clone)]
+pub(crate) struct Parser<'a> {
+    sql: &'a str,
+    cursor: Cursor<'a>,
+    /// The text is from `sqlite_schema`, so its names are not folded and its markers count.
+    pub(super) is_stored: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) struct QualifiedName {
+    pub namespace: Option<Namespace>,
+    pub name: String,
+}
+
+impl<'a> Deref for Parser<'a> {
+    type Target = Cursor<'a>;
+
+    fn deref(&self) -> &Cursor<'a> {
+        &self.cursor
+    }
+}
+
+impl DerefMut for Parser<'_> {
+    fn deref_mut(&mut self) -> &mut Self::Target {
+        &mut self.cursor
+    }
+}
+
+impl<'a> Parser<'a> {
+    pub fn for_client(sql: &'a str) -> Self {
+        Self {
+            is_stored: false,
+            ..Self::for_stored(sql)
+        }
+    }
+
+    pub fn for_stored(sql: &'a str) -> Self {
+        Self {
+            sql,
+            cursor: Cursor::for_single_statement(sql),
+            is_stored: true,
+        }
+    }
+
+    pub fn expect_end(&mut self) -> Result<(), SqlError> {
+        while self.accept(";") {}
+        self.cursor.expect_end()
+    }
+
+    /// Consumes the first of `phrases` that comes next, and returns it.
+    pub fn take_phrase(&mut self, phrases: &[&'static str]) -> Result<&'static str, SqlError> {
+        let phrase = phrases.iter().find(|phrase| self.accept(phrase));
+        phrase.copied().ok_or_else(|| self.create_error())
+    }
+
+    /// Consumes the name of an existing object.
+    pub fn take_name(&mut self) -> Result<String, SqlError> {
+        if !self.is_stored {
+            return self.cursor.take_name();
+        }
+        let token = self.take_if(|token| token.is_name() || token.kind == Kind::String)?;
+        Ok(unquote_text(token.text).into_owned())
+    }
+
+    /// Consumes the name that an object is given.
+    pub fn take_new_name(&mut self) -> Result<String, SqlError> {
+        let mut name = self.take_name()?;
+        if !self.is_stored {
+            name.truncate(truncate_name(&name).len());
+        }
+        Ok(name)
+    }
+
+    pub fn take_qualified_name(&mut self) -> Result<QualifiedName, SqlError> {
+        let (mut namespace, mut name) = (None, self.take_name()?);
+        if self.accept(".") {
+            namespace = Some(Namespace::from_name(&name).ok_or_else(|| {
+                let message = format!("schema \"{}\" does not exist", abbreviate_text(&name));
+                SqlError::new(SqlState::INVALID_SCHEMA_NAME, message)
+                    .with_hint("The schemas are public and pg_temp.")
+            })?);
+            name = self.take_name()?;
+        }
+        Ok(QualifiedName { namespace, name })
+    }
+
+    /// Consumes one or more items that commas separate.
+    pub fn take_list<T>(
+        &mut self,
+        mut take_item: impl FnMut(&mut Self) -> Result<T, SqlError>,
+    ) -> Result<Vec<T>, SqlError> {
+        let mut items = vec![take_item(self)?];
+        while self.accept(",") {
+            if items.len() == MAX_LIST_LENGTH && !self.is_stored {
+                let message = format!(
+                    "a list of columns, constraints, tables or actions exceeds {MAX_LIST_LENGTH} items"
+                );
+                return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+            }
+            items.push(take_item(self)?);
+        }
+        Ok(items)
+    }
+
+    pub fn take_parenthesized_list<T>(
+        &mut self,
+        take_item: impl FnMut(&mut Self) -> Result<T, SqlError>,
+    ) -> Result<Vec<T>, SqlError> {
+        self.expect("(")?;
+        let items = self.take_list(take_item)?;
+        self.expect(")").map(|()| items)
+    }
+
+    /// Consumes `(name, ...)` if a parenthesis comes next.
+    pub fn take_optional_names(&mut self) -> Result<Vec<String>, SqlError> {
+        match self.is_at("(") {
+            true => self.take_parenthesized_list(Self::take_name),
+            false => Ok(Vec::new()),
+        }
+    }
+
+    /// Returns the tokens that `consume` consumes as an expression.
+    pub fn capture_expression(
+        &mut self,
+        consume: impl FnOnce(&mut Self) -> Result<(), SqlError>,
+    ) -> Result<Expression, SqlError> {
+        let marker = self.peek_marker();
+        let start = self.peek().ok_or_else(|| self.create_error())?.start;
+        consume(self)?;
+        let sql = self.sql[start..self.get_consumed_end()].to_owned();
+        let source = match self.is_stored {
+            true => marker.and_then(|marker| marker.source),
+            false => Some(sql.clone()),
+        };
+        Ok(Expression { sql, source })
+    }
+
+    /// Consumes an expression that ends before one of `terminators`.
+    pub fn take_expression(&mut self, terminators: &[&str]) -> Result<Expression, SqlError> {
+        self.capture_expression(|parser| parser.take_until(terminators).map(drop))
+    }
+
+    pub fn take_parenthesized_expression(&mut self) -> Result<Expression, SqlError> {
+        self.expect("(")?;
+        let expression = self.take_expression(&[")"])?;
+        self.expect(")").map(|()| expression)
+    }
+
+    /// Consumes `keyword (...)` if it comes next. It only tunes PostgreSQL's storage.
+    pub fn skip_storage_clause(&mut self, keyword: &str) -> Result<(), SqlError> {
+        if self.accept(&format!("{keyword} (")) {
+            self.take_until(&[")"])?;
+            self.expect(")")?;
+        }
+        Ok(())
+    }
+
+    /// Consumes SQLite's `ON CONFLICT` clause if it comes next, and returns it after a space.
+    pub(super) fn take_conflict_clause(&mut self) -> Result<String, SqlError> {
+        Ok(match self.accept("ON CONFLICT") {
+            true => format!(" ON CONFLICT {}", self.take_phrase(&CONFLICT_RESOLUTIONS)?),
+            false => String::new(),
+        })
+    }
+
+    /// Consumes the name after `COLLATE`. Returns `None` for PostgreSQL's names of the byte order.
+    pub fn take_collation(&mut self) -> Result<Option<String>, SqlError> {
+        self.accept("pg_catalog .");
+        let name = self.take_name()?;
+        match name.to_ascii_lowercase().as_str() {
+            _ if self.is_stored => Ok(Some(name)),
+            "c" | "posix" | "default" | "ucs_basic" | "c.utf8" | "c.utf-8" => Ok(None),
+            "binary" | "nocase" | "rtrim" => Ok(Some(name.to_ascii_uppercase())),
+            _ => {
+                let message = format!("collation \"{}\" does not exist", abbreviate_text(&name));
+                Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message)
+                    .with_hint("The collations are \"C\", NOCASE and RTRIM."))
+            }
+        }
+    }
+
+    /// Returns the marker before the next token. One in a client's statement is only a comment.
+    pub(super) fn peek_marker(&self) -> Option<Marker> {
+        let end = self.peek().filter(|_| self.is_stored)?.start;
+        Marker::find_in(&self.sql[self.get_consumed_end()..end])
+    }
+}

@@ -1,0 +1,210 @@
+//! The definition of a table.
+
+use std::collections::HashSet;
+
+use tenure_protocol::SqlError;
+
+use super::{
+    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, IndexDefinition, Key,
+    KeyKind, Marker, Parser, generate_names, join_items, join_names,
+};
+use crate::errors::create_unsupported_error;
+use crate::lexer::Lexer;
+use crate::quoting::{quote_name, unquote_text};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct TableDefinition {
+    pub name: String,
+    pub is_legacy: bool,
+    pub columns: Vec<ColumnDefinition>,
+    /// In the order of the text, by which SQLite numbers the indexes of the keys.
+    pub constraints: Vec<Constraint>,
+    pub has_rowid: bool,
+    pub is_strict: bool,
+}
+
+impl TableDefinition {
+    pub fn new(name: String) -> Self {
+        Self {
+            name,
+            is_legacy: false,
+            columns: Vec::new(),
+            constraints: Vec::new(),
+            has_rowid: true,
+            is_strict: false,
+        }
+    }
+
+    /// Returns `None` for a virtual table.
+    pub fn parse_stored(sql: &str) -> Result<Option<Self>, SqlError> {
+        let mut parser = Parser::for_stored(sql);
+        if parser.accept("CREATE VIRTUAL") {
+            return Ok(None);
+        }
+        parser.expect("CREATE TABLE")?;
+        let mut table = Self::new(parser.take_name()?);
+        table.is_legacy = parser.peek_marker().is_none();
+        parser.take_table_body(&mut table)?;
+        if let Some(index) = table.find_rowid_column()
+            && table.columns[index].is_legacy
+        {
+            table.columns[index].identity = Some(Identity::Rowid);
+        }
+        let mut names: HashSet<_> = table.constraints.iter().map(|it| it.name.clone()).collect();
+        for index in 0..table.constraints.len() {
+            if table.constraints[index].name.is_empty() {
+                let name = (table.generate_constraint_names(&table.constraints[index].kind))
+                    .find(|name| names.insert(name.clone()));
+                table.constraints[index].name = name.unwrap_or_default();
+            }
+        }
+        Ok(Some(table))
+    }
+
+    /// Finds a column as SQLite does, ignoring ASCII case.
+    pub fn find_stored_column(&self, name: &str) -> Option<usize> {
+        (self.columns.iter()).position(|column| column.name.eq_ignore_ascii_case(name))
+    }
+
+    pub fn get_primary_key(&self) -> Option<&Key> {
+        let mut keys = self.constraints.iter().filter_map(Constraint::get_key);
+        keys.find(|key| key.kind == KeyKind::Primary)
+    }
+
+    /// Returns the index of the column that is the whole primary key of a rowid table.
+    pub fn find_rowid_candidate(&self) -> Option<usize> {
+        match &self.get_primary_key()?.columns[..] {
+            [key] if self.has_rowid => self.find_stored_column(key.get_column_name()?),
+            _ => None,
+        }
+    }
+
+    pub fn find_rowid_column(&self) -> Option<usize> {
+        (self.find_rowid_candidate()).filter(|index| self.columns[*index].type_name.is_rowid_type())
+    }
+
+    /// Returns the primary key and the unique constraints as indexes.
+    pub fn list_constraint_indexes(&self) -> Vec<IndexDefinition> {
+        let convert = |constraint| self.convert_to_index(constraint);
+        self.constraints.iter().filter_map(convert).collect()
+    }
+
+    /// Returns the index that implements `constraint`, if that is a key.
+    pub fn convert_to_index(&self, constraint: &Constraint) -> Option<IndexDefinition> {
+        constraint.get_key().map(|key| IndexDefinition {
+            name: constraint.name.clone(),
+            table_name: self.name.clone(),
+            is_unique: true,
+            constraint: Some(key.kind),
+            keys: key.columns.clone(),
+            ..IndexDefinition::default()
+        })
+    }
+
+    /// Returns the indexes of the columns that `sql`, in SQLite's dialect, names.
+    pub fn list_referenced_columns(&self, sql: &str) -> Vec<usize> {
+        let (mut indexes, mut tokens) = (Vec::new(), Lexer::new(sql).peekable());
+        while let Some(token) = tokens.next() {
+            if token.is_any(&["COLLATE", "AS"]) {
+                tokens.next();
+            } else if token.is_name()
+                && tokens.peek().is_none_or(|next| !next.matches_text("("))
+                && let Some(index) = self.find_stored_column(&unquote_text(token.text))
+                // Generated text quotes every column, so a bare word in it is a keyword.
+                && (self.columns[index].is_legacy || token.text.starts_with('"'))
+                && !indexes.contains(&index)
+            {
+                indexes.push(index);
+            }
+        }
+        indexes
+    }
+
+    pub fn list_constraint_columns(&self, kind: &ConstraintKind) -> Vec<usize> {
+        match kind {
+            ConstraintKind::Key(key) => self.list_referenced_columns(&join_items(&key.columns)),
+            ConstraintKind::Check(condition) => self.list_referenced_columns(&condition.sql),
+            ConstraintKind::Foreign(key) => self.list_referenced_columns(&join_names(&key.columns)),
+        }
+    }
+
+    pub fn generate_constraint_names(
+        &self,
+        kind: &ConstraintKind,
+    ) -> impl Iterator<Item = String> + use<'_> {
+        let indexes = self.list_constraint_columns(kind);
+        let (label, indexes) = match kind {
+            ConstraintKind::Key(key) if key.kind == KeyKind::Primary => ("pkey", &[][..]),
+            ConstraintKind::Key(_) => ("key", &indexes[..]),
+            ConstraintKind::Check(_) if indexes.len() == 1 => ("check", &indexes[..]),
+            ConstraintKind::Check(_) => ("check", &[][..]),
+            ConstraintKind::Foreign(_) => ("fkey", &indexes[..]),
+        };
+        let names = indexes
+            .iter()
+            .map(|index| self.columns[*index].name.clone());
+        generate_names(&self.name, &Vec::from_iter(names), label)
+    }
+
+    /// Yields the checks and the expressions of the generated columns.
+    pub fn iter_expressions_mut(&mut self) -> impl Iterator<Item = &mut Expression> {
+        let checks =
+            (self.constraints.iter_mut()).filter_map(|constraint| match &mut constraint.kind {
+                ConstraintKind::Check(condition) => Some(condition),
+                _ => None,
+            });
+        checks.chain(
+            self.columns
+                .iter_mut()
+                .flat_map(|column| &mut column.generated),
+        )
+    }
+
+    /// `qualifier` is empty, or a schema's name and a dot.
+    pub fn render_statement(&self, qualifier: &str) -> String {
+        let columns = self.columns.iter().map(ToString::to_string);
+        let items = columns.chain(self.constraints.iter().map(ToString::to_string));
+        let marker = (!self.is_legacy).then(|| format!("{} ", Marker::default()));
+        let options = match (self.is_strict, self.has_rowid) {
+            (false, true) => "",
+            (false, false) => " WITHOUT ROWID",
+            (true, true) => " STRICT",
+            (true, false) => " STRICT, WITHOUT ROWID",
+        };
+        format!(
+            "CREATE TABLE {qualifier}{} {}(\n  {}\n){options}",
+            quote_name(&self.name),
+            marker.unwrap_or_default(),
+            Vec::from_iter(items).join(",\n  ")
+        )
+    }
+}
+
+impl Parser<'_> {
+    /// Consumes the columns, the constraints and SQLite's table options into `table`.
+    pub fn take_table_body(&mut self, table: &mut TableDefinition) -> Result<(), SqlError> {
+        self.take_parenthesized_list(|parser| {
+            if parser.is_at("LIKE") && !parser.is_stored {
+                return Err(create_unsupported_error(
+                    "CREATE TABLE (LIKE ...)",
+                    "List the columns.",
+                ));
+            } else if !parser.is_at_table_constraint() {
+                table
+                    .columns
+                    .push(parser.take_column(&mut table.constraints)?);
+            }
+            // SQLite needs no comma between table constraints.
+            while parser.is_at_table_constraint() {
+                parser.take_table_constraint(&mut table.constraints)?;
+            }
+            Ok(())
+        })?;
+        self.take_list(|parser| {
+            table.is_strict |= parser.accept("STRICT");
+            table.has_rowid &= !parser.accept("WITHOUT ROWID");
+            Ok(())
+        })?;
+        Ok(())
+    }
+}

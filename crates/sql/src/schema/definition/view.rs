@@ -1,0 +1,52 @@
+//! The definition of a view.
+
+use tenure_protocol::SqlError;
+
+use super::type_name::{decode_type, encode_type};
+use super::{Expression, Marker, Parser, join_names};
+use crate::quoting::quote_name;
+use crate::types::Type;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct ViewDefinition {
+    pub name: String,
+    /// A legacy view may have none.
+    pub column_names: Vec<String>,
+    /// `None` for a legacy view.
+    pub column_types: Option<Vec<Type>>,
+    pub query: Expression,
+}
+
+impl ViewDefinition {
+    pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
+        let mut parser = Parser::for_stored(sql);
+        parser.expect("CREATE VIEW")?;
+        let name = parser.take_name()?;
+        let type_names = parser.peek_marker().and_then(|marker| marker.type_names);
+        let decode_types =
+            |names: Vec<String>| names.iter().map(|name| decode_type(name)).collect();
+        let column_names = parser.take_optional_names()?;
+        parser.expect("AS")?;
+        Ok(Self {
+            name,
+            column_names,
+            column_types: type_names.map(decode_types).transpose()?,
+            query: parser.take_expression(&[";"])?,
+        })
+    }
+
+    /// `qualifier` is empty, or a schema's name and a dot.
+    pub fn render_statement(&self, qualifier: &str) -> String {
+        let encode_types = |types: &Vec<Type>| types.iter().copied().map(encode_type).collect();
+        let marker = Marker {
+            type_names: self.column_types.as_ref().map(encode_types),
+            ..Marker::default()
+        };
+        format!(
+            "CREATE VIEW {qualifier}{} {marker} ({}) AS {}",
+            quote_name(&self.name),
+            join_names(&self.column_names),
+            self.query
+        )
+    }
+}

@@ -1,0 +1,109 @@
+//! Builds relations from the rows of `sqlite_schema`.
+
+use std::sync::Arc;
+
+use tenure_protocol::SqlError;
+
+use super::definition::{IndexDefinition, TableDefinition, ViewDefinition};
+use super::{
+    Column, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject, get_text,
+};
+use crate::types::Type;
+use crate::value::Value;
+
+impl Schema<'_> {
+    /// Returns the relations that SQLite knows as `name`, the temp one first.
+    pub(super) fn load_relations(&self, name: &str) -> Result<Vec<Arc<Relation>>, SqlError> {
+        let objects = self.list_objects("tbl_name = ?1 COLLATE NOCASE", &[name])?;
+        let has_triggers = (objects.iter()).any(|object| object.kind == ObjectKind::Trigger);
+        let mut relations = Vec::new();
+        for object in &objects {
+            let relation = match object.kind {
+                ObjectKind::Table => self.load_table(object, &objects)?,
+                ObjectKind::View => self.load_view(object)?,
+                ObjectKind::Index | ObjectKind::Trigger => continue,
+            };
+            relations.push(Arc::new(Relation {
+                has_triggers,
+                ..relation
+            }));
+        }
+        if relations.is_empty() {
+            // `sqlite_schema` and the table-valued functions have no row.
+            let (namespace, kind) = match name.strip_prefix("sqlite_") {
+                Some("temp_schema" | "temp_master") => (Namespace::Temp, RelationKind::Table),
+                Some(_) => (Namespace::Main, RelationKind::Table),
+                None => (Namespace::Main, RelationKind::Virtual),
+            };
+            let relation = self.load_from_pragma(namespace, name, kind)?;
+            let temp_alias = matches!(name, "sqlite_schema" | "sqlite_master").then(|| Relation {
+                namespace: Namespace::Temp,
+                ..relation.clone()
+            });
+            relations.extend((!relation.columns.is_empty()).then(|| Arc::new(relation)));
+            relations.extend(temp_alias.map(Arc::new));
+        }
+        Ok(relations)
+    }
+
+    fn load_table(
+        &self,
+        object: &StoredObject,
+        related_objects: &[StoredObject],
+    ) -> Result<Relation, SqlError> {
+        let Some(table) = TableDefinition::parse_stored(&object.sql)? else {
+            return self.load_from_pragma(object.namespace, &object.name, RelationKind::Virtual);
+        };
+        let indexes: Vec<_> = (related_objects.iter())
+            .filter(|index| index.kind == ObjectKind::Index && index.namespace == object.namespace)
+            .map(|index| IndexDefinition::parse_stored(&index.sql))
+            .collect::<Result<_, _>>()?;
+        Ok(Relation::from_table(object.namespace, &table, &indexes))
+    }
+
+    fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {
+        let view = ViewDefinition::parse_stored(&object.sql)?;
+        let kind = RelationKind::View {
+            query_sql: view.query.sql,
+        };
+        let Some(types) = view.column_types else {
+            return self.load_from_pragma(object.namespace, &object.name, kind);
+        };
+        let columns = view.column_names.into_iter().zip(types);
+        let columns = columns.map(|(name, data_type)| Column::new(name, data_type));
+        Ok(Relation::new(
+            object.namespace,
+            &object.name,
+            kind,
+            columns.collect(),
+        ))
+    }
+
+    fn load_from_pragma(
+        &self,
+        namespace: Namespace,
+        name: &str,
+        kind: RelationKind,
+    ) -> Result<Relation, SqlError> {
+        let sql = "SELECT name, type, hidden FROM pragma_table_xinfo(?1, ?2)";
+        let rows = self.query_rows(sql, &[name, namespace.get_sqlite_name()])?;
+        let create_column = |row: &Row| Column {
+            is_legacy: true,
+            is_hidden: row[2] == Value::Integer(1),
+            ..Column::new(
+                get_text(&row[0]),
+                Type::from_legacy_declaration(get_text(&row[1])),
+            )
+        };
+        Ok(Relation {
+            is_legacy: true,
+            has_rowid: !matches!(kind, RelationKind::View { .. }),
+            ..Relation::new(
+                namespace,
+                name,
+                kind,
+                rows.iter().map(create_column).collect(),
+            )
+        })
+    }
+}

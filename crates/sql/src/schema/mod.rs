@@ -1,0 +1,205 @@
+//! A database's tables and views, as name and type resolution sees them.
+//!
+//! `sqlite_schema` is the only store. What SQLite cannot express, such as a column's PostgreSQL type,
+//! is in a marker comment inside the stored definition. An object without a marker is *legacy*: it
+//! comes from Tenure 0.1.0 or from a foreign file, and keeps the types and names that it had there.
+
+pub(crate) mod definition;
+mod load;
+mod relation;
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use tenure_protocol::SqlError;
+
+pub use self::relation::{Column, Generation, Relation, RelationKind, UniqueKey};
+use crate::value::Value;
+
+/// PostgreSQL truncates a longer identifier.
+pub(crate) const MAX_NAME_LENGTH: usize = 63;
+
+/// The SQLite connection whose schema is read.
+pub trait SchemaSource {
+    /// Runs a read-only query in SQLite's dialect.
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
+
+    /// Returning `false` avoids the query that would open the temp database.
+    fn has_temp_database(&self) -> bool {
+        true
+    }
+}
+
+pub type Row = Vec<Value<'static>>;
+
+/// The relations that were found since the schema last changed, by lowercase name.
+#[derive(Default)]
+pub struct SchemaCache(RefCell<HashMap<String, Vec<Arc<Relation>>>>);
+
+#[derive(Clone, Copy)]
+pub struct Schema<'a> {
+    source: &'a dyn SchemaSource,
+    cache: &'a SchemaCache,
+    searches_temp: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Namespace {
+    Main,
+    Temp,
+}
+
+impl Namespace {
+    /// Accepts PostgreSQL's and SQLite's schema names.
+    pub fn from_name(name: &str) -> Option<Self> {
+        match name {
+            "public" | "main" => Some(Self::Main),
+            "pg_temp" | "temp" => Some(Self::Temp),
+            _ => None,
+        }
+    }
+
+    pub fn get_sqlite_name(self) -> &'static str {
+        match self {
+            Self::Main => "main",
+            Self::Temp => "temp",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum ObjectKind {
+    Table,
+    Index,
+    View,
+    Trigger,
+}
+
+impl ObjectKind {
+    pub(crate) const ALL: [Self; 4] = [Self::Table, Self::Index, Self::View, Self::Trigger];
+
+    /// Returns the value of `sqlite_schema.type`.
+    pub fn get_name(self) -> &'static str {
+        match self {
+            Self::Table => "table",
+            Self::Index => "index",
+            Self::View => "view",
+            Self::Trigger => "trigger",
+        }
+    }
+}
+
+/// A row of `sqlite_schema` that has a definition.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct StoredObject {
+    pub namespace: Namespace,
+    pub kind: ObjectKind,
+    pub name: String,
+    /// The relation of an index or trigger, and otherwise `name`.
+    pub table_name: String,
+    pub sql: String,
+}
+
+impl<'a> Schema<'a> {
+    pub fn new(source: &'a dyn SchemaSource, cache: &'a SchemaCache) -> Self {
+        Self {
+            source,
+            cache,
+            searches_temp: true,
+        }
+    }
+
+    /// Returns the schema as the triggers and views of the main database see it.
+    #[must_use]
+    pub fn without_temp(self) -> Self {
+        Self {
+            searches_temp: false,
+            ..self
+        }
+    }
+
+    /// `name` is in lower case unless it was quoted. Without `namespace`, temp relations come first.
+    pub fn find_relation(
+        &self,
+        namespace: Option<Namespace>,
+        name: &str,
+    ) -> Result<Option<Arc<Relation>>, SqlError> {
+        let namespace = namespace.or((!self.searches_temp).then_some(Namespace::Main));
+        let select = |candidates: &[Arc<Relation>]| {
+            let is_match = |relation: &&Arc<Relation>| {
+                namespace.is_none_or(|namespace| namespace == relation.namespace)
+                    && matches_name(&relation.name, relation.is_legacy, name)
+            };
+            candidates.iter().find(is_match).cloned()
+        };
+        let key = name.to_ascii_lowercase();
+        if let Some(candidates) = self.cache.0.borrow().get(&key) {
+            return Ok(select(candidates));
+        }
+        let candidates = self.load_relations(&key)?;
+        if candidates.is_empty() {
+            return match name.len() > MAX_NAME_LENGTH {
+                true => self.find_relation(namespace, truncate_name(name)),
+                false => Ok(None),
+            };
+        }
+        let relation = select(&candidates);
+        self.cache.0.borrow_mut().insert(key, candidates);
+        Ok(relation)
+    }
+
+    /// Returns the objects whose rows in `sqlite_schema` satisfy `condition`: first those of the temp
+    /// database, each in the order of their creation.
+    pub fn list_objects(
+        &self,
+        condition: &str,
+        parameters: &[&str],
+    ) -> Result<Vec<StoredObject>, SqlError> {
+        let mut objects = Vec::new();
+        let temp = self.source.has_temp_database().then_some(Namespace::Temp);
+        for namespace in temp.into_iter().chain([Namespace::Main]) {
+            let sql = format!(
+                "SELECT type, name, tbl_name, sql FROM {}.sqlite_schema \
+                 WHERE ({condition}) AND sql IS NOT NULL ORDER BY rowid",
+                namespace.get_sqlite_name()
+            );
+            for row in self.query_rows(&sql, parameters)? {
+                let mut kinds = ObjectKind::ALL.into_iter();
+                let kind =
+                    kinds.find(|kind| kind.get_name().eq_ignore_ascii_case(get_text(&row[0])));
+                objects.extend(kind.map(|kind| StoredObject {
+                    namespace,
+                    kind,
+                    name: get_text(&row[1]).to_owned(),
+                    table_name: get_text(&row[2]).to_owned(),
+                    sql: get_text(&row[3]).to_owned(),
+                }));
+            }
+        }
+        Ok(objects)
+    }
+
+    pub(crate) fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        self.source.query_rows(sql, parameters)
+    }
+}
+
+fn get_text<'a>(value: &'a Value<'_>) -> &'a str {
+    match value {
+        Value::Text(text) => text,
+        _ => "",
+    }
+}
+
+pub(crate) fn truncate_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(MAX_NAME_LENGTH)]
+}
+
+/// Returns whether a statement's `name` denotes the object that is stored as `stored_name`.
+pub(crate) fn matches_name(stored_name: &str, is_legacy: bool, name: &str) -> bool {
+    match is_legacy {
+        true => stored_name.eq_ignore_ascii_case(name),
+        false => stored_name == truncate_name(name),
+    }
+}

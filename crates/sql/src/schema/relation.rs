@@ -1,0 +1,162 @@
+//! A table or view with its columns and keys.
+
+use super::definition::{Identity, IndexDefinition, KeyKind, TableDefinition};
+use super::{Namespace, matches_name};
+use crate::types::Type;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Relation {
+    pub namespace: Namespace,
+    pub name: String,
+    pub kind: RelationKind,
+    pub is_legacy: bool,
+    pub columns: Vec<Column>,
+    pub unique_keys: Vec<UniqueKey>,
+    pub has_rowid: bool,
+    pub has_triggers: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum RelationKind {
+    Table,
+    /// A virtual table, or a table-valued function whose hidden columns are its arguments.
+    Virtual,
+    View {
+        /// In SQLite's dialect.
+        query_sql: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Column {
+    pub name: String,
+    pub data_type: Type,
+    /// A column that is added to a legacy table is not legacy itself.
+    pub is_legacy: bool,
+    pub is_not_null: bool,
+    /// An operand in SQLite's dialect.
+    pub default_sql: Option<String>,
+    pub generation: Generation,
+    /// SQLite replaces NULL in this column with the next rowid, whatever `generation` is.
+    pub is_rowid: bool,
+    /// `*` omits it.
+    pub is_hidden: bool,
+    /// A declared collation, other than that of `data_type`.
+    pub collation: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Generation {
+    None,
+    /// `GENERATED ALWAYS AS (expression)`.
+    Computed,
+    /// The next id is used if an `INSERT` omits the column.
+    ByDefault,
+    /// `GENERATED ALWAYS AS IDENTITY`.
+    Always,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct UniqueKey {
+    pub name: String,
+    pub is_primary: bool,
+    /// Empty for a partial index and for one with an expression.
+    pub column_indexes: Vec<usize>,
+    /// What follows `ON CONFLICT` to name this key in SQLite.
+    pub target_sql: String,
+}
+
+impl Column {
+    /// Returns a nullable column without a default.
+    pub fn new(name: impl Into<String>, data_type: Type) -> Self {
+        Self {
+            name: name.into(),
+            data_type,
+            is_legacy: false,
+            is_not_null: false,
+            default_sql: None,
+            generation: Generation::None,
+            is_rowid: false,
+            is_hidden: false,
+            collation: None,
+        }
+    }
+
+    pub fn matches_name(&self, name: &str) -> bool {
+        matches_name(&self.name, self.is_legacy, name)
+    }
+}
+
+impl Relation {
+    /// Returns a relation without keys, rowid or triggers.
+    pub fn new(namespace: Namespace, name: &str, kind: RelationKind, columns: Vec<Column>) -> Self {
+        Self {
+            namespace,
+            name: name.to_owned(),
+            kind,
+            is_legacy: false,
+            columns,
+            unique_keys: Vec::new(),
+            has_rowid: false,
+            has_triggers: false,
+        }
+    }
+
+    pub(crate) fn from_table(
+        namespace: Namespace,
+        table: &TableDefinition,
+        indexes: &[IndexDefinition],
+    ) -> Self {
+        let create_key = |index: &IndexDefinition| UniqueKey {
+            name: index.name.clone(),
+            is_primary: index.constraint == Some(KeyKind::Primary),
+            column_indexes: index.find_key_columns(table).unwrap_or_default(),
+            target_sql: index.render_target(),
+        };
+        let constraint_indexes = table.list_constraint_indexes();
+        let indexes = constraint_indexes.iter().chain(indexes);
+        Self {
+            is_legacy: table.is_legacy,
+            unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
+            has_rowid: table.has_rowid,
+            ..Self::new(
+                namespace,
+                &table.name,
+                RelationKind::Table,
+                list_columns(table),
+            )
+        }
+    }
+
+    pub fn find_column(&self, name: &str) -> Option<usize> {
+        (self.columns.iter()).position(|column| column.matches_name(name))
+    }
+
+    pub fn get_primary_key(&self) -> Option<&UniqueKey> {
+        self.unique_keys.iter().find(|key| key.is_primary)
+    }
+}
+
+fn list_columns(table: &TableDefinition) -> Vec<Column> {
+    let rowid_index = table.find_rowid_column();
+    let columns = table.columns.iter().enumerate().map(|(index, column)| {
+        let is_rowid = rowid_index == Some(index);
+        Column {
+            is_legacy: column.is_legacy,
+            is_not_null: is_rowid || column.not_null.is_some(),
+            default_sql: (column.default.as_ref())
+                .filter(|_| !is_rowid)
+                .map(|default| default.sql.clone()),
+            generation: match column.identity {
+                _ if column.generated.is_some() => Generation::Computed,
+                Some(Identity::Always) => Generation::Always,
+                Some(_) => Generation::ByDefault,
+                None => Generation::None,
+            },
+            is_rowid,
+            collation: column.collation.clone(),
+            ..Column::new(&column.name, column.data_type)
+        }
+    });
+    columns.collect()
+}
