@@ -49,7 +49,7 @@ struct Run {
 
 impl Run {
     async fn start(seed: u64) -> Self {
-        tenure_engine::initialize_sqlite();
+        tenure_engine::initialize_sqlite().unwrap();
         let cluster = TestCluster::start(&["--gateways", "2", "--compute", "small=4"]).await;
         let options = json!({ "session_state": "migrate", "autoscale": false });
         let mut run = Self {
@@ -147,9 +147,9 @@ impl Run {
     }
 
     async fn compare_contents(&mut self) {
-        let query = "SELECT name FROM sqlite_schema WHERE type = 'table'";
+        let query = oracle::TABLE_QUERY;
         let tables = run_query(&self.reference, query).unwrap().into_iter();
-        let queries = tables.map(|table| format!("SELECT * FROM {table} ORDER BY id"));
+        let queries = tables.map(|table| format!("SELECT * FROM {table} ORDER BY 1"));
         let other_queries = [query.to_owned(), "PRAGMA integrity_check".to_owned()];
         self.run_transaction(queries.chain(other_queries).collect())
             .await;
@@ -225,7 +225,7 @@ async fn cluster_matches_plain_sqlite_through_handoffs_and_restarts() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "SELECT * FROM t1 ORDER BY id")]
+#[should_panic(expected = "SELECT * FROM t1 ORDER BY 1")]
 async fn comparison_finds_one_lost_update() {
     let mut run = Run::start(0).await;
     run_query(&run.reference, "UPDATE t1 SET value = 0 WHERE id = 400").unwrap();

@@ -24,7 +24,6 @@ const STATES: &[(&str, &str, &str, &str)] = &[
     ("CREATE TEMP TRIGGER refuse BEFORE UPDATE ON main.items BEGIN SELECT RAISE(ABORT, 'no'); END", "UPDATE items SET n = n RETURNING 1", "P0001", "1"),
     ("PRAGMA foreign_keys = OFF", "BEGIN; INSERT INTO orders VALUES (99) RETURNING 1; ROLLBACK", "1", "23503"),
     ("PRAGMA query_only = ON", "UPDATE items SET n = n RETURNING 1", "25006", "1"),
-    ("PRAGMA case_sensitive_like = ON", "SELECT 'a' LIKE 'A'", "f", "t"),
     ("PRAGMA reverse_unordered_selects = ON", "SELECT id FROM items NOT INDEXED", "2", "1"),
     ("PRAGMA recursive_triggers = ON", "PRAGMA recursive_triggers", "1", "0"),
     ("PRAGMA legacy_alter_table = ON", "PRAGMA legacy_alter_table", "1", "0"),

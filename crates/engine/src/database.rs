@@ -68,7 +68,7 @@ impl Database {
         image: StartupImage,
         storage: Rc<dyn Storage>,
     ) -> Result<Self, EngineError> {
-        initialize_sqlite();
+        initialize_sqlite()?;
         let cache = PageCache::new(image.lsn, image.page_count, &config);
         let store = Rc::new(PageStore::new(cache, storage));
         let database = Self {

@@ -47,7 +47,7 @@ pub struct Completion {
     pub resume_step: Option<usize>,
 }
 
-/// Pages or records from another node that do not fit this database, which they leave unchanged.
+/// A failure outside any request. It leaves the database unchanged.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum EngineError {
     #[error(transparent)]
@@ -60,4 +60,10 @@ pub enum EngineError {
     },
     #[error("cannot skip from LSN {head_lsn} back to LSN {lsn}")]
     BackwardSkip { head_lsn: Lsn, lsn: Lsn },
+    #[error(
+        "SQLITE_CONFIG_{option} failed with code {code}: SQLite must be thread-safe, and unused before the engine configures it"
+    )]
+    SqliteConfiguration { option: &'static str, code: i32 },
+    #[error("SQLite must be built without SQLITE_ENABLE_MEMORY_MANAGEMENT")]
+    SharedPageCache,
 }

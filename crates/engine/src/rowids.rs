@@ -9,8 +9,9 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_protocol::{Lsn, SessionId};
+use tenure_protocol::{Lsn, SessionId, SqlError};
 
+use crate::request::create_conflict_error;
 use crate::row_locks::TableKey;
 
 #[derive(Default)]
@@ -77,6 +78,15 @@ impl RowidSource {
             false => self.sequence.last_rowid.get(),
         };
         (largest_rowid.max(reserved_rowid).max(self.last_rowid)).checked_add(1)
+    }
+
+    /// Fails in a replay whose statement now has a key at or above the recorded `rowid`.
+    pub fn reserve_generated_rowid(&mut self, rowid: i64) -> Result<(), SqlError> {
+        if rowid <= self.last_rowid {
+            return Err(create_conflict_error());
+        }
+        self.reserve_rowid(rowid);
+        Ok(())
     }
 
     pub fn reserve_rowid(&mut self, rowid: i64) {

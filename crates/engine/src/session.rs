@@ -67,20 +67,10 @@ impl Session {
             .transaction
             .take()
             .is_some_and(|transaction| transaction.has_schema_change);
-        if let Some(connection) = &mut self.connection {
-            if has_schema_change {
-                connection.clear_plans();
-            }
-            // A rollback reads only memory. Should it fail, closing the connection completes it, and
-            // the session's next request is refused if it had temp objects.
-            if !connection.handle.is_autocommit()
-                && connection.handle.execute_cached("ROLLBACK").is_err()
-            {
-                self.connection = None;
-                self.temp_objects = None;
-            }
+        if let Some(connection) = self.connection.as_mut().filter(|_| has_schema_change) {
+            connection.clear_plans();
         }
-        self.release_connection(shared);
+        self.reset_connection(shared);
         self.write_guard = None;
         self.exclusion_guard = None;
     }
@@ -88,13 +78,22 @@ impl Session {
     /// Releases the snapshot and the connection, unless a transaction or temp objects need them. No
     /// autocommit statement may be running.
     pub fn release_connection(&mut self, shared: &Shared) {
-        let Some(mut connection) = self
-            .connection
-            .take_if(|connection| connection.handle.is_autocommit())
-        else {
+        if (self.connection.as_ref()).is_some_and(|connection| connection.handle.is_autocommit()) {
+            self.reset_connection(shared);
+        }
+    }
+
+    /// Rolls back SQLite's transaction, and gives up the connection unless temp objects need it.
+    fn reset_connection(&mut self, shared: &Shared) {
+        let Some(mut connection) = self.connection.take() else {
             return;
         };
-        connection.view.close();
+        // Closing the connection completes the rollback, and the session's next request is refused if
+        // it had temp objects.
+        if connection.release_snapshot().is_err() {
+            self.temp_objects = None;
+            return;
+        }
         if std::mem::take(&mut connection.temp.is_changed) {
             self.temp_objects = connection
                 .temp

@@ -133,6 +133,11 @@ impl Trace {
         });
     }
 
+    /// Returns the rowids that an earlier execution of the step generated.
+    pub fn list_recorded_rowids(&self) -> Vec<i64> {
+        (self.update(|footprint, _| footprint.inputs.rowids.clone())).unwrap_or_default()
+    }
+
     /// Returns the recorded rowid, or else records and returns `next_rowid`.
     pub fn exchange_rowid(&self, next_rowid: i64) -> i64 {
         let recorded_rowid = self.update(|footprint, _| {

@@ -117,6 +117,15 @@ impl RowidTable {
         }
     }
 
+    /// Returns a query for the row whose rowid is the parameter.
+    pub fn format_rowid_probe(&self) -> String {
+        let (table, column) = (
+            quote_name(&self.name),
+            quote_name(&self.column_names[self.rowid_index]),
+        );
+        format!("SELECT 1 FROM main.{table} WHERE {column} = ?1")
+    }
+
     fn format_largest_rowid(&self) -> String {
         let largest_rowid = format!(
             "ifnull((SELECT max({}) FROM main.{}), 0)",

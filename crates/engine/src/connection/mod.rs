@@ -77,6 +77,7 @@ impl Connection {
         task: &Task,
         function: impl FnOnce(&mut Self) -> Result<T, SqlError>,
     ) -> Result<T, SqlError> {
+        self.view.check_base()?;
         coroutine::run(task, || {
             let result = function(self);
             if task.is_committing() {
@@ -85,6 +86,27 @@ impl Connection {
             result
         })
         .await
+    }
+
+    /// Rolls back SQLite's transaction, if it has one, and releases the snapshot. No statement may be
+    /// running. After a failure the connection must be closed.
+    pub fn release_snapshot(&mut self) -> Result<(), SqlError> {
+        // A rollback reads only memory.
+        if !self.handle.is_autocommit() {
+            self.handle.execute_cached("ROLLBACK")?;
+        }
+        // If a virtual table has a blob open during a rollback, SQLite keeps its read transaction
+        // until the next one ends.
+        if self.view.is_locked() {
+            self.handle.execute_cached("BEGIN")?;
+            self.handle.execute_cached("ROLLBACK")?;
+        }
+        if self.view.is_locked() {
+            let message = "SQLite holds a snapshot after the end of its transaction";
+            return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
+        }
+        self.view.close();
+        Ok(())
     }
 
     pub async fn prepare_plan(
@@ -113,6 +135,9 @@ impl Connection {
             .run(task, |connection| {
                 connection.synchronize(pragmas)?;
                 let plan = connection.create_plan(sql, parameter_types)?;
+                if plan.effects.checks_integrity {
+                    connection.refresh_full_text_indexes()?;
+                }
                 // After a failed page read, `plan` may lack the types of its columns.
                 if let Some(template) = template.as_ref().filter(|_| !task.has_failure()) {
                     connection.record_template(template, &plan);
@@ -149,6 +174,21 @@ impl Connection {
             self.pragmas = pragmas;
         }
         Ok(())
+    }
+
+    /// FTS5 caches the list of its segments. A query revalidates that list, but an integrity check
+    /// does not.
+    fn refresh_full_text_indexes(&self) -> Result<(), SqlError> {
+        const SQL: &str = "SELECT format('SELECT 1 FROM main.\"%w\" WHERE rowid = 0', name) \
+             FROM main.sqlite_schema WHERE rootpage = 0 AND type = 'table' AND instr(lower(sql), 'fts5')";
+        self.handle.run_trusted(|connection| {
+            let mut statement = connection.prepare(SQL)?;
+            for query in statement.query_map([], |row| row.get::<_, String>(0))? {
+                // The check itself reports a table that cannot be read.
+                let _ = (connection.prepare(&query?)).and_then(|mut query| query.exists([]));
+            }
+            Ok(())
+        })
     }
 
     fn create_plan(&self, sql: &[u8], parameter_types: &[TypeOid]) -> Result<Rc<Plan>, SqlError> {

@@ -96,7 +96,10 @@ impl Plan {
 
     /// SQLite computes the result of many PRAGMAs when it compiles them.
     pub(super) fn is_reusable(&self) -> bool {
-        !self.effects.has_pragma && !self.effects.changes_schema && !self.is_running.get()
+        !self.effects.has_pragma
+            && !self.effects.checks_integrity
+            && !self.effects.changes_schema
+            && !self.is_running.get()
     }
 }
 

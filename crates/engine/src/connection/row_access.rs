@@ -1,16 +1,17 @@
 //! Which rows a plan touches, as concurrency control needs to know. Each fact is derived at its first
 //! use, so a statement that meets no other transaction pays for none.
 
-use std::cell::OnceCell;
+use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Execution;
-use tenure_sql::{Insert, TableFilter, has_subquery};
+use tenure_sql::{Insert, TableFilter, Value, has_subquery};
 
 use super::schema::RowidKind;
 use super::{Connection, Plan, RunningPlan};
 use crate::row_locks::{RowKey, TableKey};
+use crate::sqlite::{Statement, StepResult};
 use crate::task::Task;
 
 /// The instructions with which SQLite moves on to another row.
@@ -22,6 +23,8 @@ pub(super) struct RowAccess {
     insert_target: OnceCell<Option<InsertTarget>>,
     /// The same insert, with its rowids from a sequence.
     reserving_plan: OnceCell<Option<Rc<Plan>>>,
+    /// A query for one rowid of the insert's table.
+    rowid_probe: OnceCell<Option<Rc<RefCell<Statement>>>>,
     /// For a query by a unique key: its table, and a query for the rowid that it finds.
     lookup: OnceCell<Option<(TableKey, Rc<Plan>)>>,
 }
@@ -80,6 +83,40 @@ impl Connection {
             connection.compile_variant(plan, &sql)
         };
         (self.derive_once(task, &plan.row_access.reserving_plan, compile)).await
+    }
+
+    /// Returns whether the table of an insert may have a row with one of `rowids`.
+    pub async fn contains_any_rowid(
+        &mut self,
+        task: &Task,
+        plan: &Plan,
+        target: &InsertTarget,
+        rowids: &[i64],
+    ) -> Result<bool, SqlError> {
+        let (RowidKind::Reservable(table), [_, ..]) = (&target.rowid_kind, rowids) else {
+            return Ok(false);
+        };
+        let compile = |connection: &Self| {
+            let result = (connection.handle).prepare_client_statement(&table.format_rowid_probe());
+            Some(Rc::new(RefCell::new(result.ok()?.0?)))
+        };
+        let Some(probe) = (self.derive_once(task, &plan.row_access.rowid_probe, compile)).await?
+        else {
+            return Ok(true);
+        };
+        let find_row = |_: &mut Self| {
+            let mut statement = probe.borrow_mut();
+            for rowid in rowids {
+                statement.bind_parameter(0, &Value::Integer(*rowid))?;
+                let result = statement.step();
+                statement.reset();
+                if result? != StepResult::Done {
+                    return Ok(true);
+                }
+            }
+            Ok(false)
+        };
+        self.run(task, find_row).await
     }
 
     /// Returns the row that a query reads, if a unique key limits it to one and that row exists.

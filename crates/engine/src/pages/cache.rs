@@ -7,9 +7,9 @@
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use rustc_hash::FxBuildHasher;
-use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record, RecordError};
+use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::header::{HEADER_PAGE, has_schema_change};
 use super::history::History;
@@ -26,6 +26,22 @@ pub struct Version {
     pub page_count: u32,
     /// The last record that may have changed the schema, or anything else on page 1 but its counters.
     pub schema_lsn: Lsn,
+    /// The last record that may have changed any page.
+    pub content_lsn: Lsn,
+}
+
+impl Version {
+    /// Fails unless the pages at `base_lsn` are those of this version. Only a bug causes that.
+    pub fn check_base(self, base_lsn: Lsn) -> Result<(), SqlError> {
+        if (self.content_lsn..=self.lsn).contains(&base_lsn) {
+            return Ok(());
+        }
+        let lsn = self.lsn;
+        let message = format!(
+            "a transaction at LSN {lsn} holds pages of LSN {base_lsn}, and was rolled back"
+        );
+        Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
+    }
 }
 
 struct CachedPage {
@@ -53,6 +69,7 @@ impl PageCache {
                 lsn,
                 page_count,
                 schema_lsn: lsn,
+                content_lsn: lsn,
             },
             pages: LinkedHashMap::default(),
             capacity,
@@ -169,6 +186,7 @@ impl PageCache {
         changes: impl IntoIterator<Item = (PageNumber, Option<Box<Page>>)>,
     ) {
         for (number, data) in changes {
+            self.head.content_lsn = lsn;
             if number == HEADER_PAGE {
                 let versions = self.get_head_page(number).zip(data.as_deref());
                 if versions.is_none_or(|(previous, current)| has_schema_change(previous, current)) {

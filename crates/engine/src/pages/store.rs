@@ -21,6 +21,8 @@ use crate::task::get_unix_time_us;
 pub const MIN_LARGE_COMMIT_PAGE_COUNT: usize = 128;
 
 pub struct PreparedCommit {
+    /// The version that the changed pages were derived from.
+    base_lsn: Lsn,
     builder: RecordBuilder,
     /// Each changed page, with its contents if they are to be cached.
     changes: Vec<(PageNumber, Option<Box<Page>>)>,
@@ -111,10 +113,11 @@ impl PageStore {
         Ok(pages[index.expect("the request has the page")].clone())
     }
 
-    /// Builds the record that turns the head into `pages` and `page_count`. It changes nothing, so it
-    /// can yield and be interrupted. The caller holds the write lock.
+    /// Builds the record that turns the version at `base_lsn` into `pages` and `page_count`. It
+    /// changes nothing, so it can yield and be interrupted. The caller holds the write lock.
     pub fn prepare_commit(
         &self,
+        base_lsn: Lsn,
         mut pages: BTreeMap<PageNumber, Box<Page>>,
         page_count: u32,
     ) -> Result<PreparedCommit, SqlError> {
@@ -147,20 +150,24 @@ impl PageStore {
             }
         }
         Ok(PreparedCommit {
+            base_lsn,
             builder,
             changes,
             page_count,
         })
     }
 
-    /// Makes `commit` the new head and appends its record, unless it changes nothing.
-    pub fn publish_commit(&self, commit: PreparedCommit) {
+    /// Makes `commit` the new head and appends its record, unless it changes nothing. Fails if any
+    /// page has changed since its base, which it would undo.
+    pub fn publish_commit(&self, commit: PreparedCommit) -> Result<(), SqlError> {
         let head = self.get_head();
+        head.check_base(commit.base_lsn)?;
         if commit.changes.is_empty() && commit.page_count == head.page_count {
-            return;
+            return Ok(());
         }
         (self.cache.borrow_mut()).advance(head.lsn.next(), commit.page_count, commit.changes);
         self.storage.append_record(commit.builder.finish());
+        Ok(())
     }
 
     pub fn append_empty_record(&self) {

@@ -5,6 +5,9 @@
 //! start writing only after [`PageView::allow_writes`]; until then it gets `SQLITE_BUSY`, before the
 //! statement has had any effect, and the engine takes the write lock and runs the statement again.
 //! After [`PageView::allow_private_writes`] it may write to the snapshot, but not commit.
+//!
+//! SQLite keeps pages for as long as it holds its shared lock. The view records their version, and
+//! refuses every read, write and commit at another one.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -69,6 +72,8 @@ pub struct PageView {
     overlay_reservation: RefCell<Option<Reservation>>,
     /// Present in a transaction that may write later.
     read_set: RefCell<Option<ReadSet>>,
+    /// The version of the pages that SQLite uses, while it holds its shared lock.
+    base_lsn: Cell<Option<Lsn>>,
     /// The LSN at which the pages in SQLite's own cache are current.
     sqlite_cache_lsn: Cell<Option<Lsn>>,
     /// The header counters as SQLite last read or wrote them.
@@ -86,6 +91,7 @@ impl PageView {
             overlay: RefCell::default(),
             overlay_reservation: RefCell::default(),
             read_set: RefCell::default(),
+            base_lsn: Cell::new(None),
             sqlite_cache_lsn: Cell::new(None),
             sqlite_counters: Cell::new(STALE_COUNTERS),
             read_ahead: RefCell::default(),
@@ -98,6 +104,16 @@ impl PageView {
 
     pub fn get_lsn(&self) -> Lsn {
         self.version.get().lsn
+    }
+
+    /// Returns whether SQLite holds its shared lock, and so pages of one version.
+    pub fn is_locked(&self) -> bool {
+        self.base_lsn.get().is_some()
+    }
+
+    /// Fails if SQLite holds pages of another version than the view's.
+    pub fn check_base(&self) -> Result<(), SqlError> {
+        (self.base_lsn.get()).map_or(Ok(()), |lsn| self.version.get().check_base(lsn))
     }
 
     /// Moves to a snapshot of the head. SQLite must not be in a transaction on this file.
@@ -148,6 +164,11 @@ impl PageView {
                 self.version.get().page_count,
                 !self.overlay.borrow().is_empty(),
             );
+            if self.base_lsn.get() == Some(self.get_lsn())
+                && self.check_reads() == Staleness::Current
+            {
+                self.base_lsn.set(Some(self.store.get_head().lsn));
+            }
             self.close();
             self.version.set(self.store.get_head());
             if has_overlay {
@@ -286,6 +307,7 @@ impl File for PageView {
         if self.access.get() == Access::Closed || offset + target.len() > PAGE_SIZE {
             return Err(create_access_error("read", number));
         }
+        self.check_base()?;
         if number == HEADER_PAGE && (offset..offset + target.len()) == COUNTERS {
             let is_current = self.sqlite_cache_lsn.get() == Some(self.version.get().lsn);
             let counters = if is_current {
@@ -313,6 +335,7 @@ impl File for PageView {
         ) else {
             return Err(create_access_error("write", number));
         };
+        self.check_base()?;
         self.check_write(number)?;
         if self.access.get() != Access::Write
             && self.overlay.borrow().len() >= MAX_PRIVATE_PAGE_COUNT
@@ -337,6 +360,14 @@ impl File for PageView {
         u64::from(self.version.get().page_count) * PAGE_SIZE as u64
     }
 
+    fn begin_read(&self) {
+        self.base_lsn.set(Some(self.get_lsn()));
+    }
+
+    fn end_read(&self) {
+        self.base_lsn.set(None);
+    }
+
     fn try_begin_write(&self) -> bool {
         let is_allowed = matches!(self.access.get(), Access::Write | Access::Private { .. });
         if is_allowed {
@@ -347,18 +378,19 @@ impl File for PageView {
     }
 
     fn commit(&self) -> Result<(), SqlError> {
-        if self.access.get() != Access::Write {
+        let (Access::Write, Some(base_lsn)) = (self.access.get(), self.base_lsn.get()) else {
             return Err(create_access_error("commit", HEADER_PAGE));
-        }
+        };
         let pages = self.overlay.take();
         if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
             with_current_task(Task::postpone_commit);
         }
-        let commit = (self.store).prepare_commit(pages, self.version.get().page_count)?;
+        let commit = (self.store).prepare_commit(base_lsn, pages, self.version.get().page_count)?;
         with_current_task(Task::begin_commit)
             .unwrap_or_else(|| Err(create_access_error("commit", HEADER_PAGE)))?;
-        self.store.publish_commit(commit);
+        self.store.publish_commit(commit)?;
         self.version.set(self.store.get_head());
+        self.base_lsn.set(Some(self.get_lsn()));
         self.sqlite_cache_lsn.set(Some(self.version.get().lsn));
         Ok(())
     }
@@ -391,3 +423,6 @@ fn create_access_error(operation: &str, number: PageNumber) -> SqlError {
     let message = format!("SQLite attempted an unexpected {operation} at page {number}");
     SqlError::new(SqlState::INTERNAL_ERROR, message)
 }
+
+#[cfg(test)]
+mod tests;

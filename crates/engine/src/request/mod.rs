@@ -28,6 +28,7 @@ pub use self::cursor::Cursor;
 use self::optimistic::Lookahead;
 use self::output::OutputBuffer;
 pub use self::step_log::StepLog;
+pub use self::transaction::create_conflict_error;
 use crate::database::Shared;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};

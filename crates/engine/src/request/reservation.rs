@@ -5,6 +5,7 @@ use std::rc::Rc;
 use tenure_protocol::{ConcurrencyControl, SqlError};
 
 use super::RunningRequest;
+use super::transaction::create_conflict_error;
 use crate::connection::{Plan, RowidKind};
 use crate::row_locks::TableKey;
 use crate::rowids::RowidSource;
@@ -65,6 +66,12 @@ impl RunningRequest<'_> {
                 && connection.view.get_lsn() >= sequence.start_lsn
             {
                 chosen_plan = (connection.find_reserving_plan(task, &plan, &target)).await?;
+                // SQLite takes a reserved rowid for the client's own key, so a conflict clause would
+                // replace or update the row that has it now.
+                let rowids = task.trace.list_recorded_rowids();
+                if (connection.contains_any_rowid(task, &plan, &target, &rowids)).await? {
+                    return Err(create_conflict_error());
+                }
                 traits.reserving_table = chosen_plan.is_some().then_some(target.table);
                 let source = chosen_plan
                     .is_some()

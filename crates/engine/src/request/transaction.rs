@@ -296,7 +296,7 @@ impl RunningRequest<'_> {
     }
 }
 
-pub(super) fn create_conflict_error() -> SqlError {
+pub fn create_conflict_error() -> SqlError {
     let message = "could not serialize access: another transaction changed data that this one read";
     SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(
         "Retry the transaction, or start it with BEGIN IMMEDIATE or SELECT ... FOR UPDATE.",

@@ -151,10 +151,7 @@ impl RunningRequest<'_> {
             if has_schema_change {
                 connection.clear_plans();
             }
-            if !connection.handle.is_autocommit() {
-                connection.handle.execute_cached("ROLLBACK")?;
-            }
-            connection.view.close();
+            connection.release_snapshot()?;
         }
         Ok(())
     }

@@ -14,6 +14,7 @@ use std::sync::Arc;
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
 use crate::memory::MemoryAccount;
 use crate::task::Task;
@@ -25,8 +26,9 @@ struct Header {
     account: Option<Arc<MemoryAccount>>,
 }
 
-/// Changes nothing if SQLite has already been initialized.
-pub(super) fn install_allocator() {
+/// Also ensures that SQLite holds no mutex when it allocates, whatever flags it was built with.
+/// Another coroutine of the thread would otherwise enter that mutex, or wait for it for ever.
+pub(super) fn install_allocator() -> Result<(), EngineError> {
     let methods = ffi::sqlite3_mem_methods {
         xMalloc: Some(allocate_block),
         xFree: Some(free_block),
@@ -37,19 +39,43 @@ pub(super) fn install_allocator() {
         xShutdown: None,
         pAppData: ptr::null_mut(),
     };
+    let no_buffer = ptr::null_mut::<c_void>();
     // SAFETY: the arguments have the types that these options take, and SQLite copies `methods`.
     unsafe {
-        // Statistics would take a process-wide mutex at every allocation.
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int);
-        ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods);
-        // By default each connection allocates 20 pages at once, which most never use.
-        let no_buffer = ptr::null_mut::<c_void>();
-        ffi::sqlite3_config(
-            ffi::SQLITE_CONFIG_PAGECACHE,
-            no_buffer,
-            0 as c_int,
-            0 as c_int,
-        );
+        // With this option all page caches share a mutex, which SQLite holds while it allocates.
+        if ffi::sqlite3_compileoption_used(c"ENABLE_MEMORY_MANAGEMENT".as_ptr()) != 0 {
+            return Err(EngineError::SharedPageCache);
+        }
+        let codes = [
+            // No connection has a mutex. This fails in a build that is not thread-safe.
+            (
+                "MULTITHREAD",
+                ffi::sqlite3_config(ffi::SQLITE_CONFIG_MULTITHREAD),
+            ),
+            // Statistics would take a process-wide mutex at every allocation.
+            (
+                "MEMSTATUS",
+                ffi::sqlite3_config(ffi::SQLITE_CONFIG_MEMSTATUS, 0 as c_int),
+            ),
+            (
+                "MALLOC",
+                ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods),
+            ),
+            // By default each connection allocates 20 pages at once, which most never use.
+            (
+                "PAGECACHE",
+                ffi::sqlite3_config(
+                    ffi::SQLITE_CONFIG_PAGECACHE,
+                    no_buffer,
+                    0 as c_int,
+                    0 as c_int,
+                ),
+            ),
+        ];
+        match codes.into_iter().find(|(_, code)| *code != ffi::SQLITE_OK) {
+            Some((option, code)) => Err(EngineError::SqliteConfiguration { option, code }),
+            None => Ok(()),
+        }
     }
 }
 

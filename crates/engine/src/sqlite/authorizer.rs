@@ -8,6 +8,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::pragma::{PragmaAssignment, check_pragma};
 
 const ALLOWED_MODULES: &[&str] = &["fts5", "fts5vocab", "rtree", "rtree_i32"];
+const INTEGRITY_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
 /// `highlight` and `snippet` take quadratic time in one call, which would stall the whole thread.
 const DENIED_FUNCTIONS: &[&str] = &[
     "fts3_tokenizer",
@@ -35,6 +36,8 @@ pub struct Effects {
     pub writes_main_database: bool,
     pub changes_schema: bool,
     pub has_pragma: bool,
+    /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
+    pub checks_integrity: bool,
     /// It reads a rowid that is no column, or `last_insert_rowid()`.
     pub reads_rowid: bool,
     /// It runs a query or an insert that is part of a trigger or a view.
@@ -79,6 +82,17 @@ impl Authorizer {
             (action, second),
             (ffi::SQLITE_READ, "ROWID") | (ffi::SQLITE_FUNCTION, "last_insert_rowid")
         );
+        let pragma = match action {
+            ffi::SQLITE_PRAGMA => Some(first),
+            ffi::SQLITE_READ => (first.split_at_checked("pragma_".len()))
+                .and_then(|(prefix, name)| prefix.eq_ignore_ascii_case("pragma_").then_some(name)),
+            _ => None,
+        };
+        effects.checks_integrity |= pragma.is_some_and(|name| {
+            INTEGRITY_PRAGMAS
+                .iter()
+                .any(|other| other.eq_ignore_ascii_case(name))
+        });
         match action {
             // Plain VACUUM attaches a temp file, whose name is empty, and starts a transaction on it.
             ffi::SQLITE_ATTACH if origin == Origin::Statement && arguments[0] == Some("") => {}

@@ -76,15 +76,29 @@ fn choose_rowid(context: &mut Context<'_>) -> rusqlite::Result<OwnedValue> {
     let rowid = with_current_task(|task| {
         let mut source = task.rowid_source.borrow_mut();
         let source = source.as_mut()?;
-        let rowid = match value {
-            OwnedValue::Null => (task.trace).exchange_rowid(source.get_next_rowid(largest_rowid)?),
-            OwnedValue::Integer(rowid) => rowid,
-            _ => return None,
-        };
-        source.reserve_rowid(rowid);
-        Some(rowid)
+        if value != OwnedValue::Null {
+            source.reserve_rowid(convert_to_rowid(&value)?);
+            return None;
+        }
+        let rowid = (task.trace).exchange_rowid(source.get_next_rowid(largest_rowid)?);
+        Some(source.reserve_generated_rowid(rowid).map(|()| rowid))
     });
-    Ok(rowid.flatten().map_or(value, OwnedValue::Integer))
+    let rowid = rowid.flatten().transpose().map_err(encode_error)?;
+    Ok(rowid.map_or(value, OwnedValue::Integer))
+}
+
+/// Returns the rowid that SQLite makes of `value`, if it accepts that.
+fn convert_to_rowid(value: &OwnedValue) -> Option<i64> {
+    let real = match value {
+        OwnedValue::Integer(rowid) => return Some(*rowid),
+        OwnedValue::Real(real) => *real,
+        OwnedValue::Text(text) => match text.trim().parse() {
+            Ok(rowid) => return Some(rowid),
+            Err(_) => text.trim().parse().ok()?,
+        },
+        OwnedValue::Null | OwnedValue::Blob(_) => return None,
+    };
+    (real.fract() == 0.0 && real.abs() < i64::MAX as f64).then_some(real as i64)
 }
 
 /// These behave like SQLite's, whose values a trace could not record.

@@ -18,7 +18,7 @@ mod tests;
 mod text_functions;
 mod vfs;
 
-use std::sync::Once;
+use std::sync::LazyLock;
 
 pub use authorizer::Effects;
 pub use functions::register_dialect_functions;
@@ -29,13 +29,12 @@ pub use statement::{Statement, StepResult};
 pub use temp_file::TempSpace;
 pub use vfs::File;
 
+use crate::EngineError;
+
 /// Configures SQLite for the process. [`Database::open`](crate::Database::open) calls it. A program
-/// that also uses SQLite directly must call it before that, or else
-/// neither [`max_memory_bytes`](crate::Limits::max_memory_bytes) nor the stack limit is enforced.
-pub fn initialize_sqlite() {
-    static INITIALIZE: Once = Once::new();
-    INITIALIZE.call_once(|| {
-        allocator::install_allocator();
-        vfs::register_vfs();
-    });
+/// that also uses SQLite directly must call it before that, or else no database opens.
+pub fn initialize_sqlite() -> Result<(), EngineError> {
+    static RESULT: LazyLock<Result<(), EngineError>> =
+        LazyLock::new(|| allocator::install_allocator().map(|()| vfs::register_vfs()));
+    RESULT.clone()
 }

@@ -8,7 +8,7 @@ use crate::Limits;
 
 #[test]
 fn authorizer_denies_files_and_transaction_control() {
-    initialize_sqlite();
+    initialize_sqlite().unwrap();
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path().join("file.db").display().to_string();
     let handle = Handle::open(Rc::new(TempFile::new()), &Limits::default()).unwrap();

@@ -14,7 +14,6 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
 
 use super::pattern::{Syntax, is_continuation, match_pattern, split_character};
-use super::pragma::is_like_case_sensitive;
 use crate::coroutine::{record_work, report_failure, with_current_task};
 use crate::memory::Reservation;
 use crate::task::Task;
@@ -24,9 +23,16 @@ const STEP_COST: usize = 16;
 
 type Implementation = for<'a> fn(&Call<'a>) -> Result<Output<'a>, SqlError>;
 
-static FUNCTIONS: [(&CStr, c_int, Implementation); 8] = [
-    (c"like", 2, match_like),
-    (c"like", 3, match_like),
+static FUNCTIONS: [(&CStr, c_int, Implementation); 10] = [
+    // Indexes and constraints call `like`, so no setting of a session may change it.
+    (c"like", 2, |call| match_like(call, false)),
+    (c"like", 3, |call| match_like(call, false)),
+    (c"tenure_case_sensitive_like", 2, |call| {
+        match_like(call, true)
+    }),
+    (c"tenure_case_sensitive_like", 3, |call| {
+        match_like(call, true)
+    }),
     (c"glob", 2, |call| match_arguments(call, Syntax::Glob)),
     (c"instr", 2, find_position),
     (c"replace", 3, replace_all),
@@ -117,7 +123,7 @@ unsafe extern "C" fn call_function(
     }
 }
 
-fn match_like<'a>(call: &Call<'a>) -> Result<Output<'a>, SqlError> {
+fn match_like<'a>(call: &Call<'a>, is_case_sensitive: bool) -> Result<Output<'a>, SqlError> {
     let escape = match call.values.len() {
         2 => None,
         _ => match call.get_string(2).map(split_character) {
@@ -129,8 +135,6 @@ fn match_like<'a>(call: &Call<'a>) -> Result<Output<'a>, SqlError> {
             }
         },
     };
-    let pragmas = with_current_task(|task| task.state.get().pragmas);
-    let is_case_sensitive = pragmas.is_some_and(is_like_case_sensitive);
     match_arguments(
         call,
         Syntax::Like {

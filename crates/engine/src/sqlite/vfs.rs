@@ -25,6 +25,12 @@ pub trait File {
     fn truncate(&self, size: u64);
     fn get_size(&self) -> u64;
 
+    /// Precedes the first read of a transaction.
+    fn begin_read(&self) {}
+
+    /// SQLite no longer relies on anything that it has read.
+    fn end_read(&self) {}
+
     fn try_begin_write(&self) -> bool {
         true
     }
@@ -184,6 +190,8 @@ unsafe extern "C" fn read_file(
     offset: i64,
 ) -> c_int {
     let (file, target) = unsafe {
+        // SQLite's buffer may be uninitialized, which a slice must not be.
+        buffer.cast::<u8>().write_bytes(0, size as usize);
         (
             get_file(file),
             slice::from_raw_parts_mut(buffer.cast(), size as usize),
@@ -239,15 +247,21 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::sqlite3_file, size: *mut i64)
 }
 
 unsafe extern "C" fn lock_file(file: *mut ffi::sqlite3_file, level: c_int) -> c_int {
-    if level <= ffi::SQLITE_LOCK_SHARED || unsafe { get_file(file) }.try_begin_write() {
-        ffi::SQLITE_OK
-    } else {
-        ffi::SQLITE_BUSY
+    let file = unsafe { get_file(file) };
+    if level == ffi::SQLITE_LOCK_SHARED {
+        file.begin_read();
+    } else if !file.try_begin_write() {
+        return ffi::SQLITE_BUSY;
     }
+    ffi::SQLITE_OK
 }
 
-unsafe extern "C" fn unlock_file(file: *mut ffi::sqlite3_file, _level: c_int) -> c_int {
-    unsafe { get_file(file) }.end_write();
+unsafe extern "C" fn unlock_file(file: *mut ffi::sqlite3_file, level: c_int) -> c_int {
+    let file = unsafe { get_file(file) };
+    file.end_write();
+    if level == ffi::SQLITE_LOCK_NONE {
+        file.end_read();
+    }
     ffi::SQLITE_OK
 }
 

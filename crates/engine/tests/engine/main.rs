@@ -1,6 +1,7 @@
 //! Tests of the engine through its public interface.
 
 mod caching;
+mod connection_reuse;
 mod copy;
 mod differential;
 mod exclusion;

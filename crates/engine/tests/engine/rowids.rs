@@ -2,7 +2,7 @@
 
 use std::pin::pin;
 
-use tenure_protocol::ConcurrencyControl;
+use tenure_protocol::{ConcurrencyControl, SqlState};
 
 use crate::optimistic::{SELECT_FIRST, create_fixture};
 use crate::support::*;
@@ -165,4 +165,67 @@ async fn next_writer_continues_after_the_largest_committed_rowid() {
             .await,
         ["2|a", "3|order"]
     );
+}
+
+#[tokio::test]
+async fn conflict_clause_does_not_absorb_a_collision_with_a_reserved_rowid() {
+    for (key_clause, insert) in [
+        ("", "INSERT OR REPLACE INTO t(k) VALUES ('a')"),
+        ("ON CONFLICT REPLACE", "INSERT INTO t(k) VALUES ('a')"),
+        (
+            "",
+            "INSERT INTO t(k) VALUES ('a') ON CONFLICT (id) DO UPDATE SET k = 'c'",
+        ),
+    ] {
+        let schema = format!("CREATE TABLE t(id INTEGER PRIMARY KEY {key_clause}, k TEXT UNIQUE)");
+        let fixture = Fixture::create(&schema).await;
+        let [mut starter, mut client, mut other] = fixture.connect();
+        starter
+            .query("BEGIN;; INSERT INTO t(k) VALUES ('x') RETURNING id")
+            .await;
+        client.query(&format!("BEGIN;; {insert}")).await;
+        starter.query("COMMIT").await;
+        other.query("INSERT INTO t VALUES (2, 'b')").await;
+        client
+            .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
+            .await;
+        let rows = other.query("SELECT * FROM t ORDER BY id").await;
+        assert_eq!(rows, ["1|x", "2|b"]);
+    }
+}
+
+#[tokio::test]
+async fn replay_does_not_give_two_upserts_one_rowid() {
+    let schema = "CREATE TABLE t(id INTEGER PRIMARY KEY, k TEXT UNIQUE, n INTEGER);; INSERT INTO t VALUES (1, 'a', 0)";
+    let fixture = Fixture::create(schema).await;
+    let [mut client, mut other] = fixture.connect();
+    other
+        .query("BEGIN;; INSERT INTO t(k) VALUES ('x') RETURNING id")
+        .await;
+    client.query("BEGIN").await;
+    // The first one updates, so it leaves its rowid to the second.
+    for key in ["a", "b"] {
+        let upsert = format!("INSERT INTO t(k) VALUES ('{key}') ON CONFLICT DO UPDATE SET n = 1");
+        client.query(&upsert).await;
+    }
+    other.query("COMMIT;; DELETE FROM t WHERE k = 'a'").await;
+    client
+        .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
+        .await;
+}
+
+#[tokio::test]
+async fn sequence_skips_a_key_that_the_statement_gives_in_another_type() {
+    let schema = "CREATE TABLE t(id INTEGER PRIMARY KEY, k TEXT);; CREATE TABLE source(id, k)";
+    for key in ["'2'", "2.0", "' 2e0 '"] {
+        let fixture = Fixture::create(schema).await;
+        let [mut client, mut other] = fixture.connect();
+        let fill = format!("INSERT INTO source VALUES ({key}, 'a'), (NULL, 'b')");
+        client.query(&fill).await;
+        other
+            .query("BEGIN;; INSERT INTO t(k) VALUES ('x') RETURNING id")
+            .await;
+        let rows = client.query("INSERT OR REPLACE INTO t SELECT * FROM source;; SELECT * FROM t");
+        assert_eq!(rows.await, ["2|a", "3|b"]);
+    }
 }

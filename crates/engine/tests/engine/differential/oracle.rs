@@ -10,6 +10,10 @@ use rusqlite::Connection;
 use rusqlite::types::Value;
 use tenure_protocol::Lsn;
 
+/// Omits shadow tables, whose layout depends on when their virtual table was flushed.
+pub const TABLE_QUERY: &str = "SELECT name FROM pragma_table_list WHERE type IN ('table', 'virtual') \
+    AND name NOT LIKE 'sqlite%' ORDER BY name";
+
 /// A statement's rows, or `None` if it failed.
 pub type Outcome = Option<Vec<String>>;
 
@@ -23,7 +27,7 @@ pub struct RecordedTransaction {
 
 /// Returns the final database, or the first transaction that no serial order explains.
 pub fn replay_history(history: &[RecordedTransaction]) -> Result<Connection, &RecordedTransaction> {
-    tenure_engine::initialize_sqlite();
+    tenure_engine::initialize_sqlite().unwrap();
     let connection = Connection::open_in_memory().unwrap();
     let (mut writers, mut unexplained): (Vec<_>, Vec<_>) = history
         .iter()
@@ -83,14 +87,10 @@ pub fn run_query(connection: &Connection, sql: &str) -> Outcome {
 }
 
 pub fn dump_database(connection: &Connection) -> Vec<Outcome> {
-    let tables = run_query(
-        connection,
-        "SELECT name FROM sqlite_schema WHERE type = 'table' ORDER BY name",
-    )
-    .unwrap();
+    let tables = run_query(connection, TABLE_QUERY).unwrap();
     let queries = tables
         .iter()
-        .map(|table| format!("SELECT * FROM {table} ORDER BY id"));
+        .map(|table| format!("SELECT * FROM {table} ORDER BY 1"));
     let other_queries = [
         "SELECT name FROM sqlite_schema ORDER BY name",
         "PRAGMA integrity_check",

@@ -7,6 +7,13 @@ use rand::rngs::SmallRng;
 
 const TABLE_COUNT: u32 = 4;
 const SERIES: &str = "(WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 200) SELECT i FROM s)";
+/// The triggers make ordinary statements write to virtual tables, and sometimes fail there.
+const VIRTUAL_SCHEMA: [&str; 4] = [
+    "CREATE VIRTUAL TABLE area USING rtree_i32(id, low, high)",
+    "CREATE VIRTUAL TABLE document USING fts5(body)",
+    "CREATE TRIGGER add_area AFTER UPDATE OF value ON t2 BEGIN INSERT INTO area VALUES (new.value % 300, 0, new.id); END",
+    "CREATE TRIGGER add_document AFTER DELETE ON t3 BEGIN INSERT INTO document VALUES ('word' || (old.id % 5)); END",
+];
 
 pub fn create_schema() -> Vec<String> {
     let mut statements =
@@ -18,6 +25,7 @@ pub fn create_schema() -> Vec<String> {
         ));
     }
     statements.push("CREATE TRIGGER log_delete AFTER DELETE ON t0 BEGIN INSERT INTO audit VALUES (NULL, old.value); END".into());
+    statements.extend(VIRTUAL_SCHEMA.map(String::from));
     statements
 }
 
@@ -28,7 +36,8 @@ pub fn create_transaction(random: &mut SmallRng) -> Vec<String> {
         1..80 => return vec![create_statement(random, 0.6)],
         80..100 => "BEGIN READ ONLY",
         100..120 => "BEGIN IMMEDIATE",
-        120..160 => return create_contended_transaction(random),
+        120..125 => return create_temp_transaction(random),
+        125..165 => return create_contended_transaction(random),
         _ => "BEGIN",
     };
     let write_probability = if begin.ends_with("ONLY") { 0.0 } else { 0.5 };
@@ -53,6 +62,22 @@ pub fn create_transaction(random: &mut SmallRng) -> Vec<String> {
         .into(),
     );
     statements
+}
+
+/// Returns a transaction whose temp table and temp trigger end with it.
+fn create_temp_transaction(random: &mut SmallRng) -> Vec<String> {
+    let id = random.random_range(0..400);
+    vec![
+        "BEGIN".into(),
+        "CREATE TEMP TABLE changed(id INTEGER PRIMARY KEY)".into(),
+        "CREATE TEMP TRIGGER log_change AFTER UPDATE ON t2 BEGIN INSERT INTO changed VALUES (new.id); END".into(),
+        format!("UPDATE t2 SET value = value + 1 WHERE id BETWEEN {id} AND {id} + 3"),
+        create_virtual_table_statement(random, 0.5),
+        "SELECT id FROM changed ORDER BY id".into(),
+        "DROP TRIGGER log_change".into(),
+        "DROP TABLE changed".into(),
+        "COMMIT".into(),
+    ]
 }
 
 /// Returns small statements on a few rows, which can stay optimistic and often meet each other.
@@ -88,7 +113,34 @@ fn create_contended_transaction(random: &mut SmallRng) -> Vec<String> {
     statements
 }
 
+fn create_virtual_table_statement(random: &mut SmallRng, write_probability: f64) -> String {
+    let (id, word) = (random.random_range(0..100), random.random_range(0..5));
+    if !random.random_bool(write_probability) {
+        return match random.random_range(0..9) {
+            0 => "PRAGMA integrity_check(document)".into(),
+            1..5 => format!("SELECT id, high FROM area WHERE high < {id} ORDER BY id"),
+            _ => format!("SELECT rowid FROM document WHERE body MATCH 'word{word}' ORDER BY rowid"),
+        };
+    }
+    let resolution = ["", "", "OR ROLLBACK", "OR REPLACE", "OR IGNORE"][random.random_range(0..5)];
+    // The second row collides with the first in half of these.
+    let next_id = id + random.random_range(0..2);
+    match random.random_range(0..8) {
+        0 => format!("DELETE FROM area WHERE id BETWEEN {id} AND {id} + 20"),
+        1 => format!("DELETE FROM document WHERE rowid = {id}"),
+        2..4 => format!(
+            "INSERT {resolution} INTO document(rowid, body) VALUES ({id}, 'word{word}'), ({next_id}, 'word0')"
+        ),
+        _ => {
+            format!("INSERT {resolution} INTO area VALUES ({id}, 0, {word}), ({next_id}, 0, {id})")
+        }
+    }
+}
+
 fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
+    if random.random_bool(0.15) {
+        return create_virtual_table_statement(random, write_probability);
+    }
     let table = format!("t{}", random.random_range(0..TABLE_COUNT));
     let (id, value) = (random.random_range(0..400), random.random_range(0..1000));
     let body = format!(
@@ -120,7 +172,9 @@ fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
         ),
         7..11 => format!("DELETE FROM {table} WHERE id BETWEEN {id} AND {id} + 3"),
         11..16 => format!("INSERT INTO {table}(id, value, body) VALUES ({id}, {value}, {body})"),
-        16..24 => format!(
+        16 => format!("REPLACE INTO {table}(id, value, body) VALUES ({id}, {value}, {body})"),
+        17 => format!("INSERT OR IGNORE INTO {table}(id, value) VALUES ({id}, {value})"),
+        18..24 => format!(
             "INSERT INTO {table}(id, value, body) VALUES ({id}, {value}, {body}) ON CONFLICT DO UPDATE SET body = excluded.body"
         ),
         24..27 => format!(

@@ -140,6 +140,7 @@ impl Run {
             |table| run_query(&actual, &format!("SELECT tag, id, token FROM {table}"));
         let stored_rows: Vec<_> = ORDER_TABLES
             .into_iter()
+            .chain(["label"])
             .flat_map(select_orders)
             .flatten()
             .collect();

@@ -10,7 +10,7 @@ const KEYS_PER_SESSION: u32 = 3;
 pub const ORDER_TABLES: [&str; 2] = ["plain_order", "serial_order"];
 const TOKEN: &str = "random() || hex(randomblob(3)) || strftime('%f')";
 
-pub const SCHEMA: [&str; 11] = [
+pub const SCHEMA: [&str; 15] = [
     "CREATE TABLE account(id INTEGER PRIMARY KEY, value INTEGER CHECK (value < 990))",
     "CREATE TABLE setting(id TEXT PRIMARY KEY, value INTEGER)",
     "CREATE TABLE counter(id INTEGER PRIMARY KEY, value INTEGER) WITHOUT ROWID",
@@ -20,6 +20,10 @@ pub const SCHEMA: [&str; 11] = [
     "CREATE TABLE serial_order(id INTEGER PRIMARY KEY AUTOINCREMENT, tag TEXT UNIQUE, token TEXT)",
     "CREATE TABLE line(id TEXT PRIMARY KEY, parent INTEGER REFERENCES plain_order DEFERRABLE INITIALLY DEFERRED)",
     "CREATE TRIGGER log_setting AFTER UPDATE ON setting BEGIN INSERT INTO audit(value) VALUES (new.value); END",
+    "CREATE VIRTUAL TABLE area USING rtree_i32(id, low, high)",
+    "CREATE VIRTUAL TABLE document USING fts5(body)",
+    "CREATE TRIGGER index_note AFTER INSERT ON note BEGIN INSERT INTO document VALUES (new.id); END",
+    "CREATE TABLE label(id INTEGER PRIMARY KEY, tag TEXT UNIQUE, token TEXT)",
     "INSERT INTO account WITH RECURSIVE s(i) AS (SELECT 0 UNION ALL SELECT i + 1 FROM s WHERE i < 20) SELECT i, i FROM s",
     "INSERT INTO setting SELECT 'k' || id, value FROM account",
 ];
@@ -131,7 +135,7 @@ impl Generator<'_> {
         let assignment = format!("SET value = (value * 3 + {value}) % 1000");
         let update = format!("UPDATE account {assignment} WHERE id = {key}");
         let select = format!("SELECT * FROM account WHERE id = {key}");
-        let (table, statements) = match self.random.random_range(0..50) {
+        let (table, statements) = match self.random.random_range(0..60) {
             0..16 => return self.add_order(transaction),
             16 => return self.add_schema_change(transaction),
             17 | 18 => ("account", vec![format!("{update} RETURNING *")]),
@@ -199,6 +203,13 @@ impl Generator<'_> {
                     "INSERT INTO audit(value) VALUES ({value}) RETURNING id"
                 ));
             }
+            39..43 => {
+                let resolution = ["", "OR ROLLBACK", "OR REPLACE"][value % 3];
+                let insert = format!("INSERT {resolution} INTO area VALUES ({key}, 0, {value})");
+                ("area", vec![insert])
+            }
+            43 => ("area", vec![format!("DELETE FROM area WHERE id = {key}")]),
+            44..50 => return self.add_label(transaction, name),
             _ => ("account", vec![update]),
         };
         transaction.keys.push((table, key));
@@ -208,20 +219,13 @@ impl Generator<'_> {
     fn add_order(&mut self, transaction: &mut Transaction) {
         let table = ORDER_TABLES[self.random.random_range(0..2)];
         let tag = format!("{}_{:02}", self.name, transaction.actions.len());
-        let suffix = ["", " RETURNING tag, id, token"][usize::from(self.random.random_bool(0.6))];
         let sql = match self.random.random_range(0..8) {
             0 => format!("INSERT INTO {table} VALUES (NULL, '{tag}', {TOKEN})"),
             1 => format!("INSERT INTO {table}(tag, token) SELECT '{tag}', {TOKEN}"),
             2 => format!("REPLACE INTO {table}(token, id, tag) VALUES ({TOKEN}, NULL, '{tag}')"),
             _ => format!("INSERT INTO {table}(tag, token) VALUES ('{tag}', {TOKEN})"),
         };
-        transaction.has_read |= !suffix.is_empty();
-        transaction.actions.push(Action::InsertOrder {
-            sql: sql + suffix,
-            table,
-            tag: tag.clone(),
-            suffix,
-        });
+        self.add_tagged_insert(transaction, sql, table, &tag);
         match self.random.random_range(0..6) {
             0 | 1 if table == "plain_order" => transaction.add_sql(format!(
                 "INSERT INTO line VALUES ('{tag}', last_insert_rowid())"
@@ -234,6 +238,37 @@ impl Generator<'_> {
             }
             _ => {}
         }
+    }
+
+    /// Mixes explicit keys with generated ones, whose conflict clauses must never meet them.
+    fn add_label(&mut self, transaction: &mut Transaction, tag: String) {
+        transaction.keys.push(("label", 0));
+        let target = format!("INTO label(tag, token) VALUES ('{tag}', {TOKEN})");
+        let sql = match self.random.random_range(0..3) {
+            0 => format!("REPLACE {target}"),
+            1 => format!("INSERT {target} ON CONFLICT (id) DO UPDATE SET tag = excluded.tag"),
+            _ => format!(
+                "INSERT INTO label SELECT coalesce(max(id), 0) + 1, '{tag}', {TOKEN} FROM label"
+            ),
+        };
+        self.add_tagged_insert(transaction, sql, "label", &tag);
+    }
+
+    fn add_tagged_insert(
+        &mut self,
+        transaction: &mut Transaction,
+        sql: String,
+        table: &'static str,
+        tag: &str,
+    ) {
+        let suffix = ["", " RETURNING tag, id, token"][usize::from(self.random.random_bool(0.6))];
+        transaction.has_read |= !suffix.is_empty();
+        transaction.actions.push(Action::InsertOrder {
+            sql: sql + suffix,
+            table,
+            tag: tag.into(),
+            suffix,
+        });
     }
 
     /// Each of the first two breaks `INSERT INTO account VALUES` or changes the result of `*`.
