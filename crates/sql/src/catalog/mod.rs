@@ -1,175 +1,161 @@
 //! A read-only emulation of the parts of `pg_catalog` and `information_schema` that psql and drivers
 //! query.
 //!
-//! Each catalog relation is a common table expression over `sqlite_schema` and the schema PRAGMAs,
-//! defined in `relations.sql`. A statement that names one gets its definition as a prefix, so the
-//! catalog is never stale and needs no state in the engine.
+//! Each catalog relation is a query over `sqlite_schema`, defined in `relations.sql`. A statement that
+//! names one gets that query in its place, so the catalog is never stale and needs no state.
 
 mod client_queries;
+#[allow(dead_code)]
+mod describe;
+mod old;
 
-use std::sync::LazyLock;
+use std::collections::BTreeSet;
+use std::sync::{Arc, LazyLock};
+
+use tenure_protocol::SqlError;
 
 pub(crate) use self::client_queries::adapt_client_query;
-use crate::cursor::Cursor;
+#[allow(unused_imports)]
+pub(crate) use self::describe::{describe_constraints, describe_indexes, describe_relation};
+pub(crate) use self::old::*;
 use crate::lexer::Lexer;
+use crate::schema::definition::{Parser, join_items, join_names};
+use crate::schema::{Column, Namespace, Relation, RelationKind};
 use crate::split::split_statements;
-use crate::types::TYPES;
+use crate::types::{TYPES, Type};
 
 /// The one role, which owns every object.
 pub(crate) const OWNER_NAME: &str = "tenure";
-pub(crate) const INFORMATION_SCHEMA_PREFIX: &str = "information_schema_";
-/// Returns its first argument, which drops the formatting options of the `pg_get_*` functions.
-pub(crate) const FIRST_ARGUMENT_FUNCTION: &str = "tenure_first";
 
-/// A function that reads the catalog, as a query that its key completes.
-#[derive(Clone, Copy)]
-pub(crate) struct Lookup {
-    pub relation: &'static str,
-    pub query: &'static str,
+/// The functions that read the catalog, each with its result type and its relation. That has the
+/// columns `tenure_key` and `tenure_value`, which cannot hide a column of the calling query.
+const LOOKUP_FUNCTIONS: [(&str, Type, &str); 7] = [
+    ("pg_get_constraintdef", Type::Text, "tenure_definitions"),
+    ("pg_get_indexdef", Type::Text, "tenure_definitions"),
+    ("pg_get_triggerdef", Type::Text, "tenure_definitions"),
+    ("pg_get_viewdef", Type::Text, "tenure_definitions"),
+    ("to_regclass", Type::Oid, "tenure_references"),
+    ("regclass", Type::Oid, "tenure_references"),
+    ("regclassout", Type::Text, "tenure_names"),
+];
+
+#[allow(dead_code)]
+pub(crate) struct CatalogRelation {
+    pub relation: Arc<Relation>,
+    /// A query in SQLite's dialect.
+    pub sql: String,
 }
 
-pub(crate) const RELATION_NAME_LOOKUP: Lookup = Lookup {
-    relation: "tenure_names",
-    query: "SELECT tenure_name FROM tenure_names WHERE tenure_oid =",
-};
-pub(crate) const RELATION_OID_LOOKUP: Lookup = Lookup {
-    relation: "tenure_references",
-    query: "SELECT tenure_oid FROM tenure_references WHERE tenure_reference =",
-};
-const DEFINITION_LOOKUP: Lookup = Lookup {
-    relation: "tenure_definitions",
-    query: "SELECT tenure_sql FROM tenure_definitions WHERE tenure_oid =",
-};
-
-pub(crate) fn find_function_lookup(name: &str) -> Option<Lookup> {
-    let definition_functions = [
-        "pg_get_indexdef",
-        "pg_get_constraintdef",
-        "pg_get_triggerdef",
-        "pg_get_viewdef",
-    ];
-    if definition_functions
-        .iter()
-        .any(|function| function.eq_ignore_ascii_case(name))
-    {
-        return Some(DEFINITION_LOOKUP);
-    }
-    name.eq_ignore_ascii_case("to_regclass")
-        .then_some(RELATION_OID_LOOKUP)
+#[allow(dead_code)]
+pub(crate) struct CatalogFunction {
+    pub result_type: Type,
+    /// An operand in SQLite's dialect, with `$1` for the first argument. The others are ignored.
+    pub sql: String,
 }
 
-struct CatalogRelation {
+struct Definition {
     name: String,
-    /// `name AS (SELECT ...)`.
-    definition: String,
-    /// The relation itself and all that it depends on.
-    usage: CatalogUsage,
+    /// Empty for a relation that only other definitions read.
+    columns: Vec<Column>,
+    /// The common table expression.
+    sql: String,
+    /// The indexes in [`DEFINITIONS`] of this one and of all that it depends on.
+    required_indexes: BTreeSet<usize>,
 }
 
 /// In dependency order.
-static RELATIONS: LazyLock<Vec<CatalogRelation>> = LazyLock::new(|| {
+static DEFINITIONS: LazyLock<Vec<Definition>> = LazyLock::new(|| {
     let type_rows = TYPES.iter().map(|info| {
+        let name = info.get_catalog_name();
         format!(
-            "({}, '{}', {}, {})",
-            info.oid.0,
-            info.get_catalog_name(),
-            info.size,
-            info.array_oid.0
+            "({}, '{name}', {}, {})",
+            info.oid.0, info.size, info.array_oid.0
         )
     });
     let types = format!(
-        "tenure_types(oid, name, size, array_oid) AS (VALUES {})",
-        type_rows.collect::<Vec<_>>().join(", ")
+        "tenure_types(oid oid, name name, size int2, array_oid oid) AS (VALUES {})",
+        join_items(type_rows)
     );
-    let mut relations: Vec<CatalogRelation> = Vec::new();
-    for definition in
-        std::iter::once(types.as_str()).chain(split_statements(include_str!("relations.sql")))
-    {
-        let names: Vec<&str> = Lexer::new(definition).map(|token| token.text).collect();
-        let dependencies = relations
-            .iter()
-            .filter(|relation| names.contains(&relation.name.as_str()));
-        let bits = dependencies.fold(1 << relations.len(), |bits, relation| {
-            bits | relation.usage.0
-        });
-        relations.push(CatalogRelation {
-            name: names[0].to_owned(),
-            definition: definition.to_owned(),
-            usage: CatalogUsage(bits),
-        });
+    let mut definitions = Vec::new();
+    for text in std::iter::once(&*types).chain(split_statements(include_str!("relations.sql"))) {
+        definitions.push(parse_definition(text, &definitions).expect("relations.sql is valid"));
     }
-    relations
+    definitions
 });
 
-/// The catalog relations that a statement needs: one bit for each index of [`RELATIONS`].
-#[derive(Clone, Copy, Default)]
-pub(crate) struct CatalogUsage(u64);
-
-impl CatalogUsage {
-    /// Adds the relation `name`, and returns whether the catalog has it.
-    pub fn add_relation(&mut self, name: &str) -> bool {
-        let relation = RELATIONS
-            .iter()
-            .find(|relation| relation.name.eq_ignore_ascii_case(name));
-        relation
-            .inspect(|relation| self.0 |= relation.usage.0)
-            .is_some()
-    }
-
-    /// Returns `statement` with the definitions at the start of its WITH clause.
-    pub fn add_definitions(self, statement: String) -> String {
-        if self.0 == 0 {
-            return statement;
-        }
-        let used = RELATIONS
-            .iter()
-            .enumerate()
-            .filter(|(index, _)| self.0 >> index & 1 == 1);
-        let definitions = used
-            .map(|(_, relation)| relation.definition.as_str())
-            .collect::<Vec<_>>()
-            .join(",\n");
-        let mut cursor = Cursor::new(&statement);
-        cursor.accept_any(&["EXPLAIN QUERY PLAN", "EXPLAIN"]);
-        let (keyword, separator) = if cursor.accept_any(&["WITH RECURSIVE", "WITH"]) {
-            ("", ",")
-        } else {
-            ("WITH", "")
-        };
-        let (head, tail) = statement.split_at(cursor.get_consumed_end());
-        format!("{head} {keyword} {definitions}{separator} {tail}")
-    }
+fn parse_definition(
+    text: &str,
+    earlier_definitions: &[Definition],
+) -> Result<Definition, SqlError> {
+    let mut parser = Parser::for_stored(text);
+    let name = parser.take_name()?;
+    let columns = parser.take_optional_list(|cursor| {
+        let name = cursor.take_name()?;
+        Ok(Column::new(
+            name,
+            Type::from_name(cursor.take_until(&[",", ")"])?, &[])?,
+        ))
+    })?;
+    parser.expect("AS")?;
+    let query = parser.take_until(&[])?;
+    let words = BTreeSet::from_iter(Lexer::new(query).map(|token| token.text));
+    let dependencies = earlier_definitions
+        .iter()
+        .filter(|other| words.contains(&*other.name));
+    let indexes = dependencies.flat_map(|dependency| dependency.required_indexes.iter().copied());
+    let column_list = match columns.is_empty() {
+        true => String::new(),
+        false => format!(
+            "({})",
+            join_names(columns.iter().map(|column| &column.name))
+        ),
+    };
+    Ok(Definition {
+        sql: format!("{name}{column_list} AS MATERIALIZED {query}"),
+        required_indexes: indexes.chain([earlier_definitions.len()]).collect(),
+        name,
+        columns,
+    })
 }
 
-/// Returns a JSON array with a `[name, definition]` pair for each CHECK of a CREATE TABLE statement.
-pub(crate) fn list_check_constraints(create_table_sql: &str) -> String {
-    let mut cursor = Cursor::new(create_table_sql);
-    let mut constraints = Vec::new();
-    while cursor.peek().is_some() {
-        let name = if cursor.accept("CONSTRAINT") {
-            cursor.take_name().ok()
-        } else {
-            None
-        };
-        if cursor.accept("CHECK (")
-            && let Ok(condition) = cursor.take_until(&[")"])
-        {
-            constraints.push(serde_json::json!([name, format!("CHECK ({condition})")]));
-        }
-        cursor.advance();
-    }
-    serde_json::Value::Array(constraints).to_string()
+/// Returns the definition of `name`, and the `WITH` clause that defines it.
+fn find_definition(name: &str) -> Option<(&'static Definition, String)> {
+    let definition = DEFINITIONS
+        .iter()
+        .find(|definition| definition.name == name)?;
+    let tables = definition
+        .required_indexes
+        .iter()
+        .map(|index| &DEFINITIONS[*index].sql);
+    Some((definition, format!("WITH {}", join_items(tables))))
 }
 
-/// Returns a JSON object with the `keys` of a CREATE INDEX statement, and its `predicate`.
-pub(crate) fn describe_index(create_index_sql: &str) -> String {
-    let mut cursor = Cursor::new(create_index_sql);
-    let _ = cursor.take_until(&["("]);
-    let keys = cursor.take_optional_list(|cursor| {
-        let key = cursor.take_until(&["ASC", "DESC", ",", ")"]);
-        cursor.accept_any(&["ASC", "DESC"]);
-        key
-    });
-    let predicate = cursor.accept("WHERE").then(|| cursor.take_until(&[]).ok());
-    serde_json::json!({ "keys": keys.ok(), "predicate": predicate }).to_string()
+#[allow(dead_code)]
+pub(crate) fn find_relation(schema_name: Option<&str>, name: &str) -> Option<CatalogRelation> {
+    let (definition, with_clause) = match schema_name {
+        None | Some("pg_catalog") if name.starts_with("pg_") => find_definition(name)?,
+        Some("information_schema") => find_definition(&format!("information_schema_{name}"))?,
+        _ => return None,
+    };
+    let sql = format!("{with_clause} SELECT * FROM {}", definition.name);
+    let kind = RelationKind::View {
+        query_sql: sql.clone(),
+    };
+    let relation = Arc::new(Relation::new(
+        Namespace::Main,
+        name,
+        kind,
+        definition.columns.clone(),
+    ));
+    Some(CatalogRelation { relation, sql })
+}
+
+#[allow(dead_code)]
+pub(crate) fn find_function(name: &str) -> Option<CatalogFunction> {
+    let (_, result_type, relation) = LOOKUP_FUNCTIONS
+        .into_iter()
+        .find(|(other, ..)| *other == name)?;
+    let (_, with_clause) = find_definition(relation)?;
+    let sql = format!("({with_clause} SELECT tenure_value FROM {relation} WHERE tenure_key = $1)");
+    Some(CatalogFunction { result_type, sql })
 }

@@ -1,244 +1,271 @@
 -- The emulated catalog: common table expressions in SQLite's dialect, each after its dependencies.
+-- One that clients can read lists its columns with their PostgreSQL types.
 --
--- An object's OID is its rowid in sqlite_schema plus 16384, plus 2^23 in the temp schema. What has no
--- row there adds a multiple of 2^24 to its table's OID: 1 for the primary key's index, 2 for the
--- primary key, 4 + n for the nth foreign key and 128 + n for the nth CHECK. A unique constraint adds
--- 3 * 2^24 to its index's OID. Columns that a lookup function reads start with "tenure_", so that they
--- never hide a column of the calling query.
+-- An object's OID is its rowid in sqlite_schema plus 16384, plus 2^19 in the temp schema. What has no
+-- row there adds a multiple of 2^20 to its table's OID: 3n + 2 for the index of the nth key, and 3n + 4
+-- for the nth check or foreign key. A key's constraint adds 2^20 to the OID of its index.
 
-tenure_objects AS MATERIALIZED (
-  SELECT rowid + 16384 AS oid, 2200 AS namespace, 'main' AS schema_name, type, name, tbl_name, sql
-  FROM main.sqlite_schema WHERE tbl_name NOT GLOB 'sqlite_*'
+tenure_objects AS (
+  SELECT rowid + 16384 + (1 << 19) AS oid, 2201 AS namespace, 'temp' AS schema_name, type, name,
+    lower(tbl_name) AS table_key, sql
+  FROM temp.sqlite_schema WHERE name NOT GLOB 'sqlite_*'
   UNION ALL
-  SELECT rowid + 16384 + (1 << 23), 2201, 'temp', type, name, tbl_name, sql
-  FROM temp.sqlite_schema WHERE tbl_name NOT GLOB 'sqlite_*'
+  SELECT rowid + 16384, 2200, 'main', type, name, lower(tbl_name), sql
+  FROM main.sqlite_schema WHERE name NOT GLOB 'sqlite_*'
+);
+
+tenure_descriptions AS (
+  SELECT oid, namespace, schema_name, name, tenure_describe_relation(sql) ->> 'columns' AS columns
+  FROM tenure_objects WHERE type IN ('table', 'view')
 );
 
 tenure_columns AS (
-  SELECT t.oid AS table_oid, t.name AS table_name, t.namespace, CAST(c.cid + 1 AS INTEGER) AS number,
-    CAST(c.name AS TEXT) AS name, CAST(tenure_column_type(c.type) AS INTEGER) AS type_oid,
-    c."notnull" OR c.pk > 0 AND (c.type LIKE 'INTEGER' AND NOT EXISTS (
-      SELECT 1 FROM pragma_index_list(t.name, t.schema_name) WHERE origin = 'pk')) AS is_not_null,
-    CAST(c.dflt_value AS TEXT) AS default_sql,
-    c.pk > 0 AND NOT EXISTS (
-      SELECT 1 FROM pragma_index_list(t.name, t.schema_name) WHERE origin = 'pk') AS is_rowid
-  FROM tenure_objects t, pragma_table_xinfo(t.name, t.schema_name) c
-  WHERE t.type IN ('table', 'view') AND c.hidden <> 1
+  SELECT t.oid AS table_oid, t.name AS table_name, t.namespace, c.key + 1 AS number,
+    c.value ->> 'name' AS name, c.value ->> 'type' AS type_oid, c.value ->> 'modifier' AS modifier,
+    c.value ->> 'is_not_null' IS 1 AS is_not_null, c.value ->> 'default' AS default_sql,
+    ifnull(c.value ->> 'identity', '') AS identity, c.value ->> 'is_generated' IS 1 AS is_generated
+  FROM tenure_descriptions t, json_each(t.columns) c
+  UNION ALL
+  SELECT t.oid, t.name, t.namespace, c.cid + 1, c.name, tenure_column_type(c.type), -1, false, NULL, '', false
+  FROM tenure_descriptions t, pragma_table_info(t.name, t.schema_name) c WHERE t.columns IS NULL
 );
 
-tenure_indexes AS MATERIALIZED (
-  SELECT t.oid + (1 << 24) AS oid, t.oid AS table_oid, t.namespace, t.name AS table_name,
-    t.name || '_pkey' AS name, 'p' AS kind, true AS is_unique, t.oid + (2 << 24) AS constraint_oid,
-    group_concat(c.name, ', ' ORDER BY c.pk) AS key, count(*) AS key_count, NULL AS sql,
-    json_group_array(json_array(c.cid + 1, c.name, 0) ORDER BY c.pk) AS columns
-  FROM tenure_objects t, pragma_table_info(t.name, t.schema_name) c
-  WHERE t.type = 'table' AND c.pk > 0 GROUP BY t.oid
+tenure_indexes AS (
+  SELECT o.oid + iif(o.type = 'table', (3 * i.key + 2) << 20, 0) AS oid, t.oid AS table_oid, t.namespace,
+    t.name AS table_name, i.value ->> 'name' AS name, i.value ->> 'kind' AS kind, i.value AS description
+  FROM tenure_objects o JOIN tenure_objects t USING (namespace, table_key)
+    CROSS JOIN json_each(tenure_describe_indexes(o.sql, t.sql)) i
+  WHERE o.type IN ('table', 'index') AND t.type = 'table'
+);
+
+tenure_constraints AS (
+  SELECT oid + (1 << 20) AS oid, name, kind, table_oid, table_name, namespace, oid AS index_oid,
+    NULL AS parent_key, description,
+    (SELECT json_group_array(k.value ->> 0) FROM json_each(description, '$.keys') k) AS numbers
+  FROM tenure_indexes WHERE kind IS NOT NULL
   UNION ALL
-  SELECT o.oid, t.oid, t.namespace, t.name,
-    iif(i.origin = 'u', t.name || '_' || group_concat(c.name, '_' ORDER BY c.seqno) || '_key', o.name),
-    -- ALTER TABLE ... ADD PRIMARY KEY creates an index of this name.
-    iif(i."unique" AND o.name = t.name || '_pkey', 'p', CAST(i.origin AS TEXT)),
-    i."unique" <> 0, o.oid + (3 << 24), group_concat(c.name, ', ' ORDER BY c.seqno), count(*), o.sql,
-    json_group_array(json_array(max(c.cid + 1, 0), c.name, c."desc") ORDER BY c.seqno)
-  FROM tenure_objects t, pragma_index_list(t.name, t.schema_name) i,
-    pragma_index_xinfo(i.name, t.schema_name) c, tenure_objects o
-  WHERE t.type = 'table' AND i.origin <> 'pk' AND c.key AND o.name = i.name AND o.type = 'index'
-    AND o.namespace = t.namespace
-  GROUP BY o.oid
+  SELECT t.oid + ((3 * c.key + 4) << 20), c.value ->> 'name', c.value ->> 'kind', t.oid, t.name,
+    t.namespace, 0, lower(c.value ->> 'parent'), c.value, c.value ->> 'numbers'
+  FROM tenure_objects t CROSS JOIN json_each(tenure_describe_constraints(t.sql)) c WHERE t.type = 'table'
 );
 
 -- Not in PostgreSQL: what unnesting pg_index.indkey yields there. An expression has attnum 0.
-pg_tenure_index_keys AS MATERIALIZED (
-  SELECT CAST(i.oid AS INTEGER) AS indexrelid, CAST(k.key + 1 AS INTEGER) AS position,
-    CAST(k.value ->> 0 AS INTEGER) AS attnum, k.value ->> 2 <> 0 AS is_descending,
-    CAST(coalesce(k.value ->> 1, tenure_index_parts(i.sql) -> 'keys' ->> k.key) AS TEXT) AS definition
-  FROM tenure_indexes i, json_each(i.columns) k
+pg_tenure_index_keys(indexrelid oid, position int4, attnum int2, definition text, is_descending bool) AS (
+  SELECT i.oid, k.key + 1, k.value ->> 0, k.value ->> 1, k.value ->> 2
+  FROM tenure_indexes i, json_each(i.description, '$.keys') k
 );
 
--- One row for each column of a foreign key. A key that names no columns references the primary key.
-pg_tenure_foreign_keys AS MATERIALIZED (
-  SELECT t.oid + CAST((4 + f.id) << 24 AS INTEGER) AS oid, CAST(f.seq + 1 AS INTEGER) AS position,
-    CAST(f."from" AS TEXT) AS column_name, CAST(f.on_update AS TEXT) AS on_update,
-    CAST(f.on_delete AS TEXT) AS on_delete,
-    CAST(coalesce(f."to", (SELECT name FROM pragma_table_info(f."table", t.schema_name)
-      WHERE pk = f.seq + 1)) AS TEXT) AS parent_column_name
-  FROM tenure_objects t, pragma_foreign_key_list(t.name, t.schema_name) f WHERE t.type = 'table'
+-- Not in PostgreSQL: one row for each column of a foreign key. A legacy key that names no columns of
+-- its parent references the primary key.
+pg_tenure_foreign_keys(
+  oid oid, position int4, column_name name, parent_oid oid, parent_name name, parent_column_name name,
+  on_update text, on_delete text
+) AS (
+  SELECT c.oid, f.key + 1, f.value, p.oid, p.name,
+    coalesce(c.description -> 'parent_columns' ->> f.key, i.description -> 'keys' -> f.key ->> 1),
+    c.description ->> 'on_update', c.description ->> 'on_delete'
+  FROM tenure_constraints c CROSS JOIN json_each(c.description, '$.columns') f
+    LEFT JOIN tenure_objects p ON (p.type, p.namespace, p.table_key) = ('table', c.namespace, c.parent_key)
+    LEFT JOIN tenure_indexes i ON i.table_oid = p.oid AND i.kind = 'p'
 );
 
-tenure_constraints AS MATERIALIZED (
-  SELECT constraint_oid AS oid, name, kind, table_oid, namespace, oid AS index_oid, 0 AS parent_oid,
-    iif(kind = 'p', 'PRIMARY KEY (', 'UNIQUE (') || key || ')' AS sql
-  FROM tenure_indexes WHERE kind IN ('p', 'u')
-  UNION ALL
-  SELECT t.oid + CAST((4 + f.id) << 24 AS INTEGER),
-    t.name || '_' || group_concat(f."from", '_' ORDER BY f.seq) || '_fkey', 'f', t.oid, t.namespace, 0,
-    coalesce((SELECT p.oid FROM tenure_objects p WHERE p.type = 'table' AND p.namespace = t.namespace
-      AND p.name = f."table" COLLATE NOCASE), 0),
-    'FOREIGN KEY (' || group_concat(f."from", ', ' ORDER BY f.seq) || ') REFERENCES ' || f."table"
-      || coalesce('(' || group_concat(coalesce(f."to", (SELECT name FROM pragma_table_info(f."table", t.schema_name)
-        WHERE pk = f.seq + 1)), ', ' ORDER BY f.seq) || ')', '')
-      || iif(f.on_update = 'NO ACTION', '', ' ON UPDATE ' || f.on_update)
-      || iif(f.on_delete = 'NO ACTION', '', ' ON DELETE ' || f.on_delete)
-  FROM tenure_objects t, pragma_foreign_key_list(t.name, t.schema_name) f
-  WHERE t.type = 'table' GROUP BY t.oid, f.id
-  UNION ALL
-  SELECT t.oid + CAST((128 + c.key) << 24 AS INTEGER),
-    CAST(coalesce(c.value ->> 0, t.name || '_check' || iif(c.key = 0, '', c.key)) AS TEXT),
-    'c', t.oid, t.namespace, 0, 0, CAST(c.value ->> 1 AS TEXT)
-  FROM tenure_objects t, json_each(tenure_check_constraints(t.sql)) c WHERE t.type = 'table'
-);
-
-tenure_relations AS MATERIALIZED (
+tenure_relations AS (
   SELECT oid, name, namespace, iif(type = 'table', 'r', 'v') AS kind
   FROM tenure_objects WHERE type IN ('table', 'view')
   UNION ALL
   SELECT oid, name, namespace, 'i' FROM tenure_indexes
 );
 
-tenure_names(tenure_oid, tenure_name) AS (SELECT CAST(oid AS INTEGER), name FROM tenure_relations);
+tenure_names AS (
+  SELECT oid AS tenure_key, iif(name GLOB '*[^a-z0-9_]*', printf('"%w"', name), name) AS tenure_value
+  FROM tenure_relations
+);
 
 -- Each text that denotes a relation in a cast to regclass.
-tenure_references(tenure_oid, tenure_reference) AS (
-  SELECT r.oid, s.value COLLATE NOCASE
-  FROM tenure_relations r,
-    json_each(json_array(r.name, '"' || r.name || '"', 'public.' || r.name, CAST(r.oid AS TEXT))) s
+tenure_references AS (
+  SELECT s.value COLLATE NOCASE AS tenure_key, r.oid AS tenure_value
+  FROM (SELECT *, iif(namespace = 2200, 'public', 'pg_temp') AS prefix FROM tenure_relations) r,
+    json_each(json_array(r.name, printf('"%w"', r.name), prefix || '.' || r.name,
+      printf('%s."%w"', prefix, r.name), printf('"%s"."%w"', prefix, r.name), CAST(r.oid AS TEXT))) s
 );
 
-tenure_definitions(tenure_oid, tenure_sql) AS (
-  SELECT CAST(oid AS INTEGER), sql FROM (
-    SELECT oid, sql FROM tenure_objects WHERE type IN ('view', 'trigger')
-    UNION ALL
-    SELECT oid, sql FROM tenure_constraints
-    UNION ALL
-    SELECT oid, 'CREATE ' || iif(is_unique, 'UNIQUE ', '') || 'INDEX ' || name || ' ON ' || table_name
-      || ' USING btree ' || coalesce(substr(sql, instr(sql, '(')), '(' || key || ')')
-    FROM tenure_indexes
-  )
+tenure_definitions AS (
+  SELECT oid AS tenure_key, sql AS tenure_value FROM tenure_objects WHERE type = 'trigger'
+  UNION ALL
+  SELECT k.value, tenure_describe_relation(sql) ->> 'query'
+  FROM tenure_objects o, json_each(json_array(o.oid, o.name)) k WHERE o.type = 'view'
+  UNION ALL
+  SELECT oid, description ->> 'definition' FROM tenure_indexes
+  UNION ALL
+  SELECT oid, coalesce(description ->> 'constraint', description ->> 'definition')
+    || iif(description -> 'parent_columns' = '[]', (
+      SELECT printf('(%s)', group_concat(parent_column_name, ', ' ORDER BY position))
+      FROM pg_tenure_foreign_keys f WHERE f.oid = c.oid), '')
+    || ifnull(description ->> 'clauses', '')
+  FROM tenure_constraints c
 );
 
-pg_namespace(oid, nspname, nspowner, nspacl) AS (
+pg_namespace(oid oid, nspname name, nspowner oid, nspacl text[]) AS (
   VALUES (11, 'pg_catalog', 10, NULL), (2200, 'public', 10, NULL), (2201, 'pg_temp', 10, NULL)
 );
 
-pg_am(oid, amname) AS (VALUES (2, 'heap'), (403, 'btree'));
+pg_am(oid oid, amname name) AS (VALUES (2, 'heap'), (403, 'btree'));
 
-pg_class AS (
-  SELECT CAST(r.oid AS INTEGER) AS oid, r.name AS relname, r.namespace AS relnamespace, r.kind AS relkind,
-    10 AS relowner, CASE r.kind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END AS relam,
-    iif(r.namespace = 2200, 'p', 't') AS relpersistence,
-    (SELECT count(*) FROM tenure_constraints WHERE table_oid = r.oid AND kind = 'c') AS relchecks,
-    r.oid IN (SELECT table_oid FROM tenure_indexes) AS relhasindex,
+pg_class(
+  oid oid, relname name, relnamespace oid, relkind text, relowner oid, relam oid, relpersistence text,
+  relchecks int2, relhasindex bool, relhastriggers bool, relhasrules bool, relhassubclass bool,
+  relrowsecurity bool, relforcerowsecurity bool, relispartition bool, reltablespace oid, reloftype oid,
+  reltoastrelid oid, relreplident text, reltuples float4, relpages int4, relpartbound text,
+  reloptions text[], relacl text[]
+) AS (
+  SELECT r.oid, r.name, r.namespace, r.kind, 10, CASE r.kind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END,
+    iif(r.namespace = 2200, 'p', 't'), ifnull(c.check_count, 0),
+    r.oid IN (SELECT table_oid FROM tenure_indexes),
     -- psql lists foreign keys only for a table with triggers, which implement them in PostgreSQL.
-    r.kind <> 'i' AS relhastriggers,
-    false AS relhasrules, false AS relhassubclass, false AS relrowsecurity, false AS relforcerowsecurity,
-    false AS relispartition, 0 AS reltablespace, 0 AS reloftype, 0 AS reltoastrelid, 'd' AS relreplident,
-    -1 AS reltuples, 0 AS relpages, NULL AS relpartbound, NULL AS reloptions, NULL AS relacl
-  FROM tenure_relations r
+    r.kind <> 'i',
+    false, false, false, false, false, 0, 0, 0, 'd', -1.0, 0, NULL, NULL, NULL
+  FROM tenure_relations r LEFT JOIN (
+    SELECT table_oid, count(*) AS check_count FROM tenure_constraints WHERE kind = 'c' GROUP BY table_oid
+  ) c ON c.table_oid = r.oid
 );
 
-pg_type AS (
-  SELECT CAST(oid AS INTEGER) AS oid, name AS typname, 11 AS typnamespace, size AS typlen, 'b' AS typtype,
-    category AS typcategory, ',' AS typdelim, element_oid AS typelem, array_oid AS typarray,
-    0 AS typbasetype, 0 AS typrelid, 0 AS typcollation, -1 AS typtypmod, false AS typnotnull
+pg_type(
+  oid oid, typname name, typlen int2, typcategory text, typelem oid, typarray oid, typnamespace oid,
+  typtype text, typdelim text, typbasetype oid, typrelid oid, typcollation oid, typtypmod int4,
+  typnotnull bool, typdefault text
+) AS (
+  SELECT *, 11, 'b', ',', 0, 0, 0, -1, false, NULL
   FROM (
-    SELECT oid, name, size, 'U' AS category, 0 AS element_oid, array_oid FROM tenure_types
+    SELECT oid, name, size, 'U', 0, array_oid FROM tenure_types
     UNION ALL
     SELECT array_oid, '_' || name, -1, 'A', oid, 0 FROM tenure_types
   )
 );
 
-pg_attribute AS (
-  SELECT CAST(table_oid AS INTEGER) AS attrelid, name AS attname, number AS attnum, type_oid AS atttypid,
-    -1 AS atttypmod, is_not_null AS attnotnull, default_sql IS NOT NULL AS atthasdef, false AS attisdropped,
-    0 AS attcollation, iif(is_rowid, 'd', '') AS attidentity,
-    '' AS attgenerated, 'p' AS attstorage, '' AS attcompression,
-    -1 AS attstattarget, (SELECT size FROM tenure_types WHERE oid = type_oid) AS attlen
-  FROM tenure_columns
+pg_attribute(
+  attrelid oid, attname name, attnum int2, atttypid oid, atttypmod int4, attlen int2, attnotnull bool,
+  atthasdef bool, attidentity text, attgenerated text, attisdropped bool, attcollation oid,
+  attstorage text, attcompression text, attstattarget int4
+) AS (
+  SELECT table_oid, c.name, number, type_oid, modifier, ifnull(t.size, -1), is_not_null,
+    default_sql IS NOT NULL, identity, iif(is_generated, 's', ''), false, 0, 'p', '', -1
+  FROM tenure_columns c LEFT JOIN tenure_types t ON t.oid = c.type_oid
 );
 
-pg_attrdef AS (
-  SELECT table_oid AS adrelid, number AS adnum, default_sql AS adbin
-  FROM tenure_columns WHERE default_sql IS NOT NULL
+pg_attrdef(adrelid oid, adnum int2, adbin text) AS (
+  SELECT table_oid, number, default_sql FROM tenure_columns WHERE default_sql IS NOT NULL
 );
 
-pg_index AS (
-  SELECT CAST(oid AS INTEGER) AS indexrelid, CAST(table_oid AS INTEGER) AS indrelid,
-    kind = 'p' AS indisprimary, is_unique AS indisunique, key_count AS indnkeyatts, true AS indisvalid,
-    true AS indimmediate, false AS indisclustered, false AS indisreplident, false AS indnullsnotdistinct,
-    CAST(tenure_index_parts(sql) ->> 'predicate' AS TEXT) AS indpred,
-    (SELECT group_concat(k.value ->> 0, ' ') FROM json_each(columns) k) AS indkey,
+pg_index(
+  indexrelid oid, indrelid oid, indisprimary bool, indisunique bool, indnkeyatts int2, indnatts int2,
+  indpred text, indkey text, indoption text, indisvalid bool, indimmediate bool, indisclustered bool,
+  indisreplident bool, indnullsnotdistinct bool
+) AS (
+  SELECT oid, table_oid, kind IS 'p', description ->> 'is_unique', json_array_length(description, '$.keys'),
+    json_array_length(description, '$.keys'), description ->> 'predicate',
+    (SELECT group_concat(k.value ->> 0, ' ') FROM json_each(description, '$.keys') k),
     -- 3 is PostgreSQL's value for a plain DESC.
-    (SELECT group_concat(3 * (k.value ->> 2), ' ') FROM json_each(columns) k) AS indoption
+    (SELECT group_concat(3 * (k.value ->> 2), ' ') FROM json_each(description, '$.keys') k),
+    true, true, false, false, false
   FROM tenure_indexes
 );
 
-pg_constraint AS (
-  SELECT CAST(oid AS INTEGER) AS oid, name AS conname, kind AS contype, namespace AS connamespace,
-    CAST(table_oid AS INTEGER) AS conrelid, index_oid AS conindid, CAST(parent_oid AS INTEGER) AS confrelid,
-    0 AS conparentid, false AS condeferrable, false AS condeferred, true AS convalidated
-  FROM tenure_constraints
+tenure_actions(name text, code text) AS (
+  VALUES ('NO ACTION', 'a'), ('RESTRICT', 'r'), ('CASCADE', 'c'), ('SET NULL', 'n'), ('SET DEFAULT', 'd')
 );
 
-pg_trigger AS (
-  SELECT g.oid, g.name AS tgname, CAST(t.oid AS INTEGER) AS tgrelid, 'O' AS tgenabled,
-    false AS tgisinternal, 0 AS tgparentid
-  FROM tenure_objects g, tenure_objects t
-  WHERE g.type = 'trigger' AND t.type IN ('table', 'view') AND t.name = g.tbl_name COLLATE NOCASE
+pg_constraint(
+  oid oid, conname name, contype text, connamespace oid, conrelid oid, conindid oid, confrelid oid,
+  conkey int2[], confupdtype text, confdeltype text, condeferrable bool, condeferred bool,
+  convalidated bool, conparentid oid
+) AS (
+  SELECT c.oid, c.name, kind, c.namespace, table_oid, index_oid, ifnull(p.oid, 0), numbers,
+    ifnull((SELECT code FROM tenure_actions a WHERE a.name = description ->> 'on_update'), ' '),
+    ifnull((SELECT code FROM tenure_actions a WHERE a.name = description ->> 'on_delete'), ' '),
+    description ->> 'is_deferrable' IS 1, description ->> 'is_deferred' IS 1, true, 0
+  FROM tenure_constraints c
+    LEFT JOIN tenure_objects p ON (p.type, p.namespace, p.table_key) = ('table', c.namespace, c.parent_key)
 );
 
-pg_collation AS (SELECT 0 AS oid, '' AS collname WHERE false);
-
-pg_opclass AS (SELECT 0 AS oid, '' AS opcname, true AS opcdefault WHERE false);
-
-pg_settings(name, setting) AS (VALUES ('max_index_keys', '32'));
-
-pg_description AS (
-  SELECT 0 AS objoid, 0 AS classoid, 0 AS objsubid, '' AS description WHERE false
+pg_trigger(oid oid, tgname name, tgrelid oid, tgenabled text, tgisinternal bool, tgparentid oid) AS (
+  SELECT g.oid, g.name, t.oid, 'O', false, 0
+  FROM tenure_objects g JOIN tenure_objects t USING (table_key)
+  WHERE g.type = 'trigger' AND t.type IN ('table', 'view')
 );
 
-pg_inherits AS (
-  SELECT 0 AS inhrelid, 0 AS inhparent, 0 AS inhseqno, false AS inhdetachpending WHERE false
+pg_collation(oid oid, collname name) AS (SELECT 0, '' WHERE false);
+
+pg_opclass(oid oid, opcname name, opcdefault bool) AS (SELECT 0, '', true WHERE false);
+
+pg_enum(oid oid, enumtypid oid, enumsortorder float4, enumlabel name) AS (SELECT 0, 0, 0.0, '' WHERE false);
+
+pg_settings(name text, setting text) AS (VALUES ('max_index_keys', '32'));
+
+pg_description(objoid oid, classoid oid, objsubid int4, description text) AS (
+  SELECT 0, 0, 0, '' WHERE false
 );
 
-pg_tables AS (
-  SELECT n.nspname AS schemaname, o.name AS tablename, pg_get_userbyid(10) AS tableowner
+pg_inherits(inhrelid oid, inhparent oid, inhseqno int4, inhdetachpending bool) AS (
+  SELECT 0, 0, 0, false WHERE false
+);
+
+pg_tables(schemaname name, tablename name, tableowner name) AS (
+  SELECT n.nspname, o.name, pg_get_userbyid(10)
   FROM tenure_objects o JOIN pg_namespace n ON n.oid = o.namespace WHERE o.type = 'table'
 );
 
-pg_indexes AS (
-  SELECT n.nspname AS schemaname, i.table_name AS tablename, i.name AS indexname, d.tenure_sql AS indexdef
+pg_views(schemaname name, viewname name, viewowner name, definition text) AS (
+  SELECT n.nspname, o.name, pg_get_userbyid(10), tenure_describe_relation(o.sql) ->> 'query'
+  FROM tenure_objects o JOIN pg_namespace n ON n.oid = o.namespace WHERE o.type = 'view'
+);
+
+pg_indexes(schemaname name, tablename name, indexname name, indexdef text) AS (
+  SELECT n.nspname, i.table_name, i.name, i.description ->> 'definition'
   FROM tenure_indexes i JOIN pg_namespace n ON n.oid = i.namespace
-    JOIN tenure_definitions d ON d.tenure_oid = i.oid
 );
 
-information_schema_table_constraints AS (
-  SELECT n.nspname AS constraint_schema, c.name AS constraint_name, n.nspname AS table_schema,
-    t.name AS table_name, CASE c.kind WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE'
-      WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END AS constraint_type
-  FROM tenure_constraints c JOIN tenure_objects t ON t.oid = c.table_oid
-    JOIN pg_namespace n ON n.oid = c.namespace
+information_schema_table_constraints(
+  constraint_schema name, constraint_name name, table_schema name, table_name name,
+  constraint_type varchar, is_deferrable varchar, initially_deferred varchar
+) AS (
+  SELECT n.nspname, c.name, n.nspname, c.table_name,
+    CASE c.kind WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END,
+    iif(description ->> 'is_deferrable', 'YES', 'NO'), iif(description ->> 'is_deferred', 'YES', 'NO')
+  FROM tenure_constraints c JOIN pg_namespace n ON n.oid = c.namespace
 );
 
-information_schema_key_column_usage AS (
-  SELECT n.nspname AS constraint_schema, c.name AS constraint_name, n.nspname AS table_schema,
-    t.name AS table_name, coalesce(k.definition, f.column_name) AS column_name,
-    coalesce(k.position, f.position) AS ordinal_position
-  FROM tenure_constraints c JOIN tenure_objects t ON t.oid = c.table_oid
-    JOIN pg_namespace n ON n.oid = c.namespace
+information_schema_key_column_usage(
+  constraint_schema name, constraint_name name, table_schema name, table_name name, column_name name,
+  ordinal_position int4
+) AS (
+  SELECT n.nspname, c.name, n.nspname, c.table_name, coalesce(k.definition, f.column_name),
+    coalesce(k.position, f.position)
+  FROM tenure_constraints c JOIN pg_namespace n ON n.oid = c.namespace
     LEFT JOIN pg_tenure_index_keys k ON k.indexrelid = c.index_oid
     LEFT JOIN pg_tenure_foreign_keys f ON f.oid = c.oid
   WHERE c.kind <> 'c'
 );
 
-information_schema_tables AS (
-  SELECT n.nspname AS table_schema, o.name AS table_name,
-    iif(o.type = 'table', 'BASE TABLE', 'VIEW') AS table_type
+information_schema_tables(table_schema name, table_name name, table_type varchar) AS (
+  SELECT n.nspname, o.name,
+    CASE WHEN o.type = 'view' THEN 'VIEW' WHEN o.namespace = 2200 THEN 'BASE TABLE' ELSE 'LOCAL TEMPORARY' END
   FROM tenure_objects o JOIN pg_namespace n ON n.oid = o.namespace WHERE o.type IN ('table', 'view')
 );
 
-information_schema_columns AS (
-  SELECT n.nspname AS table_schema, c.table_name, c.name AS column_name, c.number AS ordinal_position,
-    c.default_sql AS column_default, iif(c.is_not_null, 'NO', 'YES') AS is_nullable,
-    format_type(c.type_oid) AS data_type
+information_schema_columns(
+  table_schema name, table_name name, column_name name, ordinal_position int4, column_default varchar,
+  is_nullable varchar, data_type varchar, udt_name name, character_maximum_length int4,
+  numeric_precision int4, numeric_scale int4, datetime_precision int4, is_identity varchar,
+  is_generated varchar
+) AS (
+  SELECT n.nspname, c.table_name, c.name, c.number, iif(c.is_generated, NULL, c.default_sql),
+    iif(c.is_not_null, 'NO', 'YES'), format_type(c.type_oid), t.name,
+    CASE WHEN t.name IN ('varchar', 'bpchar') AND modifier >= 0 THEN modifier - 4 END,
+    CASE WHEN t.name GLOB 'int?' THEN 8 * t.size WHEN t.name GLOB 'float?' THEN iif(t.size = 4, 24, 53)
+      WHEN t.name = 'numeric' AND modifier >= 0 THEN modifier >> 16 END,
+    CASE WHEN t.name GLOB 'int?' THEN 0 WHEN t.name = 'numeric' AND modifier >= 0 THEN (modifier - 4) & 65535 END,
+    CASE WHEN t.name = 'date' THEN 0 WHEN t.name GLOB 'time*' THEN iif(modifier < 0, 6, modifier) END,
+    iif(c.identity = '', 'NO', 'YES'), iif(c.is_generated, 'ALWAYS', 'NEVER')
   FROM tenure_columns c JOIN pg_namespace n ON n.oid = c.namespace
+    LEFT JOIN tenure_types t ON t.oid = c.type_oid
 );

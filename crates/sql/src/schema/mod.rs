@@ -10,10 +10,12 @@ mod relation;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
+use std::fmt;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
+use self::definition::Parser;
 pub use self::relation::{Column, Generation, Relation, RelationKind, UniqueKey};
 use crate::value::Value;
 
@@ -99,6 +101,26 @@ pub struct StoredObject {
     /// The relation of an index or trigger, and otherwise `name`.
     pub table_name: String,
     pub sql: String,
+}
+
+impl StoredObject {
+    /// Triggers and virtual tables are SQLite's own syntax, so their names are always legacy names.
+    pub fn is_legacy(&self) -> bool {
+        let mut parser = Parser::for_stored(&self.sql);
+        parser.accept("CREATE");
+        parser.accept("UNIQUE");
+        !(parser.accept(self.kind.get_name()) && parser.take_name().is_ok() && parser.has_marker())
+    }
+
+    pub(crate) fn matches_name(&self, name: &str) -> bool {
+        matches_name(&self.name, self.is_legacy(), name)
+    }
+}
+
+impl fmt::Display for StoredObject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {:?}", self.kind.get_name(), self.name)
+    }
 }
 
 impl<'a> Schema<'a> {

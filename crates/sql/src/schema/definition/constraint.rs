@@ -70,6 +70,19 @@ impl Constraint {
             _ => None,
         }
     }
+
+    /// Returns the foreign key, if this is one that references the table `parent_name`.
+    pub fn get_reference_to(&self, parent_name: &str) -> Option<&ForeignKey> {
+        self.get_foreign_key()
+            .filter(|key| key.parent.eq_ignore_ascii_case(parent_name))
+    }
+}
+
+impl Key {
+    /// Returns whether a unique index has the same effect.
+    pub fn is_plain(&self) -> bool {
+        !self.is_autoincrement && self.conflict_clause.is_empty()
+    }
 }
 
 impl KeyKind {

@@ -62,3 +62,23 @@ pub(crate) fn join_items(items: impl IntoIterator<Item = impl ToString>) -> Stri
 pub(crate) fn join_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> String {
     join_items(names.into_iter().map(|name| quote_name(name.as_ref())))
 }
+
+/// Quotes `name` only if PostgreSQL requires it.
+pub(crate) fn format_name(name: &str) -> String {
+    const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric both case cast check \
+        collate column constraint create cross current_date current_time current_timestamp current_user \
+        default deferrable desc distinct do else end except false fetch for foreign from full grant group \
+        having in initially inner intersect into is join lateral leading left like limit natural not null \
+        offset on only or order outer primary references returning right select some table then to \
+        trailing true union unique user using when where window with";
+    let is_plain = name
+        .bytes()
+        .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))
+        && name.starts_with(|first: char| !first.is_ascii_digit())
+        && !RESERVED_WORDS.split(' ').any(|word| word == name);
+    if is_plain {
+        name.to_owned()
+    } else {
+        quote_name(name)
+    }
+}

@@ -23,7 +23,7 @@ pub(crate) struct Parser<'a> {
     pub(super) is_stored: bool,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct QualifiedName {
     pub namespace: Option<Namespace>,
     pub name: String,
@@ -194,6 +194,10 @@ impl<'a> Parser<'a> {
                     .with_hint("The collations are \"C\", NOCASE and RTRIM."))
             }
         }
+    }
+
+    pub fn has_marker(&self) -> bool {
+        self.peek_marker().is_some()
     }
 
     /// Returns the marker before the next token. One in a client's statement is only a comment.

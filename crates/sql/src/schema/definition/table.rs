@@ -71,6 +71,11 @@ impl TableDefinition {
         keys.find(|key| key.kind == KeyKind::Primary)
     }
 
+    pub fn is_autoincrement(&self) -> bool {
+        self.get_primary_key()
+            .is_some_and(|key| key.is_autoincrement)
+    }
+
     /// Returns the index of the column that is the whole primary key of a rowid table.
     pub fn find_rowid_candidate(&self) -> Option<usize> {
         match &self.get_primary_key()?.columns[..] {

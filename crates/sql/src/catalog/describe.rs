@@ -1,0 +1,159 @@
+//! Turns stored definitions into the JSON arrays from which `relations.sql` builds the catalog.
+
+use serde_json::{Value as Json, json};
+
+use crate::functions::FunctionResult;
+use crate::lexer::Lexer;
+use crate::quoting::quote_string;
+use crate::schema::definition::{
+    ColumnDefinition, ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, KeyOperand,
+    TableDefinition, ViewDefinition, format_name, join_items,
+};
+use crate::value::Value;
+
+/// Describes a table or a view. Only SQLite knows the columns of a virtual table or a legacy view.
+pub(crate) fn describe_relation(sql: &str) -> FunctionResult {
+    if let Ok(view) = ViewDefinition::parse_stored(sql) {
+        let columns = view.column_types.iter().flatten().zip(&view.column_names).map(|(data_type, name)| {
+            json!({ "name": name, "type": data_type.get_oid().0, "modifier": data_type.get_modifier() })
+        });
+        let columns = view
+            .column_types
+            .is_some()
+            .then(|| Json::from_iter(columns));
+        return Ok(
+            json!({ "columns": columns, "query": view.query.get_display_text() })
+                .to_string()
+                .into(),
+        );
+    }
+    let Some(table) = TableDefinition::parse_stored(sql)? else {
+        return Ok(Value::Null);
+    };
+    let rowid_index = table.find_rowid_column();
+    let columns = table.columns.iter().enumerate().map(|(index, column)| {
+        json!({
+            "name": column.name,
+            "type": column.data_type.get_oid().0,
+            "modifier": column.data_type.get_modifier(),
+            "is_not_null": column.not_null.is_some() || rowid_index == Some(index),
+            "default": describe_default(&table, column),
+            "identity": match column.identity {
+                Some(Identity::Always) => "a",
+                Some(Identity::ByDefault | Identity::Rowid) => "d",
+                Some(Identity::Serial) | None => "",
+            },
+            "is_generated": column.generated.is_some(),
+        })
+    });
+    Ok(json!({ "columns": Json::from_iter(columns) })
+        .to_string()
+        .into())
+}
+
+fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Option<String> {
+    if column.identity == Some(Identity::Serial) {
+        let sequence = format_name(&format!("{}_{}_seq", table.name, column.name));
+        return Some(format!("nextval({}::regclass)", quote_string(&sequence)));
+    }
+    let text = column
+        .default
+        .as_ref()
+        .or(column.generated.as_ref())?
+        .get_display_text();
+    Some(match Lexer::new(text).all(|token| token.is_string()) {
+        true => format!("{text}::{}", column.data_type.without_modifier()),
+        false => text.to_owned(),
+    })
+}
+
+/// Describes the checks and the foreign keys of a table.
+pub(crate) fn describe_constraints(table_sql: &str) -> FunctionResult {
+    let Some(table) = TableDefinition::parse_stored(table_sql)? else {
+        return Ok(Value::Null);
+    };
+    let constraints = table.constraints.iter().filter_map(|constraint| {
+        let mut description = match &constraint.kind {
+            ConstraintKind::Key(_) => return None,
+            ConstraintKind::Check(condition) => {
+                json!({ "kind": "c", "definition": format!("CHECK ({})", condition.get_display_text()) })
+            }
+            ConstraintKind::Foreign(key) => {
+                let [columns, parent_columns] = [&key.columns, &key.parent_columns].map(|names| match names.is_empty() {
+                    true => String::new(),
+                    false => format!("({})", join_items(names.iter().map(|name| format_name(name)))),
+                });
+                let (parent, clauses) = (format_name(&key.parent), key.render_clauses());
+                json!({
+                    "kind": "f",
+                    "definition": format!("FOREIGN KEY {columns} REFERENCES {parent}{parent_columns}"),
+                    "clauses": clauses,
+                    "columns": key.columns,
+                    "parent": key.parent,
+                    "parent_columns": key.parent_columns,
+                    "on_update": key.on_update,
+                    "on_delete": key.on_delete,
+                    "is_deferrable": key.is_deferrable,
+                    "is_deferred": key.is_deferred,
+                })
+            }
+        };
+        let indexes = table.list_constraint_columns(&constraint.kind).into_iter();
+        description["numbers"] = indexes.map(|index| index + 1).collect();
+        description["name"] = constraint.name.as_str().into();
+        Some(description)
+    });
+    Ok(Json::from_iter(constraints).to_string().into())
+}
+
+/// Describes the index that `sql` defines, or the keys of the table if `sql` is `table_sql`.
+pub(crate) fn describe_indexes(sql: &str, table_sql: &str) -> FunctionResult {
+    let Some(table) = TableDefinition::parse_stored(table_sql)? else {
+        return Ok(Value::Null);
+    };
+    let indexes = match sql == table_sql {
+        true => table.list_constraint_indexes(),
+        false => vec![IndexDefinition::parse_stored(sql)?],
+    };
+    let descriptions = indexes.iter().map(|index| describe_index(index, &table));
+    Ok(Json::from_iter(descriptions).to_string().into())
+}
+
+fn describe_index(index: &IndexDefinition, table: &TableDefinition) -> Json {
+    let describe_key = |key: &IndexKey| match &key.operand {
+        KeyOperand::Column(name) => {
+            let index = table.find_stored_column(name);
+            let name = index.map_or(name, |index| &table.columns[index].name);
+            json!([index.map_or(0, |index| index + 1), name, key.is_descending])
+        }
+        KeyOperand::Expression(expression) => {
+            json!([0, expression.get_display_text(), key.is_descending])
+        }
+    };
+    let keys = join_items(index.keys.iter().map(|key| {
+        let text = match &key.operand {
+            KeyOperand::Column(name) => format_name(name),
+            KeyOperand::Expression(expression) => expression.get_display_text().to_owned(),
+        };
+        text + if key.is_descending { " DESC" } else { "" }
+    }));
+    let predicate = index
+        .predicate
+        .as_ref()
+        .map(|predicate| predicate.get_display_text());
+    json!({
+        "name": index.name,
+        "kind": index.constraint.map(|kind| if kind == KeyKind::Primary { "p" } else { "u" }),
+        "is_unique": index.is_unique,
+        "keys": Json::from_iter(index.keys.iter().map(describe_key)),
+        "predicate": predicate,
+        "constraint": index.constraint.map(|kind| format!("{} ({keys})", kind.get_keywords())),
+        "definition": format!(
+            "CREATE {}INDEX {} ON {} USING btree ({keys}){}",
+            if index.is_unique { "UNIQUE " } else { "" },
+            format_name(&index.name),
+            format_name(&table.name),
+            predicate.map_or_else(String::new, |predicate| format!(" WHERE {predicate}"))
+        ),
+    })
+}
