@@ -1,9 +1,9 @@
 //! The controller role: the replicated catalog and the admin API.
 //!
-//! There are three layers. The [`catalog`] is the state that [`raft`] replicates, changed only by
-//! deterministic commands. The [`planner`] decides from that state which node to call and which
-//! command to propose, and does no I/O. The driver runs both on the leader, and answers nodes and
-//! operators. The first two are exported for the simulator.
+//! The [`catalog`] is the state that [`raft`] replicates, changed only by deterministic commands.
+//! The [`planner`] decides from that state which node to call and which command to propose, and
+//! [`requests`] answers the other nodes. These three do no I/O, and are exported for the simulator.
+//! The driver runs them on the leader.
 
 mod admin;
 pub mod catalog;
@@ -12,6 +12,7 @@ mod options;
 pub mod planner;
 pub mod raft;
 mod rejoin;
+pub mod requests;
 mod server;
 
 pub use options::{Error, Options};

@@ -129,7 +129,7 @@ pub(super) async fn rotate_password(
 }
 
 pub(super) async fn describe_with_password(
-    controller: &Controller,
+    controller: &Arc<Controller>,
     id: DatabaseId,
     password: String,
 ) -> ApiResult<Json<DatabaseView>> {

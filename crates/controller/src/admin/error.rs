@@ -8,7 +8,7 @@ use tenure_protocol::messages::page_server::PageServerError;
 
 use super::{MAX_BODY_SIZE, get_max_body_size};
 use crate::catalog::CatalogError;
-use crate::driver::RequestError;
+use crate::requests::RequestError;
 
 #[derive(Debug)]
 pub(super) struct ApiError {

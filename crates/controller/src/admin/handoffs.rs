@@ -16,7 +16,8 @@ use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{
     CatalogError, DatabaseCommand, HandoffRequest, HandoffRequester, HandoffState,
 };
-use crate::driver::{Controller, RequestError};
+use crate::driver::Controller;
+use crate::requests::RequestError;
 
 /// Longer than a writer's budget for a drain, an election and their fallback.
 const SETTLE_TIMEOUT: Duration = Duration::from_secs(12);

@@ -15,6 +15,7 @@ use super::status::fetch_log_statuses;
 use super::{ApiError, ApiResult, NamedDatabase};
 use crate::catalog::NodeEntry;
 use crate::driver::Controller;
+use crate::requests;
 
 const TERMINATE_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -28,7 +29,7 @@ pub(super) async fn list_sessions(
     NamedDatabase(id): NamedDatabase,
 ) -> Json<Value> {
     let (mut sessions, mut unreachable_gateways) = (Vec::new(), Vec::new());
-    for (gateway, listed) in controller.list_sessions(id).await {
+    for (gateway, listed) in requests::list_sessions(&controller, id).await {
         let Some(mut listed) = listed else {
             unreachable_gateways.push(gateway.get_id().clone());
             continue;

@@ -1,5 +1,6 @@
 //! Describes a database: the catalog's entry, plus what the writer says now.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -18,6 +19,7 @@ use super::credentials::build_uri;
 use super::handoff_view::{HandoffView, build_handoff_view};
 use crate::catalog::{Catalog, Database};
 use crate::driver::Controller;
+use crate::requests::list_sessions;
 
 /// A paused node must not hang the API.
 const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
@@ -114,7 +116,7 @@ pub(super) async fn fetch_log_statuses(
 }
 
 pub(super) async fn describe_database(
-    controller: &Controller,
+    controller: &Arc<Controller>,
     id: DatabaseId,
 ) -> ApiResult<DatabaseView> {
     let status = fetch_writer_status(controller, id).await;
@@ -126,7 +128,7 @@ pub(super) async fn describe_database(
         // Between writers, the acceptors and gateways know better than a zero would.
         let (logs, gateways) = tokio::join!(
             fetch_log_statuses(controller, id),
-            controller.list_sessions(id)
+            list_sessions(controller, id)
         );
         let commit_lsns = logs?
             .into_iter()

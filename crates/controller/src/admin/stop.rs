@@ -12,7 +12,8 @@ use tokio::time::Instant;
 use super::status::{DatabaseView, describe_database, fetch_writer_status};
 use super::{ApiError, ApiResult, NamedDatabase};
 use crate::catalog::{Catalog, CatalogError, Database, DatabaseCommand};
-use crate::driver::{Controller, RequestError};
+use crate::driver::Controller;
+use crate::requests::RequestError;
 
 pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(20);
 /// A client that has just disconnected expects a stop to succeed, although the release of its lease

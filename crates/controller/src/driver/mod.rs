@@ -9,11 +9,9 @@ mod gauges;
 mod monitor;
 mod reconciler;
 mod requests;
-mod routes;
 mod scaling;
 mod survey;
 mod wakes;
-mod watchers;
 
 use std::convert::Infallible;
 use std::io;
@@ -36,10 +34,10 @@ use crate::catalog::{
 };
 use crate::planner::FailureDetector;
 use crate::raft::{Payload, Replica, ReplicaError, StateMachine};
+use crate::requests::{RequestError, Watchers};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
 use reconciler::WorkQueue;
-use watchers::Watchers;
 
 /// A leader whose last acknowledged heartbeat is older than this may have been replaced.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
@@ -69,18 +67,6 @@ impl StateMachine for Catalog {
         let revision = self.get_revision().get_epoch().build_revision(index.0);
         (revision, Self::apply(self, revision, command))
     }
-}
-
-#[derive(Debug, thiserror::Error)]
-pub(crate) enum RequestError {
-    #[error(transparent)]
-    Replica(#[from] ReplicaError),
-    #[error(transparent)]
-    Catalog(#[from] CatalogError),
-    #[error("timed out waiting for {0}")]
-    Timeout(&'static str),
-    #[error("too many databases are starting; this one cannot start in time")]
-    WakeQueueFull,
 }
 
 pub(crate) struct Controller {

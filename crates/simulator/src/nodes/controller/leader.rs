@@ -8,8 +8,9 @@ use std::time::Duration;
 use futures::future::join;
 use tenure_controller::catalog::{Catalog, Command, Outcome};
 use tenure_controller::planner::{Call, Planner, Reply, iter_unsettled_databases};
+use tenure_controller::requests::Watchers;
+use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::PageServerRequest;
-use tenure_protocol::{DatabaseId, Route};
 
 use super::raft::can_reach_majority;
 use crate::cluster::get_cluster;
@@ -26,10 +27,9 @@ pub struct Leader {
     /// Another leader has been elected, although this one may not know.
     pub is_deposed: Cell<bool>,
     pub has_stepped_down: Cell<bool>,
-    /// The routes that writers have reported since their entry last changed.
-    pub early_routes: RefCell<BTreeMap<DatabaseId, Route>>,
-    /// Signalled when the catalog, `early_routes` or `ready_databases` changes.
-    pub changed: Signal,
+    pub watchers: Watchers,
+    /// Signalled when `ready_databases` or `has_stepped_down` changes.
+    changed: Signal,
     /// Each planner with its deadline.
     planners: RefCell<BTreeMap<DatabaseId, (Planner, Option<Duration>)>>,
     ready_databases: RefCell<BTreeSet<DatabaseId>>,
@@ -42,7 +42,7 @@ impl Leader {
             catalog: catalog.into(),
             is_deposed: Cell::new(false),
             has_stepped_down: Cell::new(false),
-            early_routes: RefCell::default(),
+            watchers: Watchers::default(),
             changed: Signal::default(),
             planners: RefCell::default(),
             ready_databases: RefCell::default(),
@@ -83,9 +83,10 @@ impl Leader {
         let mut ready = self.ready_databases.borrow_mut();
         if let Command::Database(id, _) = command {
             ready.insert(*id);
-            self.early_routes.borrow_mut().remove(id);
+            self.watchers.notify(*id, None);
         } else {
             ready.extend(iter_unsettled_databases(&self.catalog.borrow()).map(|it| it.id));
+            self.watchers.notify_all();
         }
         self.changed.notify_all();
     }
@@ -144,7 +145,7 @@ impl Leader {
     }
 }
 
-async fn execute_call(planned: Call) -> Option<Reply> {
+pub(super) async fn execute_call(planned: Call) -> Option<Reply> {
     let node = NodeIndex::from(&planned.get_peer().id);
     Some(match planned {
         Call::Compute(_, _, request) => {

@@ -1,0 +1,41 @@
+//! Why the leader did not carry out a request.
+
+use tenure_protocol::messages::controller::ControllerError;
+
+use crate::catalog::CatalogError;
+use crate::raft::ReplicaError;
+
+#[derive(Debug, thiserror::Error)]
+pub enum RequestError {
+    #[error(transparent)]
+    Replica(#[from] ReplicaError),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error("timed out waiting for {0}")]
+    Timeout(&'static str),
+    #[error("too many databases are starting; this one cannot start in time")]
+    WakeQueueFull,
+}
+
+impl From<RequestError> for ControllerError {
+    fn from(error: RequestError) -> Self {
+        match error {
+            RequestError::Replica(ReplicaError::NotLeader { leader_address }) => Self::NotLeader {
+                leader_address: leader_address.map(Into::into),
+            },
+            RequestError::Catalog(CatalogError::UnknownDatabase) => Self::UnknownDatabase,
+            RequestError::Catalog(CatalogError::Deposed) => Self::Deposed,
+            RequestError::WakeQueueFull => Self::WakeRefused(error.to_string()),
+            RequestError::Replica(ReplicaError::Unavailable)
+            | RequestError::Timeout(_)
+            | RequestError::Catalog(
+                CatalogError::Restoring
+                | CatalogError::NoComputeNode
+                | CatalogError::CandidateNotServing,
+            ) => Self::Unavailable(error.to_string()),
+            RequestError::Catalog(_) | RequestError::Replica(_) => {
+                Self::Conflict(error.to_string())
+            }
+        }
+    }
+}

@@ -1,0 +1,189 @@
+//! Answers the other nodes' calls to the leader.
+//!
+//! Raft, the network and the clock are behind [`Leader`], so the simulator runs this code too.
+
+mod error;
+mod routes;
+mod watchers;
+mod writers;
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+use tenure_protocol::messages::controller::{
+    ControllerError, ControllerRequest, ControllerResponse, Credentials,
+};
+use tenure_protocol::{DatabaseId, NodeId};
+
+pub use error::RequestError;
+pub use watchers::Watchers;
+pub(crate) use writers::list_sessions;
+
+use crate::catalog::{Catalog, CatalogError, Command, Database, Effect};
+use crate::planner::{Call, Reply};
+
+/// Below `tenure_node::ATTEMPT_TIMEOUT`, after which a caller takes this controller for dead.
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_LOGS_PER_RESPONSE: usize = 8192;
+
+type Decision<T = ControllerResponse> = Result<T, RequestError>;
+
+/// A controller that had a quorum when the request arrived.
+pub trait Leader {
+    /// Reads this controller's catalog, which may be outdated.
+    fn read_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T;
+
+    /// Returns once later reads see every command that had committed before this call.
+    fn confirm_leadership(&self) -> impl Future<Output = Decision<()>>;
+
+    /// Commits `command`, and notifies the watchers of the entries that it may have changed.
+    fn commit_command(&self, command: Command) -> impl Future<Output = Decision<Effect>>;
+
+    fn get_watchers(&self) -> &Watchers;
+
+    /// Wakes database `id`, or queues its wake. Either outcome notifies the database's watchers.
+    fn request_wake(&self, id: DatabaseId) -> impl Future<Output = Decision<()>>;
+
+    /// The writer of database `id` serves, so another wake may start.
+    fn finish_wake(&self, id: DatabaseId);
+
+    /// A gateway gets no answer from the writer of database `id`.
+    fn suspect_writer(&self, id: DatabaseId);
+
+    /// Probes `node` without waiting for the next round.
+    fn request_probe(&self, node: NodeId);
+
+    /// Returns `None` if `call` failed.
+    fn call_node(&self, call: Call) -> impl Future<Output = Option<Reply>>;
+
+    fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
+}
+
+pub async fn answer_request(
+    leader: &impl Leader,
+    request: ControllerRequest,
+) -> Result<ControllerResponse, ControllerError> {
+    let timeout = leader.sleep(REQUEST_TIMEOUT);
+    let decision = run_until(timeout, decide_request(leader, request)).await;
+    Ok(decision.ok_or(RequestError::Timeout(
+        "the catalog or the database's writer",
+    ))??)
+}
+
+async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Decision {
+    match request {
+        ControllerRequest::Register(registration) => {
+            let node = registration.peer.id.clone();
+            let command = Command::Register(registration);
+            let effect = leader.commit_command(command).await?;
+            if let Effect::Registered(incarnation) = effect {
+                tracing::info!(%node, %incarnation, "a node registered");
+            }
+            convert_effect(effect)
+        }
+        ControllerRequest::GetClusterId => {
+            leader.confirm_leadership().await?;
+            let id = leader.read_catalog(Catalog::get_cluster_id);
+            id.map(ControllerResponse::ClusterId)
+                .ok_or(RequestError::Timeout("a controller to register"))
+        }
+        _ if leader.read_catalog(Catalog::is_restoring) => Err(CatalogError::Restoring.into()),
+        ControllerRequest::ListLogs { acceptor, after } => {
+            leader.confirm_leadership().await?;
+            // An empty list tells the acceptor to drop its records.
+            leader.read_catalog(|catalog| match catalog.get_nodes().get(&acceptor) {
+                _ if catalog.is_restoring() => Err(CatalogError::Restoring.into()),
+                None => Err(CatalogError::UnknownNode(acceptor.clone()).into()),
+                Some(_) => {
+                    let logs = catalog.iter_logs(&acceptor, after);
+                    Ok(ControllerResponse::Logs(
+                        logs.take(MAX_LOGS_PER_RESPONSE).collect(),
+                    ))
+                }
+            })
+        }
+        ControllerRequest::GetCredentials { database_name } => {
+            let credentials = get_credentials(leader, &database_name).await?;
+            Ok(ControllerResponse::Credentials(credentials))
+        }
+        ControllerRequest::GetRoute {
+            database,
+            unreachable_term,
+        } => {
+            let route = routes::get_route(leader, database, unreachable_term).await?;
+            Ok(ControllerResponse::Route(route))
+        }
+        ControllerRequest::ValidateGenerations(generations) => {
+            leader.confirm_leadership().await?;
+            let validity = leader.read_catalog(|catalog| {
+                let validate = |(id, generation)| {
+                    let is_current = catalog.is_generation_current(id, generation);
+                    is_current.then(|| catalog.get_pins(id))
+                };
+                generations.into_iter().map(validate).collect()
+            });
+            Ok(ControllerResponse::Validity(validity))
+        }
+        ControllerRequest::Writer {
+            database,
+            writer,
+            request,
+        } => match writers::decide_request(leader, database, writer, request).await {
+            Err(RequestError::Catalog(CatalogError::UnknownDatabase)) => {
+                Err(CatalogError::Deposed.into())
+            }
+            result => result,
+        },
+        ControllerRequest::ForwardAdminCall { .. } => {
+            unreachable!("the server routes forwarded calls to the Admin API")
+        }
+    }
+}
+
+/// A hit needs no read barrier: this leader had a quorum a moment ago, and has applied every
+/// password change that it acknowledged.
+async fn get_credentials(leader: &impl Leader, name: &str) -> Decision<Credentials> {
+    let read_credentials = || {
+        leader.read_catalog(|catalog| {
+            catalog.find_database(name).map(|database| Credentials {
+                database: database.id,
+                user: database.name.clone(),
+                verifier: database.verifier.clone(),
+                route: catalog.get_nodes().get_usable_route(database),
+            })
+        })
+    };
+    if let Some(credentials) = read_credentials() {
+        return Ok(credentials);
+    }
+    leader.confirm_leadership().await?;
+    Ok(read_credentials().ok_or(CatalogError::UnknownDatabase)?)
+}
+
+/// Returns `None` if database `id` does not exist, or `reader` does.
+fn read_database<T>(
+    leader: &impl Leader,
+    id: DatabaseId,
+    reader: impl FnOnce(&Catalog, &Database) -> Option<T>,
+) -> Option<T> {
+    leader.read_catalog(|catalog| reader(catalog, catalog.get_database(id)?))
+}
+
+/// Returns `None` if `timeout` completes before `future`.
+async fn run_until<T>(timeout: impl Future, future: impl Future<Output = T>) -> Option<T> {
+    match select(pin!(future), pin!(timeout)).await {
+        Either::Left((value, _)) => Some(value),
+        Either::Right(_) => None,
+    }
+}
+
+fn convert_effect(effect: Effect) -> Decision {
+    match effect {
+        Effect::Done | Effect::PinsReleased(_) => Ok(ControllerResponse::Done),
+        Effect::Registered(incarnation) => Ok(ControllerResponse::Registered { incarnation }),
+        Effect::NotRegistered(incarnation) => Ok(ControllerResponse::NotRegistered { incarnation }),
+        Effect::Granted(grant) => Ok(ControllerResponse::Granted(grant)),
+        Effect::CandidateContested => Err(RequestError::Timeout("the candidate")),
+    }
+}

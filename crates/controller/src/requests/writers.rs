@@ -1,0 +1,89 @@
+//! Decides the requests of writers and candidates.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
+use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
+use tenure_protocol::{DatabaseId, Role, WriterId};
+
+use super::routes::publish_early_route;
+use super::{Decision, Leader, convert_effect, read_database, run_until};
+use crate::catalog::{Command, DatabaseCommand, Effect, Health, NodeEntry};
+use crate::planner::{Call, Reply};
+
+const LIST_SESSIONS_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) async fn decide_request(
+    leader: &impl Leader,
+    id: DatabaseId,
+    writer: WriterId,
+    request: WriterRequest,
+) -> Decision {
+    match &request {
+        WriterRequest::ListSessions => return list_session_ids(leader, id).await,
+        WriterRequest::ReportServing { term, .. } => publish_early_route(leader, id, writer, *term),
+        WriterRequest::ReportLost { reason }
+        | WriterRequest::ReportHandoffFailed { reason, .. } => {
+            tracing::warn!(database = %id, %writer, reason, "a writer reported a failure");
+        }
+        _ => {}
+    }
+    let command = Command::Database(id, DatabaseCommand::Writer(writer, request));
+    let mut effect = leader.commit_command(command.clone()).await?;
+    if effect == Effect::CandidateContested {
+        wait_for_contested_candidate(leader, id).await;
+        effect = leader.commit_command(command).await?;
+    }
+    convert_effect(effect)
+}
+
+/// Waits until the candidate has been aborted, lost or found serving.
+async fn wait_for_contested_candidate(leader: &impl Leader, id: DatabaseId) {
+    let mut watcher = leader.get_watchers().subscribe(id);
+    let is_contested = || {
+        read_database(leader, id, |catalog, database| {
+            let candidate = database.get_assignment()?.candidate.as_ref()?;
+            Some(candidate.is_contested && !catalog.get_nodes().is_lost(&candidate.instance))
+        })
+    };
+    while is_contested() == Some(true) {
+        watcher.wait_for_change().await;
+    }
+}
+
+async fn list_session_ids(leader: &impl Leader, id: DatabaseId) -> Decision {
+    leader.confirm_leadership().await?;
+    let (mut sessions, mut unreachable_gateways) = (Vec::new(), Vec::new());
+    for (gateway, listed) in list_sessions(leader, id).await {
+        match listed {
+            Some(listed) => sessions.extend(listed.iter().map(|session| session.id)),
+            None => unreachable_gateways.push(gateway.incarnation),
+        }
+    }
+    Ok(ControllerResponse::Sessions {
+        sessions,
+        unreachable_gateways,
+    })
+}
+
+/// Returns each unrevoked gateway with its sessions of database `id`, if it answered.
+pub(crate) async fn list_sessions(
+    leader: &impl Leader,
+    id: DatabaseId,
+) -> Vec<(NodeEntry, Option<Vec<SessionInfo>>)> {
+    let gateways: Vec<NodeEntry> = leader.read_catalog(|catalog| {
+        let gateways = catalog.get_nodes().iter_role(Role::Gateway);
+        let unrevoked = gateways.filter(|gateway| gateway.health != Health::Expired);
+        unrevoked.cloned().collect()
+    });
+    join_all(gateways.into_iter().map(|gateway| async move {
+        let call = Call::Gateway(gateway.get_peer(), GatewayRequest::ListSessions(id));
+        let reply = run_until(leader.sleep(LIST_SESSIONS_TIMEOUT), leader.call_node(call));
+        match reply.await.flatten() {
+            Some(Reply::Gateway(GatewayResponse::Sessions(sessions))) => (gateway, Some(sessions)),
+            _ => (gateway, None),
+        }
+    }))
+    .await
+}
