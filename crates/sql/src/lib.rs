@@ -28,6 +28,7 @@ mod row_access;
 #[allow(dead_code, unused_imports)]
 pub mod schema;
 mod split;
+mod table_scan;
 mod template;
 mod translate;
 mod types;
@@ -48,6 +49,10 @@ pub use rewrite::is_schema_edit;
 pub use rewrite::old_schema::{Relation, RelationColumn, Schema};
 pub use row_access::{TableFilter, has_subquery, is_schema_statement};
 pub use split::split_statements;
+pub use table_scan::{
+    CAN_LOCK_ROW_FUNCTION, Comparison, KeyCondition, LockingClause, Operand, RowAccess, TableScan,
+    WaitPolicy,
+};
 pub use template::Template;
 pub use translate::{ParameterSource, Translation, translate};
 pub use types::{JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, get_type_size, oid};

@@ -22,7 +22,7 @@ pub enum ParameterSource {
     CopyRows,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Translation {
     /// Usually one statement. Several run atomically, each prepared after the previous one has run,
     /// and only the last has parameters or rows.
@@ -31,6 +31,7 @@ pub struct Translation {
     pub parameter_types: Vec<TypeOid>,
     /// The statement locks rows, as `SELECT ... FOR UPDATE` does.
     pub needs_write_lock: bool,
+    pub row_access: crate::RowAccess,
     pub parameter_source: ParameterSource,
     result_shape: ResultShape,
 }
@@ -108,6 +109,7 @@ pub fn translate(
         statements: rewritten.statements,
         parameter_types,
         needs_write_lock: rewritten.needs_write_lock,
+        row_access: Default::default(),
         parameter_source: rewritten.parameter_source,
         result_shape,
     })
