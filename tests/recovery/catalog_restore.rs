@@ -1,58 +1,16 @@
 //! All three controllers lose their disks, and the catalog is restored from a backup.
 
-use std::collections::BTreeSet;
 use std::fs;
 
 use serde_json::{Value, json};
 
+use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{TestCluster, wait_for_value, wait_until};
 
-const ACCEPTORS: &str = "acceptor-1,acceptor-2,acceptor-3";
 const FIRST_TERM_OF_EPOCH_ONE: u64 = 1 << 40;
-
-fn get_backup_path(cluster: &TestCluster) -> String {
-    let path = cluster.get_data_path().join("catalog.backup");
-    path.to_str().unwrap().to_owned()
-}
-
-async fn create_backup(cluster: &TestCluster) {
-    expect_success(cluster, &["catalog", "backup", &get_backup_path(cluster)]).await;
-}
-
-async fn restore_backup(cluster: &TestCluster, acceptors: &str) -> Value {
-    let path = get_backup_path(cluster);
-    let command = [
-        "catalog",
-        "restore",
-        &path,
-        "--json",
-        "--acceptors",
-        acceptors,
-    ];
-    serde_json::from_str(&expect_success(cluster, &command).await).unwrap()
-}
-
-async fn wipe_nodes(cluster: &TestCluster, role: &str) {
-    let ids = cluster.list_node_ids(role);
-    for id in &ids {
-        cluster.kill_node(id).await;
-        cluster.wipe_node(id);
-    }
-    ids.iter().for_each(|id| cluster.start_node(id));
-    cluster.get("/v1/nodes").await.expect_status(200);
-}
-
-/// Returns the ids of the databases that have written to the object store.
-fn list_stored_ids(cluster: &TestCluster) -> BTreeSet<u64> {
-    let entries = fs::read_dir(get_flag(cluster, "page-server-1", "--object-store")).unwrap();
-    let names = entries.map(|entry| entry.unwrap().file_name());
-    names
-        .filter_map(|name| name.to_str()?.parse().ok())
-        .collect()
-}
 
 /// Points `ledger` at a database that the restore has named itself.
 async fn adopt_recovered_database(cluster: &TestCluster, ledger: &mut Ledger, name: &Value) {
@@ -139,10 +97,12 @@ async fn second_restore_of_one_backup_reuses_no_id() {
             adopt_recovered_database(&cluster, created, &report["recovered_databases"][0]).await;
         }
 
-        let earlier_ids = list_stored_ids(&cluster);
+        let earlier_ids = list_stored_ids(&get_store_path(&cluster));
         ledgers.push(Ledger::create(&cluster, &format!("epoch-{epoch}")).await);
         ledgers.last().unwrap().stop(&cluster).await;
-        let newest_id = list_stored_ids(&cluster).pop_last().unwrap();
+        let newest_id = list_stored_ids(&get_store_path(&cluster))
+            .pop_last()
+            .unwrap();
         assert!(!earlier_ids.contains(&newest_id) && newest_id >> 40 == epoch);
         for ledger in &mut ledgers {
             ledger.assert_complete(&cluster).await;
@@ -241,7 +201,9 @@ async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
         .delete("/v1/databases/ledger")
         .await
         .expect_status(204);
-    let ancestor_id = list_stored_ids(&cluster).pop_first().unwrap();
+    let ancestor_id = list_stored_ids(&get_store_path(&cluster))
+        .pop_first()
+        .unwrap();
     let store = get_flag(&cluster, "page-server-1", "--object-store");
     wait_until("the ancestor's indexes are deleted", async || {
         let indexes = fs::read_dir(format!("{store}/{ancestor_id}/indexes"));

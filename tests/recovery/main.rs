@@ -5,6 +5,8 @@ mod support;
 
 mod catalog_restore;
 mod controller_replacement;
+mod disasters;
+mod epochs;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod ledger;

@@ -84,8 +84,8 @@ async fn serve_nodes(
             connections.spawn(async move { controller.replica.serve_peer(incoming).await });
             continue;
         }
-        connections.spawn(
-            incoming.serve_calls::<ControllerService, _>(move |request| {
+        connections.spawn(incoming.serve_calls::<ControllerService, _>(
+            move |(caller, request)| {
                 let (controller, api) = (Arc::clone(&controller), api.clone());
                 async move {
                     match request {
@@ -96,10 +96,10 @@ async fn serve_nodes(
                         } => {
                             admin::answer_forwarded_call(api, &method, &path_and_query, body).await
                         }
-                        request => controller.answer_request(request).await,
+                        request => controller.answer_request(caller, request).await,
                     }
                 }
-            }),
-        );
+            },
+        ));
     }
 }

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use tenure_protocol::CatalogId;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, ControllerService,
 };
@@ -22,6 +23,8 @@ pub struct ControllerClient {
     secret: ClusterSecret,
     configured_count: usize,
     replicas: Arc<Mutex<Replicas>>,
+    /// The only catalog that may decide the requests.
+    pub(crate) catalog_id: Arc<Mutex<Option<CatalogId>>>,
 }
 
 #[derive(Debug)]
@@ -48,6 +51,7 @@ impl ControllerClient {
             secret: secret.clone(),
             configured_count: addresses.len(),
             replicas: Arc::new(replicas.into()),
+            catalog_id: Arc::default(),
         }
     }
 
@@ -65,7 +69,8 @@ impl ControllerClient {
                     let index = replicas.leader_index;
                     (index, replicas.clients[index].clone())
                 };
-                let leader_address = match client.call(request, ATTEMPT_TIMEOUT).await {
+                let call = (*self.catalog_id.lock(), request.clone());
+                let leader_address = match client.call(&call, ATTEMPT_TIMEOUT).await {
                     Ok(Err(ControllerError::Unavailable(reason))) => {
                         tracing::debug!(reason, "the controller cannot decide yet");
                         break;

@@ -5,12 +5,13 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
+use parking_lot::Mutex;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, Registration};
 use tenure_protocol::messages::probe::{
     LIVE_ACCEPTORS_LIFETIME, LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService,
     TrustDiskResponse, TrustDiskService,
 };
-use tenure_protocol::{NodeId, Peer, Revision, Role, ServiceKind};
+use tenure_protocol::{CatalogId, NodeId, Peer, Revision, Role, ServiceKind};
 use tenure_rpc::{ClusterSecret, Incoming, Listener};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
@@ -31,6 +32,8 @@ struct Shared {
     peer: Peer,
     secret: ClusterSecret,
     incarnation: watch::Sender<Option<Revision>>,
+    /// The catalog that recorded the latest registration.
+    catalog_id: Arc<Mutex<Option<CatalogId>>>,
     live_gateways: watch::Sender<LiveGateways>,
     /// The incarnation that the latest probe expected.
     probed_incarnation: watch::Sender<Revision>,
@@ -77,6 +80,7 @@ impl Node {
             },
             secret,
             incarnation: watch::Sender::default(),
+            catalog_id: Arc::default(),
             live_gateways: watch::Sender::default(),
             probed_incarnation: watch::Sender::default(),
             live_acceptors: watch::Sender::new((Instant::now(), Vec::new())),
@@ -110,7 +114,15 @@ impl Node {
 
     /// Returns a client with its own connections. Each shard creates one.
     pub fn create_controller_client(&self) -> ControllerClient {
-        ControllerClient::new(&self.shared.options.controllers, &self.shared.secret)
+        let mut client =
+            ControllerClient::new(&self.shared.options.controllers, &self.shared.secret);
+        client.catalog_id = Arc::clone(&self.shared.catalog_id);
+        client
+    }
+
+    /// Returns `None` until this node has registered.
+    pub fn get_catalog_id(&self) -> Option<CatalogId> {
+        *self.shared.catalog_id.lock()
     }
 
     /// Returns this node's registration with a fresh nonce, for the role to complete.
@@ -134,7 +146,12 @@ impl Node {
         let reason = loop {
             let request = ControllerRequest::Register(registration.clone());
             match client.call(&request).await {
-                Ok(ControllerResponse::Registered { incarnation }) => {
+                Ok(ControllerResponse::Registered {
+                    incarnation,
+                    cluster_id,
+                }) => {
+                    let epoch = incarnation.get_epoch();
+                    *self.shared.catalog_id.lock() = Some(CatalogId { cluster_id, epoch });
                     tracing::info!(%incarnation, address = %self.shared.peer.address, "registered");
                     self.shared.incarnation.send_replace(Some(incarnation));
                     return Ok(incarnation);

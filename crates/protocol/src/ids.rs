@@ -97,6 +97,20 @@ impl Revision {
     }
 }
 
+/// Tells a catalog from one that started over, and from its own restorations.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CatalogId {
+    pub cluster_id: u64,
+    pub epoch: Epoch,
+}
+
+impl fmt::Display for CatalogId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { cluster_id, epoch } = self;
+        write!(formatter, "cluster {cluster_id:016x} in epoch {epoch}")
+    }
+}
+
 /// The name that the operator gave a node, such as `acceptor-1`. It outlives restarts.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct NodeId(SmolStr);

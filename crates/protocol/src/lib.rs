@@ -19,8 +19,8 @@ pub use cluster::{
     SessionStatePolicy, Size, TermGrant, WriterLocation,
 };
 pub use ids::{
-    DatabaseId, Epoch, HandoffId, Lsn, NodeId, ParseSessionIdError, Revision, SessionId, Term,
-    WriterId,
+    CatalogId, DatabaseId, Epoch, HandoffId, Lsn, NodeId, ParseSessionIdError, Revision, SessionId,
+    Term, WriterId,
 };
 pub use service::{Service, ServiceKind, WIRE_VERSION};
 pub use sql_error::{SqlError, SqlState};

@@ -30,6 +30,7 @@ impl Catalog {
                     .insert(registration.peer.id.to_string(), registration.peer);
                 ControllerResponse::Registered {
                     incarnation: self.revision,
+                    cluster_id: self.cluster_id,
                 }
             }
             ControllerRequest::GetClusterId => ControllerResponse::ClusterId(self.cluster_id),
@@ -75,7 +76,7 @@ impl MockController {
         tokio::spawn(async move {
             loop {
                 let catalog = catalog.clone();
-                let handler = move |request| {
+                let handler = move |(_, request)| {
                     std::future::ready(Ok(catalog.lock().unwrap().handle_request(request)))
                 };
                 tokio::spawn(

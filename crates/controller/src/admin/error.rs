@@ -90,6 +90,7 @@ impl From<CatalogError> for ApiError {
             CatalogError::TooFewNodes { .. }
             | CatalogError::NoComputeNode
             | CatalogError::Restoring
+            | CatalogError::OtherCatalog
             | CatalogError::Deposed
             | CatalogError::CandidateNotServing
             | CatalogError::Stale => return Self::unavailable(error),

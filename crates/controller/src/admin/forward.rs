@@ -45,7 +45,7 @@ pub(super) async fn forward_call(
         path_and_query: parts.uri.to_string(),
         body: body.map_err(|_| build_body_size_error(max_size))?,
     };
-    let endpoint = Endpoint::new(&leader_address, 0);
+    let (endpoint, request) = (Endpoint::new(&leader_address, 0), (None, request));
     let clients = &controller.clients.controllers;
     let wait_for_other_leader = async {
         let has_changed =

@@ -144,6 +144,8 @@ pub enum CatalogError {
     NotEmpty,
     #[error("the catalog is being restored; if `tenure catalog restore` failed, run it again")]
     Restoring,
+    #[error("the catalog does not know the caller's databases; run `tenure catalog restore`")]
+    OtherCatalog,
     #[error("the database has no handoff {0}")]
     UnknownHandoff(HandoffId),
     #[error("node {node} has the role {role}, which {restriction}")]

@@ -5,9 +5,9 @@
 //! can have issued. The databases stay aside until the last command, so that nothing is started or
 //! deleted on the strength of half a catalog. See `journal/catalog-restore.md`.
 
-use tenure_protocol::messages::controller::Registration;
+use tenure_protocol::messages::controller::{ControllerRequest, Registration};
 use tenure_protocol::messages::page_server::BorrowedObject;
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
 
 use super::editor::{EditResult, Editor};
 use super::{
@@ -59,6 +59,36 @@ impl Catalog {
 
     pub fn is_empty(&self) -> bool {
         self.databases.is_empty() && self.creations.is_empty()
+    }
+
+    /// Returns `None` until a node has registered.
+    pub fn get_id(&self) -> Option<CatalogId> {
+        Some(CatalogId {
+            cluster_id: self.cluster_id?,
+            epoch: self.revision.get_epoch(),
+        })
+    }
+
+    /// Fails if this catalog may lack databases that `caller` knows, and so would deny them.
+    pub fn check_caller(
+        &self,
+        caller: Option<CatalogId>,
+        request: &ControllerRequest,
+    ) -> Result<(), CatalogError> {
+        let can_decide = match request {
+            ControllerRequest::Register(_) | ControllerRequest::GetClusterId => true,
+            // A gateway that restarts joins any catalog, but a page server joins only its own.
+            ControllerRequest::GetCredentials { .. }
+                if self.nodes.iter_role(Role::PageServer).next().is_none() =>
+            {
+                false
+            }
+            _ => caller.is_none_or(|caller| {
+                Some(caller.cluster_id) == self.cluster_id
+                    && caller.epoch <= self.revision.get_epoch()
+            }),
+        };
+        can_decide.then_some(()).ok_or(CatalogError::OtherCatalog)
     }
 
     pub(super) fn apply_restore_step(&mut self, epoch: Epoch, step: RestoreStep) -> Outcome {

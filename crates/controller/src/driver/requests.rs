@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
-use tenure_protocol::{DatabaseId, NodeId};
+use tenure_protocol::{CatalogId, DatabaseId, NodeId};
 
 use super::Controller;
 use crate::catalog::{Catalog, Command, Effect};
@@ -16,6 +16,7 @@ use crate::requests::{self, RequestError, Watchers};
 impl Controller {
     pub async fn answer_request(
         self: &Arc<Self>,
+        caller: Option<CatalogId>,
         request: ControllerRequest,
     ) -> Result<ControllerResponse, ControllerError> {
         let leadership = self.replica.watch_leadership().borrow().clone();
@@ -23,7 +24,11 @@ impl Controller {
             None => leadership.leader_address.map(Into::into),
             // A leader that is cut off would otherwise keep its callers from its successor.
             Some(_) if !self.has_quorum() => None,
-            Some(_) => return requests::answer_request(self, request).await,
+            Some(_) => {
+                self.read_catalog(|catalog| catalog.check_caller(caller, &request))
+                    .map_err(RequestError::from)?;
+                return requests::answer_request(self, request).await;
+            }
         };
         Err(ControllerError::NotLeader { leader_address })
     }

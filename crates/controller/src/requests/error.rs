@@ -30,6 +30,7 @@ impl From<RequestError> for ControllerError {
             | RequestError::Timeout(_)
             | RequestError::Catalog(
                 CatalogError::Restoring
+                | CatalogError::OtherCatalog
                 | CatalogError::NoComputeNode
                 | CatalogError::CandidateNotServing,
             ) => Self::Unavailable(error.to_string()),

@@ -80,7 +80,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             if let Effect::Registered(incarnation) = effect {
                 tracing::info!(%node, %incarnation, "a node registered");
             }
-            convert_effect(effect)
+            convert_effect(leader, effect)
         }
         ControllerRequest::GetClusterId => {
             leader.confirm_leadership().await?;
@@ -178,10 +178,15 @@ async fn run_until<T>(timeout: impl Future, future: impl Future<Output = T>) -> 
     }
 }
 
-fn convert_effect(effect: Effect) -> Decision {
+fn convert_effect(leader: &impl Leader, effect: Effect) -> Decision {
     match effect {
         Effect::Done | Effect::PinsReleased(_) => Ok(ControllerResponse::Done),
-        Effect::Registered(incarnation) => Ok(ControllerResponse::Registered { incarnation }),
+        Effect::Registered(incarnation) => Ok(ControllerResponse::Registered {
+            incarnation,
+            cluster_id: leader
+                .read_catalog(Catalog::get_cluster_id)
+                .expect("a node has registered"),
+        }),
         Effect::NotRegistered(incarnation) => Ok(ControllerResponse::NotRegistered { incarnation }),
         Effect::Granted(grant) => Ok(ControllerResponse::Granted(grant)),
         Effect::CandidateContested => Err(RequestError::Timeout("the candidate")),

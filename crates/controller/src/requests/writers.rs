@@ -35,7 +35,7 @@ pub(super) async fn decide_request(
         wait_for_contested_candidate(leader, id).await;
         effect = leader.commit_command(command).await?;
     }
-    convert_effect(effect)
+    convert_effect(leader, effect)
 }
 
 /// Waits until the candidate has been aborted, lost or found serving.

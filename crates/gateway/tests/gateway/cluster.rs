@@ -138,8 +138,9 @@ async fn start_controller(catalog: Arc<Mutex<Catalog>>) -> String {
     tokio::spawn(async move {
         loop {
             let catalog = catalog.clone();
-            let answer =
-                move |request| std::future::ready(catalog.lock().unwrap().answer_request(request));
+            let answer = move |(_, request)| {
+                std::future::ready(catalog.lock().unwrap().answer_request(request))
+            };
             tokio::spawn(
                 listener
                     .accept()
@@ -163,7 +164,10 @@ impl Catalog {
                 self.gateway_address = registration.peer.address.to_string();
                 self.registration_count += 1;
                 let incarnation = Revision(10 * self.registration_count);
-                Ok(ControllerResponse::Registered { incarnation })
+                Ok(ControllerResponse::Registered {
+                    incarnation,
+                    cluster_id: 0,
+                })
             }
             ControllerRequest::GetCredentials { database_name } => match database_name.as_str() {
                 "shop" | "blog" => Ok(ControllerResponse::Credentials(Credentials {

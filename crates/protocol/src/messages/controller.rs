@@ -11,11 +11,15 @@ use super::handoff::PhaseDurations;
 use super::page_server::Pins;
 use crate::service::define_service;
 use crate::{
-    DatabaseId, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term, TermGrant, WriterId,
+    CatalogId, DatabaseId, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term, TermGrant,
+    WriterId,
 };
 
 define_service! {
-    ControllerService: Controller, ControllerRequest => Result<ControllerResponse, ControllerError>
+    /// A request comes with the catalog that the caller has registered with. Another catalog does
+    /// not know the caller's databases, so it lets the caller register and decides nothing else.
+    ControllerService: Controller,
+    (Option<CatalogId>, ControllerRequest) => Result<ControllerResponse, ControllerError>
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -147,6 +151,7 @@ pub struct Credentials {
 pub enum ControllerResponse {
     Registered {
         incarnation: Revision,
+        cluster_id: u64,
     },
     /// The node has this incarnation, which exceeds [`Registration::replaced_incarnation`].
     NotRegistered {

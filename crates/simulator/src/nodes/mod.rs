@@ -40,7 +40,7 @@ async fn register_node(role: Role) -> Revision {
         let request = ControllerRequest::Register(registration.clone());
         crate::faults::inject_late_request(&request);
         match controller::call_controller(request).await {
-            Ok(ControllerResponse::Registered { incarnation }) => {
+            Ok(ControllerResponse::Registered { incarnation, .. }) => {
                 (get_cluster().incarnations.borrow_mut()).insert(node, incarnation);
                 return incarnation;
             }

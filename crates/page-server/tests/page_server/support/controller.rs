@@ -35,7 +35,7 @@ impl ScriptedController {
             loop {
                 let state = Arc::clone(&task_state);
                 let answer =
-                    move |request| std::future::ready(answer_request(&state.lock(), request));
+                    move |(_, request)| std::future::ready(answer_request(&state.lock(), request));
                 tokio::spawn(
                     listener
                         .accept()
@@ -77,6 +77,7 @@ fn answer_request(
         }
         ControllerRequest::Register(_) => Ok(ControllerResponse::Registered {
             incarnation: Revision(1),
+            cluster_id: 0,
         }),
         request => panic!("a page server sent {request:?}"),
     }

@@ -1,0 +1,55 @@
+//! Destroys disks, replaces the object store, and backs up and restores the catalog.
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::Value;
+
+use crate::operator::*;
+use crate::support::TestCluster;
+
+pub const ACCEPTORS: &str = "acceptor-1,acceptor-2,acceptor-3";
+
+pub fn get_backup_path(cluster: &TestCluster) -> String {
+    let path = cluster.get_data_path().join("catalog.backup");
+    path.to_str().unwrap().to_owned()
+}
+
+pub async fn create_backup(cluster: &TestCluster) {
+    expect_success(cluster, &["catalog", "backup", &get_backup_path(cluster)]).await;
+}
+
+pub async fn restore_backup(cluster: &TestCluster, acceptors: &str) -> Value {
+    restore_with_flags(cluster, &["--acceptors", acceptors]).await
+}
+
+pub async fn restore_with_flags(cluster: &TestCluster, flags: &[&str]) -> Value {
+    let path = get_backup_path(cluster);
+    let command = [&["catalog", "restore", &path, "--json"], flags].concat();
+    serde_json::from_str(&expect_success(cluster, &command).await).unwrap()
+}
+
+/// Restarts the nodes of `role` with empty disks.
+pub async fn wipe_nodes(cluster: &TestCluster, role: &str) {
+    let ids = cluster.list_node_ids(role);
+    for id in &ids {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+    }
+    ids.iter().for_each(|id| cluster.start_node(id));
+    cluster.get("/v1/nodes").await.expect_status(200);
+}
+
+pub fn get_store_path(cluster: &TestCluster) -> PathBuf {
+    get_flag(cluster, "page-server-1", "--object-store").into()
+}
+
+/// Returns the ids of the databases that have written to the store at `store_path`.
+pub fn list_stored_ids(store_path: &Path) -> BTreeSet<u64> {
+    let entries = fs::read_dir(store_path).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name());
+    names
+        .filter_map(|name| name.to_str()?.parse().ok())
+        .collect()
+}
