@@ -7,26 +7,19 @@ use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use tenure_protocol::messages::append::{AcceptorMessage, AppendService, ProposerMessage};
 use tenure_protocol::{DatabaseId, NodeId, Peer};
-use tenure_rpc::Backoff;
+use tenure_rpc::{Backoff, ClusterSecret};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 
 use crate::acceptor_connection::AcceptorConnection;
-use crate::shard::Shard;
+use crate::writer_handle::WriterDirectory;
 
 pub struct AcceptorLinks {
+    secret: ClusterSecret,
+    directory: Rc<WriterDirectory>,
     links: RefCell<FxHashMap<NodeId, Link>>,
     /// Admits one connection at a time to send a large record.
     large_append_queue: Rc<Semaphore>,
-}
-
-impl Default for AcceptorLinks {
-    fn default() -> Self {
-        Self {
-            links: RefCell::default(),
-            large_append_queue: Rc::new(Semaphore::new(1)),
-        }
-    }
 }
 
 struct Link {
@@ -36,11 +29,20 @@ struct Link {
 }
 
 impl AcceptorLinks {
+    pub fn new(secret: ClusterSecret, directory: Rc<WriterDirectory>) -> Rc<Self> {
+        Rc::new(Self {
+            secret,
+            directory,
+            links: RefCell::default(),
+            large_append_queue: Rc::new(Semaphore::new(1)),
+        })
+    }
+
     /// Keeps a connection to `peer` while a writer uses it. Returns whether it is open now.
-    pub fn connect(&self, shard: &Rc<Shard>, peer: &Peer) -> bool {
+    pub fn connect(self: &Rc<Self>, peer: &Peer) -> bool {
         let mut links = self.links.borrow_mut();
         let link = links.entry(peer.id.clone()).or_insert_with(|| {
-            spawn_local(maintain_link(Rc::clone(shard), peer.id.clone()));
+            spawn_local(maintain_link(Rc::clone(self), peer.id.clone()));
             Link {
                 address: SmolStr::default(),
                 connection: None,
@@ -65,19 +67,16 @@ impl AcceptorLinks {
     }
 }
 
-async fn maintain_link(shard: Rc<Shard>, acceptor: NodeId) {
-    let links = &shard.acceptors;
+async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: NodeId) {
     let list_users = || {
-        shard
-            .list_writers()
-            .into_iter()
-            .filter(|writer| writer.uses_acceptor(&acceptor))
+        let writers = links.directory.list_writers().into_iter();
+        writers.filter(|writer| writer.uses_acceptor(&acceptor))
     };
     let mut backoff = Backoff::default();
     while list_users().next().is_some() {
         let endpoint =
             tenure_rpc::Endpoint::new(links.links.borrow()[&acceptor].address.clone(), 0);
-        match tenure_rpc::connect::<AppendService>(&endpoint, shard.node.get_secret()).await {
+        match tenure_rpc::connect::<AppendService>(&endpoint, &links.secret).await {
             Ok((sender, mut receiver)) => {
                 let connection = AcceptorConnection::new(sender, links.large_append_queue.clone());
                 links.set_connection(&acceptor, Some(connection.clone()));
@@ -87,7 +86,7 @@ async fn maintain_link(shard: Rc<Shard>, acceptor: NodeId) {
                 while let Ok((database, message)) = receiver.receive().await {
                     backoff.reset();
                     connection.observe_reply(database, &message);
-                    deliver(&shard, &acceptor, database, message);
+                    deliver_message(&links.directory, &acceptor, database, message);
                 }
                 tracing::info!(%acceptor, "lost the connection to an acceptor");
                 links.set_connection(&acceptor, None);
@@ -103,8 +102,13 @@ async fn maintain_link(shard: Rc<Shard>, acceptor: NodeId) {
 }
 
 /// Each message names its term, so the database's other writers ignore it.
-fn deliver(shard: &Shard, acceptor: &NodeId, database: DatabaseId, message: AcceptorMessage) {
-    shard.visit_writers_of(database, |writers| {
+fn deliver_message(
+    directory: &WriterDirectory,
+    acceptor: &NodeId,
+    database: DatabaseId,
+    message: AcceptorMessage,
+) {
+    directory.visit_writers_of(database, |writers| {
         for (writer, message) in writers
             .iter()
             .zip(std::iter::repeat_n(message, writers.len()))

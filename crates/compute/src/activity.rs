@@ -1,72 +1,53 @@
-//! Tracks which of a shard's writers are in use, and frees the memory of the others.
-//!
-//! Periodic work visits only these writers. Visiting thousands of idle ones several times a second
-//! would stall the thread for milliseconds each time, which its busy writers would feel.
+//! A shard's periodic work: polls page servers for its active writers, and frees idle ones' memory.
 
-use std::cell::RefCell;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::time::Duration;
-
-use rustc_hash::FxHashMap;
-use tenure_protocol::WriterId;
 
 use crate::hosted_writer::HostedWriter;
 use crate::shard::Shard;
+use crate::storage::request_progress;
 
 /// A writer without an event for this long frees all but its cached pages.
 const IDLE_INTERVAL: Duration = Duration::from_secs(5);
+const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
-#[derive(Default)]
-pub struct ActiveWriters(RefCell<FxHashMap<WriterId, Weak<HostedWriter>>>);
-
-impl ActiveWriters {
-    pub fn record_event(&self, writer: &Rc<HostedWriter>) {
-        if !writer.has_recent_event.replace(true) {
-            (self.0.borrow_mut()).insert(writer.id, Rc::downgrade(writer));
-        }
-    }
-
-    pub fn list_writers(&self) -> Vec<Rc<HostedWriter>> {
-        let mut writers = self.0.borrow_mut();
-        writers.retain(|_, writer| writer.strong_count() > 0);
-        writers.values().filter_map(Weak::upgrade).collect()
+pub async fn poll_page_servers(shard: Rc<Shard>) {
+    loop {
+        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
+        let writers = shard.list_active_writers();
+        request_progress(&shard.context, writers.iter().map(|writer| &writer.storage));
     }
 }
 
 pub async fn sweep_idle_writers(shard: Rc<Shard>) {
     loop {
         tokio::time::sleep(IDLE_INTERVAL).await;
-        if shard.memory.is_cache_budget_exceeded() {
-            let writers = shard.list_writers();
+        if shard.context.memory.is_cache_budget_exceeded() {
+            let writers = shard.context.directory.list_writers();
             let engines = writers.iter().filter_map(|writer| writer.get_engine());
             engines.for_each(|engine| engine.trim_cache());
         }
-        for writer in shard.active_writers.list_writers() {
+        for writer in shard.list_active_writers() {
             if !writer.has_recent_event.replace(false) {
-                release_writer(&writer);
+                release_writer(&shard, &writer);
                 tokio::task::yield_now().await;
             }
         }
     }
 }
 
-fn release_writer(writer: &HostedWriter) {
+fn release_writer(shard: &Shard, writer: &HostedWriter) {
+    let engine = writer.handle.get_engine();
     // A candidate keeps the statements that it has prepared for the switch.
-    let engine = writer.get_engine();
     if let Some(engine) = engine
         .as_ref()
-        .filter(|_| writer.predecessor.borrow().is_none())
+        .filter(|_| !writer.candidacy.has_predecessor())
     {
         engine.release_memory();
     }
     if engine.is_none_or(|engine| engine.count_running_requests() == 0)
-        && !writer.throttle.is_polling()
+        && !writer.storage.needs_progress()
     {
-        writer
-            .shard
-            .active_writers
-            .0
-            .borrow_mut()
-            .remove(&writer.id);
+        shard.deactivate_writer(writer.handle.id);
     }
 }

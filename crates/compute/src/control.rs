@@ -1,46 +1,41 @@
 //! Answers the controller's calls to one shard.
 
-use std::rc::Rc;
-
 use tenure_protocol::messages::compute_control::{
-    ComputeControlService, ComputeRequest, ComputeResponse, WriterCommand,
+    ComputeControlService, ComputeRequest, ComputeResponse, ShardLoad, WriterCommand,
 };
 use tenure_rpc::Incoming;
 
-use crate::hosted_writer::HostedWriter;
-use crate::load::take_shard_load;
 use crate::shard::Shard;
 
-pub async fn serve_controller(shard: Rc<Shard>, incoming: Incoming) {
-    let answer = |request| std::future::ready(handle_request(&shard, request));
+pub async fn serve_controller(shard: &Shard, incoming: Incoming) {
+    let answer = |request| std::future::ready(handle_request(shard, request));
     incoming
         .serve_calls::<ComputeControlService, _>(answer)
         .await;
 }
 
-fn handle_request(shard: &Rc<Shard>, request: ComputeRequest) -> ComputeResponse {
+fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
     match request {
         ComputeRequest::Start(spec) => {
             let id = spec.location.id;
             if shard.get_writer(id).is_none() {
-                if Some(spec.node_incarnation) != shard.node.get_incarnation()
+                if Some(spec.node_incarnation) != shard.context.node.get_incarnation()
                     || shard.tombstones.borrow().contains(id)
                 {
                     return ComputeResponse::Unknown;
                 }
-                HostedWriter::start(shard, *spec);
+                shard.start_writer(*spec);
             }
             ComputeResponse::Done
         }
         ComputeRequest::TakeLoad => ComputeResponse::Load(take_shard_load(shard)),
         ComputeRequest::ListWriters => ComputeResponse::Writers(
-            shard
-                .list_writers()
+            (shard.context.directory.list_writers())
                 .iter()
                 .map(|writer| (writer.database, writer.id))
                 .collect(),
         ),
-        ComputeRequest::Writer(id, command) => match shard.get_writer(id) {
+        ComputeRequest::Writer(id, command) => match shard.context.directory.get_writer(id) {
             Some(writer) => writer.update(|machine, now| machine.handle_command(command, now)),
             None => {
                 if matches!(
@@ -52,5 +47,17 @@ fn handle_request(shard: &Rc<Shard>, request: ComputeRequest) -> ComputeResponse
                 ComputeResponse::Unknown
             }
         },
+    }
+}
+
+/// Returns the load since the previous call.
+fn take_shard_load(shard: &Shard) -> ShardLoad {
+    let now = shard.context.scheduler.get_time();
+    let writers = shard.list_active_writers().into_iter();
+    ShardLoad {
+        interval: now - shard.load_reported_at.replace(now),
+        writers: writers
+            .filter_map(|writer| writer.storage.load_meter.take_load(&writer.handle))
+            .collect(),
     }
 }

@@ -11,7 +11,7 @@ use tenure_protocol::statement::{Output, Request};
 use tenure_protocol::{Lsn, SessionId};
 use tokio::sync::Semaphore;
 
-use crate::hosted_writer::HostedWriter;
+use crate::writer_handle::WriterHandle;
 
 /// A request pauses once this many partial results await the client. Two keep the link busy.
 const MAX_UNCONSUMED_PARTIAL_COUNT: usize = 2;
@@ -29,7 +29,8 @@ impl Credits {
 }
 
 struct Sink {
-    writer: Rc<HostedWriter>,
+    writer: Rc<WriterHandle>,
+    credits: Rc<Credits>,
     engine: Database,
     session: SessionId,
     credit: Option<Rc<Semaphore>>,
@@ -52,8 +53,7 @@ impl OutputSink for Sink {
             .update(|machine, now| machine.handle_partial(execution, outputs, now));
         let credit = self.credit.get_or_insert_with(|| {
             let credit = Rc::new(Semaphore::new(MAX_UNCONSUMED_PARTIAL_COUNT - 1));
-            self.writer
-                .credits
+            self.credits
                 .0
                 .borrow_mut()
                 .insert(self.session, Rc::clone(&credit));
@@ -68,7 +68,8 @@ impl OutputSink for Sink {
 /// Runs `request` until it first waits, and only then gives it a task. Most requests never wait,
 /// and one that does is known to the engine before any later action can try to abort it.
 pub fn start_execution(
-    writer: &Rc<HostedWriter>,
+    writer: &Rc<WriterHandle>,
+    credits: &Rc<Credits>,
     engine: Database,
     session: SessionId,
     request: Request,
@@ -76,6 +77,7 @@ pub fn start_execution(
     engine.set_concurrency_control(writer.get_concurrency_control());
     let mut sink = Sink {
         writer: Rc::clone(writer),
+        credits: Rc::clone(credits),
         engine: engine.clone(),
         session,
         credit: None,
@@ -83,7 +85,7 @@ pub fn start_execution(
     let mut running = Box::pin(async move {
         let completion = engine.execute(session, request, &mut sink).await;
         if sink.credit.is_some() {
-            sink.writer.credits.0.borrow_mut().remove(&session);
+            sink.credits.0.borrow_mut().remove(&session);
         }
         let execution = sink.describe_execution(completion.gate_lsn);
         sink.writer

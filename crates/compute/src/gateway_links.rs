@@ -1,7 +1,6 @@
 //! The connections on which gateways reach this shard's writers.
 
 use std::cell::{Cell, RefCell};
-use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{LinkId, answer_for_unknown_writer};
@@ -9,7 +8,7 @@ use tenure_protocol::WriterId;
 use tenure_protocol::messages::session::{SessionService, WriterMessage};
 use tenure_rpc::{FairSender, Incoming};
 
-use crate::shard::Shard;
+use crate::writer_handle::WriterDirectory;
 
 /// A link yields after this many messages, so that the first appends of a burst are being synced
 /// while the rest of it executes.
@@ -29,34 +28,32 @@ impl GatewayLinks {
             sender.send(writer, (writer, message));
         }
     }
-}
 
-pub async fn serve_gateway(shard: Rc<Shard>, incoming: Incoming) {
-    let links = &shard.gateways;
-    links.link_count.update(|count| count + 1);
-    let link = LinkId(links.link_count.get());
-    let Ok((sender, mut receiver)) = incoming.accept_stream::<SessionService>().await else {
-        return;
-    };
-    links
-        .senders
-        .borrow_mut()
-        .insert(link, FairSender::new(sender));
+    pub async fn serve_gateway(&self, directory: &WriterDirectory, incoming: Incoming) {
+        self.link_count.update(|count| count + 1);
+        let link = LinkId(self.link_count.get());
+        let Ok((sender, mut receiver)) = incoming.accept_stream::<SessionService>().await else {
+            return;
+        };
+        self.senders
+            .borrow_mut()
+            .insert(link, FairSender::new(sender));
 
-    let mut message_count = 0u32;
-    while let Ok((id, message)) = receiver.receive().await {
-        if let Some(writer) = shard.get_writer(id) {
-            writer.update(|machine, now| machine.handle_gateway_message(link, message, now));
-        } else if let Some(answer) = answer_for_unknown_writer(&message) {
-            links.send(link, id, answer);
+        let mut message_count = 0u32;
+        while let Ok((id, message)) = receiver.receive().await {
+            if let Some(writer) = directory.get_writer(id) {
+                writer.update(|machine, now| machine.handle_gateway_message(link, message, now));
+            } else if let Some(answer) = answer_for_unknown_writer(&message) {
+                self.send(link, id, answer);
+            }
+            message_count = (message_count + 1) % MAX_MESSAGES_PER_TURN;
+            if message_count == 0 {
+                tokio::task::yield_now().await;
+            }
         }
-        message_count = (message_count + 1) % MAX_MESSAGES_PER_TURN;
-        if message_count == 0 {
-            tokio::task::yield_now().await;
+        self.senders.borrow_mut().remove(&link);
+        for writer in directory.list_writers() {
+            writer.update(|machine, now| machine.handle_link_closed(link, now));
         }
-    }
-    links.senders.borrow_mut().remove(&link);
-    for writer in shard.list_writers() {
-        writer.update(|machine, now| machine.handle_link_closed(link, now));
     }
 }

@@ -1,186 +1,85 @@
-//! Joins one writer's state machine to its engine and to the shard's connections.
+//! Performs the actions of one writer's state machine, on its engine and the shard's connections.
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_consensus::writer::{Action, Timestamp, Writer};
-use tenure_engine::{Database, DatabaseConfig, EngineError, Limits};
+use tenure_consensus::writer::{Action, Timestamp};
+use tenure_engine::Database;
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
-use tenure_protocol::messages::page_server::LogSource;
-use tenure_protocol::page::StartupImage;
-use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, Membership, NodeId, Peer, WriterId};
+use tenure_protocol::messages::handoff::CandidateMessage;
+use tenure_protocol::{Lsn, Membership, NodeId};
 use tenure_rpc::Backoff;
 use tokio::task::spawn_local;
 
-use crate::execution::{self, Credits};
-use crate::handoff::{Feed, Predecessor};
-use crate::load::LoadMeter;
-use crate::prefetch::Prefetcher;
-use crate::shard::Shard;
-use crate::storage::{WriteThrottle, WriterStorage};
+use crate::context::ShardContext;
+use crate::execution::{Credits, start_execution};
+use crate::handoff::{Candidacy, HostedFeed};
+use crate::storage::WriterStorage;
+use crate::writer_handle::WriterHandle;
 
 pub struct HostedWriter {
-    pub id: WriterId,
-    pub database: DatabaseId,
-    pub shard: Rc<Shard>,
-    pub credits: Credits,
-    pub throttle: WriteThrottle,
-    pub load_meter: LoadMeter,
-    pub prefetcher: Prefetcher,
+    pub handle: Rc<WriterHandle>,
+    pub storage: Rc<WriterStorage>,
+    pub candidacy: Rc<Candidacy>,
     /// Whether anything has happened since the last sweep for idle writers.
     pub has_recent_event: Cell<bool>,
+    context: Rc<ShardContext>,
+    credits: Rc<Credits>,
     /// Set while this writer hands off.
-    pub feed: RefCell<Option<Rc<Feed>>>,
-    /// Set while this writer is a candidate.
-    pub predecessor: RefCell<Option<Predecessor>>,
-    machine: RefCell<Writer>,
-    engine: RefCell<Engine>,
-    acceptors: RefCell<Vec<Peer>>,
-    is_queued: Cell<bool>,
+    feed: RefCell<Option<Rc<HostedFeed>>>,
     timer: Cell<Option<Timestamp>>,
-}
-
-enum Engine {
-    Unopened,
-    Open(Database),
-    Closed,
+    has_exited: Cell<bool>,
 }
 
 impl HostedWriter {
-    pub fn start(shard: &Rc<Shard>, spec: WriterSpec) {
-        tracing::debug!(database = %spec.database, writer = %spec.location.id, "starting a writer");
-        let writer = Rc::new(Self {
-            id: spec.location.id,
-            database: spec.database,
-            shard: Rc::clone(shard),
-            credits: Credits::default(),
-            throttle: WriteThrottle::default(),
-            load_meter: LoadMeter::default(),
-            prefetcher: Prefetcher::default(),
+    pub fn new(context: &Rc<ShardContext>, spec: WriterSpec) -> Self {
+        let handle = Rc::new(WriterHandle::new(spec, Rc::clone(&context.scheduler)));
+        let storage = Rc::new(WriterStorage::new(context, &handle));
+        Self {
+            candidacy: Rc::new(Candidacy::new(&storage)),
             has_recent_event: Cell::new(false),
+            context: Rc::clone(context),
+            credits: Rc::default(),
             feed: RefCell::default(),
-            predecessor: RefCell::default(),
-            machine: RefCell::new(Writer::new(spec)),
-            engine: RefCell::new(Engine::Unopened),
-            acceptors: RefCell::default(),
-            is_queued: Cell::new(false),
             timer: Cell::new(None),
-        });
-        shard.insert_writer(&writer);
-        writer.queue_turn();
-    }
-
-    /// Reports an event. Its actions are performed in the writer's next turn, so `report` may be
-    /// called from anywhere, the engine's callbacks included.
-    pub fn update<T>(self: &Rc<Self>, report: impl FnOnce(&mut Writer, Timestamp) -> T) -> T {
-        self.queue_turn();
-        report(
-            &mut self.machine.borrow_mut(),
-            self.shard.scheduler.get_time(),
-        )
-    }
-
-    pub fn get_machine(&self) -> Ref<'_, Writer> {
-        self.machine.borrow()
-    }
-
-    pub fn get_engine(&self) -> Option<Database> {
-        match &*self.engine.borrow() {
-            Engine::Open(engine) => Some(engine.clone()),
-            Engine::Unopened | Engine::Closed => None,
+            has_exited: Cell::new(false),
+            handle,
+            storage,
         }
     }
 
-    pub fn is_engine_closed(&self) -> bool {
-        matches!(*self.engine.borrow(), Engine::Closed)
+    pub fn has_exited(&self) -> bool {
+        self.has_exited.get()
     }
 
-    pub fn uses_acceptor(&self, acceptor: &NodeId) -> bool {
-        self.acceptors
-            .borrow()
-            .iter()
-            .any(|peer| peer.id == *acceptor)
-    }
-
-    pub fn get_log_source(&self) -> LogSource {
-        LogSource {
-            database: self.database,
-            acceptors: self.acceptors.borrow().clone(),
-        }
-    }
-
-    pub fn get_page_servers(&self) -> Vec<Peer> {
-        self.machine.borrow().get_config().page_servers.clone()
-    }
-
-    pub fn get_concurrency_control(&self) -> ConcurrencyControl {
-        self.machine
-            .borrow()
-            .get_config()
-            .settings
-            .concurrency_control
-    }
-
-    /// Opens the engine at `image`, unless it has been opened or closed.
-    pub fn open_engine(self: &Rc<Self>, image: StartupImage) -> Result<(), EngineError> {
-        if matches!(*self.engine.borrow(), Engine::Unopened) {
-            let resources = self.shard.resources;
-            let config = DatabaseConfig {
-                cache_size_bytes: resources.cache_size_bytes,
-                node_memory: self.shard.memory,
-                time_slice: resources.time_slice,
-                writer: self.id,
-                concurrency_control: self.get_concurrency_control(),
-                limits: Limits::default(),
-            };
-            (self.prefetcher).set_candidates(&image, resources.cache_size_bytes);
-            let engine = Database::open(config, image, Rc::new(WriterStorage::new(self)))?;
-            self.engine.replace(Engine::Open(engine));
-        }
-        Ok(())
-    }
-
-    pub fn fail(self: &Rc<Self>, reason: String) {
-        self.update(|machine, _| machine.fail(reason));
-    }
-
-    pub fn handle_timer(self: &Rc<Self>) {
+    pub fn handle_timer(&self) {
         self.timer.set(None);
-        self.queue_turn();
+        self.handle.queue_turn();
     }
 
     /// Runs the requests that have arrived, and then sends what they produced as one batch.
     pub fn run_turn(self: &Rc<Self>) {
         self.perform_actions();
-        self.is_queued.set(false);
-        self.machine
-            .borrow_mut()
-            .flush(self.shard.scheduler.get_time());
+        self.handle.flush_events();
         self.perform_actions();
-        self.throttle.release_if_drained(self);
+        self.storage.release_capacity_waiter();
 
         // A timer that is too early only causes an empty turn, so a busy writer seldom moves it.
-        let deadline = self.machine.borrow().get_deadline();
+        let deadline = self.handle.get_machine().get_deadline();
         if deadline.is_some_and(|deadline| self.timer.get().is_none_or(|timer| deadline < timer)) {
-            self.shard
-                .scheduler
-                .set_timer(self.id, self.timer.replace(deadline), deadline);
-        }
-    }
-
-    fn queue_turn(self: &Rc<Self>) {
-        if !self.is_queued.replace(true) {
-            self.shard.active_writers.record_event(self);
-            self.shard.scheduler.queue_turn(Rc::clone(self));
+            self.context.scheduler.set_timer(
+                self.handle.id,
+                self.timer.replace(deadline),
+                deadline,
+            );
         }
     }
 
     fn perform_actions(self: &Rc<Self>) {
-        let poll_action = || self.machine.borrow_mut().poll_action();
-        while let Some(action) = poll_action() {
+        while let Some(action) = self.handle.poll_action() {
             self.perform_action(action);
         }
     }
@@ -189,18 +88,21 @@ impl HostedWriter {
         match action {
             Action::ConnectAcceptors(membership) => self.connect_acceptors(&membership),
             Action::SendToAcceptor(acceptor, message) => {
-                self.shard.acceptors.send(&acceptor, self.database, message)
+                self.context
+                    .acceptors
+                    .send(&acceptor, self.handle.database, message)
             }
             Action::ProbeAcceptors => self.probe_acceptors(),
             Action::SendToGateway(link, message) => {
-                self.shard.gateways.send(link, self.id, message)
+                self.context.gateways.send(link, self.handle.id, message)
             }
             Action::CallController(request) => {
                 drop(spawn_local(Rc::clone(self).call_controller(request)))
             }
             Action::OpenEngine(lsn) => drop(spawn_local(Rc::clone(self).load_startup_image(lsn))),
-            Action::Execute(session, request) => self
-                .with_engine(|engine| execution::start_execution(self, engine, session, request)),
+            Action::Execute(session, request) => self.with_engine(|engine| {
+                start_execution(&self.handle, &self.credits, engine, session, request)
+            }),
             Action::Continue(session) => self.credits.grant(session),
             Action::Cancel(session) => self.with_engine(|engine| engine.cancel(session)),
             Action::AbortTransaction(session) => {
@@ -212,16 +114,14 @@ impl HostedWriter {
             Action::AppendThawRecord => self.with_engine(|engine| {
                 engine.append_empty_record();
             }),
-            Action::CloseEngine => {
-                self.with_engine(|engine| engine.close());
-                self.engine.replace(Engine::Closed);
-            }
-            Action::FeedCandidate(candidate) => {
-                self.with_engine(|engine| Feed::start(self, engine, candidate))
-            }
+            Action::CloseEngine => self.handle.close_engine(),
+            Action::FeedCandidate(candidate) => self.with_engine(|engine| {
+                let feed = HostedFeed::start(&self.storage, engine, candidate);
+                self.feed.replace(Some(feed));
+            }),
             Action::SendFinalState(state) => {
                 if let Some(feed) = &*self.feed.borrow() {
-                    feed.finish(state);
+                    feed.send_final_state(state);
                 }
             }
             Action::StopFeedingCandidate => {
@@ -229,51 +129,47 @@ impl HostedWriter {
                     feed.stop();
                 }
             }
-            Action::ReleasePredecessor(route) => {
-                if let Some(predecessor) = self.predecessor.take() {
-                    predecessor.report_serving(route);
-                }
-            }
+            Action::ReleasePredecessor(route) => self
+                .candidacy
+                .report_outcome(CandidateMessage::Serving(route)),
             Action::Exit => {
-                tracing::debug!(database = %self.database, writer = %self.id, "dropping a writer");
-                if let Some(predecessor) = self.predecessor.take() {
-                    predecessor.report_gone(self.id);
-                }
-                self.shard
-                    .scheduler
-                    .set_timer(self.id, self.timer.take(), None);
-                self.shard.remove_writer(self);
+                self.candidacy.report_outcome(CandidateMessage::Gone);
+                (self.context.scheduler).set_timer(self.handle.id, self.timer.take(), None);
+                self.has_exited.set(true);
             }
         }
     }
 
     fn with_engine(&self, operation: impl FnOnce(Database)) {
-        if let Some(engine) = self.get_engine() {
+        if let Some(engine) = self.handle.get_engine() {
             operation(engine);
         }
     }
 
     fn connect_acceptors(self: &Rc<Self>, membership: &Membership) {
-        self.acceptors
+        self.handle
+            .acceptors
             .replace(membership.iter_peers().cloned().collect());
         for peer in membership.iter_peers() {
-            if self.shard.acceptors.connect(&self.shard, peer) {
-                self.update(|machine, _| machine.handle_acceptor_connected(&peer.id));
+            if self.context.acceptors.connect(peer) {
+                self.handle
+                    .update(|machine, _| machine.handle_acceptor_connected(&peer.id));
             }
         }
     }
 
     fn probe_acceptors(self: &Rc<Self>) {
-        let (shard, probes) = (&self.shard, &self.shard.acceptor_probes);
-        for peer in self.acceptors.borrow().iter() {
-            probes.request_probes(shard, peer);
+        let probes = &self.context.acceptor_probes;
+        for peer in self.handle.acceptors.borrow().iter() {
+            probes.request_probes(peer);
         }
-        let get_reachability = |id: &NodeId| probes.get_reachability(shard, id);
-        self.update(|machine, now| machine.handle_reachability(get_reachability, now));
+        let get_reachability = |id: &NodeId| probes.get_reachability(id);
+        self.handle
+            .update(|machine, now| machine.handle_reachability(get_reachability, now));
     }
 
     async fn call_controller(self: Rc<Self>, request: WriterRequest) {
-        let (database, writer) = (self.database, self.id);
+        let (database, writer) = (self.handle.database, self.handle.id);
         if let WriterRequest::ReportLost { reason }
         | WriterRequest::ReportHandoffFailed { reason, .. } = &request
         {
@@ -295,28 +191,38 @@ impl HostedWriter {
         if let WriterRequest::ReportServing { .. } = request {
             wait_at_failpoint("before-serving-report").await;
         }
-        let response = self.shard.controller.call(&call).await;
+        let response = self.context.controller.call(&call).await;
         if let WriterRequest::IssueHandoffTerm { .. } = request {
             wait_at_failpoint("after-handoff-term").await;
         }
-        self.update(|machine, now| machine.handle_controller_response(&request, response, now));
+        self.handle
+            .update(|machine, now| machine.handle_controller_response(&request, response, now));
     }
 
     async fn load_startup_image(self: Rc<Self>, lsn: Lsn) {
         let mut backoff = Backoff::new(Duration::from_millis(50), Duration::from_secs(5));
         let image = loop {
-            match self.shard.pages.fetch_startup_image(&self, lsn).await {
+            match self
+                .context
+                .pages
+                .fetch_startup_image(&self.handle, lsn)
+                .await
+            {
                 Ok(image) => break image,
-                Err(_) if self.is_engine_closed() => return,
+                Err(_) if self.handle.is_engine_closed() => return,
                 Err(error) => {
-                    tracing::warn!(database = %self.database, %error, "no startup image yet");
+                    tracing::warn!(database = %self.handle.database, %error, "no startup image yet");
                     backoff.wait().await;
                 }
             }
         };
-        match self.open_engine(image) {
-            Ok(()) => self.update(|machine, now| machine.handle_engine_opened(now)),
-            Err(error) => self.fail(format!("cannot open the database at LSN {lsn}: {error}")),
+        match self.storage.open_engine(image) {
+            Ok(()) => self
+                .handle
+                .update(|machine, now| machine.handle_engine_opened(now)),
+            Err(error) => self
+                .handle
+                .fail(format!("cannot open the database at LSN {lsn}: {error}")),
         }
     }
 }

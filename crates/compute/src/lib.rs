@@ -5,11 +5,24 @@
 //! [`Writer`](tenure_consensus::writer::Writer) state machine, which makes every decision, joined
 //! to a [`Database`](tenure_engine::Database), which runs the SQL. This crate is the I/O between
 //! them and the network. It keeps nothing on disk.
+//!
+//! Each layer imports only those below it:
+//!
+//! | Modules | Job |
+//! | --- | --- |
+//! | `server`, `control`, `activity` | The shard's tasks and incoming connections |
+//! | `shard`, `hosted_writer` | Give each writer its turns, and perform its actions |
+//! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
+//! | `storage`, `prefetch`, `pacer`, `load` | What the engine reads and writes through |
+//! | `context`, the links, `page_client` | The connections that a shard's writers share |
+//! | `writer_handle`, `scheduler` | Report an event to a writer, and queue its turn |
 
 mod acceptor_connection;
 mod acceptor_links;
 mod acceptor_probes;
 mod activity;
+mod candidate_links;
+mod context;
 mod control;
 mod execution;
 mod gateway_links;
@@ -20,10 +33,12 @@ mod pacer;
 mod page_client;
 mod prefetch;
 mod scheduler;
+mod server;
 mod shard;
 mod size;
 mod storage;
 mod watchdog;
+mod writer_handle;
 
 use std::num::{NonZeroU16, NonZeroU32};
 
@@ -35,7 +50,6 @@ use tokio::sync::mpsc;
 
 pub use tenure_node::NodeError as Error;
 
-use crate::shard::Shard;
 use crate::size::Resources;
 use crate::watchdog::{CHECK_INTERVAL, Heartbeat};
 
@@ -77,7 +91,7 @@ pub fn run(options: Options) -> Result<(), Error> {
             heartbeats.push(heartbeat.clone());
             spawn_shard(format!("shard-{index}"), move || {
                 tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
-                Shard::run(node, resources, memory, connections)
+                server::run_shard(node, resources, memory, connections)
             })?;
             shards.push(sender);
         }

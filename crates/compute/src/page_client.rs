@@ -16,7 +16,7 @@ use tenure_rpc::{Backoff, Client, ClusterSecret, RpcError};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use crate::hosted_writer::HostedWriter;
+use crate::writer_handle::WriterHandle;
 
 /// The preferred page server has this many times the usual latency before the others are asked too.
 /// With a fixed delay, an overload would hedge every read and so halve the capacity.
@@ -72,7 +72,7 @@ impl PageClient {
 
     pub async fn fetch_startup_image(
         &self,
-        writer: &HostedWriter,
+        writer: &WriterHandle,
         lsn: Lsn,
     ) -> Result<StartupImage, ReadError> {
         if lsn == Lsn::ZERO {
@@ -92,7 +92,7 @@ impl PageClient {
 
     pub async fn fetch_pages(
         &self,
-        writer: &HostedWriter,
+        writer: &WriterHandle,
         page_numbers: &[PageNumber],
         lsn: Lsn,
         last_written_lsn: Lsn,
@@ -113,7 +113,7 @@ impl PageClient {
     /// Asks one page server, once.
     pub async fn prefetch_pages(
         &self,
-        writer: &HostedWriter,
+        writer: &WriterHandle,
         prefetch: &Prefetch,
     ) -> Result<Vec<Bytes>, ReadError> {
         let request = PageServerRequest::GetPages {
@@ -164,7 +164,7 @@ impl PageClient {
 
     async fn read(
         &self,
-        writer: &HostedWriter,
+        writer: &WriterHandle,
         create_request: impl Fn() -> PageServerRequest,
     ) -> Result<PageServerResponse, ReadError> {
         let deadline = Instant::now() + READ_TIMEOUT;

@@ -15,7 +15,8 @@ use tenure_engine::{Database, Prefetch};
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
 
-use crate::hosted_writer::HostedWriter;
+use crate::context::ShardContext;
+use crate::writer_handle::WriterHandle;
 
 /// An indexed read and a write need no more.
 const FREE_MISS_COUNT: usize = 8;
@@ -28,8 +29,9 @@ const MAX_RUNNING_READ_COUNT: usize = 4;
 /// Arbitrary pages are worth reading only if the database is at most this multiple of the cache.
 const MAX_SWEPT_SIZE_FACTOR: usize = 2;
 
-#[derive(Default)]
 pub struct Prefetcher {
+    context: Rc<ShardContext>,
+    writer: Rc<WriterHandle>,
     /// The pages not yet requested. `None` once they or the room in the cache have run out.
     candidates: RefCell<Option<Box<dyn Iterator<Item = PageNumber>>>>,
     miss_count: Cell<usize>,
@@ -38,41 +40,52 @@ pub struct Prefetcher {
 }
 
 impl Prefetcher {
+    pub fn new(context: &Rc<ShardContext>, writer: &Rc<WriterHandle>) -> Rc<Self> {
+        Rc::new(Self {
+            context: Rc::clone(context),
+            writer: Rc::clone(writer),
+            candidates: RefCell::default(),
+            miss_count: Cell::new(0),
+            requested_page_count: Cell::new(0),
+            running_read_count: Cell::new(0),
+        })
+    }
+
     pub fn set_candidates(&self, image: &StartupImage, cache_size_bytes: usize) {
         let candidates = iter_candidates(image, cache_size_bytes / PAGE_SIZE);
         self.candidates.replace(Some(Box::new(candidates)));
     }
 
     /// Counts a fetch of `page_count` pages. A longer one is a scan, which has its own read-ahead.
-    pub fn record_fetch(&self, writer: &Rc<HostedWriter>, page_count: usize) {
+    pub fn record_fetch(self: &Rc<Self>, page_count: usize) {
         let is_busy =
             |engine: Database| engine.count_running_requests() >= MIN_RUNNING_REQUEST_COUNT;
         if page_count == 1
             && self.candidates.borrow().is_some()
-            && writer.get_engine().is_some_and(is_busy)
+            && self.writer.get_engine().is_some_and(is_busy)
         {
             self.miss_count.update(|count| count + 1);
-            self.start_reads(writer);
+            self.start_reads();
         }
     }
 
-    fn start_reads(&self, writer: &Rc<HostedWriter>) {
+    fn start_reads(self: &Rc<Self>) {
         while self.running_read_count.get() < MAX_RUNNING_READ_COUNT
-            && let Some(prefetch) = self.plan_read(writer)
+            && let Some(prefetch) = self.plan_read()
         {
             self.running_read_count.update(|count| count + 1);
-            tokio::task::spawn_local(run_read(Rc::clone(writer), prefetch));
+            tokio::task::spawn_local(run_read(Rc::clone(self), prefetch));
         }
     }
 
-    fn plan_read(&self, writer: &HostedWriter) -> Option<Prefetch> {
+    fn plan_read(&self) -> Option<Prefetch> {
         let earned_count = self.miss_count.get().saturating_sub(FREE_MISS_COUNT) * PAGES_PER_MISS;
         let max_count = (earned_count - self.requested_page_count.get()).min(MAX_PAGES_PER_REQUEST);
         if max_count == 0 {
             return None;
         }
         let mut candidates = self.candidates.borrow_mut();
-        let prefetch = (writer.get_engine()?).plan_prefetch(candidates.as_mut()?, max_count);
+        let prefetch = (self.writer.get_engine()?).plan_prefetch(candidates.as_mut()?, max_count);
         match &prefetch {
             Some(Prefetch { page_numbers, .. }) => {
                 (self.requested_page_count).update(|count| count + page_numbers.len());
@@ -84,16 +97,17 @@ impl Prefetcher {
 }
 
 /// A failed read is not repeated: a statement that needs one of its pages fetches that page.
-async fn run_read(writer: Rc<HostedWriter>, prefetch: Prefetch) {
-    let (shard, page_count) = (&writer.shard, prefetch.page_numbers.len() as u32);
-    let now = shard.scheduler.get_time();
-    let start_time = shard.next_prefetch_at.get().max(now);
-    (shard.next_prefetch_at).set(start_time + TIME_PER_PAGE * page_count);
+async fn run_read(prefetcher: Rc<Prefetcher>, prefetch: Prefetch) {
+    let (context, writer) = (&prefetcher.context, &prefetcher.writer);
+    let page_count = prefetch.page_numbers.len() as u32;
+    let now = context.scheduler.get_time();
+    let start_time = context.next_prefetch_at.get().max(now);
+    (context.next_prefetch_at).set(start_time + TIME_PER_PAGE * page_count);
     tokio::time::sleep(start_time - now).await;
     if writer.is_engine_closed() {
         return;
     }
-    match shard.pages.prefetch_pages(&writer, &prefetch).await {
+    match context.pages.prefetch_pages(writer, &prefetch).await {
         Ok(pages) => {
             metrics::counter!("tenure_compute_prefetched_pages_total")
                 .increment(pages.len() as u64);
@@ -104,9 +118,9 @@ async fn run_read(writer: Rc<HostedWriter>, prefetch: Prefetch) {
         }
         Err(error) => tracing::debug!(database = %writer.database, %error, "a prefetch failed"),
     }
-    let prefetcher = &writer.prefetcher;
+
     prefetcher.running_read_count.update(|count| count - 1);
-    prefetcher.start_reads(&writer);
+    prefetcher.start_reads();
 }
 
 fn iter_candidates(

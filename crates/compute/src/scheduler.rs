@@ -6,8 +6,7 @@
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
-use std::future::poll_fn;
-use std::rc::Rc;
+use std::future::{pending, poll_fn};
 use std::task::Poll;
 use std::time::Duration;
 
@@ -15,18 +14,14 @@ use tenure_consensus::writer::Timestamp;
 use tenure_engine::get_thread_time;
 use tenure_protocol::WriterId;
 use tokio::sync::Notify;
-use tokio::task::spawn_local;
 use tokio::time::Instant;
-
-use crate::hosted_writer::HostedWriter;
-use crate::shard::Shard;
 
 /// The most engine time by which runnable requests put off the turns.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(1);
 
 pub struct Scheduler {
     origin: Instant,
-    queue: RefCell<VecDeque<Rc<HostedWriter>>>,
+    queue: RefCell<VecDeque<WriterId>>,
     writer_queued: Notify,
     timers: RefCell<BTreeSet<(Timestamp, WriterId)>>,
     earliest_timer_changed: Notify,
@@ -43,16 +38,11 @@ impl Scheduler {
         }
     }
 
-    pub fn start(shard: &Rc<Shard>) {
-        spawn_local(run_turns(Rc::clone(shard)));
-        spawn_local(run_timers(Rc::clone(shard)));
-    }
-
     pub fn get_time(&self) -> Timestamp {
         self.origin.elapsed()
     }
 
-    pub fn queue_turn(&self, writer: Rc<HostedWriter>) {
+    pub fn queue_turn(&self, writer: WriterId) {
         let mut queue = self.queue.borrow_mut();
         if queue.is_empty() {
             self.writer_queued.notify_one();
@@ -82,22 +72,44 @@ impl Scheduler {
         }
     }
 
+    /// Never returns if `deadline` is `None`.
+    pub async fn sleep_until(&self, deadline: Option<Timestamp>) {
+        match deadline.and_then(|deadline| self.origin.checked_add(deadline)) {
+            Some(deadline) => tokio::time::sleep_until(deadline).await,
+            None => pending().await,
+        }
+    }
+
+    pub async fn run_turns(&self, run_turn: impl Fn(WriterId)) {
+        let pop_writer = || self.queue.borrow_mut().pop_front();
+        loop {
+            self.writer_queued.notified().await;
+            yield_to_runnable_requests().await;
+            while let Some(writer) = pop_writer() {
+                run_turn(writer);
+            }
+        }
+    }
+
+    pub async fn run_timers(&self, handle_timer: impl Fn(WriterId)) {
+        loop {
+            let now = self.get_time();
+            while let Some(writer) = self.pop_expired_timer(now) {
+                handle_timer(writer);
+            }
+            let earliest = self.timers.borrow().first().map(|(deadline, _)| *deadline);
+            tokio::select! {
+                biased;
+                () = self.earliest_timer_changed.notified() => {}
+                () = self.sleep_until(earliest) => {}
+            }
+        }
+    }
+
     fn pop_expired_timer(&self, now: Timestamp) -> Option<WriterId> {
         let mut timers = self.timers.borrow_mut();
         timers.first().filter(|(deadline, _)| *deadline <= now)?;
         timers.pop_first().map(|(_, writer)| writer)
-    }
-}
-
-async fn run_turns(shard: Rc<Shard>) {
-    let scheduler = &shard.scheduler;
-    let pop_writer = || scheduler.queue.borrow_mut().pop_front();
-    loop {
-        scheduler.writer_queued.notified().await;
-        yield_to_runnable_requests().await;
-        while let Some(writer) = pop_writer() {
-            writer.run_turn();
-        }
     }
 }
 
@@ -115,26 +127,4 @@ async fn yield_to_runnable_requests() {
         Poll::Pending
     })
     .await
-}
-
-async fn run_timers(shard: Rc<Shard>) {
-    let scheduler = &shard.scheduler;
-    loop {
-        let now = scheduler.get_time();
-        while let Some(id) = scheduler.pop_expired_timer(now) {
-            if let Some(writer) = shard.get_writer(id) {
-                writer.handle_timer();
-            }
-        }
-        let earliest = scheduler
-            .timers
-            .borrow()
-            .first()
-            .map(|(deadline, _)| *deadline);
-        let changed = scheduler.earliest_timer_changed.notified();
-        match earliest.and_then(|deadline| scheduler.origin.checked_add(deadline)) {
-            Some(deadline) => drop(tokio::time::timeout_at(deadline, changed).await),
-            None => changed.await,
-        }
-    }
 }

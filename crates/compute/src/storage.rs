@@ -2,55 +2,89 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
-use std::rc::{Rc, Weak};
+use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
-use tenure_engine::Storage;
+use tenure_engine::{Database, DatabaseConfig, EngineError, Limits, Storage};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
-use tenure_protocol::page::PageNumber;
-use tenure_protocol::{Lsn, Peer, SqlError, SqlState};
+use tenure_protocol::page::{PageNumber, StartupImage};
+use tenure_protocol::{Lsn, Peer, SqlError};
 use tokio::task::spawn_local;
 
-use crate::hosted_writer::HostedWriter;
+use crate::context::ShardContext;
+use crate::load::LoadMeter;
 use crate::pacer::Pacer;
-use crate::shard::Shard;
+use crate::prefetch::Prefetcher;
+use crate::writer_handle::WriterHandle;
 
 /// Writes wait while a majority of acceptors lacks this much of the log.
 const MAX_UNCOMMITTED_SIZE: usize = 16 << 20;
-const PROGRESS_POLL_INTERVAL: Duration = Duration::from_millis(250);
 const PROGRESS_POLL_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// Holds back the next write while the acceptors or the page servers are behind.
-#[derive(Default)]
-pub struct WriteThrottle {
-    pacer: RefCell<Pacer>,
-    /// The holder of the write lock, if it is waiting for the acceptors.
-    waiter: Cell<Option<Waker>>,
+/// Receives each record as the engine commits it. It must not call the engine.
+pub trait RecordSubscriber {
+    fn push_record(&self, record: &Bytes);
 }
 
-impl WriteThrottle {
-    pub fn is_polling(&self) -> bool {
+pub struct WriterStorage {
+    pub context: Rc<ShardContext>,
+    pub writer: Rc<WriterHandle>,
+    pub load_meter: LoadMeter,
+    pub pacer: RefCell<Pacer>,
+    pub subscriber: RefCell<Option<Rc<dyn RecordSubscriber>>>,
+    prefetcher: Rc<Prefetcher>,
+    /// The holder of the write lock, if it is waiting for the acceptors.
+    capacity_waiter: Cell<Option<Waker>>,
+}
+
+impl WriterStorage {
+    pub fn new(context: &Rc<ShardContext>, writer: &Rc<WriterHandle>) -> Self {
+        Self {
+            context: Rc::clone(context),
+            writer: Rc::clone(writer),
+            load_meter: LoadMeter::default(),
+            pacer: RefCell::default(),
+            subscriber: RefCell::default(),
+            prefetcher: Prefetcher::new(context, writer),
+            capacity_waiter: Cell::new(None),
+        }
+    }
+
+    /// Opens the writer's engine at `image`, unless it has been opened or closed.
+    pub fn open_engine(self: &Rc<Self>, image: StartupImage) -> Result<(), EngineError> {
+        self.writer.open_engine(|| {
+            let resources = self.context.resources;
+            let config = DatabaseConfig {
+                cache_size_bytes: resources.cache_size_bytes,
+                node_memory: self.context.memory,
+                time_slice: resources.time_slice,
+                writer: self.writer.id,
+                concurrency_control: self.writer.get_concurrency_control(),
+                limits: Limits::default(),
+            };
+            (self.prefetcher).set_candidates(&image, resources.cache_size_bytes);
+            Database::open(config, image, Rc::clone(self) as Rc<dyn Storage>)
+        })
+    }
+
+    pub fn needs_progress(&self) -> bool {
         self.pacer.borrow().needs_progress()
     }
 
-    pub fn release_if_drained(&self, writer: &HostedWriter) {
-        if writer.get_machine().get_uncommitted_size() < MAX_UNCOMMITTED_SIZE
-            && let Some(waiter) = self.waiter.take()
+    /// Wakes the write that waits for the acceptors, if they have caught up.
+    pub fn release_capacity_waiter(&self) {
+        if self.has_log_capacity()
+            && let Some(waiter) = self.capacity_waiter.take()
         {
             waiter.wake();
         }
     }
-}
 
-/// The writer owns the engine, which owns this, so the reference back is weak.
-pub struct WriterStorage(Weak<HostedWriter>);
-
-impl WriterStorage {
-    pub fn new(writer: &Rc<HostedWriter>) -> Self {
-        Self(Rc::downgrade(writer))
+    fn has_log_capacity(&self) -> bool {
+        self.writer.get_machine().get_uncommitted_size() < MAX_UNCOMMITTED_SIZE
     }
 }
 
@@ -61,47 +95,35 @@ impl Storage for WriterStorage {
         lsn: Lsn,
         last_written_lsn: Lsn,
     ) -> LocalBoxFuture<'static, Result<Vec<Bytes>, SqlError>> {
-        let writer = self.0.upgrade();
+        self.load_meter.record_fetch(page_numbers.len());
+        let (context, writer) = (Rc::clone(&self.context), Rc::clone(&self.writer));
+        let prefetcher = Rc::clone(&self.prefetcher);
         Box::pin(async move {
-            let writer =
-                writer.ok_or_else(|| SqlError::new(SqlState::IO_ERROR, "the writer has exited"))?;
-            writer.load_meter.record_fetch(page_numbers.len());
-            writer.prefetcher.record_fetch(&writer, page_numbers.len());
-            Ok(writer
-                .shard
-                .pages
-                .fetch_pages(&writer, &page_numbers, lsn, last_written_lsn)
-                .await?)
+            prefetcher.record_fetch(page_numbers.len());
+            let pages = (context.pages).fetch_pages(&writer, &page_numbers, lsn, last_written_lsn);
+            Ok(pages.await?)
         })
     }
 
     fn append_record(&self, record: Bytes) {
-        let Some(writer) = self.0.upgrade() else {
-            return;
-        };
-        writer
-            .throttle
-            .pacer
-            .borrow_mut()
-            .record_append(record.len(), || writer.shard.scheduler.get_time());
-        writer.shard.record_counter.increment(1);
-        if let Some(feed) = &*writer.feed.borrow() {
-            feed.push_record(&record);
+        let get_time = || self.context.scheduler.get_time();
+        (self.pacer.borrow_mut()).record_append(record.len(), get_time);
+        self.context.record_counter.increment(1);
+        if let Some(subscriber) = &*self.subscriber.borrow() {
+            subscriber.push_record(&record);
         }
-        writer.update(|machine, _| machine.append_record(record));
+        (self.writer).update(|machine, _| machine.append_record(record));
     }
 
+    /// Holds back the next write while the acceptors or the page servers are behind.
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()> {
-        let Some(writer) = self.0.upgrade() else {
-            return Poll::Ready(());
-        };
-        if writer.get_machine().get_uncommitted_size() >= MAX_UNCOMMITTED_SIZE {
-            writer.throttle.waiter.set(Some(context.waker().clone()));
+        if !self.has_log_capacity() {
+            self.capacity_waiter.set(Some(context.waker().clone()));
             return Poll::Pending;
         }
-        let next_write_time = writer.throttle.pacer.borrow().get_next_write_time();
+        let next_write_time = self.pacer.borrow().get_next_write_time();
         let Some(delay) =
-            next_write_time.and_then(|time| time.checked_sub(writer.shard.scheduler.get_time()))
+            next_write_time.and_then(|time| time.checked_sub(self.context.scheduler.get_time()))
         else {
             return Poll::Ready(());
         };
@@ -116,48 +138,34 @@ impl Storage for WriterStorage {
 
 /// Asks each page server, in one call for the whole shard, about the logs that it may be behind on.
 /// The question also makes a restarted page server follow them again.
-pub async fn poll_page_server_progress(shard: Rc<Shard>) {
-    loop {
-        tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
-        let now = shard.scheduler.get_time();
-        let mut writers_by_page_server = BTreeMap::<Peer, Vec<_>>::new();
-        for writer in shard.active_writers.list_writers() {
-            let commit_lsn = writer.get_machine().get_commit_lsn();
-            if writer
-                .throttle
-                .pacer
-                .borrow_mut()
-                .update_rate(commit_lsn, now)
-                && !writer.is_engine_closed()
-            {
-                for peer in writer.get_page_servers() {
-                    writers_by_page_server
-                        .entry(peer)
-                        .or_default()
-                        .push(Rc::clone(&writer));
-                }
+pub fn request_progress<'a>(
+    context: &Rc<ShardContext>,
+    storages: impl Iterator<Item = &'a Rc<WriterStorage>>,
+) {
+    let now = context.scheduler.get_time();
+    let mut storages_by_page_server = BTreeMap::<Peer, Vec<_>>::new();
+    for storage in storages {
+        let writer = &storage.writer;
+        let commit_lsn = writer.get_machine().get_commit_lsn();
+        if storage.pacer.borrow_mut().update_rate(commit_lsn, now) && !writer.is_engine_closed() {
+            for peer in writer.get_page_servers() {
+                let storages = storages_by_page_server.entry(peer).or_default();
+                storages.push(Rc::clone(storage));
             }
         }
-        for (peer, writers) in writers_by_page_server {
-            spawn_local(fetch_progress(Rc::clone(&shard), peer, writers));
-        }
+    }
+    for (peer, storages) in storages_by_page_server {
+        spawn_local(fetch_progress(Rc::clone(context), peer, storages));
     }
 }
 
-async fn fetch_progress(shard: Rc<Shard>, peer: Peer, writers: Vec<Rc<HostedWriter>>) {
-    let request = PageServerRequest::GetProgress(
-        writers
-            .iter()
-            .map(|writer| writer.get_log_source())
-            .collect(),
-    );
-    if let Ok(PageServerResponse::Progress(reports)) = shard
-        .pages
-        .call(&peer, &request, PROGRESS_POLL_TIMEOUT)
-        .await
-    {
-        for (writer, progress) in writers.iter().zip(reports) {
-            writer.throttle.pacer.borrow_mut().record_progress(progress);
+async fn fetch_progress(context: Rc<ShardContext>, peer: Peer, storages: Vec<Rc<WriterStorage>>) {
+    let sources = storages.iter().map(|it| it.writer.get_log_source());
+    let request = PageServerRequest::GetProgress(sources.collect());
+    let response = context.pages.call(&peer, &request, PROGRESS_POLL_TIMEOUT);
+    if let Ok(PageServerResponse::Progress(reports)) = response.await {
+        for (storage, progress) in storages.iter().zip(reports) {
+            storage.pacer.borrow_mut().record_progress(progress);
         }
     }
 }

@@ -1,15 +1,15 @@
-//! The data that a handoff moves: hot pages, hot statements, the log tail and temp objects.
+//! Connects the two ends of a [feed](tenure_consensus::feed) to engines and the network.
 //!
-//! The state machine decides when to freeze and when to pass the final LSN. This module only makes
-//! sure that by then the candidate has almost nothing left to do.
+//! | End | Drives the protocol | Reads or writes the engine |
+//! | --- | --- | --- |
+//! | Old writer | `feed` | `source` |
+//! | Candidate | `follow` | `target` |
 
-mod backlog;
 mod feed;
 mod follow;
-mod links;
 mod page_copy;
-mod readiness;
+mod source;
+mod target;
 
-pub use feed::Feed;
-pub use follow::{Predecessor, serve_predecessor};
-pub use links::CandidateLinks;
+pub use feed::HostedFeed;
+pub use follow::{Candidacy, serve_predecessor};

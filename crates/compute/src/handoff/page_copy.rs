@@ -4,20 +4,77 @@
 //! are deferred only if the load is not using them, which the old writer observes while the hottest
 //! are copied. See `journal/handoff-cache-copy.md`.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashSet;
-use tenure_protocol::page::PageNumber;
+use tenure_consensus::writer::Timestamp;
+use tenure_engine::Database;
+use tenure_protocol::messages::handoff::StatePart;
+use tenure_protocol::page::{PageImage, PageNumber};
 
 /// Copying this many pages occupies the shard for about a tenth of a millisecond.
-pub const PAGES_PER_MESSAGE: usize = 64;
+const PAGES_PER_MESSAGE: usize = 64;
 /// This many of the hottest pages always move before the switch.
-pub const MIN_EARLY_PAGE_COUNT: usize = 1024;
+const MIN_EARLY_PAGE_COUNT: usize = 1024;
+const MAX_HOT_PAGE_COUNT: usize = 16_384;
+/// After this long, a slow candidate goes without the less recently used pages.
+const MAX_EARLY_COPY_TIME: Duration = Duration::from_secs(3);
+
+#[derive(Default)]
+pub struct PageCopy {
+    /// The cache at the start of the copy, from the most recently used page on.
+    hot_pages: Vec<PageNumber>,
+    sent_count: usize,
+    initial_miss_count: u64,
+    /// The pages that have not been sent by this time are deferred.
+    early_deadline: Timestamp,
+}
+
+impl PageCopy {
+    pub fn start(engine: &Database, cache_page_capacity: usize, now: Timestamp) -> Self {
+        Self {
+            hot_pages: engine.list_hot_pages(cache_page_capacity.min(MAX_HOT_PAGE_COUNT)),
+            sent_count: 0,
+            initial_miss_count: engine.get_statistics().miss_count,
+            early_deadline: now + MAX_EARLY_COPY_TIME,
+        }
+    }
+
+    pub fn take_early_part(&mut self, engine: &Database, now: Timestamp) -> Option<StatePart> {
+        if now < self.early_deadline && self.sent_count == MIN_EARLY_PAGE_COUNT {
+            let recent_pages = engine.list_hot_pages(PAGES_PER_MESSAGE);
+            let miss_count = engine.get_statistics().miss_count - self.initial_miss_count;
+            if can_defer_cold_pages(&self.hot_pages, &recent_pages, miss_count) {
+                self.early_deadline = now;
+            }
+        }
+        if now >= self.early_deadline {
+            return None;
+        }
+        self.copy_next_pages(engine).map(StatePart::Pages)
+    }
+
+    pub fn take_deferred_part(&mut self, engine: &Database) -> Option<StatePart> {
+        Some(StatePart::DeferredPages {
+            lsn: engine.get_head_lsn(),
+            pages: self.copy_next_pages(engine)?,
+        })
+    }
+
+    fn copy_next_pages(&mut self, engine: &Database) -> Option<Vec<PageImage>> {
+        let mut chunks = self.hot_pages[self.sent_count..].chunks(PAGES_PER_MESSAGE);
+        let page_numbers = chunks.next()?;
+        self.sent_count += page_numbers.len();
+        Some(engine.copy_cached_pages(page_numbers))
+    }
+}
 
 /// `hot_pages` is the cache from the most recently used page on, as of the start of the copy.
 /// `recent_pages` are now the most recently used, and `miss_count` misses have occurred since.
 ///
 /// Any use of a page beyond the first message shows a wide working set, even if that page has been
 /// copied. Such a load may still defer if it misses as often anyway.
-pub fn can_defer_cold_pages(
+fn can_defer_cold_pages(
     hot_pages: &[PageNumber],
     recent_pages: &[PageNumber],
     miss_count: u64,

@@ -27,9 +27,6 @@ pub enum PredecessorMessage {
         lsn: Lsn,
         page_count: u32,
     },
-    Pages(Vec<PageImage>),
-    /// The text and parameter types of statements to prepare.
-    Statements(Vec<(Bytes, Vec<TypeOid>)>),
     Records(Vec<Bytes>),
     /// Replaces records for a candidate that has fallen behind, which drops `changed_pages`.
     Skip {
@@ -37,17 +34,33 @@ pub enum PredecessorMessage {
         page_count: u32,
         changed_pages: Vec<PageNumber>,
     },
+    Part(StatePart),
+    /// Asks for [`CandidateMessage::Acknowledged`] once everything before it is applied.
+    Acknowledge,
+    /// `parts` are what has changed since the parts that were sent ahead.
+    Final {
+        state: Box<FinalState>,
+        parts: Vec<StatePart>,
+    },
+}
+
+/// A part of the old writer's state besides its log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StatePart {
+    Pages(Vec<PageImage>),
+    /// The text and parameter types of statements to prepare.
+    Statements(Vec<(Bytes, Vec<TypeOid>)>),
     /// A session's temp database, as a SQLite file.
     TempObjects {
         session: SessionId,
         id: StateId,
         image: Bytes,
     },
-    /// Asks for [`CandidateMessage::Acknowledged`] once everything before it is applied.
-    Acknowledge,
-    Final(Box<FinalState>),
     /// Pages as of the final LSN, for a candidate that has reported [`CandidateMessage::Serving`].
-    DeferredPages(Vec<PageImage>),
+    DeferredPages {
+        lsn: Lsn,
+        pages: Vec<PageImage>,
+    },
 }
 
 /// A session as it passes from one writer to the next.

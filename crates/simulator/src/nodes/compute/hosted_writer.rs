@@ -14,7 +14,7 @@ use tenure_protocol::{DatabaseId, Lsn, Peer, WriterId};
 
 use super::Compute;
 use super::engine::{Engine, Interrupt};
-use super::handoff::Feed;
+use super::handoff::HostedFeed;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::faults::FaultKind;
@@ -31,9 +31,9 @@ pub struct HostedWriter {
     pub database: DatabaseId,
     pub machine: RefCell<Writer>,
     pub acceptors: RefCell<Vec<Peer>>,
-    pub(super) engine: RefCell<Engine>,
+    pub(super) engine: Rc<RefCell<Engine>>,
     pub(super) engine_changed: Signal,
-    pub(super) feed: RefCell<Option<Rc<Feed>>>,
+    pub(super) feed: RefCell<Option<Rc<HostedFeed>>>,
     pub(super) predecessor: RefCell<Option<Sender<CandidateMessage>>>,
     compute: Weak<Compute>,
     is_engine_closed: Cell<bool>,
@@ -56,7 +56,7 @@ impl HostedWriter {
         let writer = Rc::new(Self {
             id: spec.location.id,
             database: spec.database,
-            engine: Engine::new(spec.location.id).into(),
+            engine: Rc::new(Engine::new(spec.location.id).into()),
             machine: Writer::new(spec).into(),
             acceptors: RefCell::default(),
             engine_changed: Signal::default(),
@@ -87,6 +87,9 @@ impl HostedWriter {
         let result = update(&mut engine);
         for record in &engine.log[record_count..] {
             self.update(|machine, _| machine.append_record(record.clone()));
+            if let Some(feed) = &*self.feed.borrow() {
+                feed.update_feed(|feed| feed.push_record(record));
+            }
             record_event(Event::RecordAppended);
         }
         self.engine_changed.notify_all();
@@ -174,10 +177,14 @@ impl HostedWriter {
             Action::FeedCandidate(candidate) => self.start_feed(candidate),
             Action::SendFinalState(state) => {
                 if let Some(feed) = &*self.feed.borrow() {
-                    feed.finish(state);
+                    feed.update_feed(|feed| feed.send_final_state(state));
                 }
             }
-            Action::StopFeedingCandidate => self.feed.take().iter().for_each(|feed| feed.stop()),
+            Action::StopFeedingCandidate => {
+                if let Some(feed) = self.feed.take() {
+                    feed.update_feed(|feed| feed.stop());
+                }
+            }
             Action::ReleasePredecessor(route) => {
                 get_cluster().oracle.record_candidate_elected(&route);
                 self.notify_predecessor(CandidateMessage::Serving(route));

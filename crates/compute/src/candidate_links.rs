@@ -11,30 +11,31 @@ use tokio::sync::{Mutex, Semaphore, mpsc};
 
 /// A candidate sends one message for each acknowledgement request, and one at its end.
 const MAX_QUEUED_MESSAGES: usize = 8;
-/// The unacknowledged messages of pages on a link: one is sent while the candidate installs another.
-/// All handoffs share them, or many at once would keep both shards from their requests, and each
-/// final state would queue behind the others' pages.
-const PAGE_WINDOW_SIZE: usize = 2;
+/// The unacknowledged parts on a link: one is sent while the candidate installs another. All
+/// handoffs share them, or many at once would keep both shards from their requests, and each final
+/// state would queue behind the others' parts.
+const WINDOW_SIZE: usize = 2;
 
 #[derive(Default)]
 pub struct CandidateLinks {
     links: RefCell<FxHashMap<Endpoint, Rc<Mutex<Option<Link>>>>>,
 }
 
+/// Ends when the connection closes.
+pub type Inbox = mpsc::Receiver<CandidateMessage>;
 type Inboxes = Rc<RefCell<FxHashMap<WriterId, mpsc::Sender<CandidateMessage>>>>;
 
 #[derive(Clone)]
 struct Link {
     sender: Sender<(WriterId, PredecessorMessage)>,
     inboxes: Inboxes,
-    page_window: Rc<Semaphore>,
+    window: Rc<Semaphore>,
 }
 
 /// One handoff's share of a link.
 pub struct CandidateChannel {
     candidate: WriterId,
     link: Link,
-    inbox: mpsc::Receiver<CandidateMessage>,
 }
 
 impl CandidateLinks {
@@ -42,7 +43,7 @@ impl CandidateLinks {
         &self,
         candidate: &WriterLocation,
         secret: &ClusterSecret,
-    ) -> Result<CandidateChannel, RpcError> {
+    ) -> Result<(CandidateChannel, Inbox), RpcError> {
         let endpoint = Endpoint::from(candidate);
         let slot = Rc::clone(self.links.borrow_mut().entry(endpoint.clone()).or_default());
         let mut slot = slot.lock().await;
@@ -56,17 +57,17 @@ impl CandidateLinks {
                 Link {
                     sender,
                     inboxes,
-                    page_window: Rc::new(Semaphore::new(PAGE_WINDOW_SIZE)),
+                    window: Rc::new(Semaphore::new(WINDOW_SIZE)),
                 }
             }
         };
         let (inbox_sender, inbox) = mpsc::channel(MAX_QUEUED_MESSAGES);
         link.inboxes.borrow_mut().insert(candidate.id, inbox_sender);
-        Ok(CandidateChannel {
+        let channel = CandidateChannel {
             candidate: candidate.id,
             link: slot.insert(link).clone(),
-            inbox,
-        })
+        };
+        Ok((channel, inbox))
     }
 }
 
@@ -84,14 +85,9 @@ impl CandidateChannel {
         self.link.sender.send(&(self.candidate, message));
     }
 
-    /// A message of pages needs one of its permits until it is acknowledged.
-    pub fn get_page_window(&self) -> Rc<Semaphore> {
-        Rc::clone(&self.link.page_window)
-    }
-
-    /// Returns `None` once the connection has closed.
-    pub async fn receive(&mut self) -> Option<CandidateMessage> {
-        self.inbox.recv().await
+    /// A part needs one of its permits until it is acknowledged.
+    pub fn get_window(&self) -> &Semaphore {
+        &self.link.window
     }
 }
 

@@ -1,0 +1,56 @@
+//! What the writers of one shard share: its budgets, its scheduler and its connections.
+
+use std::cell::Cell;
+use std::rc::Rc;
+
+use tenure_consensus::writer::Timestamp;
+use tenure_engine::NodeMemory;
+use tenure_node::{ControllerClient, Node};
+
+use crate::acceptor_links::AcceptorLinks;
+use crate::acceptor_probes::AcceptorProbes;
+use crate::candidate_links::CandidateLinks;
+use crate::gateway_links::GatewayLinks;
+use crate::page_client::PageClient;
+use crate::scheduler::Scheduler;
+use crate::size::Resources;
+use crate::writer_handle::WriterDirectory;
+
+pub struct ShardContext {
+    pub node: Node,
+    pub resources: Resources,
+    pub memory: &'static NodeMemory,
+    pub scheduler: Rc<Scheduler>,
+    pub directory: Rc<WriterDirectory>,
+    pub controller: ControllerClient,
+    pub gateways: GatewayLinks,
+    pub acceptors: Rc<AcceptorLinks>,
+    pub acceptor_probes: AcceptorProbes,
+    pub candidates: CandidateLinks,
+    pub pages: PageClient,
+    pub next_prefetch_at: Cell<Timestamp>,
+    /// Kept so that a commit does not look the counter up by name.
+    pub record_counter: metrics::Counter,
+}
+
+impl ShardContext {
+    pub fn new(node: Node, resources: Resources, memory: &'static NodeMemory) -> Self {
+        let scheduler = Rc::new(Scheduler::new());
+        let directory = Rc::new(WriterDirectory::default());
+        Self {
+            controller: node.create_controller_client(),
+            gateways: GatewayLinks::default(),
+            acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),
+            acceptor_probes: AcceptorProbes::new(node.clone(), Rc::clone(&scheduler)),
+            candidates: CandidateLinks::default(),
+            pages: PageClient::new(node.get_secret().clone()),
+            next_prefetch_at: Cell::default(),
+            record_counter: metrics::counter!("tenure_compute_records_total"),
+            node,
+            resources,
+            memory,
+            scheduler,
+            directory,
+        }
+    }
+}

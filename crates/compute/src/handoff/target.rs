@@ -1,0 +1,100 @@
+//! Installs the parts of a feed in the candidate's engine.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_consensus::feed::FeedTarget;
+use tenure_engine::{Database, EngineError, HotStatement, TempImage};
+use tenure_protocol::messages::handoff::StatePart;
+use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
+use tenure_protocol::{Lsn, SessionId, SqlError};
+
+use crate::storage::WriterStorage;
+
+#[derive(Debug, thiserror::Error)]
+pub enum TargetError {
+    #[error("the candidate's engine is closed")]
+    Closed,
+    #[error(transparent)]
+    Engine(#[from] EngineError),
+    #[error("cannot import temp objects: {0}")]
+    TempObjects(#[from] SqlError),
+}
+
+pub struct EngineTarget {
+    storage: Rc<WriterStorage>,
+}
+
+impl EngineTarget {
+    pub fn new(storage: &Rc<WriterStorage>) -> Self {
+        Self {
+            storage: Rc::clone(storage),
+        }
+    }
+
+    fn get_engine(&self) -> Result<Database, TargetError> {
+        self.storage.writer.get_engine().ok_or(TargetError::Closed)
+    }
+}
+
+impl FeedTarget for EngineTarget {
+    type Error = TargetError;
+
+    fn open_engine(&mut self, lsn: Lsn, page_count: u32) -> Result<(), TargetError> {
+        Ok(self.storage.open_engine(StartupImage {
+            lsn,
+            page_count,
+            ..StartupImage::default()
+        })?)
+    }
+
+    fn get_head_lsn(&self) -> Result<Lsn, TargetError> {
+        Ok(self.get_engine()?.get_head_lsn())
+    }
+
+    fn get_cache_page_capacity(&self) -> u32 {
+        (self.storage.context.resources.cache_size_bytes / PAGE_SIZE) as u32
+    }
+
+    fn apply_record(&mut self, record: Bytes) -> Result<(), TargetError> {
+        Ok(self.get_engine()?.apply_record(&record)?)
+    }
+
+    fn skip_records(
+        &mut self,
+        lsn: Lsn,
+        page_count: u32,
+        changed_pages: &[PageNumber],
+    ) -> Result<(), TargetError> {
+        Ok(self.get_engine()?.skip_to(lsn, page_count, changed_pages)?)
+    }
+
+    async fn install_part(&mut self, part: StatePart) -> Result<(), TargetError> {
+        let engine = self.get_engine()?;
+        match part {
+            StatePart::Pages(pages) => engine.install_pages(pages)?,
+            StatePart::Statements(statements) => {
+                let convert = |(sql, parameter_types)| HotStatement {
+                    sql,
+                    parameter_types,
+                };
+                let statements = statements.into_iter().map(convert).collect();
+                engine.prepare_statements(statements).await;
+            }
+            StatePart::TempObjects { session, id, image } => {
+                engine.import_temp_objects(session, id, TempImage { contents: image })?
+            }
+            StatePart::DeferredPages { lsn, pages } => {
+                engine.install_unchanged_pages(&pages, lsn);
+                metrics::counter!("tenure_compute_handoff_deferred_pages_total")
+                    .increment(pages.len() as u64);
+            }
+        }
+        Ok(())
+    }
+
+    fn discard_temp_objects(&mut self, session: SessionId) -> Result<(), TargetError> {
+        self.get_engine()?.close_session(session);
+        Ok(())
+    }
+}

@@ -1,0 +1,65 @@
+//! Starts a shard's tasks, and gives each incoming connection to its service.
+
+use std::rc::Rc;
+
+use tenure_engine::NodeMemory;
+use tenure_node::Node;
+use tenure_protocol::ServiceKind;
+use tenure_rpc::Incoming;
+use tokio::sync::mpsc;
+use tokio::task::spawn_local;
+
+use crate::activity::{poll_page_servers, sweep_idle_writers};
+use crate::context::ShardContext;
+use crate::control::serve_controller;
+use crate::handoff::serve_predecessor;
+use crate::shard::Shard;
+use crate::size::Resources;
+
+pub async fn run_shard(
+    node: Node,
+    resources: Resources,
+    memory: &'static NodeMemory,
+    mut connections: mpsc::Receiver<Incoming>,
+) {
+    let mut registration = node.watch_incarnation();
+    if registration.wait_for(Option::is_some).await.is_err() {
+        return;
+    }
+    let shard = Rc::new(Shard::new(ShardContext::new(node, resources, memory)));
+    spawn_local(run_turns(Rc::clone(&shard)));
+    spawn_local(run_timers(Rc::clone(&shard)));
+    spawn_local(poll_page_servers(Rc::clone(&shard)));
+    spawn_local(sweep_idle_writers(Rc::clone(&shard)));
+    while let Some(incoming) = connections.recv().await {
+        spawn_local(serve_connection(Rc::clone(&shard), incoming));
+    }
+}
+
+async fn run_turns(shard: Rc<Shard>) {
+    let scheduler = &shard.context.scheduler;
+    scheduler.run_turns(|id| shard.run_turn(id)).await
+}
+
+async fn run_timers(shard: Rc<Shard>) {
+    let scheduler = &shard.context.scheduler;
+    scheduler.run_timers(|id| shard.handle_timer(id)).await
+}
+
+async fn serve_connection(shard: Rc<Shard>, incoming: Incoming) {
+    let context = &shard.context;
+    match incoming.get_service() {
+        ServiceKind::Session => {
+            context
+                .gateways
+                .serve_gateway(&context.directory, incoming)
+                .await
+        }
+        ServiceKind::ComputeControl => serve_controller(&shard, incoming).await,
+        ServiceKind::Handoff => {
+            let find_candidate = |id| Some(Rc::clone(&shard.get_writer(id)?.candidacy));
+            serve_predecessor(incoming, find_candidate).await
+        }
+        service => tracing::debug!(?service, "a compute node does not offer this service"),
+    }
+}

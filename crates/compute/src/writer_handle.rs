@@ -1,0 +1,166 @@
+//! What connections and tasks know of a writer: its state machine and its engine.
+
+use std::cell::{Cell, Ref, RefCell};
+use std::rc::Rc;
+
+use rustc_hash::FxHashMap;
+use tenure_consensus::writer::{Action, Timestamp, Writer};
+use tenure_engine::{Database, EngineError};
+use tenure_protocol::messages::compute_control::WriterSpec;
+use tenure_protocol::messages::page_server::LogSource;
+use tenure_protocol::{ConcurrencyControl, DatabaseId, NodeId, Peer, WriterId};
+
+use crate::scheduler::Scheduler;
+
+pub struct WriterHandle {
+    pub id: WriterId,
+    pub database: DatabaseId,
+    /// The acceptors that the state machine has asked to be connected to.
+    pub acceptors: RefCell<Vec<Peer>>,
+    machine: RefCell<Writer>,
+    engine: RefCell<Engine>,
+    scheduler: Rc<Scheduler>,
+    is_queued: Cell<bool>,
+}
+
+enum Engine {
+    Unopened,
+    /// The engine's storage refers back to the handle, so only closing it frees the two.
+    Open(Database),
+    Closed,
+}
+
+impl WriterHandle {
+    pub fn new(spec: WriterSpec, scheduler: Rc<Scheduler>) -> Self {
+        Self {
+            id: spec.location.id,
+            database: spec.database,
+            acceptors: RefCell::default(),
+            machine: RefCell::new(Writer::new(spec)),
+            engine: RefCell::new(Engine::Unopened),
+            scheduler,
+            is_queued: Cell::new(false),
+        }
+    }
+
+    /// Reports an event. Its actions are performed in the writer's next turn, so `report` may be
+    /// called from anywhere, the engine's callbacks included.
+    pub fn update<T>(&self, report: impl FnOnce(&mut Writer, Timestamp) -> T) -> T {
+        self.queue_turn();
+        report(&mut self.machine.borrow_mut(), self.scheduler.get_time())
+    }
+
+    pub fn fail(&self, reason: String) {
+        self.update(|machine, _| machine.fail(reason));
+    }
+
+    pub fn queue_turn(&self) {
+        if !self.is_queued.replace(true) {
+            self.scheduler.queue_turn(self.id);
+        }
+    }
+
+    /// Ends a batch of events. The next event queues another turn.
+    pub fn flush_events(&self) {
+        self.is_queued.set(false);
+        self.machine.borrow_mut().flush(self.scheduler.get_time());
+    }
+
+    pub fn poll_action(&self) -> Option<Action> {
+        self.machine.borrow_mut().poll_action()
+    }
+
+    pub fn get_machine(&self) -> Ref<'_, Writer> {
+        self.machine.borrow()
+    }
+
+    pub fn get_engine(&self) -> Option<Database> {
+        match &*self.engine.borrow() {
+            Engine::Open(engine) => Some(engine.clone()),
+            Engine::Unopened | Engine::Closed => None,
+        }
+    }
+
+    pub fn is_engine_closed(&self) -> bool {
+        matches!(*self.engine.borrow(), Engine::Closed)
+    }
+
+    /// Calls `open` unless the engine has been opened or closed.
+    pub fn open_engine(
+        &self,
+        open: impl FnOnce() -> Result<Database, EngineError>,
+    ) -> Result<(), EngineError> {
+        if matches!(*self.engine.borrow(), Engine::Unopened) {
+            self.engine.replace(Engine::Open(open()?));
+        }
+        Ok(())
+    }
+
+    pub fn close_engine(&self) {
+        if let Engine::Open(engine) = self.engine.replace(Engine::Closed) {
+            engine.close();
+        }
+    }
+
+    pub fn uses_acceptor(&self, acceptor: &NodeId) -> bool {
+        (self.acceptors.borrow().iter()).any(|peer| peer.id == *acceptor)
+    }
+
+    pub fn get_log_source(&self) -> LogSource {
+        LogSource {
+            database: self.database,
+            acceptors: self.acceptors.borrow().clone(),
+        }
+    }
+
+    pub fn get_page_servers(&self) -> Vec<Peer> {
+        self.get_machine().get_config().page_servers.clone()
+    }
+
+    pub fn get_concurrency_control(&self) -> ConcurrencyControl {
+        self.get_machine().get_config().settings.concurrency_control
+    }
+}
+
+/// Finds the writers that a connection's messages are for.
+#[derive(Default)]
+pub struct WriterDirectory {
+    writers: RefCell<FxHashMap<WriterId, Rc<WriterHandle>>>,
+    /// A database has several writers here while an old one awaits its removal.
+    writers_by_database: RefCell<FxHashMap<DatabaseId, Vec<Rc<WriterHandle>>>>,
+}
+
+impl WriterDirectory {
+    pub fn get_writer(&self, id: WriterId) -> Option<Rc<WriterHandle>> {
+        self.writers.borrow().get(&id).cloned()
+    }
+
+    pub fn list_writers(&self) -> Vec<Rc<WriterHandle>> {
+        self.writers.borrow().values().cloned().collect()
+    }
+
+    /// Calls `visit` with the writers of `database`. It must not add or remove a writer.
+    pub fn visit_writers_of(&self, database: DatabaseId, visit: impl FnOnce(&[Rc<WriterHandle>])) {
+        if let Some(writers) = self.writers_by_database.borrow().get(&database) {
+            visit(writers);
+        }
+    }
+
+    pub fn insert_writer(&self, writer: &Rc<WriterHandle>) {
+        (self.writers.borrow_mut()).insert(writer.id, Rc::clone(writer));
+        let mut writers_by_database = self.writers_by_database.borrow_mut();
+        let writers = writers_by_database.entry(writer.database).or_default();
+        writers.push(Rc::clone(writer));
+    }
+
+    pub fn remove_writer(&self, writer: &WriterHandle) {
+        self.writers.borrow_mut().remove(&writer.id);
+        let mut writers_by_database = self.writers_by_database.borrow_mut();
+        if let Some(writers) = writers_by_database.get_mut(&writer.database) {
+            writers.retain(|other| other.id != writer.id);
+            if writers.is_empty() {
+                writers_by_database.remove(&writer.database);
+            }
+        }
+    }
+}
