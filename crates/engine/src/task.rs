@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
-use tenure_protocol::statement::SessionState;
+use tenure_protocol::statement::{SessionState, TimeZoneId};
 use tenure_protocol::{SqlError, SqlState};
 use tokio::sync::Semaphore;
 
@@ -43,6 +43,7 @@ pub struct TaskContext {
     pub translation_queue: Arc<Semaphore>,
     pub memory_account: Arc<MemoryAccount>,
     pub temp_space: Rc<TempSpace>,
+    pub max_value_size_bytes: usize,
 }
 
 impl TaskContext {
@@ -58,6 +59,7 @@ impl TaskContext {
             translation_queue: Arc::new(Semaphore::new(1)),
             temp_space: Rc::new(TempSpace::new(&memory_account, limits.max_temp_size_bytes)),
             memory_account,
+            max_value_size_bytes: limits.max_value_size_bytes,
         }
     }
 }
@@ -66,6 +68,8 @@ pub struct Task {
     pub context: Rc<TaskContext>,
     /// The session's state, which SQL functions read and statements update.
     pub state: Cell<SessionState>,
+    /// The request's. A replay resets `state` to that of an earlier request.
+    pub time_zone: TimeZoneId,
     pub trace: Trace,
     /// Set for an insert that takes its rowids from a sequence.
     pub rowid_source: RefCell<Option<RowidSource>>,
@@ -93,6 +97,7 @@ impl Task {
         Self {
             context,
             state: Cell::new(state),
+            time_zone: state.time_zone,
             trace: Trace::default(),
             rowid_source: RefCell::new(None),
             step_time_us: Cell::new(None),
@@ -125,6 +130,14 @@ impl Task {
         let time_us = self.step_time_us.get().unwrap_or_else(get_unix_time_us);
         self.step_time_us.set(Some(time_us));
         time_us
+    }
+
+    /// Records the step's time as the start of a transaction, or else clears that.
+    pub fn set_transaction_time(&self, is_beginning: bool) {
+        self.state.update(|state| SessionState {
+            transaction_time_us: is_beginning.then(|| self.get_step_time_us()),
+            ..state
+        });
     }
 
     /// Returns the previous time, if the step has asked for one.

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use tenure_protocol::statement::TimeZoneId;
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use crate::row_locks::{RowKey, RowLocks, TableKey};
@@ -20,6 +21,7 @@ const MAX_ROW_CHANGE_COUNT: usize = 1000;
 #[derive(Clone, Debug, Default)]
 pub struct Inputs {
     pub time_us: Option<u64>,
+    pub time_zone: Option<TimeZoneId>,
     pub random_seed: Option<[u8; 32]>,
     pub rowids: Vec<i64>,
 }
@@ -151,6 +153,12 @@ impl Trace {
             rowids.get(index).copied()
         });
         recorded_rowid.flatten().unwrap_or(next_rowid)
+    }
+
+    /// Returns the recorded time zone, or else records and returns `session_zone`.
+    pub fn exchange_time_zone(&self, session_zone: TimeZoneId) -> TimeZoneId {
+        self.update(|footprint, _| *footprint.inputs.time_zone.get_or_insert(session_zone))
+            .unwrap_or(session_zone)
     }
 
     /// Fills `target` from the step's generator, which `fill_fresh` seeds unless a seed is recorded.

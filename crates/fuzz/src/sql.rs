@@ -6,9 +6,9 @@ use bytes::Bytes;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
 use tenure_sql::{
-    CopyDecoder, CopyEncoder, CopyOptions, Environment, FUNCTIONS, Relation, RelationColumn,
-    RowWriter, Schema, Statement, Value, bind_arguments, classify_statement, decode_parameter,
-    map_error, split_statements, translate,
+    CopyDecoder, CopyEncoder, CopyOptions, Environment, FUNCTIONS, NoEnvironment, Relation,
+    RelationColumn, RowWriter, Schema, Statement, Value, bind_arguments, classify_statement,
+    decode_parameter, map_error, split_statements, translate,
 };
 
 use crate::Target;
@@ -150,7 +150,12 @@ fn encode_as_every_type(value: &Value<'_>) {
             name: String::new(),
             type_oid,
         };
-        let _ = RowWriter::begin(&mut Vec::new(), 1).write_value(value, &column, format);
+        let _ = RowWriter::begin(&mut Vec::new(), 1).write_value(
+            value,
+            &column,
+            format,
+            &NoEnvironment,
+        );
     }
 }
 
@@ -161,7 +166,7 @@ fn iter_encodings() -> impl Iterator<Item = (TypeOid, Format)> {
 fn convert_parameter(input: &[u8]) -> bool {
     let mut values = Vec::new();
     for (type_oid, format) in iter_encodings() {
-        if let Ok(value) = decode_parameter(type_oid, format, Some(input))
+        if let Ok(value) = decode_parameter(type_oid, format, Some(input), &NoEnvironment)
             && !values.contains(&value)
         {
             encode_as_every_type(&value);

@@ -47,6 +47,21 @@ pub struct StateId {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PragmaSet(pub u32);
 
+/// A value of the `TimeZone` parameter, in a form that is cheap to send with every request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum TimeZoneId {
+    /// East of UTC.
+    OffsetSeconds(i32),
+    /// The CRC-32 of an IANA name.
+    NameChecksum(u32),
+}
+
+impl Default for TimeZoneId {
+    fn default() -> Self {
+        Self::OffsetSeconds(0)
+    }
+}
+
 /// A session's state between two requests. The gateway returns the last value it received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionState {
@@ -58,6 +73,10 @@ pub struct SessionState {
     /// The session's temp objects. A writer that does not have them refuses with `57P02`.
     pub temp_objects: Option<StateId>,
     pub pragmas: PragmaSet,
+    /// The gateway sets it for each request.
+    pub time_zone: TimeZoneId,
+    /// The Unix time at which the open transaction began.
+    pub transaction_time_us: Option<u64>,
     pub last_insert_rowid: i64,
     pub change_count: u64,
     pub total_change_count: u64,

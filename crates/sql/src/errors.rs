@@ -4,24 +4,15 @@ use std::borrow::Cow;
 
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::types::Type;
+
 /// Starts the message of an error that a function of [`FUNCTIONS`](crate::FUNCTIONS) raised.
 const FUNCTION_ERROR_PREFIX: &str = "SQLSTATE ";
 const HINT_SEPARATOR: &str = "\nHINT: ";
 
-/// The states that survive the trip through SQLite. A message cannot select any other, so text that
-/// a user controls never passes for a connection or transaction failure.
-const FUNCTION_ERROR_STATES: [SqlState; 10] = [
-    SqlState::PROGRAM_LIMIT_EXCEEDED,
-    SqlState::FOREIGN_KEY_VIOLATION,
-    SqlState::INVALID_TEXT_REPRESENTATION,
-    SqlState::INVALID_DATETIME_FORMAT,
-    SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-    SqlState::CHARACTER_NOT_IN_REPERTOIRE,
-    SqlState::INVALID_PARAMETER_VALUE,
-    SqlState::DATATYPE_MISMATCH,
-    SqlState::UNDEFINED_OBJECT,
-    SqlState::FEATURE_NOT_SUPPORTED,
-];
+/// The classes of SQLSTATE that survive the trip through SQLite. A message cannot select any other, so
+/// text that a user controls never passes for a connection or transaction failure.
+const FUNCTION_ERROR_CLASSES: [&str; 7] = ["0A", "21", "22", "23", "2B", "42", "54"];
 
 /// `SQLITE_ERROR` covers many conditions, which only its message tells apart. The first match wins.
 const MESSAGE_PATTERNS: &[(&str, SqlState)] = &[
@@ -52,6 +43,11 @@ const MESSAGE_PATTERNS: &[(&str, SqlState)] = &[
     (
         "aggregate functions are not allowed*",
         SqlState::GROUPING_ERROR,
+    ),
+    ("argument of ntile *", SqlState::INVALID_ARGUMENT_FOR_NTILE),
+    (
+        "second argument to nth_value *",
+        SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE,
     ),
     ("integer overflow*", SqlState::NUMERIC_VALUE_OUT_OF_RANGE),
     ("malformed JSON*", SqlState::INVALID_TEXT_REPRESENTATION),
@@ -288,7 +284,7 @@ fn find_pattern<T: Copy>(patterns: &[(&str, T)], message: &str) -> Option<T> {
 }
 
 /// In `pattern`, `*` matches any text.
-fn matches_pattern(pattern: &str, text: &str) -> bool {
+pub(crate) fn matches_pattern(pattern: &str, text: &str) -> bool {
     let mut parts = pattern.split('*');
     let (Some(prefix), Some(suffix)) = (parts.next(), parts.next_back()) else {
         return pattern == text;
@@ -311,13 +307,15 @@ pub fn encode_function_error(error: &SqlError) -> String {
     )
 }
 
+pub(crate) fn parse_function_state(code: &str) -> Option<SqlState> {
+    SqlState::from_code(code).filter(|_| FUNCTION_ERROR_CLASSES.contains(&&code[..2]))
+}
+
 fn decode_function_error(message: &str) -> Option<SqlError> {
     let (code, rest) = message
         .strip_prefix(FUNCTION_ERROR_PREFIX)?
         .split_once(": ")?;
-    let state = FUNCTION_ERROR_STATES
-        .into_iter()
-        .find(|state| state.as_str() == code)?;
+    let state = parse_function_state(code)?;
     Some(match rest.rsplit_once(HINT_SEPARATOR) {
         Some((message, "")) => SqlError::new(state, message),
         Some((message, hint)) => SqlError::new(state, message).with_hint(hint),
@@ -340,6 +338,26 @@ pub(crate) fn create_unsupported_error(feature: &str, hint: &str) -> SqlError {
         format!("{feature} is not supported"),
     )
     .with_hint(hint)
+}
+
+pub(crate) fn create_input_error(text: &str, data_type: Type) -> SqlError {
+    let text = abbreviate_text(text);
+    let message = format!("invalid input syntax for type {data_type}: \"{text}\"");
+    SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+}
+
+pub(crate) fn create_range_error(text: &str, data_type: Type) -> SqlError {
+    let text = abbreviate_text(text);
+    let message = format!("value \"{text}\" is out of range for type {data_type}");
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+}
+
+pub(crate) fn create_division_error() -> SqlError {
+    SqlError::new(SqlState::DIVISION_BY_ZERO, "division by zero")
+}
+
+pub(crate) fn create_argument_error(message: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
 }
 
 pub(crate) fn create_type_error(name: &str) -> SqlError {

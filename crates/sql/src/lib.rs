@@ -12,11 +12,15 @@ mod classify;
 mod codec;
 mod copy;
 mod cursor;
+mod datetime;
+mod decimal;
+mod environment;
 mod errors;
 mod execute;
 mod functions;
 mod infer;
 mod insert;
+mod json;
 mod lexer;
 mod parameters;
 #[allow(dead_code, unused_imports)]
@@ -24,6 +28,7 @@ mod parse;
 mod portable;
 mod quoting;
 mod rewrite;
+pub mod routines;
 mod row_access;
 #[allow(dead_code, unused_imports)]
 pub mod schema;
@@ -39,10 +44,16 @@ pub use classify::{
 };
 pub use codec::{RowWriter, decode_parameter};
 pub use copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, pack_row, unpack_value};
+pub use datetime::{load_time_zone, parse_time_zone};
+pub use environment::{Environment, NoEnvironment};
 pub use errors::{encode_function_error, map_error};
 pub use execute::bind_arguments;
-pub use functions::{Environment, FUNCTIONS, Function, FunctionResult, SERVER_VERSION};
+pub use functions::{
+    AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,
+    SERVER_VERSION,
+};
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
+pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
 pub use portable::{PortableSql, convert_to_portable_sql};
 pub use rewrite::is_schema_edit;

@@ -3,9 +3,10 @@
 //! A call whose arguments are strings is evaluated. Any other becomes an expression of SQLite's own
 //! functions, which has the same value for ordinary input and does not fail on invalid input.
 
+use crate::environment::NoEnvironment;
 use crate::functions::{
     BOOLEAN_TEXT_CAST, CAST_FUNCTION, CHECK_JSON_SIZE_FUNCTION, CHECK_NUMBER_FUNCTION,
-    DATE_TIMESTAMP_CAST, Environment, FUNCTIONS, Function,
+    DATE_TIMESTAMP_CAST, FUNCTIONS, Function,
 };
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_string, unquote_text};
@@ -61,7 +62,7 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
         let function = FUNCTIONS
             .iter()
             .find(|function| token.matches_text(function.name));
-        previous_function = function.map(|function| (function, offset));
+        previous_function = function.map(|function| (*function, offset));
     }
     output.sql.push_str(&sql[copied_end..]);
     output.remaining_functions.sort_unstable();
@@ -92,18 +93,6 @@ fn parse_string(argument: &str) -> Option<String> {
     let is_string = |token: &Token<'_>| token.kind == Kind::String;
     let string = tokens.next().filter(is_string)?;
     (tokens.next().is_none()).then(|| unquote_text(string.text).into_owned())
-}
-
-struct NoEnvironment;
-
-impl Environment for NoEnvironment {
-    fn get_unix_time_micros(&self) -> i64 {
-        unreachable!("a deterministic function reads no clock")
-    }
-
-    fn fill_random(&self, _: &mut [u8]) {
-        unreachable!("a deterministic function draws no random bytes")
-    }
 }
 
 /// Returns the literal of the result, if the call is deterministic and has only string arguments.

@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
-use crate::codec::parse_text;
+use crate::functions::parse_text;
 use crate::lexer::{Kind, Token};
 use crate::types::{oid, widen_type};
 use crate::value::Value;

@@ -5,8 +5,10 @@ use std::borrow::Cow;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::codec::format_value;
+use crate::errors::abbreviate_text;
 use crate::quoting::quote_string;
-use crate::types::oid;
+use crate::types::{Type, get_type_name, oid};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Value<'a> {
@@ -32,6 +34,40 @@ impl<'a> Value<'a> {
             Self::Text(_) => Some(oid::TEXT),
             Self::Blob(_) => Some(oid::BYTEA),
         }
+    }
+
+    pub(crate) fn to_exact_integer(&self) -> Option<i64> {
+        match *self {
+            Self::Integer(integer) => Some(integer),
+            Self::Real(real) if real.fract() == 0.0 && real.abs() < i64::MAX as f64 => {
+                Some(real as i64)
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn get_integer(&self) -> Result<i64, SqlError> {
+        self.to_exact_integer()
+            .ok_or_else(|| self.create_mismatch_error(Type::Int8))
+    }
+
+    pub(crate) fn get_real(&self) -> Result<f64, SqlError> {
+        match *self {
+            Self::Real(real) => Ok(real),
+            Self::Integer(integer) => Ok(integer as f64),
+            _ => Err(self.create_mismatch_error(Type::Float8)),
+        }
+    }
+
+    /// Only a legacy column or a dynamic expression can yield a value that is not of its type.
+    pub(crate) fn create_mismatch_error(&self, expected: Type) -> SqlError {
+        let message = format!(
+            "the {} value \"{}\" is not of type {expected}",
+            get_type_name(self.get_type().unwrap_or(oid::TEXT)),
+            abbreviate_text(&format_value(self)),
+        );
+        SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+            .with_hint("Read it with CAST(... AS TEXT), or correct the value.")
     }
 
     /// Returns an SQLite expression for this value that needs no parentheses as an operand.

@@ -15,7 +15,7 @@ use super::Plan;
 use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
-use crate::sqlite::StepResult;
+use crate::sqlite::{StepResult, SystemEnvironment};
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
 /// The values of one row. Encoded, it must fit in a message between nodes.
@@ -136,7 +136,12 @@ impl RunningPlan {
         let types = &self.plan.translation.parameter_types[..statement.get_parameter_count()];
         while !rows.is_empty() {
             for (index, type_oid) in types.iter().enumerate() {
-                let value = decode_parameter(*type_oid, format, unpack_value(&mut rows)?)?;
+                let value = decode_parameter(
+                    *type_oid,
+                    format,
+                    unpack_value(&mut rows)?,
+                    &SystemEnvironment,
+                )?;
                 statement.bind_parameter(index, &value)?;
             }
             // Only the first row can find the file busy.
@@ -164,7 +169,8 @@ impl RunningPlan {
                 for (index, (data, type_oid)) in execution.parameters.iter().zip(types).enumerate()
                 {
                     let format = Format::select(&execution.parameter_formats, index);
-                    let value = decode_parameter(*type_oid, format, data.as_deref())?;
+                    let value =
+                        decode_parameter(*type_oid, format, data.as_deref(), &SystemEnvironment)?;
                     statement.bind_parameter(index, &value)?;
                 }
             }
@@ -237,7 +243,12 @@ impl RunningPlan {
         let mut buffer = Vec::new();
         let mut row = RowWriter::begin(&mut buffer, values.len());
         for (index, (value, column)) in values.iter().zip(&*self.columns).enumerate() {
-            row.write_value(value, column, Format::select(&self.result_formats, index))?;
+            row.write_value(
+                value,
+                column,
+                Format::select(&self.result_formats, index),
+                &SystemEnvironment,
+            )?;
         }
         Ok(())
     }
@@ -272,7 +283,12 @@ impl RunningPlan {
                     None => statement.get_value(index)?,
                 };
                 add_value_size(&mut row_size, &value, buffered_size)?;
-                row.write_value(&value, column, Format::select(&self.result_formats, index))?;
+                row.write_value(
+                    &value,
+                    column,
+                    Format::select(&self.result_formats, index),
+                    &SystemEnvironment,
+                )?;
             }
             row.finish();
             *row_count += 1;

@@ -186,6 +186,10 @@ impl<'a> RunningRequest<'a> {
                 }
                 return Err(error);
             }
+            if self.session.transaction.is_none() {
+                self.task
+                    .set_transaction_time(matches!(step, Step::Begin(_)));
+            }
             // The box keeps the future of an ordinary request small.
             match (&self.session.transaction, step) {
                 (Some(transaction), _) if transaction.log.is_some() => {
@@ -277,6 +281,9 @@ impl<'a> RunningRequest<'a> {
         }
         if self.session.write_guard.is_none() {
             self.session.exclusion_guard = None;
+        }
+        if self.session.transaction.is_none() {
+            self.task.set_transaction_time(false);
         }
         self.is_finished = true;
         let state = SessionState {

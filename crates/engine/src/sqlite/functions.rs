@@ -6,19 +6,21 @@ use rusqlite::types::{Value as OwnedValue, ValueRef};
 use rusqlite::{Connection, Error, ffi};
 use tenure_protocol::SqlError;
 use tenure_sql::{
-    CHOOSE_ROWID_FUNCTION, Environment, FUNCTIONS, Function, Value, encode_function_error,
+    CHOOSE_ROWID_FUNCTION, COLLATIONS, Environment, FUNCTIONS, Function, Value,
+    encode_function_error,
 };
 
+use super::aggregates::register_aggregates;
+use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
 use crate::coroutine::{report_failure, with_current_task};
-use crate::task::Task;
 
 /// Marks text as JSON, so that an enclosing JSON function does not quote it.
 const JSON_SUBTYPE: u32 = b'J' as u32;
 
 /// Stored schemas call these, so any connection that checks or rebuilds one needs them too.
 pub fn register_dialect_functions(connection: &Connection) -> rusqlite::Result<()> {
-    for function in FUNCTIONS {
+    for &function in FUNCTIONS.iter() {
         let mut flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
         flags.set(
             FunctionFlags::SQLITE_DETERMINISTIC,
@@ -31,7 +33,12 @@ pub fn register_dialect_functions(connection: &Connection) -> rusqlite::Result<(
             move |context| call_function(function, context).map_err(encode_error),
         )?;
     }
-    Ok(())
+    for collation in COLLATIONS {
+        let compare =
+            |left: &str, right: &str| (collation.compare)(left, right, &CollationEnvironment);
+        connection.create_collation(collation.name, compare)?;
+    }
+    register_aggregates(connection)
 }
 
 pub(super) fn register_functions(
@@ -131,7 +138,7 @@ fn register_random_functions(connection: &Connection, max_size: usize) -> rusqli
 }
 
 /// The task keeps the error itself, as SQLite's message cannot carry every SQLSTATE.
-fn encode_error(error: SqlError) -> Error {
+pub(super) fn encode_error(error: SqlError) -> Error {
     let message = encode_function_error(&error);
     report_failure(error);
     Error::UserFunctionError(message.into())
@@ -180,26 +187,4 @@ pub(super) fn convert_value(value: ValueRef<'_>) -> Result<Value<'_>, SqlError> 
         ValueRef::Text(text) => Value::from_utf8(text)?,
         ValueRef::Blob(blob) => Value::Blob(blob.into()),
     })
-}
-
-struct SystemEnvironment;
-
-impl Environment for SystemEnvironment {
-    fn get_unix_time_micros(&self) -> i64 {
-        with_current_task(Task::get_step_time_us).unwrap_or_default() as i64
-    }
-
-    fn fill_random(&self, target: &mut [u8]) {
-        if with_current_task(|task| task.trace.fill_random(target, fill_fresh_random)) != Some(true)
-        {
-            fill_fresh_random(target);
-        }
-    }
-}
-
-fn fill_fresh_random(target: &mut [u8]) {
-    for chunk in target.chunks_mut(i32::MAX as usize) {
-        // SAFETY: SQLite writes exactly `chunk.len()` bytes.
-        unsafe { ffi::sqlite3_randomness(chunk.len() as i32, chunk.as_mut_ptr().cast()) };
-    }
 }

@@ -3,8 +3,10 @@
 
 #![allow(unsafe_code)]
 
+mod aggregates;
 mod allocator;
 mod authorizer;
+mod environment;
 mod functions;
 mod handle;
 mod pattern;
@@ -21,6 +23,7 @@ mod vfs;
 use std::sync::LazyLock;
 
 pub use authorizer::Effects;
+pub use environment::SystemEnvironment;
 pub use functions::register_dialect_functions;
 pub use handle::{Handle, TransactionState};
 pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};

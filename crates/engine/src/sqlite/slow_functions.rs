@@ -54,7 +54,7 @@ fn copy_value(value: ValueRef<'_>) -> Result<Value, SqlError> {
 pub(super) fn estimate_cost(name: &str, [first, second]: [ValueRef<'_>; 2]) -> Option<usize> {
     let (first_size, second_size) = (get_bytes(first).len(), get_bytes(second).len());
     match name {
-        "regexp" => {
+        "regexp" | "pg_regexp" | "pg_iregexp" => {
             let state_count = match get_bytes(first).contains(&b'{') {
                 true => MAX_REGEXP_STATE_COUNT,
                 false => first_size.min(MAX_REGEXP_STATE_COUNT),

@@ -3,7 +3,7 @@
 use std::mem::take;
 use std::time::Instant;
 
-use tenure_protocol::statement::{Output, Request};
+use tenure_protocol::statement::{Output, Request, SessionState};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::CommandTag;
 
@@ -76,7 +76,10 @@ impl Session {
 
     fn submit_request(&mut self) {
         let request = Request {
-            state: self.state,
+            state: SessionState {
+                time_zone: self.parameters.get_time_zone(),
+                ..self.state
+            },
             timeouts: self.parameters.get_timeouts(),
             steps: take(&mut self.batch.steps),
         };

@@ -60,10 +60,6 @@ impl Session {
                     self.warn_outside_block("SET LOCAL");
                 }
                 self.set_parameter(&name, value.as_deref(), is_local)?;
-                if name == "timezone" && value.is_some_and(|zone| !is_utc(&zone)) {
-                    let message = "TimeZone has no effect: timestamps are read and written in UTC";
-                    self.push_warning(SqlState::FEATURE_NOT_SUPPORTED, message);
-                }
                 "SET"
             }
             Statement::SetTransaction(options) => {
@@ -219,11 +215,4 @@ fn list_show_columns(statement: &Statement) -> Vec<Column> {
         type_oid: oid::TEXT,
     };
     names.into_iter().map(create_column).collect()
-}
-
-fn is_utc(time_zone: &str) -> bool {
-    let names = ["UTC", "Etc/UTC", "GMT", "0", "+00:00"];
-    names
-        .iter()
-        .any(|name| name.eq_ignore_ascii_case(time_zone))
 }

@@ -7,122 +7,204 @@ use tenure_protocol::statement::{Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use uuid::Uuid;
 
-use super::{array, datetime, numeric};
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::types::{UNKNOWN, find_element_type, find_type_info, get_type_name, oid};
+use super::{array, float, numeric};
+use crate::datetime::{self, MICROS_PER_DAY};
+use crate::decimal::Decimal;
+use crate::environment::Environment;
+use crate::errors::{create_input_error, create_range_error, create_unsupported_error};
+use crate::json;
+use crate::types::Type;
 use crate::value::{Value, decode_utf8};
+
+const MAX_NAME_SIZE: usize = 63;
 
 /// Decodes one parameter; `None` is NULL.
 ///
 /// A text parameter of type [`TypeOid::UNSPECIFIED`] becomes a number if it is that number's exact
 /// rendering, so that it compares as a number and converts back to the same text.
-pub fn decode_parameter(
+pub fn decode_parameter<'a>(
     type_oid: TypeOid,
     format: Format,
-    bytes: Option<&[u8]>,
-) -> Result<Value<'_>, SqlError> {
-    match (bytes, format) {
-        (None, _) => Ok(Value::Null),
-        (Some(bytes), Format::Text) => parse_text(type_oid, decode_utf8(bytes)?),
-        (Some(bytes), Format::Binary) => parse_binary(type_oid, bytes),
+    bytes: Option<&'a [u8]>,
+    environment: &dyn Environment,
+) -> Result<Value<'a>, SqlError> {
+    match (bytes, format, Type::from_oid(type_oid)) {
+        (None, ..) => Ok(Value::Null),
+        // Until the typed pipeline is switched on.
+        (
+            Some(bytes),
+            _,
+            Some(
+                data_type @ (Type::Numeric(_)
+                | Type::Jsonb
+                | Type::Float4
+                | Type::Array(Type::Numeric(_))),
+            ),
+        ) if std::env::var_os("TENURE_NEW_SQL").is_none() => {
+            let text = match (format, data_type) {
+                (Format::Text, _) => decode_text(bytes)?.to_owned(),
+                (_, Type::Jsonb) if bytes.starts_with(&[1]) => decode_text(&bytes[1..])?.to_owned(),
+                _ => super::format_text(
+                    &parse_binary(data_type, bytes, environment)?,
+                    data_type,
+                    environment,
+                )?,
+            };
+            crate::functions::parse_text(type_oid, &text).map(Value::into_owned)
+        }
+        (Some(bytes), Format::Text, data_type) => parse_text(
+            data_type.unwrap_or(Type::Text),
+            decode_text(bytes)?,
+            environment,
+        ),
+        (Some(bytes), Format::Binary, Some(data_type)) => {
+            parse_binary(data_type, bytes, environment)
+        }
+        (Some(_), Format::Binary, None) => {
+            let feature = format!("the binary format of the type with OID {}", type_oid.0);
+            Err(create_unsupported_error(
+                &feature,
+                "Send the parameter as text.",
+            ))
+        }
     }
 }
 
-pub(crate) fn parse_text(type_oid: TypeOid, text: &str) -> Result<Value<'_>, SqlError> {
-    let value = match type_oid {
-        oid::TEXT | oid::VARCHAR | oid::BPCHAR | oid::NAME => Some(text.into()),
-        oid::INT8 | oid::INT4 | oid::INT2 | oid::OID => match text.trim_ascii().parse::<i64>() {
-            Ok(integer) => Some(Value::Integer(check_integer_range(integer, type_oid)?)),
-            Err(error)
-                if matches!(
-                    error.kind(),
-                    IntErrorKind::PosOverflow | IntErrorKind::NegOverflow
-                ) =>
-            {
-                return Err(create_range_error(text, type_oid));
-            }
-            Err(_) => None,
-        },
-        oid::FLOAT8 | oid::FLOAT4 => text
-            .trim_ascii()
-            .parse()
-            .ok()
-            .map(create_real)
-            .transpose()?,
-        oid::NUMERIC => numeric::parse_text(text).transpose()?,
-        oid::BOOL => parse_bool(text).map(Value::from),
-        oid::BYTEA => parse_bytea(text).map(|blob| Value::Blob(blob.into())),
-        oid::UUID => Uuid::try_parse(text)
-            .ok()
-            .map(|uuid| uuid.to_string().into()),
-        oid::JSON | oid::JSONB => serde_json::from_str::<&serde_json::value::RawValue>(text)
-            .ok()
-            .map(|_| text.into()),
-        oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::DATE | oid::TIME => {
-            datetime::parse_text(type_oid, text)
-                .map(|micros| datetime::format_stored(type_oid, micros).into())
-        }
-        TypeOid::UNSPECIFIED | UNKNOWN => Some(parse_untyped(text)),
-        _ => match find_element_type(type_oid) {
-            Some(element_type) => array::parse_text(element_type, text)?,
-            None => Some(text.into()),
-        },
-    };
-    value.ok_or_else(|| create_input_error(text, type_oid))
+fn decode_text(bytes: &[u8]) -> Result<&str, SqlError> {
+    if memchr::memchr(0, bytes).is_some() {
+        let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
+        return Err(SqlError::new(
+            SqlState::CHARACTER_NOT_IN_REPERTOIRE,
+            message,
+        ));
+    }
+    decode_utf8(bytes)
 }
 
-pub(super) fn parse_binary(type_oid: TypeOid, bytes: &[u8]) -> Result<Value<'_>, SqlError> {
+/// `data_type` has no modifier.
+pub(crate) fn parse_text<'a>(
+    data_type: Type,
+    text: &'a str,
+    environment: &dyn Environment,
+) -> Result<Value<'a>, SqlError> {
+    let create_error = || create_input_error(text, data_type);
+    match data_type {
+        Type::Text | Type::Varchar(_) | Type::Char(_) => Ok(text.into()),
+        Type::Name => Ok(text[..text.floor_char_boundary(MAX_NAME_SIZE)].into()),
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => parse_integer(data_type, text),
+        Type::Float4 | Type::Float8 => float::parse_text(data_type, text),
+        Type::Numeric(_) => Decimal::parse(text)?.to_value(),
+        Type::LegacyNumeric => {
+            let number = Decimal::parse(text)?;
+            match number.to_integer().filter(|_| number == number.round(0)) {
+                Some(integer) => Ok(Value::Integer(integer)),
+                None => float::parse_text(data_type, text),
+            }
+        }
+        Type::Bool => parse_bool(text).map(Value::from).ok_or_else(create_error),
+        Type::Bytea => Ok(Value::Blob(match text.strip_prefix("\\x") {
+            Some(digits) => parse_hexadecimal(digits)?.into(),
+            None => parse_escaped_bytes(text).ok_or_else(create_error)?.into(),
+        })),
+        Type::Uuid => Ok(parse_uuid(text)
+            .ok_or_else(create_error)?
+            .to_string()
+            .into()),
+        Type::Json => json::validate_document(text).map(|()| text.into()),
+        Type::Jsonb => json::normalize_document(text, environment).map(Value::from),
+        Type::Date | Type::Time(_) | Type::Timestamp(_) | Type::Timestamptz(_) => {
+            datetime::create_value(
+                data_type,
+                datetime::parse_text(data_type, text, environment)?,
+            )
+        }
+        Type::Array(element_type) => array::parse_text(data_type, text, environment, |element| {
+            parse_text(*element_type, element, environment)
+        }),
+        Type::Any | Type::Unknown => Ok(parse_untyped(text)),
+    }
+}
+
+pub(super) fn parse_binary<'a>(
+    data_type: Type,
+    bytes: &'a [u8],
+    environment: &dyn Environment,
+) -> Result<Value<'a>, SqlError> {
     let mut input = bytes;
-    let value = match (type_oid, bytes.len()) {
-        (oid::INT8, 8) => Some(Value::Integer(input.get_i64())),
-        (oid::INT4, 4) => Some(Value::Integer(input.get_i32().into())),
-        (oid::INT2, 2) => Some(Value::Integer(input.get_i16().into())),
-        (oid::OID, 4) => Some(Value::Integer(input.get_u32().into())),
-        (oid::BOOL, 1) => Some((bytes[0] != 0).into()),
-        (oid::FLOAT8, 8) => Some(create_real(input.get_f64())?),
-        (oid::FLOAT4, 4) => Some(create_real(input.get_f32().into())?),
-        (oid::BYTEA, _) => Some(Value::Blob(bytes.into())),
-        (
-            oid::TEXT
-            | oid::VARCHAR
-            | oid::BPCHAR
-            | oid::NAME
-            | oid::JSON
-            | TypeOid::UNSPECIFIED
-            | UNKNOWN,
-            _,
-        ) => Some(parse_text(type_oid, decode_utf8(bytes)?)?),
-        (oid::JSONB, 1..) if bytes[0] == 1 => {
-            Some(parse_text(type_oid, decode_utf8(&bytes[1..])?)?)
+    match (data_type, bytes.len()) {
+        (Type::Int8, 8) => Ok(Value::Integer(input.get_i64())),
+        (Type::Int4, 4) => Ok(Value::Integer(input.get_i32().into())),
+        (Type::Int2, 2) => Ok(Value::Integer(input.get_i16().into())),
+        (Type::Oid, 4) => Ok(Value::Integer(input.get_u32().into())),
+        (Type::Bool, 1) => Ok((bytes[0] != 0).into()),
+        (Type::Float8, 8) => float::create_real(input.get_f64()),
+        (Type::Float4, 4) => float::create_real(input.get_f32().into()),
+        (Type::Bytea, _) => Ok(Value::Blob(bytes.into())),
+        (Type::Uuid, 16) => Ok(Uuid::from_u128(input.get_u128()).to_string().into()),
+        (Type::Jsonb, 1..) if input.get_u8() == 1 => {
+            parse_text(data_type, decode_text(input)?, environment)
         }
-        (oid::UUID, _) => Uuid::from_slice(bytes)
-            .ok()
-            .map(|uuid| uuid.to_string().into()),
-        (oid::NUMERIC, _) => numeric::parse_binary(bytes).transpose()?,
-        (oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::DATE | oid::TIME, _) => {
-            datetime::parse_binary(type_oid, bytes)
-                .map(|micros| datetime::format_stored(type_oid, micros).into())
+        (Type::Numeric(_), _) if let Some(number) = numeric::parse_binary(bytes) => {
+            number?.to_value()
         }
-        _ if let Some(element_type) = find_element_type(type_oid) => {
-            array::parse_binary(element_type, bytes)?
+        (Type::Date, 4) => datetime::create_value(
+            data_type,
+            match input.get_i32() {
+                i32::MAX => i64::MAX,
+                i32::MIN => i64::MIN,
+                days => i64::from(days).clamp(-1 << 24, 1 << 24) * MICROS_PER_DAY,
+            },
+        ),
+        (Type::Time(_) | Type::Timestamp(_) | Type::Timestamptz(_), 8) => {
+            datetime::create_value(data_type, input.get_i64())
         }
-        _ if find_type_info(type_oid).is_some() => None,
-        _ => {
-            let feature = format!("the binary format of the type with OID {}", type_oid.0);
-            return Err(create_unsupported_error(
-                &feature,
-                "Send the parameter as text.",
-            ));
+        (Type::Array(element_type), _) => array::parse_binary(element_type, bytes, environment),
+        _ if data_type.is_string() || matches!(data_type, Type::Json | Type::Unknown) => {
+            parse_text(data_type, decode_text(bytes)?, environment)
         }
+        _ => Err(create_binary_error(bytes, data_type)),
+    }
+}
+
+pub(super) fn create_binary_error(bytes: &[u8], data_type: Type) -> SqlError {
+    let message = format!(
+        "invalid binary value of {} bytes for type {data_type}",
+        bytes.len()
+    );
+    SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
+}
+
+fn parse_integer(data_type: Type, text: &str) -> Result<Value<'static>, SqlError> {
+    let integer = match text
+        .trim_ascii()
+        .parse::<i64>()
+        .map_err(|error| *error.kind())
+    {
+        Ok(integer) => check_integer_range(integer, data_type).ok(),
+        Err(IntErrorKind::PosOverflow | IntErrorKind::NegOverflow) => None,
+        Err(_) => return Err(create_input_error(text, data_type)),
     };
-    value.ok_or_else(|| {
-        let type_name = get_type_name(type_oid);
-        let message = format!(
-            "invalid or out-of-range binary value of {} bytes for type {type_name}",
-            bytes.len()
-        );
-        SqlError::new(SqlState::INVALID_BINARY_REPRESENTATION, message)
-    })
+    integer.ok_or_else(|| create_range_error(text, data_type))
+}
+
+pub(crate) fn check_integer_range(
+    integer: impl Into<Option<i64>>,
+    data_type: Type,
+) -> Result<Value<'static>, SqlError> {
+    let is_in_range = |integer: &i64| match data_type {
+        Type::Int2 => i16::try_from(*integer).is_ok(),
+        Type::Int4 => i32::try_from(*integer).is_ok(),
+        Type::Oid => u32::try_from(*integer).is_ok(),
+        _ => true,
+    };
+    integer
+        .into()
+        .filter(is_in_range)
+        .map(Value::Integer)
+        .ok_or_else(|| {
+            let message = format!("{data_type} out of range");
+            SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+        })
 }
 
 pub(crate) fn parse_untyped(text: &str) -> Value<'_> {
@@ -145,24 +227,48 @@ pub(crate) fn parse_untyped(text: &str) -> Value<'_> {
     }
 }
 
+/// Accepts any prefix that belongs to only one of the words.
 pub(crate) fn parse_bool(text: &str) -> Option<bool> {
-    let is_any = |words: [&str; 6]| {
-        words
-            .iter()
-            .any(|word| word.eq_ignore_ascii_case(text.trim_ascii()))
+    let text = text.trim_ascii();
+    let has_prefix = |word: &&str| {
+        word.get(..text.len())
+            .is_some_and(|prefix| prefix.eq_ignore_ascii_case(text))
     };
-    if is_any(["t", "true", "1", "y", "yes", "on"]) {
-        Some(true)
-    } else {
-        is_any(["f", "false", "0", "n", "no", "off"]).then_some(false)
-    }
+    let is_true = ["true", "yes", "on", "1"].iter().any(has_prefix);
+    let is_false = ["false", "no", "off", "0"].iter().any(has_prefix);
+    (is_true != is_false).then_some(is_true)
 }
 
-/// Parses the hex format (`\x00ff`) or the escape format (`a\000\\`).
-fn parse_bytea(text: &str) -> Option<Vec<u8>> {
-    if let Some(digits) = text.strip_prefix("\\x") {
-        return hex::decode(digits).ok();
+/// Accepts braces, and a hyphen after any group of four digits.
+fn parse_uuid(text: &str) -> Option<Uuid> {
+    let braced = text
+        .strip_prefix('{')
+        .and_then(|rest| rest.strip_suffix('}'));
+    let text = braced.unwrap_or(text);
+    let is_group = |group: &str| !group.is_empty() && group.len().is_multiple_of(4);
+    let digits = text
+        .split('-')
+        .all(is_group)
+        .then(|| text.replace('-', ""))?;
+    Uuid::try_parse(&digits).ok()
+}
+
+/// Accepts white space between bytes.
+fn parse_hexadecimal(digits: &str) -> Result<Vec<u8>, SqlError> {
+    let mut blob = Vec::with_capacity(digits.len() / 2);
+    for group in digits.split([' ', '\t', '\r', '\n']) {
+        let start = blob.len();
+        blob.resize(start + group.len() / 2, 0);
+        hex::decode_to_slice(group, &mut blob[start..]).map_err(|error| {
+            let message = format!("invalid hexadecimal data: {error}");
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+        })?;
     }
+    Ok(blob)
+}
+
+/// Parses the escape format of `bytea`, as in `a\000\\`.
+fn parse_escaped_bytes(text: &str) -> Option<Vec<u8>> {
     let mut blob = Vec::with_capacity(text.len());
     let mut rest = text.as_bytes();
     loop {
@@ -181,55 +287,5 @@ fn parse_bytea(text: &str) -> Option<Vec<u8>> {
         };
         blob.push(byte);
         rest = &rest[length..];
-    }
-}
-
-/// SQLite would store NaN as NULL, so it is refused.
-pub(super) fn create_real(real: f64) -> Result<Value<'static>, SqlError> {
-    if real.is_nan() {
-        return Err(
-            SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "NaN cannot be stored")
-                .with_hint("Use NULL."),
-        );
-    }
-    Ok(Value::Real(real))
-}
-
-pub(crate) fn check_integer_range(integer: i64, type_oid: TypeOid) -> Result<i64, SqlError> {
-    let is_in_range = match type_oid {
-        oid::INT2 => i16::try_from(integer).is_ok(),
-        oid::INT4 => i32::try_from(integer).is_ok(),
-        oid::OID => u32::try_from(integer).is_ok(),
-        _ => true,
-    };
-    if is_in_range {
-        Ok(integer)
-    } else {
-        Err(create_range_error(&integer.to_string(), type_oid))
-    }
-}
-
-pub(crate) fn create_range_error(text: &str, type_oid: TypeOid) -> SqlError {
-    let message = format!(
-        "value \"{}\" is out of range for type {}",
-        abbreviate_text(text),
-        get_type_name(type_oid)
-    );
-    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
-}
-
-fn create_input_error(text: &str, type_oid: TypeOid) -> SqlError {
-    let message = format!(
-        "invalid input syntax for type {}: \"{}\"",
-        get_type_name(type_oid),
-        abbreviate_text(text)
-    );
-    match type_oid {
-        oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::DATE | oid::TIME => {
-            SqlError::new(SqlState::INVALID_DATETIME_FORMAT, message).with_hint(
-                "Use ISO 8601 with a year from 1 to 9999, such as 2024-05-06 07:08:09+02.",
-            )
-        }
-        _ => SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message),
     }
 }

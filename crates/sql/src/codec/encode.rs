@@ -3,14 +3,17 @@
 use std::borrow::Cow;
 
 use bytes::BufMut;
-use tenure_protocol::statement::{Column, Format, TypeOid};
+use tenure_protocol::statement::{Column, Format};
 use tenure_protocol::{SqlError, SqlState};
 use uuid::Uuid;
 
-use super::decode::{check_integer_range, create_range_error, parse_bool};
-use super::{datetime, numeric};
-use crate::errors::abbreviate_text;
-use crate::types::{get_type_name, oid, widen_type};
+use super::decode::{check_integer_range, parse_bool};
+use super::float::format_real;
+use super::{array, numeric};
+use crate::datetime::{self, MICROS_PER_DAY};
+use crate::decimal::Decimal;
+use crate::environment::Environment;
+use crate::types::Type;
 use crate::value::Value;
 
 /// Appends one `DataRow` message to a buffer. Dropping it unfinished removes the partial message.
@@ -37,17 +40,18 @@ impl<'a> RowWriter<'a> {
         value: &Value<'_>,
         column: &Column,
         format: Format,
+        environment: &dyn Environment,
     ) -> Result<(), SqlError> {
-        let start = self.output.len();
-        self.output.put_i32(-1);
-        if matches!(value, Value::Null) {
-            return Ok(());
-        }
-        encode_value(value, column.type_oid, format, self.output)
-            .ok_or_else(|| create_mismatch_error(value, column))?;
-        let length = self.output.len() - start - 4;
-        (&mut self.output[start..]).put_u32(length as u32);
-        Ok(())
+        let data_type = Type::from_oid(column.type_oid).unwrap_or(Type::Text);
+        write_field(value, data_type, format, environment, self.output).map_err(|error| match error
+            .state
+        {
+            SqlState::DATATYPE_MISMATCH => SqlError {
+                message: format!("column \"{}\": {}", column.name, error.message),
+                ..error
+            },
+            _ => error,
+        })
     }
 
     pub fn finish(mut self) {
@@ -63,121 +67,146 @@ impl Drop for RowWriter<'_> {
     }
 }
 
-/// Returns `None` if `value` does not convert to `type_oid` without loss.
-fn encode_value(
+/// Appends `value` with its length.
+pub(super) fn write_field(
     value: &Value<'_>,
-    type_oid: TypeOid,
+    data_type: Type,
     format: Format,
+    environment: &dyn Environment,
     output: &mut Vec<u8>,
-) -> Option<()> {
-    let is_text = format == Format::Text;
-    match type_oid {
-        oid::INT8 | oid::INT4 | oid::INT2 | oid::OID => {
-            let integer = check_integer_range(get_exact_integer(value)?, type_oid).ok()?;
-            match type_oid {
-                _ if is_text => output.put_slice(itoa::Buffer::new().format(integer).as_bytes()),
-                oid::INT8 => output.put_i64(integer),
-                oid::INT2 => output.put_i16(integer as i16),
-                _ => output.put_i32(integer as i32),
-            }
-        }
-        oid::FLOAT8 | oid::FLOAT4 => {
-            let real = match *value {
-                Value::Real(real) => real,
-                Value::Integer(integer) => integer as f64,
-                _ => return None,
-            };
-            match type_oid {
-                _ if is_text => output.put_slice(format_real(real).as_bytes()),
-                oid::FLOAT8 => output.put_f64(real),
-                _ => output.put_f32(real as f32),
-            }
-        }
-        oid::NUMERIC => {
-            let decimal = match *value {
-                Value::Integer(integer) => integer.to_string(),
-                Value::Real(real) if real.is_finite() => real.to_string(),
-                _ => return None,
-            };
-            if is_text {
-                output.put_slice(decimal.as_bytes())
-            } else {
-                numeric::write_binary(&decimal, output)
-            }
-        }
-        oid::BOOL => {
-            let flag = match value {
-                Value::Integer(integer @ (0 | 1)) => *integer == 1,
-                Value::Text(text) => parse_bool(text)?,
-                _ => return None,
-            };
-            output.push(if is_text {
-                b"ft"[usize::from(flag)]
-            } else {
-                flag.into()
-            });
-        }
-        oid::BYTEA => {
-            let bytes = match value {
-                Value::Blob(blob) => blob,
-                Value::Text(text) => text.as_bytes(),
-                _ => return None,
-            };
-            if is_text {
-                output.put_slice(format_bytea(bytes).as_bytes())
-            } else {
-                output.put_slice(bytes)
-            }
-        }
-        oid::UUID => {
-            let uuid = match value {
-                Value::Text(text) => Uuid::try_parse(text).ok()?,
-                Value::Blob(blob) => Uuid::from_slice(blob).ok()?,
-                _ => return None,
-            };
-            if is_text {
-                output.put_slice(
-                    uuid.hyphenated()
-                        .encode_lower(&mut Uuid::encode_buffer())
-                        .as_bytes(),
-                );
-            } else {
-                output.put_slice(uuid.as_bytes());
-            }
-        }
-        oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::DATE | oid::TIME => {
-            let Value::Text(text) = value else {
-                return None;
-            };
-            let micros = datetime::parse_text(type_oid, text)?;
-            if is_text {
-                output.put_slice(datetime::format_stored(type_oid, micros).as_bytes());
-                if type_oid == oid::TIMESTAMPTZ && datetime::is_finite(micros) {
-                    output.put_slice(b"+00");
-                }
-            } else {
-                datetime::write_binary(type_oid, micros, output);
-            }
-        }
-        oid::JSON | oid::JSONB if matches!(value, Value::Blob(_)) => return None,
-        _ => {
-            if type_oid == oid::JSONB && !is_text {
-                output.push(1); // The format's version.
-            }
-            output.put_slice(format_value(value).as_bytes());
-        }
+) -> Result<(), SqlError> {
+    let start = output.len();
+    output.put_i32(-1);
+    match (value, format) {
+        (Value::Null, _) => return Ok(()),
+        (_, Format::Text) => write_text(value, data_type, environment, output)?,
+        (_, Format::Binary) => write_binary(value, data_type, environment, output)?,
     }
-    Some(())
+    let length = output.len() - start - 4;
+    (&mut output[start..]).put_u32(length as u32);
+    Ok(())
 }
 
-pub(crate) fn get_exact_integer(value: &Value<'_>) -> Option<i64> {
-    match *value {
-        Value::Integer(integer) => Some(integer),
-        Value::Real(real) if real.fract() == 0.0 && real.abs() < i64::MAX as f64 => {
-            Some(real as i64)
+/// Returns the text format of `value`, which is not NULL.
+pub(crate) fn format_text(
+    value: &Value<'_>,
+    data_type: Type,
+    environment: &dyn Environment,
+) -> Result<String, SqlError> {
+    let mut output = Vec::new();
+    write_text(value, data_type, environment, &mut output)?;
+    Ok(String::from_utf8(output).expect("the text format is UTF-8"))
+}
+
+fn write_text(
+    value: &Value<'_>,
+    data_type: Type,
+    environment: &dyn Environment,
+    output: &mut Vec<u8>,
+) -> Result<(), SqlError> {
+    let mut digits = itoa::Buffer::new();
+    let text: &str = match data_type {
+        Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => {
+            digits.format(get_integer(value, data_type)?)
         }
-        _ => None,
+        Type::Float4 | Type::Float8 => &format_real(data_type, value.get_real()?),
+        Type::Numeric(_) | Type::LegacyNumeric => &Decimal::from_value(value)?.to_string(),
+        Type::Bool => ["f", "t"][usize::from(get_bool(value)?)],
+        Type::Bytea => &format_bytea(get_bytes(value)?),
+        Type::Uuid => &get_uuid(value)?.to_string(),
+        Type::Date | Type::Time(_) | Type::Timestamp(_) => {
+            &datetime::format_stored(data_type, datetime::parse_stored(data_type, value)?)
+        }
+        Type::Timestamptz(_) => &datetime::format_in_zone(
+            datetime::parse_stored(data_type, value)?,
+            &environment.get_time_zone(),
+        ),
+        Type::Array(element_type) => {
+            return array::write_text(value, *element_type, environment, output);
+        }
+        Type::Json | Type::Jsonb if matches!(value, Value::Blob(_)) => {
+            return Err(value.create_mismatch_error(data_type));
+        }
+        _ => &format_value(value),
+    };
+    output.put_slice(text.as_bytes());
+    Ok(())
+}
+
+fn write_binary(
+    value: &Value<'_>,
+    data_type: Type,
+    environment: &dyn Environment,
+    output: &mut Vec<u8>,
+) -> Result<(), SqlError> {
+    match data_type {
+        Type::Int2 => output.put_i16(get_integer(value, data_type)? as i16),
+        Type::Int4 | Type::Oid => output.put_i32(get_integer(value, data_type)? as i32),
+        Type::Int8 => output.put_i64(get_integer(value, data_type)?),
+        Type::Float4 => output.put_f32(value.get_real()? as f32),
+        Type::Float8 => output.put_f64(value.get_real()?),
+        Type::Numeric(_) | Type::LegacyNumeric => {
+            numeric::write_binary(&Decimal::from_value(value)?.to_string(), output);
+        }
+        Type::Bool => output.push(get_bool(value)?.into()),
+        Type::Bytea => output.put_slice(get_bytes(value)?),
+        Type::Uuid => output.put_slice(get_uuid(value)?.as_bytes()),
+        Type::Date => output.put_i32(match datetime::parse_stored(data_type, value)? {
+            i64::MAX => i32::MAX,
+            i64::MIN => i32::MIN,
+            micros => (micros / MICROS_PER_DAY) as i32,
+        }),
+        Type::Time(_) | Type::Timestamp(_) | Type::Timestamptz(_) => {
+            output.put_i64(datetime::parse_stored(data_type, value)?);
+        }
+        Type::Array(element_type) => {
+            array::write_binary(value, *element_type, environment, output)?
+        }
+        _ => {
+            if data_type == Type::Jsonb {
+                output.push(1); // The format's version.
+            }
+            write_text(value, data_type, environment, output)?;
+        }
     }
+    Ok(())
+}
+
+fn get_integer(value: &Value<'_>, data_type: Type) -> Result<i64, SqlError> {
+    // SQLite turns an integer that overflows into a real.
+    if matches!(value, Value::Integer(_))
+        || matches!(value, Value::Real(real) if real.fract() == 0.0)
+    {
+        check_integer_range(value.to_exact_integer(), data_type)?;
+    }
+    value
+        .to_exact_integer()
+        .ok_or_else(|| value.create_mismatch_error(data_type))
+}
+
+fn get_bool(value: &Value<'_>) -> Result<bool, SqlError> {
+    match value {
+        Value::Integer(integer @ (0 | 1)) => Ok(*integer == 1),
+        Value::Text(text) if let Some(flag) = parse_bool(text) => Ok(flag),
+        _ => Err(value.create_mismatch_error(Type::Bool)),
+    }
+}
+
+fn get_bytes<'a>(value: &'a Value<'_>) -> Result<&'a [u8], SqlError> {
+    match value {
+        Value::Blob(blob) => Ok(blob),
+        Value::Text(text) => Ok(text.as_bytes()),
+        _ => Err(value.create_mismatch_error(Type::Bytea)),
+    }
+}
+
+fn get_uuid(value: &Value<'_>) -> Result<Uuid, SqlError> {
+    let uuid = match value {
+        Value::Text(text) => Uuid::try_parse(text).ok(),
+        Value::Blob(blob) => Uuid::from_slice(blob).ok(),
+        _ => None,
+    };
+    uuid.ok_or_else(|| value.create_mismatch_error(Type::Uuid))
 }
 
 /// Returns the text format of `value` as the type of its own storage class.
@@ -185,49 +214,12 @@ pub(crate) fn format_value<'a>(value: &'a Value<'_>) -> Cow<'a, str> {
     match value {
         Value::Null => "NULL".into(),
         Value::Integer(integer) => integer.to_string().into(),
-        Value::Real(real) => format_real(*real).into(),
+        Value::Real(real) => format_real(Type::Any, *real).into(),
         Value::Text(text) => text.as_ref().into(),
         Value::Blob(blob) => format_bytea(blob).into(),
     }
 }
 
-/// Returns the shortest text that parses back to `real`, laid out as PostgreSQL does.
-fn format_real(real: f64) -> String {
-    if real.is_infinite() {
-        return if real > 0.0 { "Infinity" } else { "-Infinity" }.to_owned();
-    }
-    if real == 0.0 || (1e-4..1e15).contains(&real.abs()) {
-        return real.to_string();
-    }
-    let scientific = format!("{real:e}");
-    match scientific
-        .split_once('e')
-        .map(|(mantissa, exponent)| (mantissa, exponent.parse::<i32>()))
-    {
-        Some((mantissa, Ok(exponent))) => format!("{mantissa}e{exponent:+03}"),
-        _ => scientific,
-    }
-}
-
 fn format_bytea(bytes: &[u8]) -> String {
     format!("\\x{}", hex::encode(bytes))
-}
-
-fn create_mismatch_error(value: &Value<'_>, column: &Column) -> SqlError {
-    // SQLite turns an integer that overflows into a real.
-    let is_whole = matches!(value, Value::Integer(_))
-        || matches!(value, Value::Real(real) if real.fract() == 0.0);
-    if is_whole && widen_type(column.type_oid) == oid::INT8 {
-        return create_range_error(&format_value(value), column.type_oid);
-    }
-    let message = format!(
-        "column \"{}\" has type {} but holds the {} value \"{}\"",
-        column.name,
-        get_type_name(column.type_oid),
-        get_type_name(value.get_type().unwrap_or(oid::TEXT)),
-        abbreviate_text(&format_value(value)),
-    );
-    SqlError::new(SqlState::DATATYPE_MISMATCH, message).with_hint(
-        "Read it with CAST(... AS TEXT), or correct the value. A STRICT table refuses such values.",
-    )
 }

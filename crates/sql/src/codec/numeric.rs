@@ -1,62 +1,48 @@
-//! `numeric`, which SQLite stores as an integer or a real.
+//! The binary format of `numeric`.
 //!
-//! Its binary format is a digit count, the base-10000 exponent of the first digit, a sign and the
+//! It is a digit count, the base-10000 exponent of the first digit, a sign and the
 //! number of decimal places, followed by the base-10000 digits, all as 16-bit integers.
 
 use std::fmt::Write;
 
+use bigdecimal::RoundingMode;
 use bytes::{Buf, BufMut};
 use tenure_protocol::SqlError;
 
-use super::decode::{create_range_error, create_real};
-use crate::types::oid;
-use crate::value::Value;
+use crate::decimal::{Decimal, create_non_finite_error};
 
 const POSITIVE: u16 = 0;
 const NEGATIVE: u16 = 0x4000;
-const NAN: u16 = 0xc000;
+const NON_FINITE_SIGNS: [u16; 3] = [0xc000, 0xd000, 0xf000];
 
-/// Returns `None` for invalid syntax.
-pub(super) fn parse_text(text: &str) -> Option<Result<Value<'static>, SqlError>> {
-    let text = text.trim_ascii();
-    let integer_part = match text.split_once('.') {
-        Some((integer_part, fraction)) if fraction.bytes().all(|digit| digit == b'0') => {
-            integer_part
-        }
-        _ => text,
-    };
-    if let Ok(integer) = integer_part.parse() {
-        return Some(Ok(Value::Integer(integer)));
-    }
-    let real: f64 = text.parse().ok()?;
-    Some(if real.is_infinite() {
-        Err(create_range_error(text, oid::NUMERIC))
-    } else {
-        create_real(real)
-    })
-}
-
-pub(super) fn parse_binary(mut bytes: &[u8]) -> Option<Result<Value<'static>, SqlError>> {
+/// Returns `None` for a malformed value.
+pub(super) fn parse_binary(mut bytes: &[u8]) -> Option<Result<Decimal, SqlError>> {
     let digit_count = bytes.try_get_u16().ok()?;
     let weight = bytes.try_get_i16().ok()?;
-    let sign = bytes.try_get_u16().ok()?;
-    bytes.try_get_u16().ok()?;
-    let mut text = String::from(match sign {
+    let mut text = String::from(match bytes.try_get_u16().ok()? {
         POSITIVE => "0",
         NEGATIVE => "-0",
-        NAN => return Some(create_real(f64::NAN)),
-        _ => return None,
+        sign => {
+            return NON_FINITE_SIGNS
+                .contains(&sign)
+                .then(|| Err(create_non_finite_error()));
+        }
     });
+    let scale = bytes.try_get_u16().ok()?;
     for _ in 0..digit_count {
         let digit = bytes.try_get_u16().ok().filter(|digit| *digit < 10_000)?;
         write!(text, "{digit:04}").ok()?;
     }
-    // An integer is written out in full, so that it does not pass through a real.
-    match 4 * (i32::from(weight) + 1 - i32::from(digit_count)) {
-        exponent @ 0..=16 => text.push_str(&"0".repeat(exponent as usize)),
-        exponent => write!(text, "e{exponent}").ok()?,
-    }
-    parse_text(&text).filter(|_| bytes.is_empty())
+    write!(
+        text,
+        "e{}",
+        4 * (i32::from(weight) + 1 - i32::from(digit_count))
+    )
+    .ok()?;
+    let truncate = |number: Decimal| number.round_with_mode(scale.into(), RoundingMode::Down);
+    bytes
+        .is_empty()
+        .then(|| Decimal::parse(&text).map(truncate))
 }
 
 /// Writes `decimal`, which has an optional minus sign, digits and no exponent.
@@ -77,7 +63,8 @@ pub(super) fn write_binary(decimal: &str, output: &mut Vec<u8>) {
     let digits = &digits[leading_zero_count..];
 
     output.put_u16(digits.len() as u16);
-    output.put_i16((integer_width / 4) as i16 - 1 - leading_zero_count as i16);
+    let weight = (integer_width / 4) as i16 - 1 - leading_zero_count as i16;
+    output.put_i16(if digits.is_empty() { 0 } else { weight });
     output.put_u16(if decimal.starts_with('-') && !digits.is_empty() {
         NEGATIVE
     } else {

@@ -1,57 +1,34 @@
-//! The SQL functions that the engine adds to SQLite's: checked casts, the PostgreSQL functions that
-//! applications and drivers rely on, and helpers of the emulated catalog.
+//! The functions, aggregates and collations that the engine adds to SQLite.
+//!
+//! Clients do not call these by name: [`routines`](crate::routines) generates the calls. Stored
+//! schemas contain such calls, so neither a name nor its meaning can change.
 
+mod aggregates;
+mod arithmetic;
 mod casts;
-mod math;
+mod clauses;
+mod datetime;
+mod json;
+mod legacy;
+mod like;
 mod regexp;
 mod text;
 
-use tenure_protocol::statement::TypeOid;
-use tenure_protocol::{SqlError, SqlState};
+use std::cmp::Ordering;
+use std::sync::LazyLock;
 
-pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST};
-use self::math::{apply_function, apply_logarithm, apply_rounding};
-use crate::catalog::{self, FIRST_ARGUMENT_FUNCTION};
-use crate::codec::{datetime, format_value, parse_untyped};
-use crate::errors::{abbreviate_text, create_unsupported_error};
-use crate::quoting::quote_string;
-use crate::types::{find_column_type, find_type_or_array, get_type_name, oid};
+use bigdecimal::RoundingMode;
+use tenure_protocol::SqlError;
+
+pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
+pub(crate) use self::casts::cast_value;
+pub use self::legacy::SERVER_VERSION;
+pub(crate) use self::legacy::*;
+pub use crate::environment::Environment;
+use crate::environment::NoEnvironment;
+use crate::errors::create_argument_error;
+use crate::types::{JSONB_COLLATION, NUMERIC_COLLATION, Type};
 use crate::value::Value;
-
-/// The PostgreSQL version whose protocol and catalog queries Tenure answers.
-pub const SERVER_VERSION: &str = "15.0";
-
-/// `tenure_cast(value, 'type')`. Stored schemas contain this name, so it cannot change.
-pub(crate) const CAST_FUNCTION: &str = "tenure_cast";
-/// `tenure_check_number(value)`. Stored schemas contain this name, so it cannot change.
-pub(crate) const CHECK_NUMBER_FUNCTION: &str = "tenure_check_number";
-
-/// `tenure_refuse_reference(parent, child)`, which always fails.
-pub(crate) const REFUSE_REFERENCE_FUNCTION: &str = "tenure_refuse_reference";
-
-/// `tenure_refuse_violation(child, parent)`, which always fails.
-pub(crate) const REFUSE_VIOLATION_FUNCTION: &str = "tenure_refuse_violation";
-/// `tenure_refuse(feature, hint)`, which always fails.
-pub(crate) const REFUSE_FUNCTION: &str = "tenure_refuse";
-
-/// `tenure_lower_bound(pattern, wildcards)` and its counterpart enclose the text that can match.
-pub(crate) const LOWER_BOUND_FUNCTION: &str = "tenure_lower_bound";
-pub(crate) const UPPER_BOUND_FUNCTION: &str = "tenure_upper_bound";
-
-/// `tenure_json_alternative(parameter)`, which calls [`get_json_alternative`].
-pub(crate) const JSON_ALTERNATIVE_FUNCTION: &str = "tenure_json_alternative";
-
-/// `tenure_check_json_size(document, path_count)`. Stored schemas contain this name too.
-pub(crate) const CHECK_JSON_SIZE_FUNCTION: &str = "tenure_check_json_size";
-/// The most bytes that one JSON call may search: those of four paths into the largest value.
-const MAX_JSON_SEARCH_SIZE: usize = 128 << 20;
-
-/// The sources of nondeterminism, which the engine supplies.
-pub trait Environment {
-    /// Returns when the current statement started.
-    fn get_unix_time_micros(&self) -> i64;
-    fn fill_random(&self, bytes: &mut [u8]);
-}
 
 pub type FunctionResult = Result<Value<'static>, SqlError>;
 
@@ -66,6 +43,25 @@ pub struct Function {
     pub call: Implementation,
 }
 
+pub struct Collation {
+    pub name: &'static str,
+    pub compare: fn(&str, &str, &dyn Environment) -> Ordering,
+}
+
+pub static COLLATIONS: &[Collation] = &[
+    Collation {
+        name: NUMERIC_COLLATION,
+        compare: |left, right, _| crate::decimal::compare_stored(left, right),
+    },
+    Collation {
+        name: JSONB_COLLATION,
+        compare: crate::json::compare_documents,
+    },
+];
+
+pub static FUNCTIONS: LazyLock<Vec<&Function>> =
+    LazyLock::new(|| LEGACY_FUNCTIONS.iter().chain(TYPED_FUNCTIONS).collect());
+
 const fn define_deterministic(
     name: &'static str,
     argument_count: i32,
@@ -79,200 +75,93 @@ const fn define_deterministic(
     }
 }
 
-const fn define_volatile(name: &'static str, call: Implementation) -> Function {
+const fn define_volatile(
+    name: &'static str,
+    argument_count: i32,
+    call: Implementation,
+) -> Function {
     Function {
-        name,
-        argument_count: 0,
         is_deterministic: false,
-        call,
+        ..define_deterministic(name, argument_count, call)
     }
 }
 
+/// Wraps an implementation so that it returns NULL if any argument is NULL.
+macro_rules! strict {
+    ($implementation:expr) => {
+        |arguments, environment| {
+            const IMPLEMENTATION: Implementation = $implementation;
+            match arguments
+                .iter()
+                .any(|argument| matches!(argument, Value::Null))
+            {
+                true => Ok(Value::Null),
+                false => IMPLEMENTATION(arguments, environment),
+            }
+        }
+    };
+}
+
+/// A function whose name ends in `_local` is its namesake with the session's time zone and clock.
 #[rustfmt::skip]
-pub static FUNCTIONS: &[Function] = &[
-    define_deterministic(CAST_FUNCTION, 2, |arguments, _| {
-        casts::cast_value(&arguments[0], &format_value(&arguments[1]))
-    }),
-    define_deterministic(CHECK_NUMBER_FUNCTION, 1, |arguments, _| {
-        casts::check_number(&arguments[0])
-    }),
-    define_deterministic(CHECK_JSON_SIZE_FUNCTION, 2, check_json_size),
-    define_deterministic(REFUSE_REFERENCE_FUNCTION, 2, refuse_reference),
-    define_deterministic(JSON_ALTERNATIVE_FUNCTION, 1, |arguments, _| Ok(get_json_alternative(&arguments[0]))),
-    define_deterministic(REFUSE_VIOLATION_FUNCTION, 2, refuse_violation),
-    define_deterministic(REFUSE_FUNCTION, 2, |arguments, _| {
-        Err(create_unsupported_error(&abbreviate_text(&format_value(&arguments[0])), &abbreviate_text(&format_value(&arguments[1]))))
-    }),
-    define_deterministic(LOWER_BOUND_FUNCTION, 2, |arguments, _| text::find_lower_bound(arguments)),
-    define_deterministic(UPPER_BOUND_FUNCTION, 2, |arguments, _| text::find_upper_bound(arguments)),
-    define_deterministic("left", 2, |arguments, _| text::take_left(arguments)),
-    define_deterministic("right", 2, |arguments, _| text::take_right(arguments)),
-    define_deterministic("split_part", 3, |arguments, _| text::split_part(arguments)),
-    define_deterministic("char_length", 1, |arguments, _| {
-        text::apply_to_text(arguments, |text| Ok(Value::Integer(text.chars().count() as i64)))
-    }),
-    define_deterministic("starts_with", 2, |arguments, _| {
-        text::apply_to_text(arguments, |text| Ok(text.starts_with(&*format_value(&arguments[1])).into()))
-    }),
-    define_deterministic("regexp", 2, |arguments, _| {
-        regexp::match_pattern(&arguments[0], &arguments[1])
-    }),
-    define_deterministic("extract", 2, extract_field),
-    define_deterministic("date_part", 2, extract_field),
-    define_deterministic("floor", 1, |arguments, _| apply_rounding(&arguments[0], f64::floor)),
-    define_deterministic("ceil", 1, |arguments, _| apply_rounding(&arguments[0], f64::ceil)),
-    define_deterministic("ceiling", 1, |arguments, _| apply_rounding(&arguments[0], f64::ceil)),
-    define_deterministic("trunc", 1, |arguments, _| apply_rounding(&arguments[0], f64::trunc)),
-    define_deterministic("ln", 1, |arguments, _| apply_logarithm(arguments, f64::ln)),
-    define_deterministic("log", 1, |arguments, _| apply_logarithm(arguments, f64::log10)),
-    define_deterministic("log10", 1, |arguments, _| apply_logarithm(arguments, f64::log10)),
-    define_deterministic("log2", 1, |arguments, _| apply_logarithm(arguments, f64::log2)),
-    define_deterministic("sqrt", 1, |arguments, _| apply_function(arguments, |[x]| x.sqrt())),
-    define_deterministic("exp", 1, |arguments, _| apply_function(arguments, |[x]| x.exp())),
-    define_deterministic("sin", 1, |arguments, _| apply_function(arguments, |[x]| x.sin())),
-    define_deterministic("cos", 1, |arguments, _| apply_function(arguments, |[x]| x.cos())),
-    define_deterministic("tan", 1, |arguments, _| apply_function(arguments, |[x]| x.tan())),
-    define_deterministic("asin", 1, |arguments, _| apply_function(arguments, |[x]| x.asin())),
-    define_deterministic("acos", 1, |arguments, _| apply_function(arguments, |[x]| x.acos())),
-    define_deterministic("atan", 1, |arguments, _| apply_function(arguments, |[x]| x.atan())),
-    define_deterministic("degrees", 1, |arguments, _| apply_function(arguments, |[x]| x.to_degrees())),
-    define_deterministic("radians", 1, |arguments, _| apply_function(arguments, |[x]| x.to_radians())),
-    define_deterministic("pow", 2, |arguments, _| apply_function(arguments, |[x, y]| x.powf(y))),
-    define_deterministic("power", 2, |arguments, _| apply_function(arguments, |[x, y]| x.powf(y))),
-    define_deterministic("atan2", 2, |arguments, _| apply_function(arguments, |[x, y]| x.atan2(y))),
-    define_deterministic("mod", 2, |arguments, _| apply_function(arguments, |[x, y]| x % y)),
-    define_deterministic("pi", 0, |_, _| Ok(Value::Real(std::f64::consts::PI))),
-    define_volatile("now", get_current_timestamp),
-    define_volatile("statement_timestamp", get_current_timestamp),
-    define_volatile("gen_random_uuid", generate_uuid),
-    define_volatile("uuid_generate_v4", generate_uuid),
-    define_deterministic("version", 0, |_, _| {
-        Ok(format!(
-            "PostgreSQL {SERVER_VERSION} (Tenure {}, SQLite dialect)",
-            env!("CARGO_PKG_VERSION")
-        )
-        .into())
-    }),
-    define_deterministic("quote_literal", 1, |arguments, _| {
-        Ok(match &arguments[0] {
-            Value::Null => Value::Null,
-            value => quote_string(&format_value(value)).into(),
-        })
-    }),
-    define_deterministic("current_schema", 0, |_, _| Ok("public".into())),
-    // There are no advisory locks, but connection pools release them.
-    define_deterministic("pg_advisory_unlock_all", 0, |_, _| Ok(Value::Null)),
-    define_deterministic("pg_is_in_recovery", 0, |_, _| Ok(false.into())),
-    define_deterministic("pg_table_is_visible", 1, |_, _| Ok(true.into())),
-    define_deterministic("pg_type_is_visible", 1, |_, _| Ok(true.into())),
-    define_deterministic("pg_get_userbyid", 1, |_, _| Ok(catalog::OWNER_NAME.into())),
-    define_deterministic("obj_description", -1, |_, _| Ok(Value::Null)),
-    define_deterministic("col_description", 2, |_, _| Ok(Value::Null)),
-    // The catalog holds expressions as text, and a table is its own only partition ancestor.
-    define_deterministic("pg_get_expr", -1, get_first_argument),
-    define_deterministic("pg_partition_ancestors", 1, get_first_argument),
-    define_deterministic(FIRST_ARGUMENT_FUNCTION, -1, get_first_argument),
-    define_deterministic("format_type", -1, format_type),
-    define_deterministic("to_regtype", 1, |arguments, _| {
-        Ok(find_type_or_array(&format_value(&arguments[0]))
-            .map_or(Value::Null, |found| Value::Integer(found.0.into())))
-    }),
-    define_deterministic("tenure_column_type", 1, |arguments, _| {
-        let type_oid = find_column_type(&format_value(&arguments[0])).unwrap_or(oid::TEXT);
-        Ok(Value::Integer(type_oid.0.into()))
-    }),
-    define_deterministic("tenure_index_parts", 1, |arguments, _| {
-        Ok(catalog::describe_index(&format_value(&arguments[0])).into())
-    }),
-    define_deterministic("tenure_check_constraints", 1, |arguments, _| {
-        Ok(catalog::list_check_constraints(&format_value(&arguments[0])).into())
-    }),
+static TYPED_FUNCTIONS: &[Function] = &[
+    define_deterministic("pg_cast", 5, strict!(casts::call_immutable_cast)),
+    define_volatile("pg_cast_local", 5, strict!(casts::call_cast)),
+    define_deterministic("pg_int2", 1, |arguments, _| arithmetic::check_integer(&arguments[0], Type::Int2)),
+    define_deterministic("pg_int4", 1, |arguments, _| arithmetic::check_integer(&arguments[0], Type::Int4)),
+    define_deterministic("pg_int8", 1, |arguments, _| arithmetic::check_integer(&arguments[0], Type::Int8)),
+    define_deterministic("pg_float4", 1, strict!(|arguments, _| arithmetic::narrow_float(arguments[0].get_real()?))),
+    define_deterministic("pg_divide", 2, strict!(arithmetic::divide_numbers)),
+    define_deterministic("pg_modulo", 2, strict!(arithmetic::find_remainder)),
+    define_deterministic("pg_float", 3, strict!(arithmetic::apply_float_operator)),
+    define_deterministic("pg_float_math", 2, strict!(arithmetic::apply_float_function)),
+    define_deterministic("pg_numeric", 3, strict!(arithmetic::apply_numeric_operator)),
+    define_deterministic("pg_numeric_math", 2, strict!(arithmetic::apply_numeric_function)),
+    define_deterministic("pg_round", 2, strict!(|arguments, _| arithmetic::round_numeric(arguments, RoundingMode::HalfUp))),
+    define_deterministic("pg_trunc", 2, strict!(|arguments, _| arithmetic::round_numeric(arguments, RoundingMode::Down))),
+
+    define_deterministic("pg_lower", 1, strict!(text::convert_to_lower_case)),
+    define_deterministic("pg_upper", 1, strict!(text::convert_to_upper_case)),
+    define_deterministic("pg_substring", 2, strict!(text::take_substring)),
+    define_deterministic("pg_substring", 3, strict!(text::take_substring)),
+    define_deterministic("pg_replace", 3, strict!(text::replace_all)),
+    define_deterministic("pg_split_part", 3, strict!(text::split_part)),
+    define_deterministic("pg_quote_literal", 1, strict!(|arguments, _| Ok(text::quote_literal(&arguments[0]).into()))),
+    define_deterministic("pg_format", -1, text::format_arguments),
+    define_deterministic("pg_format_type", 2, text::format_type),
+    define_deterministic("pg_glob", 2, strict!(like::convert_to_glob)),
+    define_deterministic("pg_like_lower", 2, strict!(like::find_lower_bound)),
+    define_deterministic("pg_like_upper", 2, strict!(like::find_upper_bound)),
+    define_deterministic("pg_regexp", 2, strict!(|arguments, _| regexp::match_pattern(arguments, false))),
+    define_deterministic("pg_iregexp", 2, strict!(|arguments, _| regexp::match_pattern(arguments, true))),
+
+    define_volatile("pg_now", 0, datetime::get_transaction_time),
+    define_volatile("pg_local_now", 0, datetime::get_local_transaction_time),
+    define_deterministic("pg_extract", 3, strict!(|arguments, _| datetime::extract_numeric(arguments, &NoEnvironment))),
+    define_volatile("pg_extract_local", 3, strict!(datetime::extract_numeric)),
+    define_deterministic("pg_date_part", 3, strict!(|arguments, _| datetime::extract_float(arguments, &NoEnvironment))),
+    define_volatile("pg_date_part_local", 3, strict!(datetime::extract_float)),
+    define_deterministic("pg_at_time_zone", 3, strict!(datetime::convert_time_zone)),
+    define_deterministic("pg_add_days", 2, strict!(datetime::add_days)),
+    define_deterministic("pg_subtract_dates", 2, strict!(datetime::subtract_dates)),
+    define_volatile("pg_earliest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, i64::min))),
+    define_volatile("pg_latest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, i64::max))),
+
+    define_deterministic("pg_json_get", 2, strict!(json::get_member)),
+    define_deterministic("pg_json_get_text", 2, strict!(json::get_member_text)),
+    define_deterministic("pg_jsonb_wrap", 1, strict!(json::wrap_scalar)),
+    define_deterministic("pg_json_array_length", 1, strict!(json::count_elements)),
+
+    define_deterministic("pg_array", -1, clauses::create_array),
+    define_deterministic("pg_greatest", -1, |arguments, environment| clauses::find_extreme(arguments, environment, Ordering::Greater)),
+    define_deterministic("pg_least", -1, |arguments, environment| clauses::find_extreme(arguments, environment, Ordering::Less)),
+    define_deterministic("pg_limit", 1, clauses::check_limit),
+    define_deterministic("pg_offset", 1, clauses::check_offset),
+    define_deterministic("pg_window_offset", 1, clauses::check_window_offset),
+    define_deterministic("pg_raise", 2, clauses::raise_error),
 ];
 
-/// Converts between what PostgreSQL's and SQLite's `->>` yield for the same JSON scalar.
-pub(crate) fn get_json_alternative(value: &Value<'_>) -> Value<'static> {
-    match value {
-        Value::Integer(_) | Value::Real(_) => Value::Text(format_value(value)).into_owned(),
-        Value::Text(text) if text == "true" || text == "false" => (text == "true").into(),
-        Value::Text(text) => parse_untyped(text).into_owned(),
-        Value::Null | Value::Blob(_) => value.clone().into_owned(),
-    }
-}
-
-fn check_json_size(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    let search_size = match arguments {
-        [Value::Text(text), Value::Integer(count)] => text.len().saturating_mul(*count as usize),
-        [Value::Blob(blob), Value::Integer(count)] => blob.len().saturating_mul(*count as usize),
-        _ => 0,
-    };
-    if search_size > MAX_JSON_SEARCH_SIZE {
-        let message = format!(
-            "the document's size times the number of paths exceeds {MAX_JSON_SEARCH_SIZE} bytes"
-        );
-        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-            .with_hint("Extract at most four paths in one call."));
-    }
-    Ok(arguments[0].clone().into_owned())
-}
-
-fn refuse_reference(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    let (parent, child) = (format_value(&arguments[0]), format_value(&arguments[1]));
-    Err(create_unsupported_error(
-        &format!(
-            "dropping or truncating \"{}\" while \"{}\" references it",
-            abbreviate_text(&parent),
-            abbreviate_text(&child)
-        ),
-        "List the referencing tables too.",
-    ))
-}
-
-fn refuse_violation(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    let (child, parent) = (format_value(&arguments[0]), format_value(&arguments[1]));
-    let (child, parent) = (abbreviate_text(&child), abbreviate_text(&parent));
-    let message = format!("a row of \"{child}\" references no row of \"{parent}\"");
-    Err(SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message)
-        .with_hint("Correct the rows, or add NOT VALID to check only later changes."))
-}
-
-fn get_first_argument(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    Ok(arguments
-        .first()
-        .map_or(Value::Null, |value| value.clone().into_owned()))
-}
-
-fn get_current_timestamp(_: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
-    let micros = environment.get_unix_time_micros() - datetime::EPOCH_UNIX_MICROS;
-    Ok(datetime::format_stored(oid::TIMESTAMPTZ, micros).into())
-}
-
-fn generate_uuid(_: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
-    let mut bytes = [0; 16];
-    environment.fill_random(&mut bytes);
-    Ok(uuid::Builder::from_random_bytes(bytes)
-        .into_uuid()
-        .to_string()
-        .into())
-}
-
-fn extract_field(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    let Value::Text(timestamp) = casts::cast_value(&arguments[1], "timestamptz")? else {
-        return Ok(Value::Null);
-    };
-    let field = format_value(&arguments[0]).to_ascii_lowercase();
-    let value = datetime::parse_text(oid::TIMESTAMPTZ, &timestamp)
-        .and_then(|micros| datetime::extract_field(&field, micros));
-    value.map(Value::Real).ok_or_else(|| {
-        create_unsupported_error(
-            &format!("extracting \"{}\" from \"{timestamp}\"", abbreviate_text(&field)),
-            "The fields are epoch, year, quarter, month, week, day, dow, doy, hour, minute and second.",
-        )
-    })
-}
-
-fn format_type(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    Ok(match arguments.first() {
-        Some(&Value::Integer(type_oid)) => get_type_name(TypeOid(type_oid as u32)).into(),
-        _ => Value::Null,
-    })
+/// Decodes an argument that [`Type::get_code`] produced.
+fn get_type_argument(code: &Value<'_>) -> Result<Type, SqlError> {
+    Type::from_code(code.get_integer()?).ok_or_else(|| create_argument_error("unknown type code"))
 }

@@ -1,57 +1,314 @@
-//! The function behind SQLite's `REGEXP` and PostgreSQL's `~`.
+//! `~` and `~*`: translates PostgreSQL's regular expressions to those of `regex_lite`.
+//!
+//! That library's classes and case folding cover only ASCII. So each set of characters is written out
+//! as its members among ASCII and the other characters of the text, which needs no Unicode tables.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::fmt::Write;
+use std::str::Chars;
 
-use regex_lite::{Regex, RegexBuilder};
 use tenure_protocol::{SqlError, SqlState};
 
-use super::FunctionResult;
+use super::text::{to_lower_case, to_upper_case};
+use super::{FunctionResult, legacy};
 use crate::codec::format_value;
+use crate::errors::create_unsupported_error;
 use crate::value::Value;
 
-/// A match cannot be interrupted and takes time proportional to the pattern's length times the
-/// text's, so both are bounded.
-const MAX_COMPILED_SIZE: usize = 32 << 10;
-const MAX_TEXT_LENGTH: usize = 1 << 20;
+/// The most membership tests for one translation, which cannot be interrupted.
+const MAX_TRANSLATION_COST: usize = 1 << 22;
 
-thread_local! {
-    /// A statement calls the function with the same pattern for each row.
-    static LAST_PATTERN: RefCell<Option<Regex>> = const { RefCell::new(None) };
+#[derive(PartialEq)]
+struct Source {
+    pattern: String,
+    ignores_case: bool,
+    /// The characters of the text that are not ASCII.
+    alphabet: BTreeSet<char>,
 }
 
-pub(super) fn match_pattern(pattern: &Value<'_>, text: &Value<'_>) -> FunctionResult {
-    if *pattern == Value::Null || *text == Value::Null {
-        return Ok(Value::Null);
-    }
-    let (pattern, text) = (format_value(pattern), format_value(text));
-    if text.len() > MAX_TEXT_LENGTH {
-        let message = format!(
-            "a regular expression matches at most {MAX_TEXT_LENGTH} bytes, not {}",
-            text.len()
-        );
-        return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
-    }
-    LAST_PATTERN.with_borrow_mut(|last_pattern| {
-        let regex = match last_pattern
+thread_local! {
+    /// A statement uses the same pattern for each row.
+    static LAST_TRANSLATION: RefCell<Option<(Source, String)>> = const { RefCell::new(None) };
+}
+
+/// `arguments` are the pattern and the text.
+pub(super) fn match_pattern(arguments: &[Value<'_>], ignores_case: bool) -> FunctionResult {
+    let text = format_value(&arguments[1]);
+    let mut source = Source {
+        pattern: format_value(&arguments[0]).into_owned(),
+        ignores_case,
+        alphabet: BTreeSet::new(),
+    };
+    legacy::regexp::check_text_size(&text)?;
+    source
+        .alphabet
+        .extend(text.chars().filter(|character| !character.is_ascii()));
+    LAST_TRANSLATION.with_borrow_mut(|last| {
+        let entry = match last
             .take()
-            .filter(|regex| regex.as_str() == pattern)
+            .filter(|(last_source, _)| *last_source == source)
         {
-            Some(regex) => regex,
-            None => compile_pattern(&pattern)?,
+            Some(entry) => entry,
+            None => translate_pattern(&source).map(|translation| (source, translation))?,
         };
-        Ok(last_pattern.insert(regex).is_match(&text).into())
+        legacy::regexp::match_pattern(&last.insert(entry).1.as_str().into(), &arguments[1])
+            .map_err(|error| SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, error.message))
     })
 }
 
-fn compile_pattern(pattern: &str) -> Result<Regex, SqlError> {
-    RegexBuilder::new(pattern)
-        .size_limit(MAX_COMPILED_SIZE)
-        .dot_matches_new_line(true)
-        .build()
-        .map_err(|error| {
-            SqlError::new(
-                SqlState::INVALID_PARAMETER_VALUE,
-                format!("invalid regular expression: {error}"),
-            )
-        })
+#[derive(Clone, Copy)]
+enum Member {
+    Range(char, char),
+    Class(fn(char) -> bool),
+}
+
+fn translate_pattern(source: &Source) -> Result<String, SqlError> {
+    if source.pattern.len() * (128 + source.alphabet.len()) > MAX_TRANSLATION_COST {
+        return Err(create_pattern_error("regular expression is too complex"));
+    }
+    let unprefixed = source.pattern.strip_prefix("(?i)");
+    let ignores_case = source.ignores_case || unprefixed.is_some();
+    let mut rest = unprefixed.unwrap_or(&source.pattern).chars();
+    let (mut output, mut is_after_atom) = (String::new(), false);
+    while let Some(character) = rest.next() {
+        let is_bound = character == '{'
+            && rest
+                .as_str()
+                .starts_with(|next: char| next.is_ascii_digit());
+        let is_quantifier = is_bound || matches!(character, '*' | '+' | '?');
+        if is_quantifier && !is_after_atom {
+            return Err(create_pattern_error("quantifier operand invalid"));
+        }
+        is_after_atom = matches!(character, '.' | ')');
+        match character {
+            _ if is_quantifier => {
+                output.push(character);
+                if is_bound {
+                    output += take_bound(&mut rest)?;
+                }
+                // Whether a quantifier is greedy does not change whether the text matches.
+                accept_prefix(&mut rest, "?");
+            }
+            '(' if accept_prefix(&mut rest, "?:") || !rest.as_str().starts_with('?') => {
+                output += "(?:"
+            }
+            '(' => return Err(create_syntax_refusal("lookaround or an embedded option")),
+            '.' | ')' | '|' | '^' | '$' => output.push(character),
+            '\\' if let Some(assertion) = take_assertion(&mut rest, source)? => output += assertion,
+            _ => {
+                let is_negated = character == '[' && accept_prefix(&mut rest, "^");
+                let members = match character {
+                    '[' => take_members(&mut rest, ignores_case)?,
+                    '\\' => vec![take_escape(&mut rest)?],
+                    _ => vec![Member::Range(character, character)],
+                };
+                let is_member = |candidate: &char| {
+                    is_negated
+                        != members
+                            .iter()
+                            .any(|member| member.contains(*candidate, ignores_case))
+                };
+                let alphabet = ('\0'..='\x7f').chain(source.alphabet.iter().copied());
+                write_set(alphabet.filter(is_member), &mut output);
+                is_after_atom = true;
+            }
+        }
+    }
+    Ok(output)
+}
+
+impl Member {
+    fn contains(self, character: char, ignores_case: bool) -> bool {
+        let is_variant = |variant: &char| {
+            *variant == character
+                || ignores_case
+                    && [to_lower_case(*variant), to_upper_case(*variant)].contains(&character)
+        };
+        match self {
+            Self::Range(first, last) => [
+                character,
+                to_lower_case(character),
+                to_upper_case(character),
+            ]
+            .iter()
+            .any(|variant| (first..=last).contains(variant) && is_variant(variant)),
+            Self::Class(contains) => contains(character),
+        }
+    }
+}
+
+/// `members` ascend.
+fn write_set(members: impl Iterator<Item = char>, output: &mut String) {
+    let members = Vec::from_iter(members.map(u32::from));
+    *output += if members.is_empty() { r"[^\s\S" } else { "[" };
+    for run in members.chunk_by(|previous, next| previous + 1 == *next) {
+        // Writing to a `String` cannot fail.
+        let _ = write!(output, r"\x{{{:x}}}-\x{{{:x}}}", run[0], run[run.len() - 1]);
+    }
+    output.push(']');
+}
+
+fn accept_prefix(rest: &mut Chars<'_>, prefix: &str) -> bool {
+    let tail = rest.as_str().strip_prefix(prefix);
+    tail.map(|tail| *rest = tail.chars()).is_some()
+}
+
+/// Takes what follows the `{` of a bound, including the `}`.
+fn take_bound<'a>(rest: &mut Chars<'a>) -> Result<&'a str, SqlError> {
+    let text = rest.as_str();
+    let is_count = |count: &str| count.is_empty() || count.parse::<u8>().is_ok();
+    let end = text
+        .find('}')
+        .filter(|end| text[..*end].splitn(2, ',').all(is_count));
+    let (bound, tail) =
+        text.split_at(end.ok_or_else(|| create_pattern_error("invalid repetition count"))? + 1);
+    *rest = tail.chars();
+    Ok(bound)
+}
+
+fn take_assertion(rest: &mut Chars<'_>, source: &Source) -> Result<Option<&'static str>, SqlError> {
+    let assertion = match rest.clone().next() {
+        Some('A') => "^",
+        Some('Z') => "$",
+        Some('y' | 'Y' | 'm' | 'M') if source.alphabet.iter().copied().any(is_word_character) => {
+            return Err(create_syntax_refusal(
+                "a word boundary with text that is not ASCII",
+            ));
+        }
+        Some('y') => r"\b",
+        Some('Y') => r"\B",
+        Some('m') => r"\<",
+        Some('M') => r"\>",
+        _ => return Ok(None),
+    };
+    rest.next();
+    Ok(Some(assertion))
+}
+
+fn take_escape(rest: &mut Chars<'_>) -> Result<Member, SqlError> {
+    let character = match rest
+        .next()
+        .ok_or_else(|| create_pattern_error("invalid escape sequence"))?
+    {
+        'd' => return Ok(Member::Class(|character| character.is_ascii_digit())),
+        'D' => return Ok(Member::Class(|character| !character.is_ascii_digit())),
+        's' => return Ok(Member::Class(is_space)),
+        'S' => return Ok(Member::Class(|character| !is_space(character))),
+        'w' => return Ok(Member::Class(is_word_character)),
+        'W' => return Ok(Member::Class(|character| !is_word_character(character))),
+        'f' => '\x0c',
+        'n' => '\n',
+        'r' => '\r',
+        't' => '\t',
+        'v' => '\x0b',
+        marker @ ('u' | 'x') => {
+            let max_count = if marker == 'u' { 4 } else { usize::MAX };
+            let digits = String::from_iter(
+                rest.clone()
+                    .take(max_count)
+                    .take_while(char::is_ascii_hexdigit),
+            );
+            accept_prefix(rest, &digits);
+            let code = u32::from_str_radix(&digits, 16)
+                .ok()
+                .filter(|_| marker == 'x' || digits.len() == 4);
+            code.and_then(char::from_u32)
+                .ok_or_else(|| create_pattern_error("invalid escape sequence"))?
+        }
+        letter if letter.is_ascii_alphanumeric() => {
+            return Err(create_syntax_refusal(&format!("\\{letter}")));
+        }
+        punctuation => punctuation,
+    };
+    Ok(Member::Range(character, character))
+}
+
+/// Takes a bracket expression, after its `[` and `^`.
+fn take_members(rest: &mut Chars<'_>, ignores_case: bool) -> Result<Vec<Member>, SqlError> {
+    let take_member = |rest: &mut Chars<'_>| match rest.next() {
+        Some('[') if accept_prefix(rest, ":") => take_class(rest, ignores_case),
+        Some('[') if rest.as_str().starts_with(['.', '=']) => {
+            Err(create_syntax_refusal("a collating element"))
+        }
+        Some('\\') => take_escape(rest),
+        Some(character) => Ok(Member::Range(character, character)),
+        None => Err(create_pattern_error("brackets [] not balanced")),
+    };
+    let accept_hyphen =
+        |rest: &mut Chars<'_>| !rest.as_str().starts_with("-]") && accept_prefix(rest, "-");
+    let mut members = Vec::new();
+    while members.is_empty() || !accept_prefix(rest, "]") {
+        let mut member = take_member(rest)?;
+        if accept_hyphen(rest) {
+            member = match (member, take_member(rest)?) {
+                (Member::Range(first, _), Member::Range(last, _))
+                    if first <= last && !accept_hyphen(rest) =>
+                {
+                    Member::Range(first, last)
+                }
+                _ => return Err(create_pattern_error("invalid character range")),
+            };
+        }
+        members.push(member);
+    }
+    Ok(members)
+}
+
+fn take_class(rest: &mut Chars<'_>, ignores_case: bool) -> Result<Member, SqlError> {
+    let (name, tail) = rest.as_str().split_once(":]").unwrap_or_default();
+    *rest = tail.chars();
+    Ok(Member::Class(match name {
+        "alpha" => is_letter,
+        "lower" | "upper" if ignores_case => is_letter,
+        "lower" => char::is_lowercase,
+        "upper" => char::is_uppercase,
+        "digit" => |character| character.is_ascii_digit(),
+        "xdigit" => |character| character.is_ascii_hexdigit(),
+        "alnum" => is_alphanumeric,
+        "word" => is_word_character,
+        "space" => is_space,
+        "blank" => |character| {
+            is_space(character) && !matches!(character, '\n'..='\r' | '\u{2028}' | '\u{2029}')
+        },
+        "cntrl" => char::is_control,
+        "ascii" => |character| character.is_ascii(),
+        "print" => |character| !character.is_control(),
+        "graph" => is_visible,
+        "punct" => |character| is_visible(character) && !is_alphanumeric(character),
+        _ => return Err(create_pattern_error("invalid character class")),
+    }))
+}
+
+fn is_letter(character: char) -> bool {
+    character.is_alphabetic()
+}
+
+fn is_alphanumeric(character: char) -> bool {
+    is_letter(character) || character.is_ascii_digit()
+}
+
+fn is_word_character(character: char) -> bool {
+    is_alphanumeric(character) || character == '_'
+}
+
+/// The locale excludes the spaces that do not break a line.
+fn is_space(character: char) -> bool {
+    character.is_whitespace() && !matches!(character, '\u{85}' | '\u{a0}' | '\u{2007}' | '\u{202f}')
+}
+
+fn is_visible(character: char) -> bool {
+    !character.is_control() && !is_space(character)
+}
+
+fn create_pattern_error(problem: &str) -> SqlError {
+    let message = format!("invalid regular expression: {problem}");
+    SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, message)
+}
+
+fn create_syntax_refusal(construct: &str) -> SqlError {
+    create_unsupported_error(
+        &format!("{construct} in a regular expression"),
+        r"Use classes, groups, quantifiers and anchors, such as (^|\W) for the start of a word.",
+    )
 }

@@ -17,6 +17,9 @@ pub use self::oids::{get_type_size, oid};
 pub const NUMERIC_COLLATION: &str = "decimal";
 pub const JSONB_COLLATION: &str = "jsonb";
 
+const ANY_CODE: i64 = 1;
+const LEGACY_NUMERIC_CODE: i64 = 2;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct NumericModifier {
     pub precision: u16,
@@ -131,6 +134,24 @@ impl Type {
             Self::Json => oid::JSON,
             Self::Jsonb => oid::JSONB,
             Self::Array(element) => find_array_type(element.get_oid()).unwrap_or(oid::TEXT),
+        }
+    }
+
+    /// Returns the number that names this type, without its modifier, in a call of a run-time
+    /// function. Stored schemas contain these numbers, so they cannot change.
+    pub(crate) fn get_code(self) -> i64 {
+        match self {
+            Self::Any => ANY_CODE,
+            Self::LegacyNumeric => LEGACY_NUMERIC_CODE,
+            _ => self.get_oid().0.into(),
+        }
+    }
+
+    pub(crate) fn from_code(code: i64) -> Option<Self> {
+        match code {
+            ANY_CODE => Some(Self::Any),
+            LEGACY_NUMERIC_CODE => Some(Self::LegacyNumeric),
+            _ => Self::from_oid(TypeOid(code.try_into().ok()?)),
         }
     }
 

@@ -1,7 +1,7 @@
 use proptest::prelude::*;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
-use tenure_sql::{RowWriter, Value, decode_parameter, oid};
+use tenure_sql::{NoEnvironment, RowWriter, Value, decode_parameter, oid};
 
 use crate::database::encode_value;
 
@@ -66,7 +66,12 @@ fn encode_as(value: &Value<'_>, type_oid: TypeOid, format: Format) -> Result<Vec
 }
 
 fn decode_text(type_oid: TypeOid, text: &str) -> Result<Value<'_>, SqlError> {
-    decode_parameter(type_oid, Format::Text, Some(text.as_bytes()))
+    decode_parameter(
+        type_oid,
+        Format::Text,
+        Some(text.as_bytes()),
+        &NoEnvironment,
+    )
 }
 
 #[test]
@@ -75,7 +80,7 @@ fn matches_postgresql_in_both_formats() {
         let value = decode_text(type_oid, text).unwrap();
         let bytes = hex::decode(binary).unwrap();
         assert_eq!(
-            decode_parameter(type_oid, Format::Binary, Some(&bytes)).unwrap(),
+            decode_parameter(type_oid, Format::Binary, Some(&bytes), &NoEnvironment).unwrap(),
             value,
             "{text}"
         );
@@ -130,7 +135,7 @@ fn decodes_each_spelling_to_one_stored_form() {
     let array =
         hex::decode("000000010000000100000017000000020000000100000004fffffffeffffffff").unwrap();
     assert_eq!(
-        decode_parameter(TypeOid(1007), Format::Binary, Some(&array)),
+        decode_parameter(TypeOid(1007), Format::Binary, Some(&array), &NoEnvironment),
         Ok("[-2,null]".into())
     );
 }
@@ -140,14 +145,14 @@ fn refuses_invalid_parameters() {
     for (type_oid, format, bytes, state) in [
         (oid::INT8, Format::Text, &b"1.5"[..], "22P02"),
         (oid::INT8, Format::Text, b"9223372036854775808", "22003"),
-        (oid::FLOAT8, Format::Text, b"NaN", "22003"),
+        (oid::FLOAT8, Format::Text, b"NaN", "0A000"),
         (oid::TEXT, Format::Text, b"\xff", "22021"),
-        (oid::DATE, Format::Text, b"2023-02-29", "22007"),
+        (oid::DATE, Format::Text, b"2023-02-29", "22008"),
         (oid::INT8, Format::Binary, &[0; 4], "22P03"),
-        (oid::TIMESTAMP, Format::Binary, &[0x70; 8], "22P03"),
+        (oid::TIMESTAMP, Format::Binary, &[0x70; 8], "22008"),
         (TypeOid(1186), Format::Binary, &[0; 16], "0A000"),
     ] {
-        let error = decode_parameter(type_oid, format, Some(bytes)).unwrap_err();
+        let error = decode_parameter(type_oid, format, Some(bytes), &NoEnvironment).unwrap_err();
         assert_eq!(error.state.as_str(), state, "{error}");
     }
 }
@@ -166,7 +171,7 @@ fn refuses_values_that_contradict_the_column_type() {
             type_oid,
         };
         let error = RowWriter::begin(&mut output, 1)
-            .write_value(&value, &column, Format::Binary)
+            .write_value(&value, &column, Format::Binary, &NoEnvironment)
             .unwrap_err();
         assert_eq!(error.state.as_str(), "42804");
         assert_eq!(output, b"earlier rows");
@@ -177,7 +182,7 @@ fn assert_round_trip(value: &Value<'_>, type_oid: TypeOid) {
     for format in [Format::Text, Format::Binary] {
         let bytes = encode_as(value, type_oid, format).unwrap();
         assert_eq!(
-            &decode_parameter(type_oid, format, Some(&bytes)).unwrap(),
+            &decode_parameter(type_oid, format, Some(&bytes), &NoEnvironment).unwrap(),
             value
         );
     }
@@ -197,7 +202,7 @@ proptest! {
     #[test]
     fn stored_timestamps_sort_in_time_order(first in -63_000_000_000_000_000_i64..250_000_000_000_000_000, gap in 1..2_000_000_i64) {
         let decode = |micros: i64| {
-            decode_parameter(oid::TIMESTAMPTZ, Format::Binary, Some(&micros.to_be_bytes())).unwrap().into_owned()
+            decode_parameter(oid::TIMESTAMPTZ, Format::Binary, Some(&micros.to_be_bytes()), &NoEnvironment).unwrap().into_owned()
         };
         assert_round_trip(&decode(first), oid::TIMESTAMPTZ);
         prop_assert!(matches!((decode(first), decode(first + gap)), (Value::Text(earlier), Value::Text(later)) if earlier < later));
@@ -211,7 +216,7 @@ proptest! {
         bytes[start..].iter_mut().zip(noise.iter().take(noise.len() % 4)).for_each(|(byte, noise)| *byte = *noise);
         let (type_oid, bytes) = if is_array { (TypeOid(1016), noise) } else { (type_oid, bytes) };
         // Whatever is accepted can be read back.
-        if let Ok(value) = decode_parameter(type_oid, format, Some(&bytes)) {
+        if let Ok(value) = decode_parameter(type_oid, format, Some(&bytes), &NoEnvironment) {
             encode_as(&value, type_oid, format).unwrap();
         }
     }

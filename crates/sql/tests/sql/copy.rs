@@ -3,7 +3,8 @@ use proptest::prelude::*;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::Column;
 use tenure_sql::{
-    CopyDecoder, CopyEncoder, CopyOptions, RowWriter, Statement, Value, classify_statement, oid,
+    CopyDecoder, CopyEncoder, CopyOptions, NoEnvironment, RowWriter, Statement, Value,
+    classify_statement, oid,
 };
 
 type Rows = Vec<Vec<Option<Bytes>>>;
@@ -56,6 +57,7 @@ fn encode_rows(clause: &str, rows: &[[Option<String>; 2]]) -> Vec<u8> {
                     &text.as_deref().map_or(Value::Null, Value::from),
                     column,
                     options.get_value_format(),
+                    &NoEnvironment,
                 )
                 .unwrap();
         }

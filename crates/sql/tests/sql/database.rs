@@ -8,8 +8,9 @@ use rusqlite::{Connection, OptionalExtension, config::DbConfig};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
 use tenure_sql::{
-    Environment, FUNCTIONS, Relation, RelationColumn, RowWriter, Schema, Value, classify_statement,
-    decode_parameter, encode_function_error, map_error, split_statements, translate,
+    Environment, FUNCTIONS, NoEnvironment, Relation, RelationColumn, RowWriter, Schema, Value,
+    classify_statement, decode_parameter, encode_function_error, map_error, split_statements,
+    translate,
 };
 
 pub struct Database {
@@ -47,7 +48,7 @@ impl Database {
         ] {
             connection.set_db_config(option, false).unwrap();
         }
-        for function in FUNCTIONS {
+        for function in FUNCTIONS.iter() {
             let mut flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
             flags.set(
                 FunctionFlags::SQLITE_DETERMINISTIC,
@@ -102,7 +103,12 @@ impl Database {
             .zip(&translation.parameter_types)
             .enumerate()
         {
-            let value = decode_parameter(*type_oid, Format::Text, Some(text.as_bytes()))?;
+            let value = decode_parameter(
+                *type_oid,
+                Format::Text,
+                Some(text.as_bytes()),
+                &NoEnvironment,
+            )?;
             statement
                 .raw_bind_parameter(index + 1, convert_to_sqlite(value))
                 .map_err(convert_error)?;
@@ -189,7 +195,7 @@ pub fn encode_value(
 ) -> Result<Option<Vec<u8>>, SqlError> {
     let mut message = Vec::new();
     let mut writer = RowWriter::begin(&mut message, 1);
-    writer.write_value(value, column, format)?;
+    writer.write_value(value, column, format, &NoEnvironment)?;
     writer.finish();
     let read_length =
         |offset: usize| i32::from_be_bytes(message[offset..offset + 4].try_into().unwrap());

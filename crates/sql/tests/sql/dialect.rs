@@ -59,13 +59,10 @@ fn casts_convert_as_in_postgresql() {
             "SELECT 'abc'::integer",
             "22P02: invalid input syntax for type integer: \"abc\"",
         ),
-        (
-            "SELECT 70000::smallint",
-            "22003: value \"70000\" is out of range for type smallint",
-        ),
+        ("SELECT 70000::smallint", "22003: smallint out of range"),
         (
             "SELECT '{'::jsonb",
-            "22P02: invalid input syntax for type jsonb: \"{\"",
+            "22P02: invalid input syntax for type json: \"{\"",
         ),
         ("SELECT 1::money", "42704: type \"money\" does not exist"),
         (

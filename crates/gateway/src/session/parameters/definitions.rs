@@ -11,6 +11,7 @@ pub(super) const IDLE_IN_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_sessio
 pub(super) const LOCK_TIMEOUT: &str = "lock_timeout";
 pub(super) const SESSION_AUTHORIZATION: &str = "session_authorization";
 pub(super) const STATEMENT_TIMEOUT: &str = "statement_timeout";
+pub(super) const TIME_ZONE: &str = "TimeZone";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
 /// A property of the transaction, which the session answers itself.
 pub(crate) const READ_ONLY: &str = "transaction_read_only";
@@ -52,6 +53,7 @@ enum Kind {
     Fixed(&'static [&'static str]),
     Encoding,
     DateStyle,
+    TimeZone,
 }
 
 const fn define_parameter(name: &'static str, default: &'static str, kind: Kind) -> Definition {
@@ -99,7 +101,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_reported("standard_conforming_strings", "on", Kind::Fixed(TRUE_SPELLINGS)),
     define_parameter(STATEMENT_TIMEOUT, "0", Kind::Duration),
     define_parameter("synchronous_commit", "on", Kind::Fixed(&["on", "off", "local", "remote_write", "remote_apply"])),
-    define_reported("TimeZone", "UTC", Kind::Text),
+    define_reported(TIME_ZONE, "UTC", Kind::TimeZone),
     define_parameter("transaction_isolation", "serializable", Kind::Fixed(ISOLATION_LEVELS)),
     define_parameter(READ_ONLY, "off", Kind::Constant),
     define_parameter("xmloption", "content", Kind::Text),
@@ -154,6 +156,7 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
                 _ => Err(refuse_value("UTF8")),
             }
         }
+        Kind::TimeZone => Ok(tenure_sql::parse_time_zone(value)?.1.into()),
         Kind::DateStyle => {
             let is_supported = |part: &str| is_any_of(part.trim(), &["iso", "mdy", "dmy", "ymd"]);
             let is_iso = value.split(',').all(is_supported);

@@ -10,12 +10,13 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use smol_str::SmolStr;
-use tenure_protocol::statement::{Step, Timeouts};
+use tenure_protocol::statement::{Step, TimeZoneId, Timeouts};
 use tenure_protocol::{SqlError, SqlState};
 
 use self::definitions::{
     APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
-    SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, find_definition, normalize_value, parse_milliseconds,
+    SESSION_AUTHORIZATION, STATEMENT_TIMEOUT, TIME_ZONE, find_definition, normalize_value,
+    parse_milliseconds,
 };
 pub(super) use self::definitions::{
     DEFAULT_READ_ONLY, READ_ONLY, format_boolean, get_canonical_name, iter_names, parse_boolean,
@@ -51,6 +52,7 @@ pub(crate) struct Parameters {
     snapshots: Vec<(Option<String>, Rc<Values>)>,
     /// Derived from `current`, since every request needs them.
     timeouts: Timeouts,
+    time_zone: TimeZoneId,
     is_read_only_by_default: bool,
 }
 
@@ -66,6 +68,7 @@ impl Parameters {
             reported: None,
             snapshots: Vec::new(),
             timeouts: Timeouts::default(),
+            time_zone: TimeZoneId::default(),
             is_read_only_by_default: false,
         };
         for (name, value) in settings {
@@ -79,6 +82,10 @@ impl Parameters {
 
     pub(super) fn get_timeouts(&self) -> Timeouts {
         self.timeouts
+    }
+
+    pub(super) fn get_time_zone(&self) -> TimeZoneId {
+        self.time_zone
     }
 
     pub(super) fn is_read_only_by_default(&self) -> bool {
@@ -207,6 +214,9 @@ impl Parameters {
             lock_ms: get_timeout(LOCK_TIMEOUT).unwrap_or(0),
             idle_in_transaction_ms: get_timeout(IDLE_IN_TRANSACTION_TIMEOUT).unwrap_or(0),
         };
+        let parsed_zone =
+            tenure_sql::parse_time_zone(self.current.get(TIME_ZONE).unwrap_or_default());
+        self.time_zone = parsed_zone.unwrap_or_default().0;
         self.is_read_only_by_default = self.current.get(DEFAULT_READ_ONLY) == Some("on");
     }
 }

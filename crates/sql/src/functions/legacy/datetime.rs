@@ -1,26 +1,14 @@
-//! Dates and times, held as microseconds since 2000-01-01 (since midnight for `time`).
-//!
-//! The stored text has a four-digit year and no trailing zeros, so it sorts in time order and equals
-//! what SQLite's `datetime()` and `CURRENT_TIMESTAMP` return for the same instant.
+//! The date parser of `tenure_cast`, and the fields of the legacy `extract`.
 
-use std::fmt::Write;
-
-use bytes::BufMut;
-use jiff::SignedDuration;
-use jiff::civil::{DateTime, Time};
+use jiff::civil::Time;
 use jiff::fmt::temporal::Pieces;
 use tenure_protocol::statement::TypeOid;
 
+use crate::datetime::{EPOCH, EPOCH_UNIX_MICROS, FINITE_RANGE, convert_to_civil};
 use crate::types::oid;
 
-const EPOCH: DateTime = DateTime::constant(2000, 1, 1, 0, 0, 0, 0);
-pub(crate) const EPOCH_UNIX_MICROS: i64 = 946_684_800_000_000;
-const MICROS_PER_DAY: i64 = 86_400_000_000;
-/// The years 1 to 9999.
-const FINITE_RANGE: std::ops::Range<i64> = -730_119 * MICROS_PER_DAY..2_921_940 * MICROS_PER_DAY;
-
 /// As in PostgreSQL, only `timestamptz` applies a UTC offset; the other types ignore it.
-pub(crate) fn parse_text(type_oid: TypeOid, text: &str) -> Option<i64> {
+pub(super) fn parse_text(type_oid: TypeOid, text: &str) -> Option<i64> {
     let text = text.trim_ascii();
     if type_oid == oid::TIME {
         let time = text
@@ -75,55 +63,9 @@ fn split_offset(text: &str) -> Option<(&str, i32)> {
     }
 }
 
-pub(super) fn parse_binary(type_oid: TypeOid, bytes: &[u8]) -> Option<i64> {
-    let micros = if type_oid == oid::DATE {
-        match i32::from_be_bytes(bytes.try_into().ok()?) {
-            i32::MAX => i64::MAX,
-            i32::MIN => i64::MIN,
-            days => i64::from(days).checked_mul(MICROS_PER_DAY)?,
-        }
-    } else {
-        i64::from_be_bytes(bytes.try_into().ok()?)
-    };
-    let is_valid = match type_oid {
-        oid::TIME => (0..MICROS_PER_DAY).contains(&micros),
-        _ => FINITE_RANGE.contains(&micros) || !is_finite(micros),
-    };
-    is_valid.then_some(micros)
-}
-
-pub(super) fn is_finite(micros: i64) -> bool {
-    micros != i64::MAX && micros != i64::MIN
-}
-
-pub(crate) fn format_stored(type_oid: TypeOid, micros: i64) -> String {
-    let Ok(datetime) = EPOCH.checked_add(SignedDuration::from_micros(micros)) else {
-        return if micros > 0 { "infinity" } else { "-infinity" }.to_owned();
-    };
-    let mut text = String::with_capacity(32);
-    // Writing to a `String` cannot fail.
-    let _ = match type_oid {
-        oid::DATE => write!(text, "{}", datetime.date()),
-        oid::TIME => write!(text, "{}", datetime.time()),
-        _ => write!(text, "{} {}", datetime.date(), datetime.time()),
-    };
-    text
-}
-
-pub(super) fn write_binary(type_oid: TypeOid, micros: i64, output: &mut Vec<u8>) {
-    match (type_oid, micros) {
-        (oid::DATE, i64::MAX) => output.put_i32(i32::MAX),
-        (oid::DATE, i64::MIN) => output.put_i32(i32::MIN),
-        (oid::DATE, _) => output.put_i32((micros / MICROS_PER_DAY) as i32),
-        _ => output.put_i64(micros),
-    }
-}
-
 /// Returns a field of a finite timestamp, as PostgreSQL's `EXTRACT` defines it.
-pub(crate) fn extract_field(field: &str, micros: i64) -> Option<f64> {
-    let datetime = EPOCH
-        .checked_add(SignedDuration::from_micros(micros))
-        .ok()?;
+pub(super) fn extract_field(field: &str, micros: i64) -> Option<f64> {
+    let datetime = convert_to_civil(micros)?;
     Some(match field {
         "epoch" => (micros + EPOCH_UNIX_MICROS) as f64 / 1e6,
         "year" => datetime.year().into(),

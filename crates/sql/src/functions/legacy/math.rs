@@ -3,8 +3,8 @@
 //!
 //! As in SQLite, an argument that is not a number or is outside the domain yields NULL.
 
-use super::FunctionResult;
-use crate::codec::parse_text;
+use super::casts::parse_text;
+use crate::functions::FunctionResult;
 use crate::types::oid;
 use crate::value::Value;
 

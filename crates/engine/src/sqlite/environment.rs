@@ -1,0 +1,77 @@
+//! Gives SQL functions and codecs the clock, time zone, random bytes and limits of the current task.
+
+use rusqlite::ffi;
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
+
+use crate::config::create_limit_error;
+use crate::coroutine::{record_work, with_current_task};
+use crate::memory::MIN_RESERVED_SIZE;
+use crate::task::Task;
+
+/// The current task, or UTC without limits outside one.
+pub struct SystemEnvironment;
+
+impl Environment for SystemEnvironment {
+    fn get_unix_time_micros(&self) -> i64 {
+        with_current_task(Task::get_step_time_us).unwrap_or_default() as i64
+    }
+
+    fn get_transaction_time_micros(&self) -> i64 {
+        let time_us = with_current_task(|task| task.state.get().transaction_time_us).flatten();
+        time_us.map_or_else(|| self.get_unix_time_micros(), |time_us| time_us as i64)
+    }
+
+    fn get_time_zone(&self) -> TimeZone {
+        let zone = with_current_task(|task| task.trace.exchange_time_zone(task.time_zone));
+        load_time_zone(zone.unwrap_or_default())
+    }
+
+    fn record_work(&self, cost: usize) -> Result<(), SqlError> {
+        record_work(cost)
+    }
+
+    fn check_value_size(&self, size: usize) -> Result<(), SqlError> {
+        let check_size = |task: &Task| match task.context.max_value_size_bytes {
+            limit if size > limit => Err(create_limit_error(
+                SqlState::PROGRAM_LIMIT_EXCEEDED,
+                "a value",
+                limit as u64,
+            )),
+            _ if size >= MIN_RESERVED_SIZE => task.context.memory_account.check_growth(size),
+            _ => Ok(()),
+        };
+        with_current_task(check_size).unwrap_or(Ok(()))
+    }
+
+    fn fill_random(&self, target: &mut [u8]) {
+        if with_current_task(|task| task.trace.fill_random(target, fill_fresh_random)) != Some(true)
+        {
+            fill_fresh_random(target);
+        }
+    }
+}
+
+/// A collation may yield but cannot fail, and must give the same order during an interrupt.
+pub(super) struct CollationEnvironment;
+
+impl Environment for CollationEnvironment {
+    fn get_unix_time_micros(&self) -> i64 {
+        NoEnvironment.get_unix_time_micros()
+    }
+
+    fn fill_random(&self, target: &mut [u8]) {
+        NoEnvironment.fill_random(target);
+    }
+
+    fn record_work(&self, cost: usize) -> Result<(), SqlError> {
+        record_work(cost).or(Ok(()))
+    }
+}
+
+fn fill_fresh_random(target: &mut [u8]) {
+    for chunk in target.chunks_mut(i32::MAX as usize) {
+        // SAFETY: SQLite writes exactly `chunk.len()` bytes.
+        unsafe { ffi::sqlite3_randomness(chunk.len() as i32, chunk.as_mut_ptr().cast()) };
+    }
+}

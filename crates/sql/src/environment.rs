@@ -1,0 +1,46 @@
+//! What functions and codecs need from the engine that runs them.
+
+use jiff::tz::TimeZone;
+use tenure_protocol::SqlError;
+
+/// The sources of nondeterminism, which a replay must repeat, and the limits on time and memory.
+pub trait Environment {
+    /// Returns when the current statement started.
+    fn get_unix_time_micros(&self) -> i64;
+
+    /// Returns the Unix time at which the current transaction started.
+    fn get_transaction_time_micros(&self) -> i64 {
+        self.get_unix_time_micros()
+    }
+
+    fn get_time_zone(&self) -> TimeZone {
+        TimeZone::UTC
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]);
+
+    /// Lets other work run, and fails if the statement is interrupted. A `cost` of 1 is about that of
+    /// scanning one byte.
+    fn record_work(&self, _cost: usize) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    /// Fails if a value of `size` bytes would be too large, or memory has no room for it.
+    fn check_value_size(&self, _size: usize) -> Result<(), SqlError> {
+        Ok(())
+    }
+}
+
+/// For code whose result an index may store, and that therefore must not see a session.
+pub struct NoEnvironment;
+
+impl Environment for NoEnvironment {
+    fn get_unix_time_micros(&self) -> i64 {
+        // Out of range, so that text such as `now` is refused.
+        i64::MAX / 2
+    }
+
+    fn fill_random(&self, bytes: &mut [u8]) {
+        bytes.fill(0);
+    }
+}

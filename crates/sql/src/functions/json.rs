@@ -1,0 +1,59 @@
+//! PostgreSQL's operators on `json` and `jsonb`.
+
+use tenure_protocol::SqlError;
+
+use super::FunctionResult;
+use crate::codec::format_value;
+use crate::environment::Environment;
+use crate::errors::create_argument_error;
+use crate::json;
+use crate::value::Value;
+
+fn find_source<'a>(
+    document: &'a str,
+    key: &Value<'_>,
+    environment: &'a dyn Environment,
+) -> Result<Option<&'a str>, SqlError> {
+    match key {
+        Value::Integer(index) => json::find_element(document, *index, environment),
+        _ => json::find_member(document, &format_value(key), environment),
+    }
+}
+
+/// `->`.
+pub(super) fn get_member(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    let document = format_value(&arguments[0]);
+    let source = find_source(&document, &arguments[1], environment)?;
+    Ok(source.map_or(Value::Null, |source| source.to_owned().into()))
+}
+
+/// `->>`.
+pub(super) fn get_member_text(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let document = format_value(&arguments[0]);
+    Ok(match find_source(&document, &arguments[1], environment)? {
+        None | Some("null") => Value::Null,
+        Some(string) if string.starts_with('"') => json::decode_string(string)?.into_owned().into(),
+        Some(source) => source.to_owned().into(),
+    })
+}
+
+/// For an integer subscript, a `jsonb` scalar is an array of one element.
+pub(super) fn wrap_scalar(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    Ok(match format_value(&arguments[0]).trim_ascii() {
+        container if container.starts_with(['[', '{']) => container.to_owned().into(),
+        scalar => format!("[{scalar}]").into(),
+    })
+}
+
+pub(super) fn count_elements(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let count = json::count_elements(&format_value(&arguments[0]), environment)?;
+    count
+        .map(Value::Integer)
+        .ok_or_else(|| create_argument_error("cannot get array length of a non-array"))
+}

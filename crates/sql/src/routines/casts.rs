@@ -1,0 +1,240 @@
+//! Which casts exist, where they apply without being written, and the SQLite text for each.
+
+use std::cell::Cell;
+
+use jiff::tz::TimeZone;
+use tenure_protocol::{SqlError, SqlState};
+
+use super::{IDENTITY_TEMPLATE, Routine, Volatility};
+use crate::decimal::Decimal;
+use crate::environment::Environment;
+use crate::functions::cast_value;
+use crate::types::Type;
+use crate::value::Value;
+
+/// Each context also allows the casts of those before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum CastContext {
+    Implicit,
+    Assignment,
+    Explicit,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Category {
+    Array,
+    Boolean,
+    Number,
+    String,
+    Temporal,
+    Untyped,
+    Other,
+}
+
+pub(super) fn get_category(data_type: Type) -> Category {
+    match data_type {
+        Type::Array(_) => Category::Array,
+        Type::Bool => Category::Boolean,
+        Type::Any | Type::Unknown => Category::Untyped,
+        _ if data_type.is_number() || data_type == Type::Oid => Category::Number,
+        _ if data_type.is_string() => Category::String,
+        _ if data_type.is_temporal() => Category::Temporal,
+        _ => Category::Other,
+    }
+}
+
+pub(super) fn is_preferred(data_type: Type) -> bool {
+    use Type::*;
+    matches!(data_type, Bool | Float8 | Oid | Text | Timestamptz(_))
+}
+
+/// Within a category, a cast to a higher rank is implicit and one to a lower rank needs an assignment.
+fn get_rank(data_type: Type) -> Option<u8> {
+    Some(match data_type {
+        Type::Int2 | Type::Date => 0,
+        Type::Int4 | Type::Timestamp(_) => 1,
+        Type::Int8 | Type::Timestamptz(_) => 2,
+        Type::Numeric(_) | Type::LegacyNumeric => 3,
+        Type::Float4 => 4,
+        Type::Float8 => 5,
+        _ => return None,
+    })
+}
+
+fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
+    use {CastContext::*, Type::*};
+    Some(match (source, target) {
+        _ if source.without_modifier() == target.without_modifier() => Implicit,
+        (Unknown | Any, _) | (_, Any) | (Int2 | Int4 | Int8, Oid) => Implicit,
+        (Array(source), Array(target)) => find_required_context(*source, *target)?,
+        _ if source.is_string() && target.is_string() => Implicit,
+        _ if target.is_string() => Assignment,
+        _ if source.is_string() => Explicit,
+        (Oid, Int4 | Int8)
+        | (Int2 | Int4 | Int8, Bool)
+        | (Timestamp(_) | Timestamptz(_), Time(_))
+        | (Json, Jsonb)
+        | (Jsonb, Json) => Assignment,
+        (Bool, Int4) | (Jsonb, Bool) => Explicit,
+        (Jsonb, _) if target.is_number() => Explicit,
+        _ if get_category(source) != get_category(target) => return None,
+        _ if get_rank(source)? <= get_rank(target)? => Implicit,
+        _ => Assignment,
+    })
+}
+
+pub(super) fn is_implicit_cast(source: Type, target: Type) -> bool {
+    find_required_context(source, target) == Some(CastContext::Implicit)
+}
+
+/// Returns the conversion to `target`, including its modifier, if `context` allows one.
+pub fn find_cast(source: Type, target: Type, context: CastContext) -> Option<Routine> {
+    find_required_context(source, target).filter(|required| *required <= context)?;
+    let source = match source {
+        Type::Unknown => Type::Text,
+        known => known,
+    };
+    let is_stable = depends_on_session(source, target);
+    let template = find_simple_template(source, target).map_or_else(
+        || {
+            let function = if is_stable {
+                "pg_cast_local"
+            } else {
+                "pg_cast"
+            };
+            let (source_code, target_code) = (source.get_code(), target.get_code());
+            // Equal casts must have equal text, or SQLite would not match an index's expression.
+            let is_explicit = context == CastContext::Explicit
+                && matches!(
+                    target,
+                    Type::Varchar(Some(_)) | Type::Char(Some(_)) | Type::Bool
+                );
+            let (modifier, flag) = (target.get_modifier(), u8::from(is_explicit));
+            format!("{function}({{0}}, {source_code}, {target_code}, {modifier}, {flag})")
+        },
+        str::to_owned,
+    );
+    let mut routine = Routine::new(vec![source], target, template);
+    if is_stable {
+        routine.volatility = Volatility::Stable;
+    }
+    Some(routine)
+}
+
+/// Returns the template of a cast that does not need the general conversion function.
+fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
+    use Type::*;
+    Some(match (source, target) {
+        _ if source == target || source.without_modifier() == target => IDENTITY_TEMPLATE,
+        (Numeric(_), Any) => return None,
+        (_, Any)
+        | (Int2, Int4)
+        | (Int2 | Int4 | Oid, Int8)
+        | (Int2 | Int4 | Int8, LegacyNumeric)
+        | (Float4, Float8)
+        | (Text | Name | Varchar(_), Text | Varchar(None) | Char(None)) => IDENTITY_TEMPLATE,
+        (Int4 | Int8, Int2) => "pg_int2({0})",
+        (Int8 | Bool, Int4) => "pg_int4({0})",
+        (Int2 | Int4 | Int8, Numeric(None) | Text | Varchar(None)) => "CAST({0} AS TEXT)",
+        (Int2 | Int4 | Int8, Float8) => "CAST({0} AS REAL)",
+        (Char(_), Text | Varchar(None)) => "rtrim({0})",
+        _ => return None,
+    })
+}
+
+/// Returns whether a cast can read the time zone, or the clock for text such as `now`.
+fn depends_on_session(source: Type, target: Type) -> bool {
+    match (source, target) {
+        (Type::Array(element), _) => depends_on_session(*element, target),
+        (_, Type::Array(element)) => depends_on_session(source, *element),
+        // SQLite's date functions work in UTC.
+        (Type::Any, _) | (_, Type::Any) | (Type::Timestamptz(_), Type::Timestamptz(_)) => false,
+        (Type::Timestamptz(_), _) | (_, Type::Timestamptz(_)) => true,
+        _ => source.is_string() && target.is_temporal(),
+    }
+}
+
+/// Returns the type of the alternatives of `construct`, such as `CASE` or `UNION`.
+pub fn find_common_type(construct: &str, types: &[Type]) -> Result<Type, SqlError> {
+    if types.contains(&Type::Any) {
+        return Ok(Type::Any);
+    }
+    let known_types = || types.iter().copied().filter(|next| *next != Type::Unknown);
+    let Some(mut common) = known_types().next() else {
+        return Ok(Type::Text);
+    };
+    if types.iter().all(|next| *next == common) {
+        return Ok(common);
+    }
+    common = common.without_modifier();
+    for next in known_types().map(Type::without_modifier) {
+        if get_category(next) != get_category(common) {
+            let message = format!("{construct} types {common} and {next} cannot be matched");
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
+        let is_wider = is_implicit_cast(common, next) && !is_implicit_cast(next, common);
+        if is_wider && !is_preferred(common) {
+            common = next;
+        }
+    }
+    if let Some(other) = known_types().find(|other| !is_implicit_cast(*other, common)) {
+        let message = format!("{construct} could not convert type {other} to {common}");
+        return Err(SqlError::new(SqlState::CANNOT_COERCE, message));
+    }
+    Ok(match common {
+        Type::LegacyNumeric => Type::NUMERIC,
+        _ => common,
+    })
+}
+
+/// Records whether a conversion at plan time needed anything from a session.
+#[derive(Default)]
+struct PlanEnvironment {
+    is_used: Cell<bool>,
+}
+
+impl Environment for PlanEnvironment {
+    fn get_unix_time_micros(&self) -> i64 {
+        self.is_used.set(true);
+        0
+    }
+
+    fn get_time_zone(&self) -> TimeZone {
+        self.is_used.set(true);
+        TimeZone::UTC
+    }
+
+    fn fill_random(&self, _: &mut [u8]) {
+        self.is_used.set(true);
+    }
+}
+
+/// Casts a constant. Returns `None` if the result depends on the session.
+pub fn convert_constant(
+    value: &Value<'_>,
+    source: Type,
+    target: Type,
+    context: CastContext,
+) -> Result<Option<Value<'static>>, SqlError> {
+    let environment = PlanEnvironment::default();
+    let is_explicit = context == CastContext::Explicit;
+    let result = cast_value(value, source, target, is_explicit, &environment);
+    (!environment.is_used.get()).then_some(result).transpose()
+}
+
+/// Like [`convert_constant`], for a string literal.
+pub fn convert_literal(
+    text: &str,
+    target: Type,
+    context: CastContext,
+) -> Result<Option<Value<'static>>, SqlError> {
+    convert_constant(&text.into(), Type::Text, target, context)
+}
+
+pub fn parse_number_literal(text: &str) -> Result<(Type, Value<'static>), SqlError> {
+    Ok(match text.parse::<i64>() {
+        Ok(integer) if i32::try_from(integer).is_ok() => (Type::Int4, Value::Integer(integer)),
+        Ok(integer) => (Type::Int8, Value::Integer(integer)),
+        Err(_) => (Type::NUMERIC, Decimal::parse(text)?.to_value()?),
+    })
+}

@@ -1,0 +1,165 @@
+//! The operators, functions, aggregates and casts that a statement can use.
+//!
+//! The resolver supplies a name and the arguments' types. It gets a [`Routine`]: the overload that
+//! PostgreSQL would choose, and the SQLite text that computes it on stored forms.
+
+mod casts;
+mod comparisons;
+mod operators;
+mod overloads;
+mod postgres_functions;
+mod refusals;
+mod signature;
+mod sqlite_functions;
+
+use tenure_protocol::SqlError;
+
+pub use self::casts::{
+    CastContext, convert_constant, convert_literal, find_cast, find_common_type,
+    parse_number_literal,
+};
+use self::comparisons::IndexRange;
+use self::operators::OPERATORS;
+use self::overloads::select_overload;
+use self::postgres_functions::POSTGRES_FUNCTIONS;
+use self::refusals::{create_function_error, create_operator_error};
+use self::sqlite_functions::SQLITE_FUNCTIONS;
+use crate::types::Type;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Volatility {
+    Immutable,
+    /// The result depends on the clock or the session's time zone, but is fixed within a statement.
+    Stable,
+    Volatile,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RoutineKind {
+    Scalar,
+    /// Also usable as a window function.
+    Aggregate,
+    Window,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Routine {
+    /// The types to which the caller must cast the arguments. Each such cast is implicit.
+    pub argument_types: Vec<Type>,
+    pub result_type: Type,
+    pub kind: RoutineKind,
+    pub volatility: Volatility,
+    /// `{0}` stands for the first argument, and `{0!}` for the same with its type's collation.
+    template: String,
+    index_range: Option<IndexRange>,
+}
+
+const IDENTITY_TEMPLATE: &str = "{0}";
+
+impl Routine {
+    fn new(argument_types: Vec<Type>, result_type: Type, template: String) -> Self {
+        Self {
+            argument_types,
+            result_type,
+            kind: RoutineKind::Scalar,
+            volatility: Volatility::Immutable,
+            template,
+            index_range: None,
+        }
+    }
+
+    /// Returns whether this is a cast between types with the same stored form.
+    pub fn is_identity(&self) -> bool {
+        self.template == IDENTITY_TEMPLATE
+    }
+
+    /// Returns SQLite's text for a call. Neither `arguments` nor the result need parentheses.
+    pub fn render(&self, arguments: &[impl AsRef<str>]) -> String {
+        let sql = expand_template(&self.template, |placeholder| {
+            let index: usize = (placeholder.trim_end_matches('!').parse())
+                .expect("a resolved template has only numbered placeholders");
+            let argument = arguments[index].as_ref().to_owned();
+            match placeholder.ends_with('!') {
+                true => self.argument_types[index].collate(argument),
+                false => argument,
+            }
+        });
+        match &self.index_range {
+            Some(index_range) => index_range.add_to_comparison(sql, arguments),
+            None => sql,
+        }
+    }
+
+    /// Like [`Self::render`]. `order_by` is empty or starts with ` ORDER BY`. The result is a single
+    /// call, which `FILTER` and `OVER` may follow.
+    pub fn render_aggregate(
+        &self,
+        arguments: &[impl AsRef<str>],
+        is_distinct: bool,
+        order_by: &str,
+    ) -> String {
+        let mut sql = self.render(arguments);
+        sql.insert_str(sql.len() - 1, order_by);
+        match is_distinct {
+            true => sql.replacen('(', "(DISTINCT ", 1),
+            false => sql,
+        }
+    }
+}
+
+/// Replaces each `{placeholder}` in `template`.
+fn expand_template(template: &str, mut expand: impl FnMut(&str) -> String) -> String {
+    let (mut output, mut rest) = (String::new(), template);
+    while let Some((text, tail)) = rest.split_once('{')
+        && let Some((placeholder, tail)) = tail.split_once('}')
+    {
+        output += text;
+        output += &expand(placeholder);
+        rest = tail;
+    }
+    output + rest
+}
+
+/// One operand selects a prefix operator. The third operand of `~~` is LIKE's escape character.
+pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlError> {
+    let routine = match (comparisons::find_sqlite_operator(symbol), operands) {
+        (Some(operator), &[left, right]) => comparisons::resolve_comparison(operator, left, right),
+        _ if symbol.starts_with("!~") => {
+            select_overload(&symbol[1..], OPERATORS, operands)?.map(|routine| Routine {
+                template: format!("(NOT {})", routine.template),
+                ..routine
+            })
+        }
+        _ => select_overload(symbol, OPERATORS, operands)?,
+    };
+    routine.ok_or_else(|| create_operator_error(symbol, operands))
+}
+
+/// `name` is in lower case. `count(*)` has no arguments.
+pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlError> {
+    let routine = match (name, arguments) {
+        ("nullif", &[left, right]) => comparisons::resolve_nullif(left, right)?,
+        ("iif" | "if", [_, _, ..]) => Some(sqlite_functions::resolve_iif(arguments)),
+        // PostgreSQL reads these calls as casts.
+        ("date" | "json" | "jsonb", &[source])
+            if source != Type::Any
+                && let target = Type::from_name(name, &[])?
+                && let Some(cast) = find_cast(source, target, CastContext::Explicit) =>
+        {
+            Some(cast)
+        }
+        _ => match select_overload(name, POSTGRES_FUNCTIONS, arguments)? {
+            None => select_overload(name, SQLITE_FUNCTIONS, arguments)?,
+            found => found,
+        },
+    };
+    routine.ok_or_else(|| create_function_error(name, arguments))
+}
+
+/// Returns a query for the elements of an array. It has no rows if the array is NULL.
+pub fn render_array_elements(array_sql: &str, element: Type) -> String {
+    match element {
+        Type::Bytea => format!("SELECT unhex(value) FROM json_each({array_sql})"),
+        _ => format!("SELECT value FROM json_each({array_sql})"),
+    }
+}

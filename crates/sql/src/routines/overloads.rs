@@ -1,0 +1,118 @@
+//! Chooses among overloads, by the steps in the chapter "Type Conversion" of PostgreSQL's manual.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::Routine;
+use super::casts::{get_category, is_implicit_cast, is_preferred};
+use super::refusals::describe_call;
+use super::signature::{Pattern, Signature};
+use crate::types::Type;
+
+/// Returns `None` if no overload of `name` in `table` accepts `arguments`.
+pub(super) fn select_overload(
+    name: &str,
+    table: &[Signature],
+    arguments: &[Type],
+) -> Result<Option<Routine>, SqlError> {
+    let is_candidate = |signature: &&Signature| {
+        signature.matches_call(name, arguments.len()) && accepts_arguments(signature, arguments)
+    };
+    let mut candidates = Vec::from_iter(table.iter().filter(is_candidate));
+    if candidates.len() > 1 {
+        let is_operator = !name.starts_with(char::is_alphabetic);
+        narrow_candidates(&mut candidates, arguments, is_operator);
+    }
+    match candidates[..] {
+        [] => Ok(None),
+        [signature] => signature.create_routine(name, arguments).map(Some),
+        _ => {
+            let message = format!("{} is not unique", describe_call(name, arguments));
+            Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, message)
+                .with_hint("Add explicit type casts."))
+        }
+    }
+}
+
+fn count_matches(
+    signature: &Signature,
+    arguments: &[Type],
+    is_match: impl Fn(Pattern, Type) -> bool,
+) -> usize {
+    (0..arguments.len())
+        .filter(|index| is_match(signature.get_parameter(*index), arguments[*index]))
+        .count()
+}
+
+fn accepts_arguments(signature: &Signature, arguments: &[Type]) -> bool {
+    let count = |is_match: fn(Pattern, Type) -> bool| count_matches(signature, arguments, is_match);
+    let mismatch_count = count(|pattern, argument| match pattern {
+        Pattern::Exact(parameter) => !is_implicit_cast(argument, parameter),
+        Pattern::CastToText => matches!(argument, Type::Array(_)),
+        _ => false,
+    });
+    mismatch_count == 0
+        && (count(|pattern, _| pattern == Pattern::Dynamic) == 0 || count(is_dynamic_match) > 0)
+}
+
+fn is_dynamic_match(pattern: Pattern, argument: Type) -> bool {
+    pattern == Pattern::Dynamic && argument == Type::Any
+}
+
+fn is_exact_match(pattern: Pattern, argument: Type) -> bool {
+    match argument {
+        Type::LegacyNumeric => matches!(pattern, Pattern::Exact(Type::NUMERIC)),
+        _ => pattern == Pattern::Exact(argument.without_modifier()),
+    }
+}
+
+fn keep_best<Score: Ord>(candidates: &mut Vec<&Signature>, score: impl Fn(&Signature) -> Score) {
+    let best_score = candidates.iter().map(|signature| score(signature)).max();
+    candidates.retain(|signature| Some(score(signature)) == best_score);
+}
+
+fn narrow_candidates(candidates: &mut Vec<&Signature>, arguments: &[Type], is_operator: bool) {
+    let mut keep_most = |types: &[Type], is_match: fn(Pattern, Type) -> bool| {
+        keep_best(candidates, |signature| {
+            count_matches(signature, types, is_match)
+        });
+    };
+    keep_most(arguments, |pattern, argument| {
+        is_dynamic_match(pattern, argument)
+            || argument == Type::LegacyNumeric && pattern == Pattern::Exact(argument)
+    });
+    if let (true, &[Type::Unknown, known] | &[known, Type::Unknown]) = (is_operator, arguments) {
+        keep_best(candidates, |signature| {
+            count_matches(signature, &[known, known], is_exact_match) == 2
+        });
+    }
+    keep_best(candidates, |signature| {
+        let is_preferred_match = |pattern, argument| {
+            is_exact_match(pattern, argument)
+                || matches!(pattern, Pattern::Exact(parameter)
+                    if is_preferred(parameter) && get_category(parameter) == get_category(argument))
+        };
+        (
+            count_matches(signature, arguments, is_exact_match),
+            count_matches(signature, arguments, is_preferred_match),
+        )
+    });
+    for (index, argument) in arguments.iter().enumerate() {
+        if matches!(argument, Type::Unknown | Type::Any) {
+            narrow_by_category(candidates, index);
+        }
+    }
+}
+
+/// An argument without a type takes a string type if some overload offers one, or else the one
+/// category that all offer. Within the category it takes the preferred type.
+fn narrow_by_category(candidates: &mut Vec<&Signature>, index: usize) {
+    let get_type = |signature: &Signature| match signature.get_parameter(index) {
+        Pattern::Exact(parameter) => parameter,
+        _ => Type::Any,
+    };
+    keep_best(candidates, |signature| get_type(signature).is_string());
+    let category = get_category(get_type(candidates[0]));
+    if (candidates.iter()).all(|signature| get_category(get_type(signature)) == category) {
+        keep_best(candidates, |signature| is_preferred(get_type(signature)));
+    }
+}

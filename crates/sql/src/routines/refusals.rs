@@ -1,0 +1,89 @@
+//! The errors for operators and functions that do not resolve, with the alternative where one exists.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use crate::errors::{abbreviate_text, create_unsupported_error, matches_pattern};
+use crate::types::Type;
+
+pub(super) const DATE_HINT: &str = "Use datetime(t, '+1 day') or unixepoch(a) - unixepoch(b).";
+
+/// PostgreSQL's functions that Tenure lacks. A name may contain the wildcard `*`.
+#[rustfmt::skip]
+const FUNCTION_HINTS: &[(&str, &str)] = &[
+    ("nextval", "Declare the column as serial PRIMARY KEY and omit it from INSERT."),
+    ("currval lastval", "Use RETURNING or last_insert_rowid()."),
+    ("setval pg_get_serial_sequence", "Update the table's row in sqlite_sequence."),
+    ("generate_series", "Call generate_series in FROM."),
+    ("json*_object_agg", "Use json_group_object."),
+    ("array_agg json*_agg", "Use json_group_array."),
+    ("json*_build_object row_to_json", "Use json_object."),
+    ("json*_build_array", "Use json_array."),
+    ("to_json*", "Use json_quote."),
+    ("json*_typeof", "Use json_type."),
+    ("json*_array_elements* unnest", "Use json_each."),
+    ("json*_extract_path*", "Use -> and ->>."),
+    ("array_* cardinality string_to_array", "Use JSON arrays and SQLite's JSON functions."),
+    ("to_char", "Use strftime or printf."),
+    ("date_trunc", "Use strftime, or datetime with a modifier such as 'start of day'."),
+    ("to_timestamp", "Use datetime(seconds, 'unixepoch')."),
+    ("clock_timestamp", "Use statement_timestamp()."),
+    ("current_time", "Use localtime."),
+    ("age make_interval", DATE_HINT),
+    ("lpad rpad", "Use printf, as in printf('%05d', n)."),
+    ("like", "Use the LIKE operator."),
+    ("regexp_*", "Use the ~ operator, replace or split_part."),
+    ("encode decode", "Use hex or unhex."),
+    ("set_config", "Use SET."),
+    ("current_setting", "Use SHOW."),
+    ("pg_*advisory_*", "Start the transaction with BEGIN IMMEDIATE to take the write lock."),
+];
+
+/// Returns `function name(type, ...)` or `operator type symbol type`.
+pub(super) fn describe_call(name: &str, arguments: &[Type]) -> String {
+    let format_type = |argument: &Type| argument.without_modifier().to_string();
+    let mut words = Vec::from_iter(arguments.iter().take(10).map(format_type));
+    let name = abbreviate_text(name);
+    if name.contains(char::is_lowercase) || arguments.is_empty() {
+        return format!("function {name}({})", words.join(", "));
+    }
+    words.insert(usize::from(arguments.len() > 1), name.into_owned());
+    format!("operator {}", words.join(" "))
+}
+
+pub(super) fn create_function_error(name: &str, arguments: &[Type]) -> SqlError {
+    let call = describe_call(name, arguments);
+    let has_name = |names: &str| names.split(' ').any(|known| matches_pattern(known, name));
+    match FUNCTION_HINTS.iter().find(|(names, _)| has_name(names)) {
+        Some((_, hint)) => create_unsupported_error(&call, hint),
+        None => create_undefined_error(&call),
+    }
+}
+
+pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError {
+    let call = describe_call(symbol, operands);
+    let has_operand = |is_match: fn(Type) -> bool| operands.iter().copied().any(is_match);
+    let hint = match symbol {
+        _ if has_operand(|operand| matches!(operand, Type::Array(_))) => {
+            "Use = ANY(...), or JSON arrays with json_each."
+        }
+        "+" | "-" | "*" | "/" if has_operand(Type::is_temporal) => DATE_HINT,
+        "-" | "#-" if operands.first() == Some(&Type::Jsonb) => "Use json_remove.",
+        "#>" | "#>>" | "@>" | "<@" | "?" | "?|" | "?&" | "@?" | "@@" => {
+            "Use ->, ->>, json_extract, json_type or json_each."
+        }
+        "#" => "Use (a | b) - (a & b).",
+        "@" => "Use abs.",
+        "^@" => "Use starts_with.",
+        "|/" | "||/" => "Use sqrt or power.",
+        _ => return create_undefined_error(&call),
+    };
+    create_unsupported_error(&call, hint)
+}
+
+fn create_undefined_error(call: &str) -> SqlError {
+    SqlError::new(
+        SqlState::UNDEFINED_FUNCTION,
+        format!("{call} does not exist"),
+    )
+    .with_hint("Add explicit type casts. docs/sql.md lists the functions and operators.")
+}
