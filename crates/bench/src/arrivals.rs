@@ -10,6 +10,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 
+use crate::Workload;
 use crate::load::Shared;
 use crate::session::Recording;
 
@@ -22,6 +23,10 @@ pub fn schedule_arrivals(shared: &Shared, rate: u32) -> Recording {
     let mut random = SmallRng::seed_from_u64(shared.options.seed);
     let databases = Zipf::new(shared.databases.len() as f64, shared.options.zipf_exponent)
         .expect("the options are validated");
+    let rate = match shared.options.workload {
+        Workload::Application => 2.0 * f64::from(rate),
+        _ => f64::from(rate),
+    };
     let mut recording = Recording::default();
     let mut arrival_ns = shared.get_time_ns();
     while !shared.is_stopping.load(Relaxed) {
@@ -34,7 +39,7 @@ pub fn schedule_arrivals(shared: &Shared, rate: u32) -> Recording {
         if database.arrival_sender.try_send(arrival_ns).is_err() {
             recording.record_unsent_arrival(arrival_ns, now_ns);
         }
-        arrival_ns += (random.sample::<f64, _>(Exp1) * 1e9 / f64::from(rate)).round() as u64;
+        arrival_ns += (random.sample::<f64, _>(Exp1) * 1e9 / rate).round() as u64;
     }
     recording
 }

@@ -1,5 +1,6 @@
 //! One SQL session, with named, unnamed or literal statements.
 
+use std::collections::HashMap;
 use std::time::Duration;
 
 use tokio::task::JoinSet;
@@ -21,7 +22,7 @@ pub struct Connection {
     /// The one task that owns the socket. A `JoinSet` aborts it on drop, even in mid-request.
     driver: JoinSet<Result<(), tokio_postgres::Error>>,
     statements: Statements,
-    prepared: Vec<(&'static str, Statement)>,
+    prepared: HashMap<String, Statement>,
 }
 
 impl Connection {
@@ -31,7 +32,7 @@ impl Connection {
             client,
             driver: JoinSet::from_iter([driver]),
             statements,
-            prepared: Vec::new(),
+            prepared: HashMap::new(),
         })
     }
 
@@ -43,7 +44,7 @@ impl Connection {
     /// The caller sets the timeout, once for a whole transaction.
     pub async fn query_rows(
         &mut self,
-        sql: &'static str,
+        sql: &str,
         parameters: &[Parameter<'_>],
     ) -> Result<Vec<Row>, Failure> {
         let prepared = match self.statements {
@@ -54,16 +55,16 @@ impl Connection {
                 return Ok(self.client.query_typed(&sql, &[]).await?);
             }
         };
-        let index = match prepared.iter().position(|(text, _)| *text == sql) {
-            Some(index) => index,
+        let statement = match prepared.get(sql) {
+            Some(statement) => statement,
+            // Like most drivers, leave the parameter types to the server.
             None => {
-                // Like most drivers, leave the parameter types to the server.
-                prepared.push((sql, self.client.prepare(sql).await?));
-                prepared.len() - 1
+                let statement = self.client.prepare(sql).await?;
+                prepared.entry(sql.to_owned()).or_insert(statement)
             }
         };
         let values: Vec<_> = parameters.iter().map(|(value, _)| *value).collect();
-        Ok(self.client.query(&prepared[index].1, &values).await?)
+        Ok(self.client.query(statement, &values).await?)
     }
 
     /// Waits until the server closes the idle connection, and returns why.

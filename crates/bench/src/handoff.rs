@@ -14,7 +14,7 @@ use serde_json::{Value, json};
 use tenure_protocol::Size;
 use tokio::time::{Instant, sleep};
 
-use crate::{AdminClient, Error, Load, Percentiles, Waits};
+use crate::{AdminClient, Error, Load, LoadResult, Percentiles, Waits};
 
 const PERIOD_AFTER_SWITCH: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -47,12 +47,18 @@ pub struct HandoffReport {
     /// Over the windows of all handoffs, completed or not.
     pub longest_wait: Option<Percentiles>,
     pub control_longest_wait: Option<Percentiles>,
+    /// The same two for the probes of the `application` workload.
+    pub probe_longest_wait: Option<Percentiles>,
+    pub probe_control_longest_wait: Option<Percentiles>,
+    /// The share of the whole run's writing transactions that got `40001` or `40P01`.
+    pub abort_fraction: f64,
     /// From the request until the admin API showed `completed`.
     pub completion_time: Option<Percentiles>,
     /// The server's own `freeze_ms`.
     pub freeze_time: Option<Percentiles>,
     /// The longest wait of each handoff, in order.
     pub longest_waits_ms: Vec<f64>,
+    pub probe_longest_waits_ms: Vec<f64>,
     /// The last status of the first handoff that did not complete.
     pub first_incomplete: Option<Value>,
 }
@@ -165,7 +171,29 @@ fn is_completed(status: &Value) -> bool {
     status["state"] == "completed"
 }
 
-pub fn create_report(measurements: &[HandoffMeasurement], waits: &Waits) -> HandoffReport {
+/// Returns the longest wait in each window with a handoff, and in each without one.
+fn list_longest_waits(measurements: &[HandoffMeasurement], waits: &Waits) -> [Vec<Duration>; 2] {
+    let measurements = measurements.iter().filter(|_| !waits.is_empty());
+    let find_longest = |window: &Range<u64>| waits.get_longest_during(window.clone());
+    let windows = measurements
+        .clone()
+        .map(|measurement| &measurement.window_ns);
+    let control_windows = measurements.flat_map(|measurement| &measurement.control_window_ns);
+    [
+        windows.map(find_longest).collect(),
+        control_windows.map(find_longest).collect(),
+    ]
+}
+
+fn compute_abort_fraction(result: &LoadResult) -> f64 {
+    let abort_count: u64 = ["40001", "40P01"]
+        .iter()
+        .filter_map(|state| result.error_counts.get(*state))
+        .sum();
+    abort_count as f64 / (abort_count + result.commit_count).max(1) as f64
+}
+
+pub fn create_report(measurements: &[HandoffMeasurement], result: &LoadResult) -> HandoffReport {
     let mut state_counts = BTreeMap::new();
     for measurement in measurements {
         let state = measurement.status["state"].as_str().unwrap_or("unknown");
@@ -174,13 +202,10 @@ pub fn create_report(measurements: &[HandoffMeasurement], waits: &Waits) -> Hand
     let (completed, incomplete): (Vec<_>, Vec<_>) = measurements
         .iter()
         .partition(|measurement| is_completed(&measurement.status));
-    let longest_waits: Vec<_> = measurements
-        .iter()
-        .map(|measurement| waits.get_longest_during(measurement.window_ns.clone()))
-        .collect();
-    let control_windows = measurements
-        .iter()
-        .filter_map(|measurement| measurement.control_window_ns.clone());
+    let [longest_waits, control_waits] = list_longest_waits(measurements, &result.waits);
+    let [probe_waits, probe_control_waits] = list_longest_waits(measurements, &result.probe_waits);
+    let convert_to_ms =
+        |waits: &[Duration]| (waits.iter().map(|wait| wait.as_micros() as f64 / 1e3)).collect();
     let get_freeze_time = |measurement: &&HandoffMeasurement| {
         Duration::try_from_secs_f64(measurement.status["freeze_ms"].as_f64()? / 1e3).ok()
     };
@@ -188,14 +213,13 @@ pub fn create_report(measurements: &[HandoffMeasurement], waits: &Waits) -> Hand
         handoff_count: measurements.len(),
         completed_fraction: completed.len() as f64 / measurements.len() as f64,
         state_counts,
-        longest_waits_ms: longest_waits
-            .iter()
-            .map(|wait| wait.as_micros() as f64 / 1e3)
-            .collect(),
+        longest_waits_ms: convert_to_ms(&longest_waits),
+        probe_longest_waits_ms: convert_to_ms(&probe_waits),
         longest_wait: Percentiles::from_samples(longest_waits),
-        control_longest_wait: Percentiles::from_samples(
-            control_windows.map(|window| waits.get_longest_during(window)),
-        ),
+        control_longest_wait: Percentiles::from_samples(control_waits),
+        probe_longest_wait: Percentiles::from_samples(probe_waits),
+        probe_control_longest_wait: Percentiles::from_samples(probe_control_waits),
+        abort_fraction: compute_abort_fraction(result),
         completion_time: Percentiles::from_samples(
             completed
                 .iter()

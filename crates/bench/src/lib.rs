@@ -22,10 +22,12 @@
 //! ```
 
 mod admin;
+mod application;
 mod arrivals;
 pub mod commit;
 mod connection;
 pub mod cpu;
+mod delay;
 mod error;
 mod failovers;
 pub mod faults;

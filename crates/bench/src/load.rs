@@ -11,12 +11,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tenure_checker::{History, Outcome, Transaction, Verdict, ViolationKind};
 use tokio::sync::mpsc;
 
+use crate::application::THINK_TIME;
 use crate::connection::{self, Connection, REQUEST_TIMEOUT};
+use crate::delay::Delay;
 use crate::error::Failure;
 use crate::session::{ClientError, Recording, Session};
 use crate::tables::Table;
 use crate::workload::Generator;
-use crate::{Database, Error, LoadOptions, Rate, Statements, Target, Waits, arrivals};
+use crate::{Database, Error, LoadOptions, Rate, Statements, Target, Waits, Workload, arrivals};
 
 /// Arrivals that may wait for a session, over all databases. Further ones count as `not_sent`.
 const MAX_QUEUED_ARRIVALS: usize = 1 << 20;
@@ -36,6 +38,8 @@ pub(crate) struct Shared {
     pub databases: Vec<DatabaseLoad>,
     pub is_stopping: AtomicBool,
     pub commit_count: AtomicU64,
+    /// Present if the client pauses between statements. Each statement is then timed by itself.
+    pub think_time: Option<Delay>,
     epoch: Instant,
 }
 
@@ -50,7 +54,11 @@ impl Shared {
             .try_collect()
             .await?;
         let (is_stopping, commit_count) = Default::default();
+        let is_application = options.workload == Workload::Application;
         Ok(Arc::new(Self {
+            think_time: is_application
+                .then(|| Delay::start(THINK_TIME))
+                .transpose()?,
             options,
             databases,
             is_stopping,
@@ -72,9 +80,13 @@ impl Shared {
     /// stopped.
     pub async fn wait_for_arrival(&self, database: &DatabaseLoad) -> Option<u64> {
         match self.options.rate {
-            Rate::Peak => (!self.is_stopping.load(Relaxed)).then(|| self.get_time_ns()),
+            Rate::Peak => self.get_closed_loop_arrival(),
             Rate::PerSecond(_) => database.arrival_receiver.recv().await.ok(),
         }
+    }
+
+    pub fn get_closed_loop_arrival(&self) -> Option<u64> {
+        (!self.is_stopping.load(Relaxed)).then(|| self.get_time_ns())
     }
 
     /// Sessions finish the queued arrivals first, so a backlog still shows in the waits.
@@ -95,7 +107,11 @@ pub struct Load {
 pub struct LoadResult {
     pub history: History,
     pub verdict: Verdict,
+    pub commit_count: u64,
+    /// Of each transaction, or under [`Workload::Application`] of each statement.
     pub waits: Waits,
+    /// Those of `waits` whose transaction used only a private row.
+    pub probe_waits: Waits,
     /// By SQLSTATE, or `connection_failed`, `timeout`, `not_sent` or `wrong_answer`.
     pub error_counts: BTreeMap<String, u64>,
     /// One message for each key of `error_counts` that has any.
@@ -114,7 +130,8 @@ impl Load {
             session_threads: Vec::new(),
         };
 
-        let (ready_sender, mut ready_receiver) = mpsc::channel(shared.options.session_count);
+        let session_count = shared.options.get_total_session_count();
+        let (ready_sender, mut ready_receiver) = mpsc::channel(session_count);
         for thread_index in 0..shared.options.thread_count.get() {
             let (shared, ready_sender) = (shared.clone(), ready_sender.clone());
             let runtime = tokio::runtime::Builder::new_current_thread()
@@ -124,7 +141,7 @@ impl Load {
             load.session_threads
                 .push(thread::Builder::new().name("sessions".into()).spawn(run)?);
         }
-        for _ in 0..shared.options.session_count {
+        for _ in 0..session_count {
             ready_receiver
                 .recv()
                 .await
@@ -151,7 +168,7 @@ impl Load {
     }
 
     pub(crate) fn get_table(&self) -> Table {
-        Table::from_workload(self.shared.options.workload)
+        Table::from_options(&self.shared.options)
     }
 
     /// Reads the clock of the history and the waits.
@@ -197,7 +214,8 @@ impl Load {
             }
             result => Some(result?),
         };
-        Ok(run_blocking(|| check_recording(recording, final_read)).await)
+        let commit_count = shared.commit_count.load(Relaxed);
+        Ok(run_blocking(move || check_recording(recording, final_read, commit_count)).await)
     }
 
     fn join_threads(mut self) -> Recording {
@@ -237,7 +255,7 @@ async fn prepare_database(
     options: &LoadOptions,
 ) -> Result<DatabaseLoad, Error> {
     let database = target.create_database(name, options).await?;
-    let table = Table::from_workload(options.workload);
+    let table = Table::from_options(options);
     let load_table = async {
         let open = |config| Connection::open(config, Statements::Unnamed);
         let connection = connection::retry_on_endpoints(&database, 0, open).await?;
@@ -297,11 +315,9 @@ async fn run_sessions(
         }
     };
     // Contiguous shares, because a stride could put all sessions of the busiest database on one thread.
-    let share_length = shared
-        .options
-        .session_count
-        .div_ceil(shared.options.thread_count.get());
-    let indexes = (thread_index * share_length..shared.options.session_count).take(share_length);
+    let session_count = shared.options.get_total_session_count();
+    let share_length = session_count.div_ceil(shared.options.thread_count.get());
+    let indexes = (thread_index * share_length..session_count).take(share_length);
     let recordings: Vec<_> = indexes
         .map(run_session)
         .collect::<FuturesUnordered<_>>()
@@ -315,7 +331,7 @@ async fn run_sessions(
 }
 
 async fn read_final_state(shared: &Shared) -> Result<Transaction, Error> {
-    let table = Table::from_workload(shared.options.workload);
+    let table = Table::from_options(&shared.options);
     let row_count = table.get_loaded_row_count(&shared.options);
     let read_database = |index: usize| async move {
         let database = &shared.databases[index].database;
@@ -340,7 +356,7 @@ async fn read_final_state(shared: &Shared) -> Result<Transaction, Error> {
         .map(read_database)
         .buffered(SETUP_CONCURRENCY);
     let operations = reads.try_concat().await?;
-    let session = shared.options.session_count as u32;
+    let session = shared.options.get_total_session_count() as u32;
     Ok(Transaction {
         session,
         invoke_ns,
@@ -350,10 +366,15 @@ async fn read_final_state(shared: &Shared) -> Result<Transaction, Error> {
     })
 }
 
-fn check_recording(recording: Recording, final_read: Option<Transaction>) -> LoadResult {
+fn check_recording(
+    recording: Recording,
+    final_read: Option<Transaction>,
+    commit_count: u64,
+) -> LoadResult {
     let Recording {
         mut transactions,
         waits,
+        probe_waits,
         error_counts,
         error_examples,
         mut errors,
@@ -372,7 +393,9 @@ fn check_recording(recording: Recording, final_read: Option<Transaction>) -> Loa
     LoadResult {
         history,
         verdict,
+        commit_count,
         waits: Waits::new(waits),
+        probe_waits: Waits::new(probe_waits),
         error_counts,
         error_examples,
         errors,

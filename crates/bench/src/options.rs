@@ -8,10 +8,13 @@ use serde::Serialize;
 use tenure_protocol::Size;
 
 use crate::Error;
+use crate::application::READER_SESSION_COUNT;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
 #[serde(rename_all = "kebab-case")]
 pub enum Workload {
+    /// Many tables; reads, autocommit writes and transactions, of which a few stay open for seconds
+    Application,
     /// Autocommit: half UPDATE by key, half INSERT
     Writes,
     /// BEGIN, UPDATE, SELECT, INSERT, COMMIT, with a round trip for each
@@ -65,7 +68,7 @@ pub struct LoadOptions {
     /// Which statements of the extended protocol to use
     #[arg(long, value_enum, default_value = "unnamed")]
     pub statements: Statements,
-    /// Poisson arrivals per second over all databases, or `peak` for a closed loop
+    /// Poisson arrivals per second over all databases, or `peak` for a closed loop; `application` adds as many reads
     #[arg(long, default_value = "3000")]
     pub rate: Rate,
     /// Sessions in all, spread evenly over databases and gateways
@@ -77,6 +80,9 @@ pub struct LoadOptions {
     /// Rows loaded into each database [default: 100000], or its active lists [default: 100]
     #[arg(long = "keys", value_name = "N")]
     pub key_count: Option<u32>,
+    /// Tables of the `application` workload, which share the rows
+    #[arg(long = "tables", value_name = "N", default_value = "200")]
+    pub table_count: NonZeroU32,
     /// Give the loaded table a secondary index, which every write changes
     #[arg(long = "indexed")]
     pub is_indexed: bool,
@@ -113,6 +119,14 @@ impl LoadOptions {
             100_000
         };
         self.key_count.map_or(default, u64::from)
+    }
+
+    /// Includes the sessions that only run long reads, which follow the others.
+    pub(crate) fn get_total_session_count(&self) -> usize {
+        match self.workload {
+            Workload::Application => self.session_count + READER_SESSION_COUNT,
+            _ => self.session_count,
+        }
     }
 
     pub(crate) fn validate_values(&self) -> Result<(), Error> {

@@ -191,6 +191,7 @@ impl Blockers {
 async fn count_changes(reader: &mut Connection, table: Table) -> Result<i64, Failure> {
     let sql = match table {
         Table::Item => "SELECT coalesce(sum(version + 1), 0) AS total FROM item",
+        Table::Tree { .. } => "SELECT coalesce(sum(version + 1), 0) AS total FROM item_0",
         Table::List => "SELECT coalesce(sum(length(elements)), 0) AS total FROM list",
     };
     let rows = tokio::time::timeout(REQUEST_TIMEOUT, reader.query_rows(sql, &[])).await??;

@@ -10,10 +10,12 @@ use rand::rngs::SmallRng;
 use tenure_checker::{Outcome, Transaction};
 use tokio::time::{sleep, timeout};
 
+use crate::application::THINK_TIME;
 use crate::connection::{self, Connection, RECONNECT_INTERVAL, REQUEST_TIMEOUT};
 use crate::error::Failure;
 use crate::load::{DatabaseLoad, Shared};
-use crate::{Wait, workload};
+use crate::workload::{Script, Step};
+use crate::{Wait, Workload};
 
 /// An error that a session got, from a request, a reconnect or the end of its idle connection.
 #[derive(Clone, Debug)]
@@ -30,6 +32,7 @@ pub struct ClientError {
 pub struct Recording {
     pub transactions: Vec<Transaction>,
     pub waits: Vec<Wait>,
+    pub probe_waits: Vec<Wait>,
     pub error_counts: BTreeMap<String, u64>,
     pub error_examples: BTreeMap<String, String>,
     pub errors: Vec<ClientError>,
@@ -40,6 +43,7 @@ impl Recording {
     pub fn merge_recording(&mut self, other: Self) {
         self.transactions.extend(other.transactions);
         self.waits.extend(other.waits);
+        self.probe_waits.extend(other.probe_waits);
         self.error_examples.extend(other.error_examples);
         self.errors.extend(other.errors);
         self.wrong_answers.extend(other.wrong_answers);
@@ -118,7 +122,7 @@ impl<'a> Session<'a> {
                     failure.inspect(|failure| self.record_failure(failure));
                     false
                 }
-                arrival = self.shared.wait_for_arrival(self.get_database()) => {
+                arrival = self.wait_for_arrival() => {
                     let Some(scheduled_ns) = arrival else { break };
                     self.run_transaction(&mut connection, scheduled_ns).await
                 }
@@ -133,6 +137,17 @@ impl<'a> Session<'a> {
         }
         connection.close_session().await;
         self.recording
+    }
+
+    fn is_long_reader(&self) -> bool {
+        self.index >= self.shared.options.session_count
+    }
+
+    async fn wait_for_arrival(&self) -> Option<u64> {
+        match self.is_long_reader() {
+            true => self.shared.get_closed_loop_arrival(),
+            false => self.shared.wait_for_arrival(self.get_database()).await,
+        }
     }
 
     fn record_failure(&mut self, failure: &Failure) {
@@ -156,30 +171,66 @@ impl<'a> Session<'a> {
         None
     }
 
+    /// `due_ns` is `None` if the session has slept instead of sending a statement.
+    fn record_wait(
+        &mut self,
+        script: &Script,
+        due_ns: Option<u64>,
+        complete_ns: u64,
+        is_committed: bool,
+    ) {
+        let wait = due_ns.map(|scheduled_ns| Wait {
+            scheduled_ns,
+            complete_ns,
+            is_committed,
+        });
+        self.recording.waits.extend(wait);
+        (self.recording.probe_waits).extend(wait.filter(|_| script.is_probe));
+    }
+
+    /// If the workload has a think time, ends the last statement's wait and starts the next one's.
+    async fn wait_for_next_statement(&mut self, script: &Script, due_ns: &mut Option<u64>) {
+        if let Some(think_time) = &self.shared.think_time {
+            let (complete_ns, expiry) = (self.shared.get_time_ns(), think_time.wait_for_delay());
+            let last_due_ns = due_ns.replace(complete_ns + THINK_TIME.as_nanos() as u64);
+            self.record_wait(script, last_due_ns, complete_ns, true);
+            expiry.await;
+        }
+    }
+
     /// Returns whether `connection` is still usable.
     async fn run_transaction(&mut self, connection: &mut Connection, scheduled_ns: u64) -> bool {
-        let steps = self
-            .get_database()
-            .generator
-            .generate_steps(&mut self.random);
+        let generator = &self.get_database().generator;
+        let script = match self.is_long_reader() {
+            true => generator.generate_reader_script(&mut self.random),
+            false => generator.generate_script(&mut self.random, self.index),
+        };
         let invoke_ns = self.shared.get_time_ns();
         if u128::from(invoke_ns - scheduled_ns) > REQUEST_TIMEOUT.as_nanos() {
             self.recording
                 .record_unsent_arrival(scheduled_ns, invoke_ns);
             return true;
         }
-        let mut operations = Vec::with_capacity(steps.len());
-        let is_autocommit = steps.len() == 1;
-        let mut may_commit = is_autocommit;
+        let mut operations = Vec::with_capacity(script.steps.len());
+        let (mut may_commit, mut due_ns) = (script.is_autocommit, Some(scheduled_ns));
         let execute = async {
-            if !is_autocommit {
+            if !script.is_autocommit {
                 connection.execute_script("BEGIN").await?;
             }
-            for step in steps {
-                workload::execute_step(connection, self.database_index, step, &mut operations)
+            for &step in &script.steps {
+                if self.is_long_reader() && self.shared.is_stopping.load(Relaxed) {
+                    break;
+                } else if !script.is_autocommit {
+                    self.wait_for_next_statement(&script, &mut due_ns).await;
+                }
+                (generator.execute_step(connection, self.database_index, step, &mut operations))
                     .await?;
+                if let Step::Sleep(_) = step {
+                    due_ns = None;
+                }
             }
-            if !is_autocommit {
+            if !script.is_autocommit {
+                self.wait_for_next_statement(&script, &mut due_ns).await;
                 may_commit = true;
                 connection.execute_script("COMMIT").await?;
             }
@@ -202,14 +253,14 @@ impl<'a> Session<'a> {
             outcome,
             operations,
         });
-        self.recording.waits.push(Wait {
-            scheduled_ns,
-            complete_ns,
-            is_committed: result.is_ok(),
-        });
+        self.record_wait(&script, due_ns, complete_ns, result.is_ok());
 
         let Err(failure) = result else {
-            self.shared.commit_count.fetch_add(1, Relaxed);
+            let is_counted =
+                self.shared.options.workload != Workload::Application || script.has_write();
+            self.shared
+                .commit_count
+                .fetch_add(is_counted.into(), Relaxed);
             return true;
         };
         self.record_failure(&failure);

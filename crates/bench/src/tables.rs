@@ -1,4 +1,4 @@
-//! The two tables, and how their rows map to the checker's lists.
+//! The tables, and how their rows map to the checker's lists.
 //!
 //! A `list` row holds its values as text. An `item` row is a list too: `version` is its length and
 //! `payload` encodes its last value, so an `UPDATE` that returns the version is an append of known
@@ -13,7 +13,7 @@ use tokio_postgres::types::{FromSql, Type};
 
 use crate::connection::{Connection, REQUEST_TIMEOUT};
 use crate::error::Failure;
-use crate::{LoadOptions, Workload};
+use crate::{LoadOptions, Workload, application};
 
 const LOAD_BATCH_ROWS: usize = 1000;
 /// A checker key is the database's index times this, plus the row's id: both show in decimal.
@@ -27,6 +27,11 @@ const PAYLOAD_INVERSE: u64 = 0xf1de_83e1_9937_733d;
 pub enum Table {
     Item,
     List,
+    /// That many tables like `item`, in a binary tree of foreign keys. Row `id` is in table
+    /// `(id - 1) % table_count`.
+    Tree {
+        table_count: u64,
+    },
 }
 
 pub fn get_key(database_index: usize, id: u64) -> Key {
@@ -56,19 +61,93 @@ pub fn get_unsigned_column(row: &Row, name: &str) -> Result<u64, Failure> {
 }
 
 impl Table {
-    pub fn from_workload(workload: Workload) -> Self {
-        if workload == Workload::ListAppend {
-            Self::List
-        } else {
-            Self::Item
+    pub fn from_options(options: &LoadOptions) -> Self {
+        match options.workload {
+            Workload::Application => Self::Tree {
+                table_count: options.table_count.get().into(),
+            },
+            Workload::ListAppend => Self::List,
+            Workload::Writes | Workload::Transactions | Workload::Reads => Self::Item,
         }
     }
 
     pub fn get_loaded_row_count(self, options: &LoadOptions) -> u64 {
-        if self == Self::Item {
-            options.get_key_count()
-        } else {
-            0
+        match self {
+            Self::Item => options.get_key_count(),
+            Self::List => 0,
+            Self::Tree { .. } => application::count_loaded_rows(options),
+        }
+    }
+
+    fn get_table_count(self) -> u64 {
+        match self {
+            Self::Item | Self::List => 1,
+            Self::Tree { table_count } => table_count,
+        }
+    }
+
+    /// Returns the name of the table that holds the row `id`.
+    pub fn format_name(self, id: u64) -> String {
+        match self {
+            Self::Item => "item".into(),
+            Self::List => "list".into(),
+            Self::Tree { table_count } => format!("item_{}", (id - 1) % table_count),
+        }
+    }
+
+    /// Returns the row that the row `id` refers to: the first one of its table's parent.
+    fn get_parent_id(self, id: u64) -> u64 {
+        (id - 1) % self.get_table_count() / 2 + 1
+    }
+
+    fn get_value_columns(self) -> &'static str {
+        match self {
+            Self::Item | Self::Tree { .. } => "version, payload",
+            Self::List => "elements",
+        }
+    }
+
+    pub fn format_select(self, id: u64) -> String {
+        let (columns, name) = (self.get_value_columns(), self.format_name(id));
+        format!("SELECT {columns} FROM {name} WHERE id = $1")
+    }
+
+    pub fn format_update(self, id: u64) -> String {
+        let name = self.format_name(id);
+        format!(
+            "UPDATE {name} SET version = version + 1, payload = $1 WHERE id = $2 RETURNING version"
+        )
+    }
+
+    pub fn format_insert(self, id: u64) -> String {
+        match self {
+            Self::Item => "INSERT INTO item (payload, id, version) VALUES ($1, $2, 1)".into(),
+            Self::List => "INSERT INTO list (elements, id) VALUES ($1, $2) \
+                 ON CONFLICT (id) DO UPDATE SET elements = list.elements || excluded.elements"
+                .into(),
+            Self::Tree { .. } => {
+                let (name, parent_id) = (self.format_name(id), self.get_parent_id(id));
+                format!(
+                    "INSERT INTO {name} (payload, id, version, parent_id) VALUES ($1, $2, 1, {parent_id})"
+                )
+            }
+        }
+    }
+
+    /// Returns the statements that create the table of the row `id`.
+    fn format_definition(self, id: u64, key_type: &str) -> String {
+        const ITEM_COLUMNS: &str = "version BIGINT NOT NULL, payload TEXT NOT NULL";
+        let name = self.format_name(id);
+        let start = format!("CREATE TABLE {name} (id {key_type} PRIMARY KEY");
+        match self {
+            Self::Item => format!("{start}, {ITEM_COLUMNS})"),
+            Self::List => format!("{start}, elements TEXT NOT NULL)"),
+            Self::Tree { .. } => format!(
+                "{start}, {ITEM_COLUMNS}, parent_id BIGINT NOT NULL REFERENCES {} (id)); \
+                 CREATE INDEX {name}_parent ON {name} (parent_id); \
+                 CREATE INDEX {name}_version ON {name} (version)",
+                self.format_name(self.get_parent_id(id))
+            ),
         }
     }
 
@@ -78,22 +157,24 @@ impl Table {
         key_type: &str,
         row_count: u64,
     ) -> Result<(), Failure> {
-        let (name, columns) = match self {
-            Self::Item => ("item", "version BIGINT NOT NULL, payload TEXT NOT NULL"),
-            Self::List => ("list", "elements TEXT NOT NULL"),
-        };
-        connection
-            .execute_script(&format!(
-                "CREATE TABLE {name} (id {key_type} PRIMARY KEY, {columns})"
-            ))
-            .await?;
-        for first_id in (1..=row_count).step_by(LOAD_BATCH_ROWS) {
-            let mut sql = String::from("INSERT INTO item VALUES ");
-            for id in (first_id..=row_count).take(LOAD_BATCH_ROWS) {
-                write!(sql, "({id}, 0, '{}'),", encode_payload(id))
-                    .expect("a String accepts any text");
+        let table_count = self.get_table_count();
+        for first_id in 1..=table_count {
+            (connection.execute_script(&self.format_definition(first_id, key_type))).await?;
+            let parent = match self {
+                Self::Tree { .. } => format!(", {}", self.get_parent_id(first_id)),
+                Self::Item | Self::List => String::new(),
+            };
+            let mut ids = (first_id..=row_count)
+                .step_by(table_count as usize)
+                .peekable();
+            while ids.peek().is_some() {
+                let mut sql = format!("INSERT INTO {} VALUES ", self.format_name(first_id));
+                for id in ids.by_ref().take(LOAD_BATCH_ROWS) {
+                    write!(sql, "({id}, 0, '{}'{parent}),", encode_payload(id))
+                        .expect("a String accepts any text");
+                }
+                connection.execute_script(sql.trim_end_matches(',')).await?;
             }
-            connection.execute_script(sql.trim_end_matches(',')).await?;
         }
         Ok(())
     }
@@ -138,16 +219,32 @@ impl Table {
         database_index: usize,
         loaded_row_count: u64,
     ) -> Result<Vec<Operation>, Failure> {
-        let sql = match self {
-            Self::Item => {
-                "SELECT id, version, payload FROM item WHERE id > $1 ORDER BY id LIMIT 10000"
-            }
-            Self::List => "SELECT id, elements FROM list WHERE id > $1 ORDER BY id LIMIT 10000",
-        };
         connection
             .execute_script("BEGIN ISOLATION LEVEL SERIALIZABLE")
             .await?;
-        let (mut reads, mut last_id) = (Vec::new(), 0);
+        let mut reads = Vec::new();
+        for first_id in 1..=self.get_table_count() {
+            reads.extend(
+                (self.read_table(&mut connection, database_index, first_id, loaded_row_count))
+                    .await?,
+            );
+        }
+        connection.execute_script("COMMIT").await?;
+        connection.close_session().await;
+        Ok(reads)
+    }
+
+    async fn read_table(
+        self,
+        connection: &mut Connection,
+        database_index: usize,
+        first_id: u64,
+        loaded_row_count: u64,
+    ) -> Result<Vec<Operation>, Failure> {
+        let (columns, name) = (self.get_value_columns(), self.format_name(first_id));
+        let sql =
+            &format!("SELECT id, {columns} FROM {name} WHERE id > $1 ORDER BY id LIMIT 10000");
+        let (mut reads, mut last_id, mut next_id) = (Vec::new(), 0, first_id);
         loop {
             let parameter = last_id as i64;
             let rows = timeout(
@@ -155,8 +252,8 @@ impl Table {
                 connection.query_rows(sql, &[(&parameter, Type::INT8)]),
             )
             .await??;
-            if rows.is_empty() && last_id >= loaded_row_count {
-                break;
+            if rows.is_empty() && next_id > loaded_row_count {
+                return Ok(reads);
             }
             if rows.is_empty() {
                 return Err(Failure::WrongAnswer(format!(
@@ -165,21 +262,18 @@ impl Table {
             }
             for row in &rows {
                 let id = get_unsigned_column(row, "id")?;
-                if id <= last_id || (last_id < loaded_row_count && id != last_id + 1) {
+                if id <= last_id || (next_id <= loaded_row_count && id != next_id) {
                     return Err(Failure::WrongAnswer(format!(
                         "id {id} follows id {last_id}"
                     )));
                 }
-                last_id = id;
+                (last_id, next_id) = (id, id + self.get_table_count());
                 let read = self.parse_row(database_index, id, row)?;
                 if !matches!(read, Operation::Read { length: 0, .. }) {
                     reads.push(read);
                 }
             }
         }
-        connection.execute_script("COMMIT").await?;
-        connection.close_session().await;
-        Ok(reads)
     }
 }
 

@@ -177,7 +177,10 @@ impl Target {
                 execute_on_postgres(config, "create", &name, &format!("CREATE DATABASE {name}"))
                     .await?;
                 // The other workloads are serializable at READ COMMITTED, where PostgreSQL is faster.
-                if options.workload == Workload::ListAppend {
+                if matches!(
+                    options.workload,
+                    Workload::Application | Workload::ListAppend
+                ) {
                     let sql = format!(
                         "ALTER DATABASE {name} SET default_transaction_isolation = serializable"
                     );

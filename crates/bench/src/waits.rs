@@ -15,7 +15,7 @@ pub struct Wait {
 
 impl Wait {
     pub fn get_duration(&self) -> Duration {
-        Duration::from_nanos(self.complete_ns - self.scheduled_ns)
+        Duration::from_nanos(self.complete_ns.saturating_sub(self.scheduled_ns))
     }
 }
 
@@ -35,6 +35,10 @@ impl Waits {
             .max()
             .unwrap_or_default();
         Self { waits, longest }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.waits.is_empty()
     }
 
     pub fn get_longest(&self) -> Duration {

@@ -1,6 +1,7 @@
 //! Chooses the statements of each transaction, runs them, and records what they returned.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use rand::RngExt;
 use rand::rngs::SmallRng;
@@ -9,6 +10,7 @@ use tenure_checker::{Operation, Value};
 use tokio_postgres::Row;
 use tokio_postgres::types::Type;
 
+use crate::application::Application;
 use crate::connection::Connection;
 use crate::error::Failure;
 use crate::tables::{self, Table};
@@ -19,17 +21,44 @@ const APPENDS_PER_LIST: u64 = 32;
 /// A prime above any key count, so that multiplying permutes the ids and hot rows share no page.
 pub const SCATTER_PRIME: u64 = 4_294_967_311;
 
+/// A statement has the id of its row.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {
-    Select { table: Table, id: u64 },
-    Update { id: u64, value: Value },
-    Insert { id: u64, value: Value },
-    Append { id: u64, value: Value },
+    Select(u64),
+    Update(u64),
+    Insert(u64),
+    Append(u64),
+    Sleep(Duration),
+}
+
+/// What one transaction does.
+pub struct Script {
+    pub steps: Vec<Step>,
+    pub is_autocommit: bool,
+    /// It uses only its session's private row, so no lock should delay it.
+    pub is_probe: bool,
+}
+
+impl Script {
+    /// One step runs in autocommit, and several in a transaction.
+    pub fn new(steps: Vec<Step>) -> Self {
+        Self {
+            is_autocommit: steps.len() == 1,
+            steps,
+            is_probe: false,
+        }
+    }
+
+    pub fn has_write(&self) -> bool {
+        (self.steps.iter()).any(|step| !matches!(step, Step::Select(_) | Step::Sleep(_)))
+    }
 }
 
 /// Generates the transactions of one database.
 pub struct Generator {
     workload: Workload,
+    table: Table,
+    application: Application,
     key_count: u64,
     ranks: Zipf<f64>,
     last_value: AtomicU64,
@@ -46,38 +75,33 @@ impl Generator {
         } else {
             0
         };
+        let table = Table::from_options(options);
+        let ranks =
+            Zipf::new(key_count as f64, options.zipf_exponent).expect("the options are validated");
         Self {
             workload: options.workload,
+            table,
+            application: Application::new(options, ranks),
             key_count,
-            ranks: Zipf::new(key_count as f64, options.zipf_exponent)
-                .expect("the options are validated"),
+            ranks,
             // Values start above the ids, which the loaded payloads encode.
-            last_value: AtomicU64::new(key_count),
+            last_value: AtomicU64::new(key_count.max(table.get_loaded_row_count(options))),
             last_inserted_id: AtomicU64::new(key_count),
             append_counts: (0..list_count).map(|_| AtomicU64::new(0)).collect(),
         }
     }
 
-    /// One step runs in autocommit, and several in a transaction.
-    pub fn generate_steps(&self, random: &mut SmallRng) -> Vec<Step> {
+    pub fn generate_script(&self, random: &mut SmallRng, session_index: usize) -> Script {
         let id = 1 + self.choose_slot(random);
-        let select = Step::Select {
-            table: Table::Item,
-            id,
-        };
-        let create_update = || Step::Update {
-            id,
-            value: self.allocate_value(),
-        };
-        let create_insert = || Step::Insert {
-            id: self.last_inserted_id.fetch_add(1, Relaxed) + 1,
-            value: self.allocate_value(),
-        };
-        match self.workload {
-            Workload::Writes if random.random() => vec![create_update()],
+        let create_insert = || Step::Insert(self.last_inserted_id.fetch_add(1, Relaxed) + 1);
+        Script::new(match self.workload {
+            Workload::Application => {
+                return self.application.generate_script(random, session_index);
+            }
+            Workload::Writes if random.random() => vec![Step::Update(id)],
             Workload::Writes => vec![create_insert()],
-            Workload::Transactions => vec![create_update(), select, create_insert()],
-            Workload::Reads => vec![select],
+            Workload::Transactions => vec![Step::Update(id), Step::Select(id), create_insert()],
+            Workload::Reads => vec![Step::Select(id)],
             Workload::ListAppend => {
                 let step_count = if random.random() {
                     1
@@ -88,7 +112,11 @@ impl Generator {
                     .map(|_| self.generate_list_step(random))
                     .collect()
             }
-        }
+        })
+    }
+
+    pub fn generate_reader_script(&self, random: &mut SmallRng) -> Script {
+        self.application.generate_reader_script(random)
     }
 
     fn generate_list_step(&self, random: &mut SmallRng) -> Step {
@@ -96,15 +124,9 @@ impl Generator {
         let append_count = self.append_counts[slot as usize].fetch_add(is_append.into(), Relaxed);
         let id = 1 + slot + self.key_count * (append_count / APPENDS_PER_LIST);
         if is_append {
-            Step::Append {
-                id,
-                value: self.allocate_value(),
-            }
+            Step::Append(id)
         } else {
-            Step::Select {
-                table: Table::List,
-                id,
-            }
+            Step::Select(id)
         }
     }
 
@@ -112,59 +134,54 @@ impl Generator {
         (random.sample(self.ranks) as u64 - 1) * (SCATTER_PRIME % self.key_count) % self.key_count
     }
 
-    fn allocate_value(&self) -> Value {
-        self.last_value.fetch_add(1, Relaxed) + 1
+    /// Runs `step`. An append joins `operations` before it is sent, since it may land despite an error.
+    pub async fn execute_step(
+        &self,
+        connection: &mut Connection,
+        database_index: usize,
+        step: Step,
+        operations: &mut Vec<Operation>,
+    ) -> Result<(), Failure> {
+        let (sql, id) = match step {
+            Step::Sleep(duration) => {
+                tokio::time::sleep(duration).await;
+                return Ok(());
+            }
+            Step::Select(id) => {
+                operations.push(select_row(connection, database_index, self.table, id).await?);
+                return Ok(());
+            }
+            Step::Update(id) => (self.table.format_update(id), id),
+            Step::Insert(id) | Step::Append(id) => (self.table.format_insert(id), id),
+        };
+        let value: Value = self.last_value.fetch_add(1, Relaxed) + 1;
+        let text = match step {
+            Step::Append(_) => format!("{value} "),
+            _ => tables::encode_payload(value),
+        };
+        let key = tables::get_key(database_index, id);
+        operations.push(Operation::Append {
+            key,
+            value,
+            position: None,
+        });
+        let rows = connection
+            .query_rows(&sql, &[(&text, Type::TEXT), (&(id as i64), Type::INT8)])
+            .await?;
+        let position = match (step, &rows[..]) {
+            (Step::Update(_), [row]) => Some(tables::get_unsigned_column(row, "version")?),
+            (Step::Insert(_), []) => Some(1),
+            (Step::Append(_), []) => None,
+            _ => return Err(create_row_count_failure(&sql, id, &rows)),
+        };
+        operations.pop();
+        operations.push(Operation::Append {
+            key,
+            value,
+            position,
+        });
+        Ok(())
     }
-}
-
-/// Runs `step`. An append joins `operations` before it is sent, since it may land despite an error.
-pub async fn execute_step(
-    connection: &mut Connection,
-    database_index: usize,
-    step: Step,
-    operations: &mut Vec<Operation>,
-) -> Result<(), Failure> {
-    let (sql, id, value, text) = match step {
-        Step::Select { table, id } => {
-            operations.push(select_row(connection, database_index, table, id).await?);
-            return Ok(());
-        }
-        Step::Update { id, value } => {
-            let sql = "UPDATE item SET version = version + 1, payload = $1 WHERE id = $2 RETURNING version";
-            (sql, id, value, tables::encode_payload(value))
-        }
-        Step::Insert { id, value } => {
-            let sql = "INSERT INTO item (payload, id, version) VALUES ($1, $2, 1)";
-            (sql, id, value, tables::encode_payload(value))
-        }
-        Step::Append { id, value } => {
-            let sql = "INSERT INTO list (elements, id) VALUES ($1, $2) \
-                       ON CONFLICT (id) DO UPDATE SET elements = list.elements || excluded.elements";
-            (sql, id, value, format!("{value} "))
-        }
-    };
-    let key = tables::get_key(database_index, id);
-    operations.push(Operation::Append {
-        key,
-        value,
-        position: None,
-    });
-    let rows = connection
-        .query_rows(sql, &[(&text, Type::TEXT), (&(id as i64), Type::INT8)])
-        .await?;
-    let position = match (step, &rows[..]) {
-        (Step::Update { .. }, [row]) => Some(tables::get_unsigned_column(row, "version")?),
-        (Step::Insert { .. }, []) => Some(1),
-        (Step::Append { .. }, []) => None,
-        _ => return Err(create_row_count_failure(sql, id, &rows)),
-    };
-    operations.pop();
-    operations.push(Operation::Append {
-        key,
-        value,
-        position,
-    });
-    Ok(())
 }
 
 async fn select_row(
@@ -173,12 +190,9 @@ async fn select_row(
     table: Table,
     id: u64,
 ) -> Result<Operation, Failure> {
-    let sql = match table {
-        Table::Item => "SELECT version, payload FROM item WHERE id = $1",
-        Table::List => "SELECT elements FROM list WHERE id = $1",
-    };
+    let sql = table.format_select(id);
     let rows = connection
-        .query_rows(sql, &[(&(id as i64), Type::INT8)])
+        .query_rows(&sql, &[(&(id as i64), Type::INT8)])
         .await?;
     match (table, &rows[..]) {
         (_, [row]) => table.parse_row(database_index, id, row),
@@ -186,7 +200,7 @@ async fn select_row(
             tables::get_key(database_index, id),
             Vec::new(),
         )),
-        _ => Err(create_row_count_failure(sql, id, &rows)),
+        _ => Err(create_row_count_failure(&sql, id, &rows)),
     }
 }
 

@@ -4,7 +4,6 @@
 //! checked by invariants over the final tables instead of by the history checker. A transaction that
 //! fails with a conflict is counted and not retried. Any other error ends the run.
 
-mod delay;
 mod relay;
 mod script;
 
@@ -23,12 +22,12 @@ use tenure_protocol::Size;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use self::delay::Delay;
 pub use self::relay::run_relay;
 pub use self::script::Script;
 use self::script::{INSERT_EVENT, RemoteSession, get_account_count};
 use crate::connection::{Connection, REQUEST_TIMEOUT};
 use crate::cpu::CpuSample;
+use crate::delay::Delay;
 use crate::error::Failure;
 use crate::workload::SCATTER_PRIME;
 use crate::{Database, Error, LoadOptions, Percentiles, Process, Rate, Statements, Target};

@@ -10,7 +10,7 @@ use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 
-use super::delay::Delay;
+use crate::delay::Delay;
 
 const MAX_CHUNK_SIZE: usize = 64 << 10;
 const MAX_DELAYED_CHUNK_COUNT: usize = 64;

@@ -7,8 +7,8 @@ use serde::Serialize;
 use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
 
-use super::delay::Delay;
 use crate::connection::Connection;
+use crate::delay::Delay;
 use crate::error::Failure;
 
 const ACCOUNTS_PER_BRANCH: u64 = 100_000;

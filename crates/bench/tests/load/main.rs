@@ -135,7 +135,7 @@ async fn written_history_gets_the_same_verdict() {
 #[tokio::test]
 async fn handoff_report_shows_the_freeze_and_the_failures() {
     let (directory, state) = start_mock_cluster(Defect::None).await;
-    let arguments = "handoff --handoffs 3 --sessions 4 --keys 50 --warmup 0 --data-dir";
+    let arguments = "handoff --workload writes --statements unnamed --handoffs 3 --sessions 4 --keys 50 --warmup 0 --data-dir";
     let (status, report) = run_command(arguments, directory.path()).await;
     assert_eq!(status, 0, "{report}");
     let expected_requests = ["large", "small", "small"].map(|size| json!({ "size": size }));

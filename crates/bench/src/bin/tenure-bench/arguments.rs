@@ -1,4 +1,4 @@
-//! The command line. Recorded results depend on it, so flags and defaults keep their meaning.
+//! The command line. Recorded results depend on it, so flags keep their meaning.
 
 use std::net::SocketAddr;
 use std::num::NonZeroUsize;
@@ -41,6 +41,10 @@ pub enum Command {
         run: RunArguments,
     },
     /// Measure the longest wait of any request around each of many handoffs
+    #[command(
+        mut_arg("workload", |argument| argument.default_value("application")),
+        mut_arg("statements", |argument| argument.default_value("named"))
+    )]
     Handoff {
         /// Handoffs of the busiest database
         #[arg(long = "handoffs", value_name = "N", default_value = "300")]

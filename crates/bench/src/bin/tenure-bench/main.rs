@@ -137,7 +137,7 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             let measure = async |load: &Load| {
                 let measurements = handoff::measure_handoffs(load, admin, &options).await?;
                 Ok(move |result: &LoadResult| {
-                    Figures::Handoff(handoff::create_report(&measurements, &result.waits))
+                    Figures::Handoff(handoff::create_report(&measurements, result).into())
                 })
             };
             run_measurement(&target, &run, json, measure).await

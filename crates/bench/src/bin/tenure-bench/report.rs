@@ -17,7 +17,7 @@ use tenure_checker::Verdict;
 #[serde(rename_all = "snake_case")]
 pub enum Figures {
     Commit(CommitReport),
-    Handoff(HandoffReport),
+    Handoff(Box<HandoffReport>),
     Postponed(Vec<RoundReport>),
     Runaway(Vec<RunawayReport>),
     Faults(Vec<FaultReport>),
@@ -138,6 +138,17 @@ fn write_handoff_rows(formatter: &mut Formatter<'_>, report: &HandoffReport) -> 
         formatter,
         "  without a handoff",
         report.control_longest_wait,
+    )?;
+    write_percentiles(formatter, "probes' longest wait", report.probe_longest_wait)?;
+    write_percentiles(
+        formatter,
+        "  without a handoff",
+        report.probe_control_longest_wait,
+    )?;
+    write_row(
+        formatter,
+        "aborts",
+        format_args!("{:.3}%", 100.0 * report.abort_fraction),
     )?;
     write_percentiles(formatter, "request to completion", report.completion_time)?;
     write_percentiles(formatter, "freeze", report.freeze_time)
