@@ -1,39 +1,196 @@
-//! Every version opens the data directory that `scripts/create-format-fixture` wrote.
+//! Every version opens the data directories that released builds wrote. See `fixtures/README.md`.
 //!
 //! If this fails, a stored format has changed. Give the new format a version, and keep reading the old.
 
 use std::fs;
-use std::process::Command;
 
-use rustix::process::Signal;
 use serde_json::json;
+use tenure_bench::{Load, LoadOptions, Rate, Target, Workload};
+use tokio_postgres::SimpleQueryMessage;
 
 use super::*;
 
-const FIXTURE: &str = "tests/storage/fixtures/version-1.tar.xz";
+const KILLED_CLUSTER: &str = "23ea805/killed-cluster.tar.xz";
+const RELEASED_ANSWERS: &str = include_str!("fixtures/23ea805/all-types-answers.jsonl");
+/// The released build reported `ON DELETE RESTRICT` as a trigger's error. PostgreSQL answers this.
+const CORRECTED_ANSWER: (&str, Option<&str>) =
+    ("DELETE FROM products WHERE sku = 'b'", Some("23503"));
+
+async fn start_from_fixture(name: &str) -> TestCluster {
+    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/fixtures");
+    let arguments = ["--no-restart", "--compute", "small=3,large=2"];
+    TestCluster::start_from_archive(&directory.join(name), &arguments).await
+}
+
+fn read_credentials(cluster: &TestCluster, name: &str) -> TestDatabase {
+    let path = cluster.get_data_path().join("passwords").join(name);
+    TestDatabase {
+        name: name.into(),
+        user: name.into(),
+        password: fs::read_to_string(path).unwrap().trim().into(),
+        uri: String::new(),
+    }
+}
+
+/// Returns the answer to `sql` in the form of `all-types-answers.jsonl`, without the types.
+async fn fetch_answer(client: &Client, sql: &str) -> Value {
+    let messages = match client.simple_query(sql).await {
+        Ok(messages) => messages,
+        Err(error) => return json!({"sql": sql, "sqlstate": error.code().unwrap().code()}),
+    };
+    let (mut names, mut rows) = (Vec::new(), Vec::new());
+    for message in &messages {
+        match message {
+            SimpleQueryMessage::RowDescription(columns) => {
+                names.extend(columns.iter().map(|column| column.name()));
+            }
+            SimpleQueryMessage::Row(row) => {
+                rows.push(Vec::from_iter((0..row.len()).map(|index| row.get(index))));
+            }
+            _ => {}
+        }
+    }
+    json!({"sql": sql, "names": names, "rows": rows})
+}
+
+async fn assert_released_answers(cluster: &TestCluster, name: &str) {
+    let client = cluster.connect(&read_credentials(cluster, name)).await;
+    let mut differences = Vec::new();
+    for line in RELEASED_ANSWERS.lines() {
+        let expected: Value = serde_json::from_str(line).unwrap();
+        let sql = expected["sql"].as_str().unwrap();
+        let mut actual = fetch_answer(&client, sql).await;
+        if actual.get("rows").is_some() {
+            // The driver shows types only for a prepared statement, where a column without a
+            // declared type is `text`. The recorded types of such columns follow their values.
+            actual["type_oids"] = match sql.contains("FROM untyped") {
+                true => expected["type_oids"].clone(),
+                false => {
+                    let statement = client.prepare(sql).await.unwrap();
+                    let columns = statement.columns().iter();
+                    columns.map(|column| column.type_().oid()).collect()
+                }
+            };
+        }
+        let is_corrected = (sql, actual["sqlstate"].as_str()) == CORRECTED_ANSWER;
+        if actual != expected && !is_corrected {
+            differences.push(format!("expected {expected}\n  actual {actual}"));
+        }
+    }
+    assert!(differences.is_empty(), "{}", differences.join("\n"));
+}
+
+/// Each session numbered its commits from 1, and had at most one in flight at the kill.
+async fn assert_acknowledged_commits(cluster: &TestCluster) {
+    let counts = fs::read(cluster.get_data_path().join("acknowledged.json")).unwrap();
+    let counts: [i64; 8] = serde_json::from_slice(&counts).unwrap();
+    let client = cluster.connect(&read_credentials(cluster, "ledger")).await;
+    for (index, acknowledged_count) in counts.into_iter().enumerate() {
+        let sql = format!("SELECT sequence FROM entries WHERE session_index = {index} ORDER BY 1");
+        let rows = client.query_typed(&sql, &[]).await.unwrap();
+        let mut actual = Vec::from_iter(rows.iter().map(|row| row.get::<_, i64>(0)));
+        actual.pop_if(|last| *last == acknowledged_count + 1);
+        assert_eq!(actual, Vec::from_iter(1..=acknowledged_count));
+    }
+}
+
+/// Writes to each small database of the killed cluster, and reads the row back from the store.
+async fn assert_databases_writable(cluster: &TestCluster) {
+    let names = ["restored", "replayed"]
+        .into_iter()
+        .flat_map(|prefix| ["0", "1", "2", "orphan"].map(|suffix| format!("{prefix}_{suffix}")));
+    for name in names.chain(["ledger", "ledger_branch", "postponed"].map(String::from)) {
+        let database = read_credentials(cluster, &name);
+        let insert = "INSERT INTO entries VALUES (-1, 1)";
+        (cluster.connect(&database).await.batch_execute(insert).await).unwrap();
+        stop_database(cluster, &name).await;
+        let count = "SELECT count(*) FROM entries WHERE session_index = -1";
+        let row_count = query_integer(&cluster.connect(&database).await, count).await;
+        assert_eq!(row_count.unwrap(), 1, "{name}");
+    }
+}
+
+#[tokio::test]
+async fn a_released_schema_gives_the_released_answers() {
+    let cluster = start_from_fixture(KILLED_CLUSTER).await;
+    assert_released_answers(&cluster, "all_types").await;
+    assert_released_answers(&cluster, "all_types_branch").await;
+}
+
+#[tokio::test]
+async fn a_cluster_that_was_killed_before_its_upgrade_runs_the_main_job() {
+    let cluster = start_from_fixture(KILLED_CLUSTER).await;
+    assert_acknowledged_commits(&cluster).await;
+    let options = LoadOptions {
+        workload: Workload::ListAppend,
+        rate: Rate::PerSecond(200),
+        session_count: 12,
+        ..LoadOptions::default()
+    };
+    let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+    let load = Load::start(&target, options).await.unwrap();
+    let name = load.get_databases().remove(0).name;
+    let ledger = cluster.connect(&read_credentials(&cluster, "ledger")).await;
+    for _ in 0..5 {
+        load.wait_for_commits(20).await.unwrap();
+        let insert = ledger.batch_execute("INSERT INTO entries VALUES (-2, 1)");
+        let handoffs = [name.as_str(), "ledger"].map(|name| cluster.move_writer(name));
+        let (result, _) = tokio::join!(insert, futures::future::join_all(handoffs));
+        result.unwrap();
+    }
+    let writer = cluster.get_database("ledger").await["node"].clone();
+    drop(ledger);
+    cluster.restart_node(writer.as_str().unwrap()).await;
+    load.wait_for_commits(50).await.unwrap();
+    let verdict = load.stop().await.unwrap().verdict;
+    assert!(verdict.is_valid(), "{verdict}");
+
+    assert_databases_writable(&cluster).await;
+    assert_acknowledged_commits(&cluster).await;
+    let ledger = cluster.connect(&read_credentials(&cluster, "ledger")).await;
+    let count = "SELECT count(*) FROM entries WHERE session_index = -2";
+    assert_eq!(query_integer(&ledger, count).await.unwrap(), 5);
+}
+
+#[tokio::test]
+async fn a_released_backup_restores_with_the_commits_that_followed_it() {
+    let cluster = start_from_fixture(KILLED_CLUSTER).await;
+    let controllers = cluster.list_node_ids("controller");
+    for id in &controllers {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+    }
+    controllers.iter().for_each(|id| cluster.start_node(id));
+    // The backup has other ports than this cluster, and a restart makes a node report its own.
+    for node in (cluster.manifest.nodes.iter()).filter(|node| node.role != "controller") {
+        cluster.restart_node(&node.id).await;
+    }
+    wait_until("a page server has registered", async || {
+        let response = cluster.get("/v1/nodes").await.expect_status(200);
+        let mut nodes = response["nodes"].as_array().unwrap().iter();
+        nodes.any(|node| node["role"] == "page-server")
+    })
+    .await;
+    let path = cluster.get_data_path().join("catalog.backup");
+    let acceptors = cluster.list_node_ids("acceptor").join(",");
+    let arguments = [
+        "catalog",
+        "restore",
+        path.to_str().unwrap(),
+        "--acceptors",
+        &acceptors,
+    ];
+    let output = cluster.run_cli(&arguments).await;
+    assert!(output.status.success(), "{}", get_stderr(&output));
+    assert_acknowledged_commits(&cluster).await;
+    assert_databases_writable(&cluster).await;
+}
 
 #[tokio::test]
 async fn a_data_directory_of_version_1_opens_whole() {
-    let mut cluster = TestCluster::start(&["--compute", "small=1"]).await;
-    cluster.stop(Signal::TERM).await;
-    let directory = cluster.get_data_path().to_owned();
-    fs::remove_dir_all(&directory).unwrap();
-    fs::create_dir(&directory).unwrap();
-    let fixture = Path::new(env!("CARGO_MANIFEST_DIR")).join(FIXTURE);
-    let mut tar = Command::new("tar");
-    tar.args(["--extract", "--no-same-owner", "--file"])
-        .arg(fixture);
-    assert!(tar.current_dir(&directory).status().unwrap().success());
-    cluster.start_again().await;
-
+    let cluster = start_from_fixture("version-1.tar.xz").await;
     for (name, expected) in [("shop", 70), ("orphan", 70), ("child", 15)] {
-        let password = fs::read_to_string(directory.join("passwords").join(name)).unwrap();
-        let database = TestDatabase {
-            name: name.into(),
-            user: name.into(),
-            password: password.trim().into(),
-            uri: String::new(),
-        };
+        let database = read_credentials(&cluster, name);
         let client = cluster.connect(&database).await;
         assert_eq!(count_items(&client).await, expected, "{name}");
         insert_items(&client, 1).await;

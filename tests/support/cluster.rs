@@ -57,8 +57,25 @@ impl TestCluster {
 
     /// Every `tenure` command of the cluster gets the variables of `environment`.
     pub async fn start_with_environment(arguments: &[&str], environment: &[(&str, &str)]) -> Self {
+        let mut cluster = Self::new(arguments, environment);
+        cluster.start_again().await;
+        cluster
+    }
+
+    /// Starts on the data directory that the tar file at `archive_path` contains.
+    pub async fn start_from_archive(archive_path: &Path, arguments: &[&str]) -> Self {
+        let mut cluster = Self::new(arguments, &[]);
+        let mut tar = Command::new("tar");
+        tar.args(["--extract", "--no-same-owner", "--file"]);
+        tar.arg(archive_path).current_dir(&cluster.directory);
+        assert!(tar.status().unwrap().success());
+        cluster.start_again().await;
+        cluster
+    }
+
+    fn new(arguments: &[&str], environment: &[(&str, &str)]) -> Self {
         let convert_variable = |&(name, value): &(&str, &str)| (name.to_owned(), value.to_owned());
-        let mut cluster = Self {
+        Self {
             manifest: Manifest::default(),
             http: reqwest::Client::builder().no_proxy().build().unwrap(),
             restarted_nodes: Mutex::default(),
@@ -67,9 +84,7 @@ impl TestCluster {
             environment: environment.iter().map(convert_variable).collect(),
             ports: PortRange::reserve(),
             directory: TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap(),
-        };
-        cluster.start_again().await;
-        cluster
+        }
     }
 
     /// Runs `tenure up` on the same directory and ports, after [`Self::stop`].

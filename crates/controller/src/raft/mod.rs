@@ -12,6 +12,8 @@ mod log_file;
 mod log_store;
 mod members;
 mod network;
+#[cfg(test)]
+mod released_logs;
 mod replica;
 pub mod restart;
 mod service;
