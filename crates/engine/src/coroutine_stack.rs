@@ -11,7 +11,7 @@ use std::{io, ptr};
 use corosensei::stack::{Stack, StackPointer};
 use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
 
-const MAPPING_SIZE: usize = 32 << 20;
+pub const STACK_SIZE: usize = 32 << 20;
 /// A multiple of every page size.
 const GUARD_SIZE: usize = 64 << 10;
 
@@ -26,7 +26,7 @@ impl CoroutineStack {
         // SAFETY: the kernel chooses the address, and only the new mapping is protected.
         unsafe {
             let stack = Self {
-                mapping: mmap_anonymous(ptr::null_mut(), MAPPING_SIZE, protection, flags)?,
+                mapping: mmap_anonymous(ptr::null_mut(), STACK_SIZE, protection, flags)?,
             };
             mprotect(stack.mapping, GUARD_SIZE, MprotectFlags::empty())?;
             Ok(stack)
@@ -37,7 +37,7 @@ impl CoroutineStack {
 // SAFETY: both ends are aligned to a page, and the lowest pages are a guard.
 unsafe impl Stack for CoroutineStack {
     fn base(&self) -> StackPointer {
-        self.limit().saturating_add(MAPPING_SIZE)
+        self.limit().saturating_add(STACK_SIZE)
     }
 
     fn limit(&self) -> StackPointer {
@@ -48,6 +48,6 @@ unsafe impl Stack for CoroutineStack {
 impl Drop for CoroutineStack {
     fn drop(&mut self) {
         // SAFETY: a coroutine owns its stack, so none is running on this one.
-        let _ = unsafe { munmap(self.mapping, MAPPING_SIZE) };
+        let _ = unsafe { munmap(self.mapping, STACK_SIZE) };
     }
 }

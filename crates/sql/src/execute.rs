@@ -13,6 +13,8 @@ use crate::quoting::decode_string;
 use crate::types::{get_type_name, oid};
 use crate::value::decode_utf8;
 
+/// Marks an argument in the text, which the resolver then converts as it would a parameter.
+pub(crate) const ARGUMENT_FUNCTION: &str = "tenure_argument";
 /// Bounds the text that substitution produces, which grows with parameter uses times argument length.
 const MAX_SUBSTITUTED_LENGTH: usize = 16 << 20;
 

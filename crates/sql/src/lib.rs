@@ -10,6 +10,8 @@
 mod catalog;
 mod classify;
 mod codec;
+#[allow(dead_code)]
+mod compile;
 mod copy;
 mod cursor;
 mod datetime;
@@ -18,15 +20,17 @@ mod environment;
 mod errors;
 mod execute;
 mod functions;
+mod generate;
 mod infer;
 mod insert;
 mod json;
 mod lexer;
 mod parameters;
-#[allow(dead_code, unused_imports)]
 mod parse;
+pub mod pipeline;
 mod portable;
 mod quoting;
+mod resolve;
 mod rewrite;
 pub mod routines;
 mod row_access;
@@ -36,6 +40,7 @@ mod split;
 mod table_scan;
 mod template;
 mod translate;
+mod tree;
 mod types;
 mod value;
 

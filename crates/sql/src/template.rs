@@ -8,11 +8,14 @@
 use std::borrow::Cow;
 
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::TypeOid;
+use tenure_protocol::statement::{Format, TypeOid};
 
+use crate::codec::decode_parameter;
+use crate::environment::{Environment, NoEnvironment};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{convert_string_value, unquote_text};
 use crate::rewrite::old_schema::Schema;
+use crate::routines::{CastContext, convert_constant};
 use crate::translate::{ParameterSource, Translation, translate};
 use crate::types::oid;
 use crate::value::Value;
@@ -22,6 +25,8 @@ const MAX_SQL_SIZE: usize = 256 << 10;
 const MAX_TOKEN_COUNT: usize = 32_000;
 /// SQLite rounds correctly, as Rust does, only up to 19 digits.
 const MAX_REAL_LENGTH: usize = 19;
+
+const MAX_NUMBER_LENGTH: usize = 64;
 
 const COMPARISONS: &[&str] = &["=", "<", ">", "<=", ">=", "<>", "!="];
 const TERM_STARTS: &[&str] = &["WHERE", "SET", "AND", "OR", "NOT", ",", "("];
@@ -95,7 +100,7 @@ impl<'a> Template<'a> {
                         && is_value_position(context, preceding, token.kind)
                     {
                         template.sql.push_str(&sql[copied_end..start]);
-                        template.push_literal(value, context);
+                        template.push_literal(value, token.kind, context);
                         copied_end = token.get_end_offset();
                     }
                 }
@@ -107,10 +112,16 @@ impl<'a> Template<'a> {
         (!template.literals.is_empty()).then_some(template)
     }
 
-    fn push_literal(&mut self, value: Value<'a>, context: Context) {
+    fn push_literal(&mut self, value: Value<'a>, kind: Kind, context: Context) {
         self.has_condition |= matches!(context, Context::Condition | Context::Candidates);
         self.parameter_types.push(match value {
+            Value::Integer(integer)
+                if crate::pipeline::is_enabled() && i32::try_from(integer).is_ok() =>
+            {
+                oid::INT4
+            }
             Value::Integer(_) => oid::INT8,
+            _ if crate::pipeline::is_enabled() && kind == Kind::Number => oid::NUMERIC,
             Value::Real(_) => oid::FLOAT8,
             _ => TypeOid::UNSPECIFIED,
         });
@@ -138,14 +149,43 @@ impl<'a> Template<'a> {
         is_instance(original_sql, generic_sql).then_some(translation)
     }
 
+    pub fn translate_typed(&self, schema: crate::schema::Schema<'_>) -> Option<Translation> {
+        Some(Translation {
+            parameter_source: ParameterSource::Literals,
+            ..crate::pipeline::translate(&self.sql, &self.parameter_types, schema).ok()?
+        })
+    }
+
+    /// Returns whether each literal converts to the types that it has in `translation`. A statement must
+    /// fail on one that does not, even if it would never be evaluated.
+    pub fn has_valid_literals(&self, translation: &Translation) -> bool {
+        let mut values = self
+            .convert_literals(&translation.parameter_types, &NoEnvironment)
+            .enumerate();
+        let mut casts = translation.parameter_casts.iter().peekable();
+        values.all(|(index, value)| {
+            let mut own_casts = std::iter::from_fn(|| casts.next_if(|cast| cast.index == index));
+            value.is_ok_and(|value| {
+                own_casts.all(|cast| {
+                    convert_constant(&value, cast.source, cast.target, CastContext::Assignment)
+                        .is_ok()
+                })
+            })
+        })
+    }
+
     /// Returns the values to bind, given the `parameter_types` of the template's translation.
     pub fn convert_literals(
         &self,
         parameter_types: &[TypeOid],
+        environment: &dyn Environment,
     ) -> impl Iterator<Item = Result<Value<'_>, SqlError>> {
         let pairs = self.literals.iter().zip(parameter_types);
         pairs.map(|(literal, &type_oid)| match literal {
             Value::Text(text) if type_oid == TypeOid::UNSPECIFIED => Ok(Value::from(&**text)),
+            Value::Text(text) if crate::pipeline::is_enabled() => {
+                decode_parameter(type_oid, Format::Text, Some(text.as_bytes()), environment)
+            }
             Value::Text(text) => convert_string_value(text, type_oid),
             number => Ok(number.clone()),
         })
@@ -215,6 +255,11 @@ fn parse_literal(text: &str, context: Context) -> Option<Value<'_>> {
         // SQLite's planner assumes that a column that is compared with one of these is a flag.
         Ok(-1..=1) if matches!(context, Context::Condition | Context::Candidates) => None,
         Ok(integer) => Some(Value::Integer(integer)),
+        Err(_) if crate::pipeline::is_enabled() => (text.len() <= MAX_NUMBER_LENGTH
+            && !text.contains(['e', 'E']))
+        .then(|| crate::routines::parse_number_literal(text))?
+        .ok()
+        .map(|(_, value)| value),
         Err(_) if text.len() <= MAX_REAL_LENGTH && !text.contains(['e', 'E']) => text
             .contains('.')
             .then_some(Value::Real(text.parse().ok()?)),

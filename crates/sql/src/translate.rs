@@ -33,7 +33,9 @@ pub struct Translation {
     pub needs_write_lock: bool,
     pub row_access: crate::RowAccess,
     pub parameter_source: ParameterSource,
-    result_shape: ResultShape,
+    /// In the order of the parameters.
+    pub(crate) parameter_casts: Vec<crate::resolve::ParameterCast>,
+    pub(crate) result_shape: ResultShape,
 }
 
 impl Translation {
@@ -110,6 +112,7 @@ pub fn translate(
         parameter_types,
         needs_write_lock: rewritten.needs_write_lock,
         row_access: Default::default(),
+        parameter_casts: Vec::new(),
         parameter_source: rewritten.parameter_source,
         result_shape,
     })

@@ -4,6 +4,7 @@
 //! while it has a transaction or temp objects in it. Before each statement, the connection catches up
 //! with the schema of its snapshot and with the session's PRAGMAs.
 
+mod old_translation;
 mod plan;
 mod pool;
 mod row_access;
@@ -206,8 +207,14 @@ impl Connection {
                 format!("the statement is not UTF-8: {error}"),
             )
         })?;
-        let (translation, _reservation) =
-            translate_statement(sql, parameter_types, &self.get_schema())?;
+        let (translation, _reservation) = match tenure_sql::pipeline::is_enabled() {
+            true => {
+                translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?
+            }
+            false => {
+                old_translation::translate_statement(sql, parameter_types, &self.get_schema())?
+            }
+        };
         self.compile_translation(translation).map(Rc::new)
     }
 

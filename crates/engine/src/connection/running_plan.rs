@@ -178,7 +178,10 @@ impl RunningPlan {
                 let template = (str::from_utf8(&execution.sql).ok())
                     .and_then(Template::extract)
                     .expect("the plan was found by this statement's template");
-                for (index, value) in template.convert_literals(types).enumerate() {
+                for (index, value) in template
+                    .convert_literals(types, &SystemEnvironment)
+                    .enumerate()
+                {
                     statement.bind_parameter(index, &value?)?;
                 }
             }

@@ -15,6 +15,7 @@ use crate::sqlite::{Handle, read_rows};
 /// What was found since the schema last changed, by lowercase name.
 #[derive(Default)]
 pub(super) struct RelationCache {
+    pub schema: tenure_sql::schema::SchemaCache,
     relations: RefCell<HashMap<String, Arc<Relation>>>,
     rowid_kinds: RefCell<HashMap<String, RowidKind>>,
 }

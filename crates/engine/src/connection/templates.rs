@@ -30,8 +30,7 @@ impl TemplateCache {
         let TemplateState::Compiled(plan) = self.get_state(template)? else {
             return None;
         };
-        let mut values = template.convert_literals(&plan.translation.parameter_types);
-        (plan.is_reusable() && values.all(|value| value.is_ok())).then(|| plan.clone())
+        (plan.is_reusable() && template.has_valid_literals(&plan.translation)).then(|| plan.clone())
     }
 
     fn get_state(&mut self, template: &Template<'_>) -> Option<&TemplateState> {
@@ -58,7 +57,13 @@ impl Connection {
         if template.has_condition && self.may_plan_by_value(template) {
             return None;
         }
-        let translation = template.translate(&original.translation, &self.get_schema())?;
+        let translation = match tenure_sql::pipeline::is_enabled() {
+            true => template.translate_typed(tenure_sql::schema::Schema::new(
+                &*self.handle,
+                &self.relations.schema,
+            ))?,
+            false => template.translate(&original.translation, &self.get_schema())?,
+        };
         let plan = self.compile_translation(translation).ok()?;
         (plan.columns == original.columns
             && plan.untyped_column_indexes == original.untyped_column_indexes)

@@ -1,55 +1,47 @@
 //! Translates long statements on a background thread, because translation cannot yield.
 //!
-//! The schema belongs to the connection's thread, so the statement's coroutine answers the lookups.
+//! The schema belongs to the connection's thread, so the statement's coroutine runs the queries on it.
 
-use std::cell::RefCell;
-use std::collections::HashMap;
 use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{Relation, Schema, Translation, count_tokens, translate};
+use tenure_sql::pipeline::translate;
+use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql::{Translation, count_tokens};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::coroutine::{suspend_until, with_current_task};
+use crate::coroutine_stack::STACK_SIZE;
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 
 const MIN_BACKGROUND_SQL_SIZE: usize = 16 << 10;
 const MAX_TOKEN_COUNT: usize = 1_000_000;
-/// A parse tree, and the copies of the text, take at most about this much.
-const TRANSLATION_BYTES_PER_TOKEN: usize = 160;
-const TRANSLATION_BYTES_PER_BYTE: usize = 4;
+/// The tokens, both trees and the copies of the text take at most about this much.
+const TRANSLATION_BYTES_PER_TOKEN: usize = 600;
+const TRANSLATION_BYTES_PER_BYTE: usize = 8;
 
-type Lookup = Box<dyn FnOnce(&dyn Schema) + Send>;
+type Lookup = Box<dyn FnOnce(&dyn SchemaSource) + Send>;
 
-struct RemoteSchema {
+struct RemoteSource {
     lookups: mpsc::Sender<Lookup>,
-    relations: RefCell<HashMap<String, Option<Arc<Relation>>>>,
+    has_temp_database: bool,
 }
 
-impl RemoteSchema {
-    /// Returns the default once the statement is interrupted, which discards the translation.
-    fn look_up<T: Default + Send + 'static>(
-        &self,
-        name: &str,
-        function: fn(&dyn Schema, &str) -> T,
-    ) -> T {
-        let (name, (sender, answer)) = (name.to_owned(), oneshot::channel());
-        let lookup = move |schema: &dyn Schema| drop(sender.send(function(schema, &name)));
+impl SchemaSource for RemoteSource {
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        let (sql, (sender, rows)) = (sql.to_owned(), oneshot::channel());
+        let parameters = Vec::from_iter(parameters.iter().copied().map(str::to_owned));
+        let lookup = move |source: &dyn SchemaSource| {
+            let parameters = Vec::from_iter(parameters.iter().map(String::as_str));
+            drop(sender.send(source.query_rows(&sql, &parameters)));
+        };
         let _ = self.lookups.blocking_send(Box::new(lookup));
-        answer.blocking_recv().unwrap_or_default()
-    }
-}
-
-impl Schema for RemoteSchema {
-    fn find_relation(&self, name: &str) -> Option<Arc<Relation>> {
-        (self.relations.borrow_mut().entry(name.to_owned()))
-            .or_insert_with(|| self.look_up(name, |schema, name| schema.find_relation(name)))
-            .clone()
+        rows.blocking_recv().map_err(create_thread_error)?
     }
 
-    fn list_referenced_tables(&self, table: &str) -> Vec<String> {
-        self.look_up(table, |schema, table| schema.list_referenced_tables(table))
+    fn has_temp_database(&self) -> bool {
+        self.has_temp_database
     }
 }
 
@@ -57,36 +49,54 @@ impl Schema for RemoteSchema {
 pub(super) fn translate_statement(
     sql: &str,
     parameter_types: &[TypeOid],
-    schema: &dyn Schema,
+    source: &dyn SchemaSource,
+    cache: &SchemaCache,
 ) -> Result<(Translation, Option<Reservation>), SqlError> {
     let context = (sql.len() >= MIN_BACKGROUND_SQL_SIZE)
         .then(|| with_current_task(|task| task.context.clone()));
     let Some(context) = context.flatten() else {
-        return Ok((translate(sql, parameter_types, schema)?, None));
+        return Ok((
+            translate(sql, parameter_types, Schema::new(source, cache))?,
+            None,
+        ));
     };
     let permit = suspend_until(context.translation_queue.clone().acquire_owned())?;
     let (sql, parameter_types) = (sql.to_owned(), parameter_types.to_vec());
     let account = context.memory_account.clone();
     let (lookups, mut receiver) = mpsc::channel::<Lookup>(1);
-    let job = tokio::task::spawn_blocking(move || {
+    let has_temp_database = source.has_temp_database();
+    let job = move || {
         let _permit = permit;
         let reservation = reserve_translation(&sql, &account)?;
-        let schema = RemoteSchema {
-            lookups,
-            relations: RefCell::default(),
-        };
-        Ok((translate(&sql, &parameter_types, &schema)?, reservation))
-    });
+        let (source, cache) = (
+            RemoteSource {
+                lookups,
+                has_temp_database,
+            },
+            SchemaCache::default(),
+        );
+        Ok((
+            translate(&sql, &parameter_types, Schema::new(&source, &cache))?,
+            reservation,
+        ))
+    };
+    // The deepest statement needs more stack than the threads of Tokio's blocking pool have.
+    let (sender, result) = oneshot::channel();
+    (std::thread::Builder::new().stack_size(STACK_SIZE))
+        .spawn(move || drop(sender.send(job())))
+        .map_err(create_thread_error)?;
     while let Some((lookup, returned_receiver)) =
         suspend_until(async move { Some((receiver.recv().await?, receiver)) })?
     {
-        lookup(schema);
+        lookup(source);
         receiver = returned_receiver;
     }
-    suspend_until(job)?.unwrap_or_else(|error| {
-        let message = format!("the statement's translation failed: {error}");
-        Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
-    })
+    suspend_until(result)?.map_err(create_thread_error)?
+}
+
+fn create_thread_error(error: impl std::fmt::Display) -> SqlError {
+    let message = format!("the statement's translation failed: {error}");
+    SqlError::new(SqlState::INTERNAL_ERROR, message)
 }
 
 /// Accounts for the memory that translating `sql` takes, which SQLite does not allocate.

@@ -6,6 +6,7 @@
 mod decoder;
 mod encoder;
 mod statement;
+mod translation;
 
 use bytes::{BufMut, Bytes};
 use tenure_protocol::{SqlError, SqlState};
@@ -14,6 +15,7 @@ pub use decoder::CopyDecoder;
 pub use encoder::CopyEncoder;
 pub(crate) use statement::{CopyDirection, CopyStatement};
 pub use statement::{CopyFormat, CopyOptions};
+pub(crate) use translation::build_statement;
 
 use crate::codec::take_field;
 

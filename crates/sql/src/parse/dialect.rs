@@ -13,27 +13,12 @@ const POSTGRESQL: PostgreSqlDialect = PostgreSqlDialect {};
 /// An infix hook must clone its left operand, which takes quadratic time in a chain.
 const MAX_CLONED_TOKEN_COUNT: usize = 1 << 22;
 
-/// `sqlparser` enables some syntax by a dialect's type instead of a method.
-#[derive(Clone, Copy, Debug)]
-pub(super) enum Identity {
-    PostgreSql,
-    Sqlite,
-}
-
-#[derive(Debug)]
+#[derive(Debug, Default)]
 pub(super) struct UnionDialect {
-    identity: Identity,
     cloned_token_count: Cell<usize>,
 }
 
 impl UnionDialect {
-    pub fn new(identity: Identity) -> Self {
-        Self {
-            identity,
-            cloned_token_count: Cell::new(0),
-        }
-    }
-
     /// Parses the right operand of `GLOB` or `MATCH`.
     fn parse_match(
         &self,
@@ -69,29 +54,21 @@ impl Dialect for UnionDialect {
     enable_features! {
         allow_extract_custom,
         allow_extract_single_quotes,
-        supports_add_column_if_not_exists,
-        supports_alter_column_type_using,
         supports_array_typedef_with_brackets,
         supports_bitwise_shift_operators,
-        supports_comment_on,
-        supports_create_index_with_clause,
-        supports_create_table_like_parenthesized,
         supports_cte_materialization,
         supports_empty_projections,
-        supports_exclude_constraint,
         supports_filter_during_aggregation,
         supports_group_by_expr,
         supports_insert_table_alias,
         supports_interval_options,
         supports_notnull_operator,
         supports_order_by_using_operator,
-        supports_sql_option_without_value,
         supports_table_inheritance_markers,
         supports_comma_separated_trim,
     }
     // SQLite's.
     enable_features! {
-        supports_asc_desc_in_column_definition,
         supports_comma_join_constraint,
         supports_cross_join_constraint,
         supports_double_eq_assignment,
@@ -101,14 +78,11 @@ impl Dialect for UnionDialect {
         supports_is_operator,
         supports_limit_comma,
         supports_parens_around_table_factor,
-        supports_string_literal_column_names,
     }
 
+    /// `sqlparser` enables some syntax by a dialect's type instead of a method.
     fn dialect(&self) -> TypeId {
-        match self.identity {
-            Identity::PostgreSql => TypeId::of::<PostgreSqlDialect>(),
-            Identity::Sqlite => TypeId::of::<SQLiteDialect>(),
-        }
+        TypeId::of::<PostgreSqlDialect>()
     }
 
     fn is_identifier_start(&self, character: char) -> bool {

@@ -17,15 +17,13 @@ use tenure_protocol::SqlError;
 
 pub(crate) use self::depth::create_depth_error;
 use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
-use self::dialect::{Identity, UnionDialect};
+use self::dialect::UnionDialect;
 pub(crate) use self::gaps::split_window_name;
 use self::tokens::tokenize;
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
 use crate::errors::create_syntax_error;
 use crate::lexer::Lexer;
 
-/// PostgreSQL's `NAMEDATALEN` minus one.
-const MAX_IDENTIFIER_LENGTH: usize = 63;
 /// The parser recurses up to three times for one pair of parentheses, and once for each operator
 /// whose right operand is open.
 const MAX_RECURSION_DEPTH: usize = 5 * MAX_NESTING_DEPTH;
@@ -57,51 +55,30 @@ pub(crate) fn parse_data_statement(sql: &str) -> Result<DataStatement, SqlError>
             returning,
         })
     };
-    run_parser(tokens, Identity::PostgreSql, parse).map_err(|error| convert_error(sql, &error))
-}
-
-pub(crate) fn parse_statement(sql: &str) -> Result<ast::Statement, SqlError> {
-    parse_with(sql, |parser| parser.parse_statement())
+    run_parser(sql, tokens, parse)
 }
 
 pub(crate) fn parse_expression(sql: &str) -> Result<ast::Expr, SqlError> {
-    parse_with(sql, |parser| parser.parse_expr())
+    run_parser(sql, tokenize(sql)?, |parser| parser.parse_expr())
 }
 
 pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>, SqlError> {
-    parse_with(sql, |parser| parser.parse_query())
+    run_parser(sql, tokenize(sql)?, |parser| parser.parse_query())
 }
 
-/// Calls `parse`, which must consume all of `sql`. After a syntax error it calls `parse` again, with
-/// the column and table options that `sqlparser` reserves for SQLite.
-pub(crate) fn parse_with<T>(
-    sql: &str,
-    mut parse: impl FnMut(&mut Parser<'_>) -> Result<T, ParserError>,
-) -> Result<T, SqlError> {
-    run_parser(tokenize(sql)?, Identity::PostgreSql, &mut parse).or_else(|first_error| {
-        run_parser(tokenize(sql)?, Identity::Sqlite, &mut parse).map_err(|second_error| {
-            let get_offset = |error: &ParserError| find_error_offset(error).unwrap_or(sql.len());
-            convert_error(
-                sql,
-                &std::cmp::max_by_key(second_error, first_error, get_offset),
-            )
-        })
-    })
-}
-
+/// Calls `parse`, which must consume all the `tokens` of `sql`.
 fn run_parser<T>(
+    sql: &str,
     tokens: Vec<TokenWithSpan>,
-    identity: Identity,
     parse: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>,
-) -> Result<T, ParserError> {
-    let dialect = UnionDialect::new(identity);
+) -> Result<T, SqlError> {
+    let dialect = UnionDialect::default();
     let mut parser = Parser::new(&dialect)
         .with_recursion_limit(MAX_RECURSION_DEPTH)
         .with_tokens_with_locations(tokens);
-    let result = parse(&mut parser)?;
-    while parser.consume_token(&Token::SemiColon) {}
-    parser.expect_token(&Token::EOF)?;
-    Ok(result)
+    parse(&mut parser)
+        .and_then(|tree| parser.expect_token(&Token::EOF).map(|_| tree))
+        .map_err(|error| convert_error(sql, &error))
 }
 
 /// `sqlparser` reports a position only at the end of its message.
@@ -122,11 +99,9 @@ fn convert_error(sql: &str, error: &ParserError) -> SqlError {
     create_syntax_error(token.map(|token| token.text))
 }
 
-/// Returns the name that `identifier` denotes: in lower case unless it is quoted, and truncated as in
-/// PostgreSQL.
+/// Returns the name that `identifier` denotes: in lower case unless it is quoted.
 pub(crate) fn fold_identifier(identifier: &ast::Ident) -> String {
-    let text = &identifier.value;
-    let name = &text[..text.floor_char_boundary(MAX_IDENTIFIER_LENGTH)];
+    let name = &identifier.value;
     match identifier.quote_style {
         Some(_) => name.to_owned(),
         None => name.to_ascii_lowercase(),

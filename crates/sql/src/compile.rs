@@ -1,0 +1,127 @@
+//! Translates the expressions, queries and trigger statements that a schema definition contains.
+
+use std::sync::Arc;
+
+use tenure_protocol::SqlError;
+
+use crate::generate::Naming;
+use crate::parse::{parse_data_statement, parse_expression, parse_query};
+use crate::resolve::Resolver;
+use crate::routines::Volatility;
+use crate::schema::{Namespace, Relation, Schema};
+use crate::types::Type;
+
+pub(crate) struct CompiledExpression {
+    /// One operand in SQLite's dialect.
+    pub sql: String,
+    pub data_type: Type,
+    pub volatility: Volatility,
+    /// `sql` is a literal.
+    pub is_constant: bool,
+    /// The columns that it reads, in ascending order.
+    pub column_indexes: Vec<usize>,
+}
+
+pub(crate) struct CompiledQuery {
+    /// Each result column has its name as an alias.
+    pub sql: String,
+    pub columns: Vec<(String, Type)>,
+    /// The tables and views that it names, once for each use.
+    pub relations: Vec<Arc<Relation>>,
+}
+
+/// Compiles a default, a constraint, a generated column or a part of an index. The columns of `table`
+/// are in scope, and the value is converted to `target` as for an assignment.
+pub(crate) fn compile_table_expression(
+    source: &str,
+    table: Option<&Relation>,
+    target: Option<Type>,
+    schema: Schema<'_>,
+) -> Result<CompiledExpression, SqlError> {
+    let mut resolver = Resolver::new(schema, Some(Namespace::Main), source.len());
+    if let Some(table) = table {
+        resolver.enter_table(table.clone().into())?;
+    }
+    let expression = resolver.resolve_standalone(&parse_expression(source)?, target)?;
+    if expression.has_subquery() {
+        let feature = "a subquery in a table's definition";
+        return Err(crate::errors::create_unsupported_error(
+            feature,
+            "Use a trigger.",
+        ));
+    }
+    let mut column_indexes = std::collections::BTreeSet::new();
+    expression.visit(&mut |part| {
+        column_indexes.extend(part.as_column().map(|reference| reference.index));
+        true
+    });
+    column_indexes.remove(&crate::tree::ROWID_INDEX);
+    Ok(CompiledExpression {
+        sql: resolver.generate_sql(|generator| generator.render_expression(&expression))?,
+        data_type: expression.data_type,
+        volatility: expression.get_volatility(),
+        is_constant: expression.as_constant().is_some(),
+        column_indexes: column_indexes.into_iter().collect(),
+    })
+}
+
+/// Compiles the query of a view in the database `stored_in`, or with `None` of `CREATE TABLE AS`.
+pub(crate) fn compile_stored_query(
+    source: &str,
+    stored_in: Option<Namespace>,
+    schema: Schema<'_>,
+) -> Result<CompiledQuery, SqlError> {
+    let mut resolver = Resolver::new(schema, stored_in, source.len());
+    let query = resolver.resolve_result_query(&*parse_query(source)?)?;
+    if !resolver.parameter_types.is_empty() {
+        let hint = "Create the table, and then run INSERT ... SELECT.";
+        return Err(crate::errors::create_unsupported_error(
+            "a parameter in CREATE TABLE AS",
+            hint,
+        ));
+    }
+    Ok(CompiledQuery {
+        sql: resolver.generate_sql(|it| it.render_table_query(&query, Naming::Declared))?,
+        columns: (query.columns.into_iter().map(|it| (it.name, it.data_type))).collect(),
+        relations: resolver.read_relations,
+    })
+}
+
+/// Compiles one statement of the body of a trigger on `table`.
+pub(crate) fn compile_trigger_statement(
+    source: &str,
+    table: &Relation,
+    stored_in: Namespace,
+    schema: Schema<'_>,
+) -> Result<String, SqlError> {
+    let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
+    let statement = resolver.resolve_statement(&parse_data_statement(source)?)?;
+    resolver.generate_sql(|generator| generator.render_statement(&statement))
+}
+
+/// Compiles the `WHEN` clause of a trigger on `table`.
+pub(crate) fn compile_trigger_condition(
+    source: &str,
+    table: &Relation,
+    stored_in: Namespace,
+    schema: Schema<'_>,
+) -> Result<String, SqlError> {
+    let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
+    let condition = resolver.resolve_standalone(&parse_expression(source)?, Some(Type::Bool))?;
+    resolver.generate_sql(|generator| generator.render_expression(&condition))
+}
+
+fn create_trigger_resolver<'a>(
+    source: &str,
+    table: &Relation,
+    stored_in: Namespace,
+    schema: Schema<'a>,
+) -> Resolver<'a> {
+    let schema = match stored_in {
+        Namespace::Main => schema.without_temp(),
+        Namespace::Temp => schema,
+    };
+    let mut resolver = Resolver::new(schema, Some(stored_in), source.len());
+    resolver.enter_trigger(&table.clone().into());
+    resolver
+}

@@ -1,0 +1,67 @@
+//! The statement that the engine runs for a `COPY`.
+
+use tenure_protocol::SqlError;
+
+use super::{CopyDirection, CopyStatement};
+use crate::classify::{Statement, classify_statement};
+use crate::cursor::Cursor;
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_name;
+use crate::schema::{Generation, Namespace, Schema};
+use crate::translate::ParameterSource;
+
+/// Returns an `INSERT` of one row for `COPY FROM`, and a query for `COPY TO`, in the client's dialect.
+pub(crate) fn build_statement(
+    sql: &str,
+    schema: Schema<'_>,
+) -> Result<(String, ParameterSource), SqlError> {
+    let mut cursor = Cursor::new(sql);
+    cursor.expect("COPY")?;
+    let copy = CopyStatement::parse(&mut cursor)?;
+    let source = copy.source;
+    let query = match (copy.direction, &copy.columns[..]) {
+        (CopyDirection::In, columns) => {
+            let columns = match columns {
+                [] => list_stored_columns(source, schema)?,
+                _ => columns.iter().copied().map(str::to_owned).collect(),
+            };
+            let (names, values) = (columns.join(", "), vec!["?"; columns.len()].join(", "));
+            let sql =
+                format!("INSERT INTO {source} ({names}) OVERRIDING SYSTEM VALUE VALUES ({values})");
+            return Ok((sql, ParameterSource::CopyRows));
+        }
+        _ if copy.is_query => {
+            let is_read = !Cursor::new(source).is_at("COPY")
+                && matches!(classify_statement(source)?, Statement::Engine(it) if !it.can_write);
+            if !is_read {
+                let feature = "COPY of a statement other than SELECT";
+                return Err(create_unsupported_error(
+                    feature,
+                    "Run the statement by itself.",
+                ));
+            }
+            source.to_owned()
+        }
+        (_, []) => format!(
+            "SELECT {} FROM {source}",
+            list_stored_columns(source, schema)?.join(", ")
+        ),
+        (_, columns) => format!("SELECT {} FROM {source}", columns.join(", ")),
+    };
+    Ok((query, ParameterSource::Client))
+}
+
+/// Returns the quoted names of the columns that are neither computed nor hidden.
+fn list_stored_columns(table: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
+    let mut cursor = Cursor::new(table);
+    let mut path = vec![cursor.take_name()?];
+    while cursor.accept(".") {
+        path.push(cursor.take_name()?);
+    }
+    let namespace = Namespace::from_name(&path[0]).filter(|_| path.len() > 1);
+    let relation = schema.find_relation(namespace, &path[path.len() - 1])?;
+    let relation = relation.ok_or_else(|| crate::resolve::create_relation_error(&path))?;
+    let columns = (relation.columns.iter())
+        .filter(|it| !it.is_hidden && it.generation != Generation::Computed);
+    Ok(columns.map(|column| quote_name(&column.name)).collect())
+}

@@ -1,0 +1,155 @@
+//! The text of `INSERT`, `UPDATE` and `DELETE`.
+
+use tenure_protocol::SqlState;
+
+use super::queries::append_index_hint;
+use super::{Generator, Naming, append_clause, join_list};
+use crate::quoting::quote_name;
+use crate::tree::{
+    Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
+    Upsert,
+};
+
+impl Generator<'_> {
+    pub(super) fn render_change(&self, change: &Change) -> String {
+        let source = change.target.source;
+        let mut sql = self.render_common_tables(&change.common_tables);
+        match &change.action {
+            Action::Insert {
+                column_indexes,
+                rows,
+                upserts,
+            } => {
+                sql += &self.render_target("INSERT", " INTO", &change.target);
+                sql += &self.render_inserted_rows(source, column_indexes, rows, upserts);
+                sql.extend(upserts.iter().map(|it| self.render_upsert(source, it)));
+            }
+            Action::Update {
+                assignments,
+                from,
+                filter,
+            } => {
+                sql += &self.render_target("UPDATE", "", &change.target);
+                append_clause(
+                    &mut sql,
+                    "SET",
+                    &self.render_assignments(source, assignments),
+                );
+                if let Some(from) = from {
+                    append_clause(&mut sql, "FROM", &self.render_from(from));
+                }
+                append_clause(&mut sql, "WHERE", &self.render_list(filter));
+            }
+            Action::Delete { filter } => {
+                sql += &self.render_target("DELETE", " FROM", &change.target);
+                append_clause(&mut sql, "WHERE", &self.render_list(filter));
+            }
+        }
+        append_clause(&mut sql, "RETURNING", &self.render_list(&change.returning));
+        sql
+    }
+
+    /// The target has no alias, which SQLite supports neither in a trigger nor in `RETURNING`.
+    fn render_target(&self, command: &str, preposition: &str, target: &Target) -> String {
+        let mut sql = command.to_owned();
+        append_clause(
+            &mut sql,
+            "OR",
+            target.conflict_resolution.unwrap_or_default(),
+        );
+        let name = match self.stored_in {
+            Some(_) => quote_name(&self.sources[target.source].relation.name),
+            None => self.render_relation_name(target.source),
+        };
+        sql.extend([preposition, " ", &name]);
+        append_index_hint(&mut sql, target.index_hint.as_ref());
+        sql
+    }
+
+    fn render_column_names(&self, source: SourceId, indexes: &[usize]) -> String {
+        join_list(indexes, |&index| {
+            self.render_column_name(ColumnReference { source, index })
+        })
+    }
+
+    fn render_inserted_rows(
+        &self,
+        source: SourceId,
+        column_indexes: &[usize],
+        rows: &Query,
+        upserts: &[Upsert],
+    ) -> String {
+        if column_indexes.is_empty() {
+            return " DEFAULT VALUES".to_owned();
+        }
+        let names = self.render_column_names(source, column_indexes);
+        let query = self.render_query(rows, Naming::Unnamed);
+        match upserts {
+            [upsert] if upsert.refuses_duplicates => format!(
+                " ({names}) WITH tenure_rows({names}) AS MATERIALIZED ({query}) \
+                 SELECT * FROM tenure_rows WHERE {}",
+                self.render_duplicate_check(source, column_indexes, upsert)
+            ),
+            // Without a `WHERE`, SQLite would parse `ON CONFLICT` as part of a join.
+            [_, ..] if !matches!(rows.body, QueryBody::Values(_)) => {
+                format!(" ({names}) SELECT * FROM ({query}) WHERE 1")
+            }
+            _ => format!(" ({names}) {query}"),
+        }
+    }
+
+    /// Returns a condition that fails if two of `tenure_rows` have the same key.
+    fn render_duplicate_check(
+        &self,
+        source: SourceId,
+        column_indexes: &[usize],
+        upsert: &Upsert,
+    ) -> String {
+        let mut complete_row = "*".to_owned();
+        for (index, column) in self.sources[source].relation.columns.iter().enumerate() {
+            if !column_indexes.contains(&index) {
+                let default = column.default_sql.as_deref().unwrap_or("NULL");
+                complete_row += &format!(", {default} AS {}", quote_name(&column.name));
+            }
+        }
+        let mut conditions = self.render_each(&upsert.keys);
+        conditions.iter_mut().for_each(|key| *key += " IS NOT NULL");
+        conditions.extend(self.render_each(upsert.predicate.as_slice()));
+        let error = self.render_expression(&Expression::from_error(
+            SqlState::CARDINALITY_VIOLATION,
+            "ON CONFLICT DO UPDATE command cannot affect row a second time",
+        ));
+        format!(
+            "CASE WHEN EXISTS (SELECT 1 FROM (SELECT {complete_row} FROM tenure_rows) WHERE {} \
+             GROUP BY {} HAVING count(*) > 1) THEN {error} ELSE 1 END",
+            conditions.join(" AND "),
+            self.render_keys(&upsert.keys)
+        )
+    }
+
+    fn render_upsert(&self, source: SourceId, upsert: &Upsert) -> String {
+        let mut sql = " ON CONFLICT".to_owned();
+        if !upsert.keys.is_empty() {
+            sql.extend([" (", &self.render_list(&upsert.keys), ")"]);
+        }
+        append_clause(&mut sql, "WHERE", &self.render_list(&upsert.predicate));
+        if upsert.assignments.is_empty() {
+            return sql + " DO NOTHING";
+        }
+        let assignments = self.render_assignments(source, &upsert.assignments);
+        append_clause(&mut sql, "DO UPDATE SET", &assignments);
+        append_clause(&mut sql, "WHERE", &self.render_list(&upsert.filter));
+        sql
+    }
+
+    fn render_assignments(&self, source: SourceId, assignments: &[Assignment]) -> String {
+        join_list(assignments, |assignment| {
+            let names = self.render_column_names(source, &assignment.column_indexes);
+            let value = self.render_expression(&assignment.value);
+            match assignment.column_indexes.len() {
+                1 => format!("{names} = {value}"),
+                _ => format!("({names}) = {value}"),
+            }
+        })
+    }
+}

@@ -1,0 +1,136 @@
+//! The text of expressions, sort keys and windows.
+
+use super::{Generator, Naming, append_clause, join_list};
+use crate::quoting::quote_name;
+use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey, Window};
+
+impl Generator<'_> {
+    pub fn render_expression(&self, expression: &Expression) -> String {
+        let operands = &expression.operands[..];
+        self.charge_text(match &expression.kind {
+            ExpressionKind::Constant(value) => value.to_sql_literal(),
+            ExpressionKind::Parameter(index) => format!("?{}", index + 1),
+            ExpressionKind::Argument => self.render_expression(&operands[0]),
+            ExpressionKind::Column(reference) => {
+                let name = self.render_column_name(*reference);
+                match &self.sources[reference.source].qualifier {
+                    Some(qualifier) => format!("{}.{name}", quote_name(qualifier)),
+                    None => name,
+                }
+            }
+            ExpressionKind::Output(index) => (index + 1).to_string(),
+            ExpressionKind::Call(routine) | ExpressionKind::Comparison(_, routine) => {
+                routine.render(&self.render_each(operands))
+            }
+            ExpressionKind::Aggregate(aggregate) => self.render_aggregate(aggregate, operands),
+            ExpressionKind::And => format!("({})", self.render_each(operands).join(" AND ")),
+            ExpressionKind::Or => format!("({})", self.render_each(operands).join(" OR ")),
+            ExpressionKind::InList => {
+                let candidates = self.render_list(&operands[1..]);
+                format!("({} IN ({candidates}))", self.render_key(&operands[0]))
+            }
+            ExpressionKind::Row => format!("({})", self.render_keys(operands)),
+            ExpressionKind::Case { has_subject } => self.render_case(*has_subject, operands),
+            ExpressionKind::Syntax(parts) => {
+                let mut sql = parts[0].to_owned();
+                for (operand, part) in operands.iter().zip(&parts[1..]) {
+                    sql.extend([&self.render_expression(operand), *part]);
+                }
+                sql
+            }
+            ExpressionKind::Stored(sql) => match operands {
+                [operand] => format!("({})", sql.replace("$1", &self.render_expression(operand))),
+                _ => format!("({sql})"),
+            },
+            ExpressionKind::Subquery(query) => {
+                format!("({})", self.render_query(query, Naming::Unnamed))
+            }
+        })
+    }
+
+    pub(super) fn render_each(&self, expressions: &[Expression]) -> Vec<String> {
+        Vec::from_iter(expressions.iter().map(|it| self.render_expression(it)))
+    }
+
+    pub(super) fn render_list<'e>(&self, list: impl IntoIterator<Item = &'e Expression>) -> String {
+        join_list(list, |expression| self.render_expression(expression))
+    }
+
+    /// Renders a value that SQLite will compare, with the collation of its type.
+    pub(super) fn render_key(&self, key: &Expression) -> String {
+        let sql = self.render_expression(key);
+        match key.kind {
+            ExpressionKind::Output(_) => sql,
+            _ => key.data_type.collate(sql),
+        }
+    }
+
+    pub(super) fn render_keys(&self, keys: &[Expression]) -> String {
+        join_list(keys, |key| self.render_key(key))
+    }
+
+    pub(super) fn render_order(&self, order: &[SortKey]) -> String {
+        join_list(order, |term| {
+            // SQLite's default is that NULL is the smallest value.
+            self.render_key(&term.key)
+                + match (term.is_descending, term.are_nulls_first) {
+                    (false, Some(false)) => " NULLS LAST",
+                    (false, _) => "",
+                    (true, Some(true)) => " DESC NULLS FIRST",
+                    (true, _) => " DESC",
+                }
+        })
+    }
+
+    fn render_case(&self, has_subject: bool, operands: &[Expression]) -> String {
+        let (subject, branches) = operands.split_at(has_subject.into());
+        let mut sql = format!("CASE {}", self.render_keys(subject));
+        sql.truncate(sql.trim_end().len());
+        for branch in self.render_each(branches).chunks(2) {
+            match branch {
+                [condition, result] => sql.extend([" WHEN ", condition, " THEN ", result]),
+                _ => sql.extend([" ELSE ", &branch[0]]),
+            }
+        }
+        format!("({sql} END)")
+    }
+
+    fn render_aggregate(&self, aggregate: &Aggregate, operands: &[Expression]) -> String {
+        let mut arguments = self.render_each(operands);
+        if let Some(first) = arguments.first_mut().filter(|_| aggregate.is_distinct) {
+            *first = operands[0].data_type.collate(std::mem::take(first));
+        }
+        let mut order = String::new();
+        append_clause(&mut order, "ORDER BY", &self.render_order(&aggregate.order));
+        let mut sql =
+            (aggregate.routine).render_aggregate(&arguments, aggregate.is_distinct, &order);
+        if let Some(filter) = &aggregate.filter {
+            sql.extend([" FILTER (WHERE ", &self.render_expression(filter), ")"]);
+        }
+        if let Some(window) = &aggregate.window {
+            sql.extend([" OVER (", self.render_window(window).trim_start(), ")"]);
+        }
+        sql
+    }
+
+    fn render_window(&self, window: &Window) -> String {
+        let mut sql = String::new();
+        append_clause(
+            &mut sql,
+            "PARTITION BY",
+            &self.render_keys(&window.partition),
+        );
+        append_clause(&mut sql, "ORDER BY", &self.render_order(&window.order));
+        if let Some(frame) = &window.frame {
+            let [start, end] = (frame.bounds.each_ref())
+                .map(|(offset, keywords)| format!("{} {keywords}", self.render_list(offset)));
+            sql += &format!(" {} BETWEEN {start} AND {end}", frame.units);
+            append_clause(
+                &mut sql,
+                "EXCLUDE",
+                frame.exclusion.as_deref().unwrap_or_default(),
+            );
+        }
+        sql
+    }
+}

@@ -1,0 +1,209 @@
+//! The text of queries and their `FROM` clauses.
+
+use tenure_protocol::SqlState;
+
+use super::{Generator, append_clause, format_derived_name, join_list};
+use crate::quoting::quote_name;
+use crate::routines::Routine;
+use crate::schema::Column;
+use crate::tree::{
+    CommonTable, Expression, FromItem, IndexHint, JoinKind, Origin, Query, QueryBody, Select,
+    SourceId,
+};
+
+/// The aliases of a query's result columns.
+#[derive(Clone, Copy)]
+pub(crate) enum Naming {
+    Unnamed,
+    Positional,
+    Declared,
+}
+
+impl Generator<'_> {
+    pub fn render_query(&self, query: &Query, naming: Naming) -> String {
+        let mut sql = self.render_common_tables(&query.common_tables);
+        sql += &match &query.body {
+            QueryBody::Select(select) => self.render_select(select, &query.columns, naming),
+            QueryBody::Values(rows) => {
+                let rows = join_list(rows, |row| format!("({})", self.render_list(row)));
+                format!("VALUES {rows}")
+            }
+            QueryBody::SetOperation(operator, operands) => {
+                let left = self.render_set_operand(&operands[0], naming, true);
+                let right = self.render_set_operand(&operands[1], Naming::Unnamed, false);
+                format!("{left} {operator} {right}")
+            }
+        };
+        append_clause(&mut sql, "ORDER BY", &self.render_order(&query.order));
+        append_clause(&mut sql, "LIMIT", &self.render_list(&query.limit));
+        if query.limit.is_none() && query.offset.is_some() {
+            sql += " LIMIT -1";
+        }
+        append_clause(&mut sql, "OFFSET", &self.render_list(&query.offset));
+        self.charge_text(sql)
+    }
+
+    /// Renders a query that another one reads as a table.
+    ///
+    /// SQLite merges it into its reader by copying each column's expression to every use, which would
+    /// evaluate a volatile one several times. It never merges a query that has an `OFFSET`.
+    pub fn render_table_query(&self, query: &Query, naming: Naming) -> String {
+        let needs_offset = query.offset.is_none() && query.has_expression(Expression::is_volatile);
+        self.render_query(query, naming)
+            + match (needs_offset, &query.limit) {
+                (false, _) => "",
+                (true, Some(_)) => " OFFSET 0",
+                (true, None) => " LIMIT -1 OFFSET 0",
+            }
+    }
+
+    pub(super) fn render_common_tables(&self, common_tables: &[CommonTable]) -> String {
+        if common_tables.is_empty() {
+            return String::new();
+        }
+        let definitions = join_list(common_tables, |table| {
+            let hint = match table.is_materialized {
+                Some(true) => "MATERIALIZED ",
+                Some(false) => "NOT MATERIALIZED ",
+                None => "",
+            };
+            let query = self.render_query(&table.query, Naming::Positional);
+            format!("{} AS {hint}({query})", quote_name(&table.name))
+        });
+        format!("WITH {definitions} ")
+    }
+
+    /// SQLite's set operators have no parentheses, and all group from the left.
+    fn render_set_operand(&self, operand: &Query, naming: Naming, is_left: bool) -> String {
+        let sql = self.render_query(operand, naming);
+        let is_plain = (is_left || matches!(operand.body, QueryBody::Select(_)))
+            && operand.common_tables.is_empty()
+            && operand.order.is_empty()
+            && operand.limit.is_none()
+            && operand.offset.is_none();
+        match is_plain {
+            true => sql,
+            false => format!("SELECT * FROM ({sql})"),
+        }
+    }
+
+    fn render_select(&self, select: &Select, columns: &[Column], naming: Naming) -> String {
+        let outputs = join_list(select.outputs.iter().enumerate(), |(index, output)| {
+            let sql = self.render_key(output);
+            match naming {
+                Naming::Unnamed => sql,
+                Naming::Positional => format!("{sql} AS {}", format_derived_name(index)),
+                Naming::Declared => format!("{sql} AS {}", quote_name(&columns[index].name)),
+            }
+        });
+        let mut sql = String::from(if select.is_distinct {
+            "SELECT DISTINCT "
+        } else {
+            "SELECT "
+        });
+        sql += if outputs.is_empty() { "NULL" } else { &outputs };
+        if let Some(from) = &select.from {
+            append_clause(&mut sql, "FROM", &self.render_from(from));
+        }
+        append_clause(&mut sql, "WHERE", &self.render_list(&select.filter));
+        let keys = join_list(select.group_keys.iter().flatten(), |key| {
+            match key.as_constant() {
+                // SQLite would read an integer as a column's position.
+                Some(_) => "NULL".to_owned(),
+                None => self.render_key(key),
+            }
+        });
+        append_clause(&mut sql, "GROUP BY", &keys);
+        append_clause(&mut sql, "HAVING", &self.render_list(&select.having));
+        sql
+    }
+
+    pub(super) fn render_from(&self, item: &FromItem) -> String {
+        let join = match item {
+            FromItem::Source(source, origin) => return self.render_source(*source, origin),
+            FromItem::Join(join) => join,
+        };
+        let operator = match join.kind {
+            JoinKind::Inner => "JOIN",
+            JoinKind::Left => "LEFT JOIN",
+            JoinKind::Right => "RIGHT JOIN",
+            JoinKind::Full => "FULL JOIN",
+        };
+        let (left, right) = (self.render_from(&join.left), self.render_from(&join.right));
+        let mut sql = match join.right {
+            FromItem::Source(..) => format!("{left} {operator} {right}"),
+            FromItem::Join(_) => format!("{left} {operator} ({right})"),
+        };
+        append_clause(&mut sql, "ON", &self.render_list(&join.condition));
+        sql
+    }
+
+    fn render_source(&self, source: SourceId, origin: &Origin) -> String {
+        let mut sql = match origin {
+            Origin::Relation { arguments, .. } if arguments.is_empty() => {
+                self.render_relation_name(source)
+            }
+            Origin::Relation { arguments, .. } => {
+                let name = self.render_relation_name(source);
+                format!("{name}({})", self.render_list(arguments))
+            }
+            Origin::CommonTable(name) => quote_name(name),
+            Origin::Subquery(query) if matches!(query.body, QueryBody::Values(_)) => {
+                let rows = self.render_query(query, Naming::Positional);
+                match query.has_expression(Expression::is_volatile) {
+                    true => format!("(SELECT * FROM ({rows}) LIMIT -1 OFFSET 0)"),
+                    false => format!("({rows})"),
+                }
+            }
+            Origin::Subquery(query) => {
+                format!("({})", self.render_table_query(query, Naming::Positional))
+            }
+            Origin::Catalog(sql) => format!("({sql})"),
+            Origin::Series(arguments, addition) => self.render_series(arguments, addition),
+        };
+        if let Some(qualifier) = &self.sources[source].qualifier {
+            append_clause(&mut sql, "AS", &quote_name(qualifier));
+        }
+        if let Origin::Relation { index_hint, .. } = origin {
+            append_index_hint(&mut sql, index_hint.as_ref());
+        }
+        self.charge_text(sql)
+    }
+
+    /// Both columns hold the value: the second is SQLite's name for it.
+    fn render_series(&self, arguments: &[Expression], addition: &Routine) -> String {
+        let data_type = addition.result_type;
+        let (zero, next) = match data_type.is_integer() {
+            // A sum beyond the type's range is beyond `stop` too, and must not fail.
+            true => ("0", "(value + step)".to_owned()),
+            false => ("'0'", addition.render(&["value", "step"])),
+        };
+        let [stop, step] = ["stop", "step"].map(|name| data_type.collate(name.to_owned()));
+        let error = self.render_expression(&Expression::from_error(
+            SqlState::INVALID_PARAMETER_VALUE,
+            "step size cannot equal zero",
+        ));
+        let [has_first, has_next] = ["value", &next].map(|value| {
+            format!(
+                "CASE WHEN {step} > {zero} THEN {stop} >= {value} \
+                 WHEN {step} < {zero} THEN {stop} <= {value} \
+                 WHEN value + stop + step IS NOT NULL THEN {error} END"
+            )
+        });
+        format!(
+            "(WITH tenure_bounds(value, stop, step) AS MATERIALIZED (SELECT {}), \
+             tenure_series AS (SELECT * FROM tenure_bounds WHERE {has_first} \
+             UNION ALL SELECT {next}, stop, step FROM tenure_series WHERE {has_next}) \
+             SELECT value AS column1, value AS column2 FROM tenure_series)",
+            self.render_list(arguments)
+        )
+    }
+}
+
+pub(super) fn append_index_hint(sql: &mut String, hint: Option<&IndexHint>) {
+    match hint {
+        Some(IndexHint::IndexedBy(name)) => append_clause(sql, "INDEXED BY", &quote_name(name)),
+        Some(IndexHint::NotIndexed) => sql.push_str(" NOT INDEXED"),
+        None => {}
+    }
+}

@@ -1,0 +1,214 @@
+//! The values that `INSERT`, `UPDATE` and upserts write to columns.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use sqlparser::ast::{self, AssignmentTarget, Expr};
+use tenure_protocol::SqlState;
+
+use super::coercion::check_assignment;
+use super::comparisons::list_row_fields;
+use super::expressions::is_keyword;
+use super::names::{fold_path, strip_parentheses};
+use super::scope::{Clause, find_rowid_index, is_rowid_name};
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::abbreviate_text;
+use crate::routines::CastContext;
+use crate::schema::{Column, Generation, Relation};
+use crate::tree::{Assignment, Expression, ExpressionKind, Query, SourceId};
+use crate::types::Type;
+use crate::value::Value;
+
+/// Returns its first operand, unless that is NULL.
+pub(super) const NULL_CHECK: &[&str] = &["ifnull(", ", ", ")"];
+
+impl Resolver<'_> {
+    pub(super) fn resolve_assignments(
+        &mut self,
+        target: SourceId,
+        sources: &[ast::Assignment],
+    ) -> Result<Vec<Assignment>> {
+        self.set_clause(Clause::Scalar("UPDATE"));
+        let relation = self.sources[target].relation.clone();
+        let (mut assignments, mut assigned_indexes) = (Vec::new(), HashSet::new());
+        for source in sources {
+            let (names, values) = match &source.target {
+                AssignmentTarget::ColumnName(name) => {
+                    (std::slice::from_ref(name), vec![&source.value])
+                }
+                AssignmentTarget::Tuple(names) => (&names[..], list_row_fields(&source.value)?),
+            };
+            let column_indexes = self.find_target_columns(&relation, names)?;
+            if !column_indexes
+                .iter()
+                .all(|index| assigned_indexes.insert(*index))
+            {
+                return fail(
+                    SqlState::SYNTAX_ERROR,
+                    "multiple assignments to the same column",
+                );
+            }
+            if let ([_, _, ..], Expr::Subquery(query)) = (names, strip_parentheses(&source.value)) {
+                let query = self.resolve_query(query)?;
+                let query =
+                    self.convert_query_for_columns(query, &relation, &column_indexes, false)?;
+                let value = self.require_single_row(query)?;
+                assignments.push(Assignment {
+                    column_indexes,
+                    value,
+                });
+                continue;
+            }
+            check_value_count(column_indexes.len(), values.len())?;
+            for (index, value) in column_indexes.into_iter().zip(values) {
+                if is_default(value)
+                    && relation
+                        .columns
+                        .get(index)
+                        .is_some_and(|it| it.generation != Generation::None)
+                {
+                    return refuse("setting a generated column to DEFAULT", "Omit the column.");
+                }
+                let value = self.resolve_column_value(value, &relation, index, false)?;
+                assignments.push(Assignment {
+                    column_indexes: vec![index],
+                    value,
+                });
+            }
+        }
+        Ok(assignments)
+    }
+
+    pub(super) fn find_target_columns(
+        &mut self,
+        relation: &Relation,
+        names: &[ast::ObjectName],
+    ) -> Result<Vec<usize>> {
+        self.charge_work(names.len() * relation.columns.len())?;
+        let find_column = |name| {
+            let name = fold_path(name).join(".");
+            let rowid_index = || find_rowid_index(relation).filter(|_| is_rowid_name(&name));
+            relation
+                .find_column(&name)
+                .or_else(rowid_index)
+                .map(Ok)
+                .unwrap_or_else(|| {
+                    let name = abbreviate_text(&name);
+                    let message = format!(
+                        "column \"{name}\" of relation \"{}\" does not exist",
+                        relation.name
+                    );
+                    fail(SqlState::UNDEFINED_COLUMN, message)
+                })
+        };
+        names.iter().map(find_column).collect()
+    }
+
+    /// Resolves a value, or `DEFAULT`, for the column at `index`. `overrides_identity` allows a value
+    /// for a column that is `GENERATED ALWAYS AS IDENTITY`.
+    pub(super) fn resolve_column_value(
+        &mut self,
+        source: &Expr,
+        relation: &Relation,
+        index: usize,
+        overrides_identity: bool,
+    ) -> Result<Expression> {
+        let Some(column) = relation.columns.get(index) else {
+            let rowid = self.resolve_expression(source)?;
+            return self.convert_for_assignment(rowid, Type::Int8, "rowid");
+        };
+        if is_default(source) {
+            self.charge_work(column.default_sql.as_ref().map_or(0, String::len))?;
+            return Ok(create_default(relation, column));
+        }
+        check_writable(column, overrides_identity)?;
+        let value = self.resolve_expression(source)?;
+        let value = self.convert_for_assignment(value, column.data_type, &column.name)?;
+        Ok(refuse_null_rowid(value, relation, column))
+    }
+
+    /// Converts the result of `query` for the columns at `indexes`.
+    pub(super) fn convert_query_for_columns(
+        &mut self,
+        query: Query,
+        relation: &Arc<Relation>,
+        indexes: &[usize],
+        overrides_identity: bool,
+    ) -> Result<Query> {
+        check_value_count(indexes.len(), query.columns.len())?;
+        let rowid = Column::new("rowid", Type::Int8);
+        let columns = Vec::from_iter(
+            indexes
+                .iter()
+                .map(|index| relation.columns.get(*index).unwrap_or(&rowid)),
+        );
+        for (column, source) in columns.iter().zip(&query.columns) {
+            check_writable(column, overrides_identity)?;
+            check_assignment(source.data_type, column.data_type, &column.name)?;
+        }
+        let types = Vec::from_iter(columns.iter().map(|column| column.data_type));
+        let query = self.cast_query(query, &types, CastContext::Assignment)?;
+        if !columns.iter().any(|column| column.is_rowid) {
+            return Ok(query);
+        }
+        let query = self.wrap_query(query)?;
+        self.map_outputs(query, |_, index, value| {
+            Ok(refuse_null_rowid(value, relation, columns[index]))
+        })
+    }
+}
+
+pub(super) fn is_default(source: &Expr) -> bool {
+    matches!(strip_parentheses(source), Expr::Identifier(name) if is_keyword(name, "default"))
+}
+
+pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression {
+    let null = Expression::from_constant(Value::Null, column.data_type);
+    match &column.default_sql {
+        Some(sql) => Expression::new(
+            ExpressionKind::Stored(sql.clone()),
+            Vec::new(),
+            column.data_type,
+        ),
+        None if column.generation == Generation::None => refuse_null_rowid(null, relation, column),
+        None => null,
+    }
+}
+
+/// SQLite would replace NULL in an `INTEGER PRIMARY KEY` with the next rowid.
+fn refuse_null_rowid(value: Expression, relation: &Relation, column: &Column) -> Expression {
+    if !column.is_rowid
+        || column.is_legacy
+        || matches!(value.as_constant(), Some(Value::Integer(_)))
+    {
+        return value;
+    }
+    let message = format!(
+        "NOT NULL constraint failed: {}.{}",
+        relation.name, column.name
+    );
+    let error = Expression::from_error(SqlState::NOT_NULL_VIOLATION, message);
+    Expression::from_syntax(NULL_CHECK, [value, error], column.data_type)
+}
+
+fn check_writable(column: &Column, overrides_identity: bool) -> Result<()> {
+    match column.generation {
+        Generation::Always if overrides_identity => Ok(()),
+        Generation::None | Generation::ByDefault => Ok(()),
+        Generation::Always | Generation::Computed => {
+            let message = format!(
+                "column \"{}\" is generated, and can only be set to DEFAULT",
+                column.name
+            );
+            fail(SqlState::GENERATED_ALWAYS, message)
+        }
+    }
+}
+
+pub(super) fn check_value_count(column_count: usize, value_count: usize) -> Result<()> {
+    if column_count != value_count {
+        let message = format!("the statement has {value_count} values for {column_count} columns");
+        return fail(SqlState::SYNTAX_ERROR, message);
+    }
+    Ok(())
+}

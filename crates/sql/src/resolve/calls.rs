@@ -1,0 +1,267 @@
+//! Calls of scalar, aggregate and window functions.
+
+use sqlparser::ast::{
+    self, Expr, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments,
+    TrimWhereField,
+};
+use tenure_protocol::SqlState;
+
+use super::coercion::{check_comparable, list_types};
+use super::expressions::{ARRAY_HINT, refuse_expression};
+use super::names::fold_builtin_name;
+use super::{Resolver, Result, fail, refuse};
+use crate::catalog;
+use crate::errors::create_syntax_error;
+use crate::execute::ARGUMENT_FUNCTION;
+use crate::routines::{self, CastContext, RoutineKind};
+use crate::tree::{Aggregate, Expression, ExpressionKind};
+use crate::types::Type;
+use crate::value::Value;
+
+/// As in SQLite, whose limit nested calls would escape.
+const MAX_ARGUMENT_COUNT: usize = 127;
+/// SQLite's JSON functions search the document once for each path, in one call that nothing interrupts.
+const MAX_PATHS_PER_CALL: usize = 4;
+
+impl Resolver<'_> {
+    pub(super) fn resolve_function(&mut self, call: &ast::Function) -> Result<Expression> {
+        let name = fold_builtin_name(&call.name);
+        let sources = list_plain_arguments(call)?;
+        if name == "raise" {
+            return self.resolve_raise(&sources);
+        }
+        let arguments = self.resolve_each(sources)?;
+        let (is_distinct, order) = match &call.args {
+            FunctionArguments::List(list) => (
+                list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct),
+                match &list.clauses[..] {
+                    [] => &[][..],
+                    [FunctionArgumentClause::OrderBy(order)] => order,
+                    _ => {
+                        return refuse(
+                            "this clause in a function's arguments",
+                            "Use FILTER or ORDER BY.",
+                        );
+                    }
+                },
+            ),
+            _ => (false, &[][..]),
+        };
+        let has_clauses =
+            is_distinct || !order.is_empty() || call.filter.is_some() || call.over.is_some();
+        let routine = match routines::resolve_function(&name, &list_types(&arguments)) {
+            Ok(routine) if routine.kind != RoutineKind::Scalar => routine,
+            Err(error) if has_clauses => return Err(error),
+            Ok(_) if has_clauses => {
+                let message = format!("{name} is not an aggregate or window function");
+                return fail(SqlState::WRONG_OBJECT_TYPE, message);
+            }
+            _ => return self.call_function(&name, arguments),
+        };
+        if routine.kind == RoutineKind::Window && call.over.is_none() {
+            let message = format!("window function {name} requires an OVER clause");
+            return fail(SqlState::WRONG_OBJECT_TYPE, message);
+        }
+        let arguments = self.coerce_arguments(&routine, arguments)?;
+        match (is_distinct, &arguments[..], &call.over) {
+            (false, ..) => {}
+            (true, [argument], None) => check_comparable(argument.data_type)?,
+            _ => {
+                let feature = "DISTINCT in a window function or with several arguments";
+                return refuse(feature, "Remove the duplicates in a subquery.");
+            }
+        }
+        let mut aggregate = Aggregate {
+            is_distinct,
+            order: self.resolve_sort_keys(order)?,
+            filter: (call.filter.as_ref())
+                .map(|it| self.resolve_condition(it, "FILTER"))
+                .transpose()?,
+            window: call
+                .over
+                .as_ref()
+                .map(|it| self.resolve_window(it))
+                .transpose()?,
+            level: self.get_level(),
+            routine,
+        };
+        // The order is irrelevant to these, whose argument carries a collation.
+        if matches!(&*name, "min" | "max") {
+            aggregate.order.clear();
+        }
+        self.register_aggregate(aggregate, arguments)
+    }
+
+    /// Calls a scalar function.
+    pub(super) fn call_function(
+        &mut self,
+        name: &str,
+        mut arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        if let Some(function) = catalog::find_function(name).filter(|_| !arguments.is_empty()) {
+            let key = arguments.swap_remove(0);
+            let key = match name {
+                "regclass" | "to_regclass" => self.apply_default_type(key)?,
+                _ => self.coerce_expression(key, Type::Oid)?,
+            };
+            self.charge_work(function.sql.len())?;
+            return Ok(Expression::new(
+                ExpressionKind::Stored(function.sql),
+                vec![key],
+                function.result_type,
+            ));
+        }
+        match (name, &arguments[..]) {
+            (ARGUMENT_FUNCTION, [_]) => {
+                return Ok(Expression::new(
+                    ExpressionKind::Argument,
+                    arguments,
+                    Type::Unknown,
+                ));
+            }
+            ("current_timestamp" | "localtimestamp" | "localtime", [precision])
+                if let Some(&Value::Integer(precision @ 0..)) = precision.as_constant() =>
+            {
+                let time = self.call_function(name, Vec::new())?;
+                let target = time.data_type.with_modifier(precision.min(6) as i32);
+                return self.cast_expression(time, target, CastContext::Explicit);
+            }
+            ("coalesce" | "ifnull" | "nullif", _) => arguments = self.adapt_flags(arguments)?,
+            _ => {}
+        }
+        // SQLite applies edits from left to right, so nesting them changes no result.
+        if let Some(step) = count_arguments_per_edit(name).map(|count| count * MAX_PATHS_PER_CALL) {
+            while arguments.len() > 1 + step {
+                let document = self.call_function(name, arguments.drain(..=step).collect())?;
+                arguments.insert(0, document);
+            }
+        }
+        self.create_call(
+            routines::resolve_function(name, &list_types(&arguments))?,
+            arguments,
+        )
+    }
+
+    /// Resolves the functions whose arguments are separated by keywords.
+    pub(super) fn resolve_keyword_call(&mut self, source: &Expr) -> Result<Expression> {
+        let (name, arguments) = match source {
+            Expr::Extract { field, expr, .. } => {
+                let field = field
+                    .to_string()
+                    .trim_matches(['\'', '"'])
+                    .to_ascii_lowercase();
+                (
+                    "extract",
+                    vec![Expression::from_text(field), self.resolve_expression(expr)?],
+                )
+            }
+            Expr::Position { expr, r#in } => ("position", self.resolve_each([&**r#in, expr])?),
+            Expr::AtTimeZone {
+                timestamp,
+                time_zone,
+            } => ("timezone", self.resolve_each([&**time_zone, timestamp])?),
+            Expr::Substring {
+                expr,
+                substring_from,
+                substring_for,
+                shorthand,
+                ..
+            } => {
+                let sources = [expr]
+                    .into_iter()
+                    .chain(substring_from)
+                    .chain(substring_for);
+                let mut arguments = self.resolve_each(sources.map(|source| &**source))?;
+                if substring_from.is_none() && substring_for.is_some() {
+                    arguments.insert(1, Expression::from_constant(Value::Integer(1), Type::Int4));
+                }
+                (if *shorthand { "substr" } else { "substring" }, arguments)
+            }
+            Expr::Trim {
+                trim_where,
+                trim_what,
+                expr,
+                trim_characters,
+            } => {
+                let characters = trim_what
+                    .as_deref()
+                    .into_iter()
+                    .chain(trim_characters.iter().flatten());
+                let arguments = self.resolve_each([&**expr].into_iter().chain(characters))?;
+                (get_trim_function(trim_where.as_ref()), arguments)
+            }
+            _ => return refuse_expression(source),
+        };
+        self.call_function(name, arguments)
+    }
+
+    /// Resolves the `RAISE` of SQLite's triggers.
+    fn resolve_raise(&mut self, arguments: &[&Expr]) -> Result<Expression> {
+        let [Expr::Identifier(action), message @ ..] = arguments else {
+            return Err(create_syntax_error(Some("RAISE")));
+        };
+        let syntax: &[&str] = match (&*action.value.to_ascii_lowercase(), message) {
+            ("ignore", []) => &["RAISE(IGNORE)"],
+            ("abort", [_]) => &["RAISE(ABORT, ", ")"],
+            ("fail", [_]) => &["RAISE(FAIL, ", ")"],
+            ("rollback", [_]) => &["RAISE(ROLLBACK, ", ")"],
+            _ => return Err(create_syntax_error(Some(&action.value))),
+        };
+        let message = self.resolve_each(message.iter().copied())?;
+        Ok(Expression::new(
+            ExpressionKind::Syntax(syntax),
+            message,
+            Type::Any,
+        ))
+    }
+}
+
+/// Returns the arguments of `call`. A lone `*` is none.
+pub(super) fn list_plain_arguments(call: &ast::Function) -> Result<Vec<&Expr>> {
+    if !call.within_group.is_empty()
+        || call.null_treatment.is_some()
+        || call.parameters != FunctionArguments::None
+    {
+        return refuse("WITHIN GROUP or a null treatment", "Use a window function.");
+    }
+    match &call.args {
+        FunctionArguments::None => Ok(Vec::new()),
+        FunctionArguments::Subquery(_) => refuse("an array of a query's rows", ARRAY_HINT),
+        FunctionArguments::List(list) => match &list.args[..] {
+            [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] => Ok(Vec::new()),
+            arguments => list_argument_values(arguments),
+        },
+    }
+}
+
+pub(super) fn list_argument_values(arguments: &[FunctionArg]) -> Result<Vec<&Expr>> {
+    if arguments.len() > MAX_ARGUMENT_COUNT {
+        let message = format!("the number of arguments exceeds {MAX_ARGUMENT_COUNT}");
+        return fail(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+    }
+    let values = arguments.iter().map(|argument| match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(value)) => Ok(value),
+        _ => refuse(
+            "a whole row or a named argument in a call",
+            "Pass single values, in order.",
+        ),
+    });
+    values.collect()
+}
+
+pub(super) fn get_trim_function(side: Option<&TrimWhereField>) -> &'static str {
+    match side {
+        Some(TrimWhereField::Leading) => "ltrim",
+        Some(TrimWhereField::Trailing) => "rtrim",
+        Some(TrimWhereField::Both) | None => "btrim",
+    }
+}
+
+/// Returns `None` unless `name` is one of SQLite's functions that edit a JSON document.
+fn count_arguments_per_edit(name: &str) -> Option<usize> {
+    match name.strip_prefix("json_").or(name.strip_prefix("jsonb_"))? {
+        "remove" => Some(1),
+        "set" | "insert" | "replace" | "array_insert" => Some(2),
+        _ => None,
+    }
+}

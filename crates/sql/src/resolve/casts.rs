@@ -1,0 +1,118 @@
+//! Explicit casts, type names and `COLLATE`.
+
+use sqlparser::ast::{self, Expr};
+use tenure_protocol::SqlState;
+
+use super::names::fold_builtin_name;
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::{abbreviate_text, create_syntax_error};
+use crate::routines::CastContext;
+use crate::tree::Expression;
+use crate::types::Type;
+
+impl Resolver<'_> {
+    pub(super) fn resolve_cast(
+        &mut self,
+        operand: &Expr,
+        data_type: &ast::DataType,
+    ) -> Result<Expression> {
+        let operand = self.resolve_expression(operand)?;
+        // An object identifier type is the OID where a name is cast, and the name where an OID is.
+        let is_name = operand.data_type.is_string() || operand.data_type == Type::Unknown;
+        let function = match (&*format_type_name(data_type), is_name) {
+            ("regclass", true) => "regclass",
+            ("regclass", false) => "regclassout",
+            ("regtype", true) => "to_regtype",
+            ("regtype", false) => {
+                let modifier = Expression::from_constant(crate::Value::Null, Type::Unknown);
+                return self.call_function("format_type", vec![operand, modifier]);
+            }
+            ("blob", _) => {
+                let operand = self.apply_default_type(operand)?;
+                return Ok(Expression::from_syntax(
+                    &["CAST(", " AS BLOB)"],
+                    [operand],
+                    Type::Bytea,
+                ));
+            }
+            (name, _) => {
+                return self.cast_expression(
+                    operand,
+                    parse_type_name(name)?,
+                    CastContext::Explicit,
+                );
+            }
+        };
+        self.call_function(function, vec![operand])
+    }
+
+    pub(super) fn resolve_collation(
+        &mut self,
+        operand: &Expr,
+        collation: &ast::ObjectName,
+    ) -> Result<Expression> {
+        let operand = self.resolve_expression(operand)?;
+        self.apply_collation(operand, collation)
+    }
+
+    pub(super) fn apply_collation(
+        &mut self,
+        operand: Expression,
+        collation: &ast::ObjectName,
+    ) -> Result<Expression> {
+        let operand = self.apply_default_type(operand)?;
+        let data_type = operand.data_type;
+        if !data_type.is_string() && data_type != Type::Any {
+            let message = format!("collations are not supported by type {data_type}");
+            return fail(SqlState::DATATYPE_MISMATCH, message);
+        }
+        let syntax: &[&str] = match &*fold_builtin_name(collation).to_ascii_lowercase() {
+            "default" | "c" | "posix" | "ucs_basic" | "c.utf8" | "c.utf-8" => return Ok(operand),
+            "binary" => &["(", " COLLATE binary)"],
+            "nocase" => &["(", " COLLATE nocase)"],
+            "rtrim" => &["(", " COLLATE rtrim)"],
+            other => {
+                let feature = format!("the collation \"{}\"", abbreviate_text(other));
+                return refuse(&feature, "Use \"C\", NOCASE or RTRIM.");
+            }
+        };
+        Ok(Expression::from_syntax(syntax, [operand], data_type))
+    }
+}
+
+/// Returns the name with its modifiers, in lower case and without quotes or schema.
+fn format_type_name(data_type: &ast::DataType) -> String {
+    let text = data_type.to_string().to_ascii_lowercase().replace('"', "");
+    text.strip_prefix("pg_catalog.")
+        .map_or(text.clone(), str::to_owned)
+}
+
+pub(super) fn resolve_type(data_type: &ast::DataType) -> Result<Type> {
+    parse_type_name(&format_type_name(data_type))
+}
+
+fn parse_type_name(text: &str) -> Result<Type> {
+    let (head, rest) = text.split_once('(').unwrap_or((text, ")"));
+    let (list, tail) = rest.split_once(')').unwrap_or((rest, ""));
+    let modifiers = (list.split_terminator(','))
+        .map(|item| {
+            item.trim()
+                .parse()
+                .map_err(|_| create_syntax_error(Some(item)))
+        })
+        .collect::<Result<Vec<i64>>>()?;
+    Type::from_name(&format!("{head}{tail}"), &modifiers).or_else(|error| {
+        // SQLite derives a type from a part of any name, such as `tinyint` or `clob`.
+        match Type::from_legacy_declaration(text) {
+            _ if error.state != SqlState::UNDEFINED_OBJECT || text.contains("range") => Err(error),
+            Type::Any => Err(error),
+            data_type => Ok(data_type),
+        }
+    })
+}
+
+/// Returns the name of a result column that is a cast to `data_type`.
+pub(super) fn get_cast_name(data_type: &ast::DataType) -> String {
+    let name = format_type_name(data_type);
+    parse_type_name(&name).map_or(name, |data_type| data_type.get_catalog_name().to_owned())
+}

@@ -1,0 +1,281 @@
+//! `UPDATE` and `DELETE`, and the target and `RETURNING` that `INSERT` has too.
+
+use std::collections::HashSet;
+
+use sqlparser::ast::{self, Expr, SqliteOnConflict, TableFactor};
+use tenure_protocol::SqlState;
+
+use super::expressions::create_existence_test;
+use super::from::{create_relation_error, find_index_hint};
+use super::names::{fold_alias, fold_path};
+use super::scope::{Clause, Output};
+use super::select::split_outputs;
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::create_syntax_error;
+use crate::parse::DataStatement;
+use crate::schema::RelationKind;
+use crate::tree::{Action, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target};
+
+impl Resolver<'_> {
+    pub(super) fn resolve_change(
+        &mut self,
+        with: Option<&ast::With>,
+        statement: &ast::Statement,
+        parsed: &DataStatement,
+    ) -> Result<Change> {
+        let common_tables = self.define_common_tables(with)?;
+        self.run_in_scope(|resolver| {
+            let ((target, action), returning) = match statement {
+                ast::Statement::Insert(it) => {
+                    (resolver.resolve_insert(it, &parsed.upserts)?, &it.returning)
+                }
+                ast::Statement::Update(it) => (resolver.resolve_update(it)?, &it.returning),
+                ast::Statement::Delete(it) => (resolver.resolve_delete(it)?, &it.returning),
+                _ => {
+                    return fail(
+                        SqlState::SYNTAX_ERROR,
+                        "expected SELECT, INSERT, UPDATE or DELETE",
+                    );
+                }
+            };
+            let items = returning.as_deref().or(parsed.returning.as_deref());
+            let outputs =
+                resolver.resolve_returning(target.source, &action, items.unwrap_or_default())?;
+            let (columns, returning) = split_outputs(outputs);
+            Ok(Change {
+                common_tables,
+                target,
+                action,
+                returning,
+                columns,
+            })
+        })
+    }
+
+    pub(super) fn resolve_target(
+        &mut self,
+        name: &ast::ObjectName,
+        alias: Option<&ast::Ident>,
+        resolution: Option<SqliteOnConflict>,
+    ) -> Result<Target> {
+        let path = fold_path(name);
+        let relation = self
+            .find_relation(&path)?
+            .ok_or_else(|| create_relation_error(&path))?;
+        let stored_name = relation.name.clone();
+        // The target cannot be renamed. Only a common table, which cannot see it, may have taken its name.
+        self.qualifiers.remove(&stored_name.to_ascii_lowercase());
+        let source = self.add_source(relation, Some(&stored_name), false);
+        self.expose_source(
+            source,
+            Some(alias.map_or(stored_name, fold_alias)),
+            alias.is_some(),
+        )?;
+        let conflict_resolution = resolution.map(|resolution| match resolution {
+            SqliteOnConflict::Rollback => "ROLLBACK",
+            SqliteOnConflict::Abort => "ABORT",
+            SqliteOnConflict::Fail => "FAIL",
+            SqliteOnConflict::Ignore => "IGNORE",
+            SqliteOnConflict::Replace => "REPLACE",
+        });
+        Ok(Target {
+            source,
+            conflict_resolution,
+            index_hint: None,
+        })
+    }
+
+    fn resolve_scanned_target(
+        &mut self,
+        tables: &[ast::TableWithJoins],
+        resolution: Option<SqliteOnConflict>,
+    ) -> Result<Target> {
+        match tables {
+            [
+                ast::TableWithJoins {
+                    relation:
+                        TableFactor::Table {
+                            name,
+                            alias,
+                            args: None,
+                            sample: None,
+                            index_directives,
+                            ..
+                        },
+                    joins,
+                },
+            ] if joins.is_empty()
+                && alias.as_ref().is_none_or(|alias| alias.columns.is_empty()) =>
+            {
+                let target =
+                    self.resolve_target(name, alias.as_ref().map(|alias| &alias.name), resolution)?;
+                Ok(Target {
+                    index_hint: find_index_hint(index_directives),
+                    ..target
+                })
+            }
+            _ => fail(
+                SqlState::SYNTAX_ERROR,
+                "UPDATE and DELETE change exactly one table",
+            ),
+        }
+    }
+
+    /// Resolves the other tables of an `UPDATE` or `DELETE`, which cannot see the target, and its `WHERE`.
+    fn resolve_search(
+        &mut self,
+        target: SourceId,
+        tables: &[ast::TableWithJoins],
+        filter: Option<&Expr>,
+    ) -> Result<(Option<FromItem>, Option<Expression>)> {
+        let start = self.get_scope().get_end();
+        let from = self.run_from_position(start, |resolver| resolver.resolve_from(tables))?;
+        let filter = self.resolve_filter(filter)?;
+        self.record_scans(Some(target), from.as_ref(), filter.as_ref());
+        Ok((from, filter))
+    }
+
+    fn resolve_update(&mut self, update: &ast::Update) -> Result<(Target, Action)> {
+        refuse_limit(update.limit.is_some() || !update.order_by.is_empty())?;
+        let target = self.resolve_scanned_target(std::slice::from_ref(&update.table), update.or)?;
+        let tables = match &update.from {
+            Some(ast::UpdateTableFromKind::AfterSet(tables)) => &tables[..],
+            Some(ast::UpdateTableFromKind::BeforeSet(_)) => {
+                return Err(create_syntax_error(Some("FROM")));
+            }
+            None => &[],
+        };
+        let (mut from, filter) =
+            self.resolve_search(target.source, tables, update.selection.as_ref())?;
+        let assignments = self.resolve_assignments(target.source, &update.assignments)?;
+        // A subquery must not see the statement's own changes. With a FROM clause, SQLite computes
+        // every new value before it changes the first row.
+        if from.is_none()
+            && assignments
+                .iter()
+                .any(|assignment| assignment.value.has_subquery())
+            && !self.is_unique_search(target.source, filter.as_ref())
+        {
+            let origin = Origin::Subquery(Query::from_select(Select::default(), Vec::new()).into());
+            from = Some(FromItem::Source(
+                self.add_derived_source("snapshot", Vec::new())?,
+                origin.into(),
+            ));
+        }
+        Ok((
+            target,
+            Action::Update {
+                assignments,
+                from,
+                filter,
+            },
+        ))
+    }
+
+    fn resolve_delete(&mut self, delete: &ast::Delete) -> Result<(Target, Action)> {
+        refuse_limit(delete.limit.is_some() || !delete.order_by.is_empty())?;
+        let (ast::FromTable::WithFromKeyword(targets), []) = (&delete.from, &delete.tables[..])
+        else {
+            return Err(create_syntax_error(Some("DELETE")));
+        };
+        let target = self.resolve_scanned_target(targets, None)?;
+        let tables = delete.using.as_deref().unwrap_or_default();
+        let filter = match self.resolve_search(target.source, tables, delete.selection.as_ref())? {
+            (None, filter) => filter,
+            (from, filter) => {
+                let select = Select {
+                    from,
+                    filter,
+                    ..Select::default()
+                };
+                Some(create_existence_test(Query::from_select(
+                    select,
+                    Vec::new(),
+                )))
+            }
+        };
+        Ok((target, Action::Delete { filter }))
+    }
+
+    fn resolve_returning(
+        &mut self,
+        target: SourceId,
+        action: &Action,
+        items: &[ast::SelectItem],
+    ) -> Result<Vec<Output>> {
+        self.set_clause(Clause::Scalar("RETURNING"));
+        let read_start = self.read_relations.len();
+        let mut outputs = Vec::new();
+        for mut output in self.resolve_select_list(items)? {
+            let is_joined = |source: SourceId| {
+                source != target && self.sources[source].level == self.get_level()
+            };
+            if output
+                .value
+                .contains(|part| part.as_column().is_some_and(|it| is_joined(it.source)))
+            {
+                return refuse(
+                    "a column of FROM or USING in RETURNING",
+                    "Return the changed table's columns.",
+                );
+            }
+            output.value = self.apply_default_type(output.value)?;
+            output.column.data_type = output.value.data_type;
+            outputs.push(output);
+        }
+        let can_cascade = !matches!(action, Action::Insert { upserts, .. } if upserts.is_empty());
+        self.refuse_changed_reads(target, read_start, can_cascade, "RETURNING")?;
+        Ok(outputs)
+    }
+
+    /// Refuses the reads from `read_start` onward if they could see the statement's own changes, as
+    /// they do in SQLite and never in PostgreSQL.
+    pub(super) fn refuse_changed_reads(
+        &self,
+        target: SourceId,
+        read_start: usize,
+        can_cascade: bool,
+        clause: &str,
+    ) -> Result<()> {
+        const ACTION_QUERY: &str = "SELECT 1 FROM pragma_foreign_key_list(?1, ?2) \
+            WHERE on_delete NOT IN ('NO ACTION', 'RESTRICT') OR on_update NOT IN ('NO ACTION', 'RESTRICT')";
+        let target = &self.sources[target].relation;
+        let mut seen_names = HashSet::new();
+        for relation in &self.read_relations[read_start..] {
+            let name = [&*relation.name, relation.namespace.get_sqlite_name()];
+            let can_change = seen_names.insert(name)
+                && match relation.kind {
+                    _ if (&relation.name, relation.namespace)
+                        == (&target.name, target.namespace) =>
+                    {
+                        true
+                    }
+                    RelationKind::View { .. } => true,
+                    RelationKind::Virtual => false,
+                    RelationKind::Table => {
+                        target.has_triggers
+                            || (can_cascade
+                                && !self.schema.query_rows(ACTION_QUERY, &name)?.is_empty())
+                    }
+                };
+            if can_change {
+                let feature = format!(
+                    "a subquery in {clause} on \"{}\", which the statement can change,",
+                    relation.name
+                );
+                return refuse(&feature, "Read it in a separate statement.");
+            }
+        }
+        Ok(())
+    }
+}
+
+fn refuse_limit(has_limit: bool) -> Result<()> {
+    match has_limit {
+        true => refuse(
+            "ORDER BY or LIMIT in UPDATE and DELETE",
+            "Select the keys in a subquery.",
+        ),
+        false => Ok(()),
+    }
+}

@@ -1,0 +1,191 @@
+//! Comparisons of values and of rows.
+
+use sqlparser::ast::Expr;
+use tenure_protocol::SqlState;
+
+use super::calls::list_plain_arguments;
+use super::names::{fold_builtin_name, strip_parentheses};
+use super::{Resolver, Result, fail};
+use crate::routines::{CastContext, find_common_type, resolve_operator};
+use crate::tree::{Expression, ExpressionKind, Query};
+use crate::types::Type;
+
+impl Resolver<'_> {
+    /// Returns the fields of a row value, or the one value of any other expression.
+    pub(super) fn resolve_row(&mut self, source: &Expr) -> Result<Vec<Expression>> {
+        self.resolve_each(list_row_fields(source)?)
+    }
+
+    pub(super) fn resolve_comparison(
+        &mut self,
+        left: &Expr,
+        operator: &'static str,
+        right: &Expr,
+    ) -> Result<Expression> {
+        let left = self.resolve_row(left)?;
+        if let ([_, _, ..], Expr::Subquery(query)) = (&left[..], strip_parentheses(right)) {
+            let query = self.resolve_query(query)?;
+            let (row, query) = self.make_comparable_with_query(left, query)?;
+            let operands = [row, self.require_single_row(query)?];
+            return Ok(Expression::from_syntax(
+                get_row_syntax(operator),
+                operands,
+                Type::Bool,
+            ));
+        }
+        let right = self.resolve_row(right)?;
+        self.compare_rows(left, operator, right)
+    }
+
+    pub(super) fn resolve_between(
+        &mut self,
+        subject: &Expr,
+        low: &Expr,
+        high: &Expr,
+    ) -> Result<Expression> {
+        let subject = self.resolve_row(subject)?;
+        let mut terms = Vec::new();
+        for (operator, bound) in [(">=", low), ("<=", high)] {
+            let (subject, bound) = (self.copy_row(&subject)?, self.resolve_row(bound)?);
+            terms.push(self.compare_rows(subject, operator, bound)?);
+        }
+        Ok(Expression::from_terms(ExpressionKind::And, terms))
+    }
+
+    /// A parameter in the copy has the type that an earlier copy gave it.
+    pub(super) fn copy_row(&mut self, fields: &[Expression]) -> Result<Vec<Expression>> {
+        let copy_field = |field| {
+            let mut copy = self.copy_expression(field)?;
+            if let (ExpressionKind::Parameter(index), Type::Unknown) = (&copy.kind, copy.data_type)
+            {
+                copy.data_type = self.parameter_types[*index];
+            }
+            Ok(copy)
+        };
+        fields.iter().map(copy_field).collect()
+    }
+
+    pub(super) fn compare_rows(
+        &mut self,
+        left: Vec<Expression>,
+        operator: &'static str,
+        right: Vec<Expression>,
+    ) -> Result<Expression> {
+        check_field_counts(left.len(), right.len())?;
+        let is_ordering = left.len() > 1 && matches!(operator, "<" | "<=" | ">" | ">=");
+        let pairs = left.into_iter().zip(right);
+        if is_ordering {
+            let pairs =
+                pairs.map(|(left, right)| self.make_comparable(left, right).map(Into::into));
+            let (left, right): (Vec<Expression>, Vec<Expression>) =
+                pairs.collect::<Result<Vec<(_, _)>>>()?.into_iter().unzip();
+            let operands = [left, right].map(create_row);
+            return Ok(Expression::from_syntax(
+                get_row_syntax(operator),
+                operands,
+                Type::Bool,
+            ));
+        }
+        let terms = pairs.map(|(left, right)| self.compare_values(left, operator, right));
+        let kind = match operator {
+            "<>" | "IS DISTINCT FROM" => ExpressionKind::Or,
+            _ => ExpressionKind::And,
+        };
+        Ok(Expression::from_terms(kind, terms.collect::<Result<_>>()?))
+    }
+
+    pub(super) fn compare_values(
+        &mut self,
+        left: Expression,
+        operator: &'static str,
+        right: Expression,
+    ) -> Result<Expression> {
+        let left = self.adapt_flag(left, right.data_type)?;
+        let right = self.adapt_flag(right, left.data_type)?;
+        let routine = resolve_operator(operator, &[left.data_type, right.data_type])?;
+        let operands = self.coerce_arguments(&routine, vec![left, right])?;
+        let kind = ExpressionKind::Comparison(operator, routine.into());
+        Ok(Expression::new(kind, operands, Type::Bool))
+    }
+
+    /// Converts two values to stored forms that SQLite's own operators compare correctly.
+    pub(super) fn make_comparable(
+        &mut self,
+        left: Expression,
+        right: Expression,
+    ) -> Result<[Expression; 2]> {
+        let right = self.adapt_flag(right, left.data_type)?;
+        let [left_type, right_type] = find_comparable_types(left.data_type, right.data_type)?;
+        Ok([
+            self.coerce_expression(left, left_type)?,
+            self.coerce_expression(right, right_type)?,
+        ])
+    }
+
+    /// Like [`Self::make_comparable`], for each field and the corresponding column of `query`.
+    pub(super) fn make_comparable_with_query(
+        &mut self,
+        fields: Vec<Expression>,
+        query: Query,
+    ) -> Result<(Expression, Query)> {
+        check_field_counts(fields.len(), query.columns.len())?;
+        let (mut row, mut column_types) = (Vec::new(), Vec::new());
+        for (field, column) in fields.into_iter().zip(&query.columns) {
+            let [field_type, column_type] =
+                find_comparable_types(field.data_type, column.data_type)?;
+            row.push(self.coerce_expression(field, field_type)?);
+            column_types.push(column_type);
+        }
+        let query = self.cast_query(query, &column_types, CastContext::Implicit)?;
+        Ok((create_row(row), query))
+    }
+}
+
+pub(super) fn list_row_fields(source: &Expr) -> Result<Vec<&Expr>> {
+    match strip_parentheses(source) {
+        Expr::Tuple(fields) if !fields.is_empty() => Ok(fields.iter().collect()),
+        Expr::Function(call) if fold_builtin_name(&call.name) == "row" => {
+            let fields = list_plain_arguments(call)?;
+            Ok(if fields.is_empty() {
+                vec![source]
+            } else {
+                fields
+            })
+        }
+        _ => Ok(vec![source]),
+    }
+}
+
+pub(super) fn find_comparable_types(left: Type, right: Type) -> Result<[Type; 2]> {
+    let types = resolve_operator("=", &[left, right])?.argument_types;
+    // The operators between dates and timestamps convert an operand themselves.
+    match types[0].is_temporal() {
+        true => Ok([find_common_type("comparison", &types)?; 2]),
+        false => Ok([types[0], types[1]]),
+    }
+}
+
+fn create_row(fields: Vec<Expression>) -> Expression {
+    Expression::new(ExpressionKind::Row, fields, Type::Any)
+}
+
+fn get_row_syntax(operator: &str) -> &'static [&'static str] {
+    match operator {
+        "=" => &["(", " = ", ")"],
+        "<>" => &["(", " <> ", ")"],
+        "<" => &["(", " < ", ")"],
+        "<=" => &["(", " <= ", ")"],
+        ">" => &["(", " > ", ")"],
+        ">=" => &["(", " >= ", ")"],
+        "IS DISTINCT FROM" => &["(", " IS NOT ", ")"],
+        _ => &["(", " IS ", ")"],
+    }
+}
+
+pub(super) fn check_field_counts(left_count: usize, right_count: usize) -> Result<()> {
+    if left_count != right_count {
+        let message = format!("cannot compare rows of {left_count} and {right_count} columns");
+        return fail(SqlState::SYNTAX_ERROR, message);
+    }
+    Ok(())
+}

@@ -1,0 +1,230 @@
+//! The tables, views, common tables and subqueries of a `FROM` clause.
+
+use std::sync::Arc;
+
+use sqlparser::ast::{self, TableAlias, TableFactor, TableIndexDirective};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::calls::list_argument_values;
+use super::names::{fold_alias, fold_path};
+use super::{Resolver, Result, fail, refuse};
+use crate::catalog;
+use crate::errors::abbreviate_text;
+use crate::parse::fold_identifier;
+use crate::schema::{Column, Namespace, Relation, truncate_name};
+use crate::tree::{FromItem, IndexHint, Origin};
+
+impl Resolver<'_> {
+    pub(super) fn resolve_table_factor(&mut self, factor: &TableFactor) -> Result<FromItem> {
+        match factor {
+            TableFactor::Table {
+                name,
+                alias,
+                args,
+                with_hints,
+                with_ordinality: false,
+                sample: None,
+                index_directives,
+                ..
+            } if with_hints.is_empty() => {
+                let arguments = args.as_ref().map(|list| &list.args[..]);
+                self.resolve_named_source(
+                    name,
+                    arguments,
+                    alias.as_ref(),
+                    find_index_hint(index_directives),
+                )
+            }
+            TableFactor::Function {
+                name,
+                args,
+                with_ordinality: false,
+                alias,
+                ..
+            } => self.resolve_named_source(name, Some(args), alias.as_ref(), None),
+            TableFactor::Derived {
+                lateral,
+                subquery,
+                alias,
+                sample: None,
+            } => {
+                let start = match lateral {
+                    true => self.get_scope().visible_start,
+                    false => self.get_scope().get_end(),
+                };
+                let query =
+                    self.run_from_position(start, |resolver| resolver.resolve_query(subquery))?;
+                if *lateral
+                    && query.has_expression(|expression| self.reads_current_level(expression))
+                {
+                    return refuse(
+                        "LATERAL",
+                        "Use a subquery in the select list, or a window function.",
+                    );
+                }
+                let columns = query.columns.clone();
+                self.add_derived_item(
+                    Origin::Subquery(query.into()),
+                    columns,
+                    None,
+                    alias.as_ref(),
+                )
+            }
+            TableFactor::NestedJoin {
+                table_with_joins,
+                alias: None,
+            } => self.resolve_joins(table_with_joins),
+            TableFactor::NestedJoin { .. } => refuse("an alias for a join", "Use a subquery."),
+            _ => refuse(
+                "this kind of FROM item",
+                "Use a table, a view, a subquery or a join.",
+            ),
+        }
+    }
+
+    pub(super) fn resolve_named_source(
+        &mut self,
+        name: &ast::ObjectName,
+        arguments: Option<&[ast::FunctionArg]>,
+        alias: Option<&TableAlias>,
+        index_hint: Option<IndexHint>,
+    ) -> Result<FromItem> {
+        let path = fold_path(name);
+        if let Some(arguments) = arguments {
+            let arguments = self.resolve_each(list_argument_values(arguments)?)?;
+            return self.resolve_table_function(&path, arguments, alias);
+        }
+        if let Some(item) = self.find_common_table(&path, alias, true)? {
+            return Ok(item);
+        }
+        // SQLite renames columns only in a query.
+        if alias.is_some_and(|alias| !alias.columns.is_empty()) {
+            let query = self.resolve_whole_table(name, None, &[])?;
+            let columns = query.columns.clone();
+            return self.add_derived_item(Origin::Subquery(query.into()), columns, None, alias);
+        }
+        if let Some(relation) = self.find_relation(&path)? {
+            self.read_relations.push(relation.clone());
+            let arguments = Vec::new();
+            return self.add_relation_item(
+                relation,
+                Origin::Relation {
+                    arguments,
+                    index_hint,
+                },
+                alias,
+            );
+        }
+        let catalog_relation = match &path[..] {
+            [name] => catalog::find_relation(None, name),
+            [schema, name] => catalog::find_relation(Some(schema), name),
+            _ => None,
+        };
+        if let Some(found) = catalog_relation {
+            self.charge_work(found.sql.len())?;
+            return self.add_relation_item(found.relation, Origin::Catalog(found.sql), alias);
+        }
+        self.find_common_table(&path, alias, false)?
+            .ok_or_else(|| create_relation_error(&path))
+    }
+
+    fn find_common_table(
+        &mut self,
+        path: &[String],
+        alias: Option<&TableAlias>,
+        is_visible: bool,
+    ) -> Result<Option<FromItem>> {
+        let [name] = path else {
+            return Ok(None);
+        };
+        let Some((unique_name, columns)) = self.use_common_table(name, is_visible)? else {
+            return Ok(None);
+        };
+        let origin = Origin::CommonTable(unique_name);
+        self.add_derived_item(origin, columns, Some(truncate_name(name)), alias)
+            .map(Some)
+    }
+
+    pub(super) fn find_relation(&self, path: &[String]) -> Result<Option<Arc<Relation>>> {
+        match path {
+            [name] => self.schema.find_relation(None, name),
+            [schema, name] if let Some(namespace) = Namespace::from_name(schema) => {
+                self.schema.find_relation(Some(namespace), name)
+            }
+            _ => Ok(None),
+        }
+    }
+
+    pub(super) fn add_relation_item(
+        &mut self,
+        relation: Arc<Relation>,
+        origin: Origin,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let name = alias.map_or_else(|| relation.name.clone(), |alias| fold_alias(&alias.name));
+        let source = self.add_source(relation, Some(&name), false);
+        self.expose_source(source, Some(name), alias.is_some())?;
+        Ok(FromItem::Source(source, origin.into()))
+    }
+
+    pub(super) fn add_derived_item(
+        &mut self,
+        origin: Origin,
+        columns: Vec<Column>,
+        own_name: Option<&str>,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let name = alias
+            .map(|alias| fold_alias(&alias.name))
+            .or(own_name.map(str::to_owned));
+        let columns = rename_columns(columns, alias)?;
+        let source = self.add_derived_source(name.as_deref().unwrap_or("subquery"), columns)?;
+        self.expose_source(source, name, true)?;
+        Ok(FromItem::Source(source, origin.into()))
+    }
+
+    /// Returns whether `expression` reads a column of the current query's own tables.
+    pub(super) fn reads_current_level(&self, expression: &crate::tree::Expression) -> bool {
+        expression.contains(|part| {
+            part.as_column()
+                .is_some_and(|it| self.sources[it.source].level == self.get_level())
+        })
+    }
+}
+
+/// Applies the column list of `alias`, which may be shorter than `columns`.
+pub(super) fn rename_columns(
+    mut columns: Vec<Column>,
+    alias: Option<&TableAlias>,
+) -> Result<Vec<Column>> {
+    let names = alias.map_or(&[][..], |alias| &alias.columns);
+    if names.len() > columns.len() {
+        let message = format!(
+            "{} columns are available but {} are specified",
+            columns.len(),
+            names.len()
+        );
+        return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
+    }
+    for (column, definition) in columns.iter_mut().zip(names) {
+        column.name = fold_alias(&definition.name);
+        column.is_legacy = false;
+    }
+    Ok(columns)
+}
+
+pub(super) fn find_index_hint(directives: &[TableIndexDirective]) -> Option<IndexHint> {
+    match directives.first()? {
+        TableIndexDirective::IndexedBy(name) => Some(IndexHint::IndexedBy(fold_identifier(name))),
+        TableIndexDirective::NotIndexed => Some(IndexHint::NotIndexed),
+        TableIndexDirective::MySql(_) => None,
+    }
+}
+
+pub(crate) fn create_relation_error(path: &[String]) -> SqlError {
+    let message = format!(
+        "relation \"{}\" does not exist",
+        abbreviate_text(&path.join("."))
+    );
+    SqlError::new(SqlState::UNDEFINED_TABLE, message)
+}

@@ -1,0 +1,278 @@
+//! `INSERT` and its `ON CONFLICT` clauses.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use sqlparser::ast::{self, Expr, SetExpr};
+use tenure_protocol::SqlState;
+
+use super::assignments::{check_value_count, create_default, is_default};
+use super::queries::check_row_lengths;
+use super::scope::Clause;
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::{abbreviate_text, create_syntax_error};
+use crate::parse::{self, ConflictTarget, fold_identifier};
+use crate::schema::{Generation, Relation, matches_name};
+use crate::tree::{Action, Expression, Query, QueryBody, SourceId, Target, Upsert};
+
+type Row = ast::Parens<Vec<Expr>>;
+
+impl Resolver<'_> {
+    pub(super) fn resolve_insert(
+        &mut self,
+        insert: &ast::Insert,
+        upserts: &[parse::Upsert],
+    ) -> Result<(Target, Action)> {
+        let is_standard = insert.into
+            && !insert.has_table_keyword
+            && !insert.by_name
+            && insert.partitioned.is_none()
+            && insert.on.is_none();
+        let (ast::TableObject::TableName(name), true) = (&insert.table, is_standard) else {
+            return Err(create_syntax_error(Some("INSERT")));
+        };
+        if insert.overriding == Some(ast::InsertOverriding::User) {
+            return refuse("OVERRIDING USER VALUE", "Omit the column.");
+        }
+        let alias = insert.table_alias.as_ref().map(|alias| &alias.alias);
+        let target = self.resolve_target(name, alias, insert.or)?;
+        let relation = self.sources[target.source].relation.clone();
+        let start = self.get_scope().get_end();
+        let (mut column_indexes, mut rows) =
+            self.run_from_position(start, |resolver| resolver.resolve_rows(insert, &relation))?;
+        if let Some(index) = find_required_column(&relation, &column_indexes, !upserts.is_empty()) {
+            column_indexes.push(index);
+            rows = self.append_default(rows, &relation, index)?;
+        }
+        if !upserts.is_empty() || insert.or.is_some() {
+            self.record_conflict_scans(&relation, &column_indexes, &rows);
+        }
+        let has_several_rows = !self.has_at_most_one_row(&rows);
+        if !upserts.is_empty() {
+            self.add_pseudo_table(relation, "excluded");
+        }
+        let upserts = (upserts.iter())
+            .map(|upsert| self.resolve_upsert(upsert, target.source, alias, has_several_rows))
+            .collect::<Result<_>>()?;
+        Ok((
+            target,
+            Action::Insert {
+                column_indexes,
+                rows: rows.into(),
+                upserts,
+            },
+        ))
+    }
+
+    /// Returns the indexes of the columns that get a value, and those values.
+    fn resolve_rows(
+        &mut self,
+        insert: &ast::Insert,
+        relation: &Arc<Relation>,
+    ) -> Result<(Vec<usize>, Query)> {
+        let create_values = |rows| Query::new(QueryBody::Values(rows), Vec::new());
+        let Some(source) = &insert.source else {
+            return Ok((Vec::new(), create_values(vec![Vec::new()])));
+        };
+        let mut indexes = self.find_target_columns(relation, &insert.columns)?;
+        if HashSet::<&usize>::from_iter(&indexes).len() < indexes.len() {
+            return fail(
+                SqlState::DUPLICATE_COLUMN,
+                "a column is specified more than once",
+            );
+        }
+        let overrides_identity = insert.overriding.is_some();
+        let Some(rows) = find_plain_rows(source) else {
+            let query = self.resolve_untyped_query(source, None)?;
+            if indexes.is_empty() {
+                indexes = list_implicit_columns(relation, query.columns.len().max(1), |_| false);
+            }
+            let query =
+                self.convert_query_for_columns(query, relation, &indexes, overrides_identity)?;
+            return Ok((indexes, query));
+        };
+        let value_count = check_row_lengths(rows.iter().map(|row| row.content.len()))?;
+        let is_always_default =
+            |position: usize| rows.iter().all(|row| is_default(&row.content[position]));
+        if indexes.is_empty() {
+            indexes = list_implicit_columns(relation, value_count, is_always_default);
+        }
+        check_value_count(indexes.len(), value_count)?;
+        // SQLite accepts no value at all for a computed column.
+        let mut columns = Vec::from_iter(indexes.into_iter().enumerate());
+        columns.retain(|&(position, index)| {
+            !(is_computed(relation, index) && is_always_default(position))
+        });
+        if columns.is_empty() && rows.len() > 1 {
+            return refuse(
+                "inserting several rows with only computed columns",
+                "List another column.",
+            );
+        }
+        self.set_clause(Clause::Scalar("VALUES"));
+        let mut values = Vec::with_capacity(rows.len());
+        for row in rows {
+            let fields = columns.iter().map(|&(position, index)| {
+                self.resolve_column_value(
+                    &row.content[position],
+                    relation,
+                    index,
+                    overrides_identity,
+                )
+            });
+            values.push(fields.collect::<Result<_>>()?);
+        }
+        Ok((
+            columns.into_iter().map(|(_, index)| index).collect(),
+            create_values(values),
+        ))
+    }
+
+    fn append_default(
+        &mut self,
+        mut rows: Query,
+        relation: &Relation,
+        index: usize,
+    ) -> Result<Query> {
+        let column = &relation.columns[index];
+        if !matches!(rows.body, QueryBody::Values(_)) {
+            rows = self.wrap_query(rows)?;
+        }
+        let lists = match &mut rows.body {
+            QueryBody::Values(rows) => &mut rows[..],
+            QueryBody::Select(select) => std::slice::from_mut(&mut select.outputs),
+            QueryBody::SetOperation(..) => &mut [],
+        };
+        lists
+            .iter_mut()
+            .for_each(|list| list.push(create_default(relation, column)));
+        rows.columns.push(column.clone());
+        Ok(rows)
+    }
+
+    fn resolve_upsert(
+        &mut self,
+        source: &parse::Upsert,
+        target: SourceId,
+        alias: Option<&ast::Ident>,
+        has_several_rows: bool,
+    ) -> Result<Upsert> {
+        let relation = self.sources[target].relation.clone();
+        let name = alias.map_or_else(|| relation.name.clone(), fold_identifier);
+        let (keys, predicate) = self.run_in_scope(|resolver| {
+            let table = resolver.add_source(relation, None, false);
+            resolver.expose_source(table, Some(name), alias.is_some())?;
+            resolver.set_clause(Clause::Scalar("ON CONFLICT"));
+            resolver.resolve_conflict_target(&source.target, table)
+        })?;
+        let read_start = self.read_relations.len();
+        let assignments = self.resolve_assignments(target, &source.assignments)?;
+        let filter = self.resolve_filter(source.filter.as_ref())?;
+        if has_several_rows {
+            self.refuse_changed_reads(target, read_start, true, "ON CONFLICT")?;
+        }
+        Ok(Upsert {
+            refuses_duplicates: has_several_rows && !assignments.is_empty() && !keys.is_empty(),
+            keys,
+            predicate,
+            assignments,
+            filter,
+        })
+    }
+
+    fn resolve_conflict_target(
+        &mut self,
+        source: &ConflictTarget,
+        table: SourceId,
+    ) -> Result<(Vec<Expression>, Option<Expression>)> {
+        match source {
+            ConflictTarget::AnyKey => Ok((Vec::new(), None)),
+            ConflictTarget::Index { keys, predicate } => Ok((
+                self.resolve_each(keys.iter().map(|key| &key.expr))?,
+                predicate
+                    .as_ref()
+                    .map(|it| self.resolve_condition(it, "WHERE"))
+                    .transpose()?,
+            )),
+            ConflictTarget::Constraint(name) => {
+                let (name, relation) = (fold_identifier(name), &self.sources[table].relation);
+                let key = relation.unique_keys.iter().find(|key| {
+                    !key.column_indexes.is_empty()
+                        && matches_name(&key.name, relation.is_legacy, &name)
+                });
+                let Some(key) = key else {
+                    let name = abbreviate_text(&name);
+                    let message = format!(
+                        "constraint \"{name}\" for table \"{}\" does not exist",
+                        relation.name
+                    );
+                    return fail(SqlState::UNDEFINED_OBJECT, message);
+                };
+                let keys = key
+                    .column_indexes
+                    .iter()
+                    .map(|index| self.create_reference(table, *index));
+                Ok((keys.collect(), None))
+            }
+        }
+    }
+}
+
+/// Returns the rows of a `VALUES` without other clauses, whose fields take their columns' types.
+fn find_plain_rows(query: &ast::Query) -> Option<&[Row]> {
+    let ast::Query {
+        with: None,
+        order_by: None,
+        limit_clause: None,
+        fetch: None,
+        body,
+        ..
+    } = query
+    else {
+        return None;
+    };
+    match &**body {
+        SetExpr::Values(values) => Some(&values.rows),
+        SetExpr::Query(inner) => find_plain_rows(inner),
+        _ => None,
+    }
+}
+
+fn is_computed(relation: &Relation, index: usize) -> bool {
+    relation
+        .columns
+        .get(index)
+        .is_some_and(|column| column.generation == Generation::Computed)
+}
+
+/// Returns the columns of an `INSERT` without a column list. PostgreSQL takes the first ones, and
+/// requires `DEFAULT` for a computed one. Otherwise SQLite's rule applies, which skips those.
+fn list_implicit_columns(
+    relation: &Relation,
+    value_count: usize,
+    is_default: impl Fn(usize) -> bool,
+) -> Vec<usize> {
+    let mut indexes = Vec::from_iter(
+        (0..relation.columns.len()).filter(|index| !relation.columns[*index].is_hidden),
+    );
+    let mut leading = indexes.iter().take(value_count).enumerate();
+    match leading.all(|(position, index)| !is_computed(relation, *index) || is_default(position)) {
+        true => indexes.truncate(value_count),
+        false => indexes.retain(|index| !is_computed(relation, *index)),
+    }
+    indexes
+}
+
+/// Returns an omitted column whose default must be written out: a key that SQLite would generate
+/// although it has no default, or any column in place of `DEFAULT VALUES`, which SQLite's upsert lacks.
+fn find_required_column(relation: &Relation, indexes: &[usize], has_upsert: bool) -> Option<usize> {
+    let mut columns = relation.columns.iter();
+    let key_index =
+        (columns.clone()).position(|it| it.is_rowid && it.generation == Generation::None);
+    match key_index.filter(|index| !indexes.contains(index)) {
+        None if indexes.is_empty() && has_upsert => {
+            columns.position(|it| it.generation != Generation::Computed)
+        }
+        key_index => key_index,
+    }
+}

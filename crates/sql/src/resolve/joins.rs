@@ -1,0 +1,191 @@
+//! Joins. `USING` and `NATURAL` become an `ON` condition and explicit merged columns.
+
+use std::rc::Rc;
+
+use sqlparser::ast::{self, JoinConstraint, JoinOperator};
+use tenure_protocol::SqlState;
+
+use super::names::fold_path;
+use super::scope::{Clause, ScopeColumn, ScopePosition};
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::abbreviate_text;
+use crate::tree::{Expression, ExpressionKind, FromItem, Join, JoinKind};
+
+/// SQLite's limit.
+const MAX_JOINED_TABLE_COUNT: usize = 64;
+
+impl Resolver<'_> {
+    pub(super) fn resolve_from(
+        &mut self,
+        items: &[ast::TableWithJoins],
+    ) -> Result<Option<FromItem>> {
+        self.set_clause(Clause::Scalar("FROM"));
+        let mut from = None;
+        for item in items {
+            let right = self.resolve_joins(item)?;
+            from = Some(match from {
+                Some(left) => check_table_count(create_cross_join(left, right))?,
+                None => right,
+            });
+        }
+        Ok(from)
+    }
+
+    pub(super) fn resolve_joins(&mut self, source: &ast::TableWithJoins) -> Result<FromItem> {
+        let start = self.get_scope().get_end();
+        let mut left = self.resolve_table_factor(&source.relation)?;
+        for join in &source.joins {
+            let (kind, constraint) = match &join.join_operator {
+                JoinOperator::Join(it) | JoinOperator::Inner(it) | JoinOperator::CrossJoin(it) => {
+                    (JoinKind::Inner, it)
+                }
+                JoinOperator::Left(it) | JoinOperator::LeftOuter(it) => (JoinKind::Left, it),
+                JoinOperator::Right(it) | JoinOperator::RightOuter(it) => (JoinKind::Right, it),
+                JoinOperator::FullOuter(it) => (JoinKind::Full, it),
+                _ => {
+                    return refuse(
+                        "this kind of join",
+                        "Use an inner, left, right, full or cross join.",
+                    );
+                }
+            };
+            let right_start = self.get_scope().columns.len();
+            let right = self.resolve_table_factor(&join.relation)?;
+            for (side, preserving_kind) in [(&left, JoinKind::Left), (&right, JoinKind::Right)] {
+                if kind != JoinKind::Inner && kind != preserving_kind {
+                    for (source, _) in side.list_sources() {
+                        self.sources[source].is_nullable = true;
+                    }
+                }
+            }
+            let condition = match constraint {
+                JoinConstraint::None => None,
+                JoinConstraint::On(condition) => {
+                    Some(self.run_from_position(start, |resolver| {
+                        resolver.resolve_condition(condition, "JOIN/ON")
+                    })?)
+                }
+                JoinConstraint::Natural => self.merge_columns(kind, start, right_start, None)?,
+                JoinConstraint::Using(names) => {
+                    self.merge_columns(kind, start, right_start, Some(names))?
+                }
+                JoinConstraint::UsingAlias(..) => {
+                    return refuse("an alias for USING", "Omit the alias.");
+                }
+            };
+            left = check_table_count(FromItem::Join(
+                Join {
+                    kind,
+                    left,
+                    right,
+                    condition,
+                }
+                .into(),
+            ))?;
+        }
+        Ok(left)
+    }
+
+    /// Replaces the columns in `names`, or else those that both sides have, by one each, which come
+    /// first. Returns the condition that the two sides agree on them.
+    fn merge_columns(
+        &mut self,
+        kind: JoinKind,
+        start: ScopePosition,
+        right_start: usize,
+        names: Option<&[ast::ObjectName]>,
+    ) -> Result<Option<Expression>> {
+        let mut right = self.get_scope().columns.split_off(right_start);
+        let mut left = self.get_scope().columns.split_off(start.column_index);
+        let names: Vec<String> = match names {
+            Some(names) => names.iter().map(|name| fold_path(name).join(".")).collect(),
+            None => self.list_common_names(&left, &right)?,
+        };
+        let mut terms = Vec::new();
+        for name in names {
+            let mut take_column = |columns: &mut Vec<ScopeColumn>| {
+                self.charge_work(columns.len())?;
+                let Some(index) = self.search_columns(columns, &name)? else {
+                    let name = abbreviate_text(&name);
+                    let message =
+                        format!("column \"{name}\" in USING does not exist in both tables");
+                    return fail(SqlState::UNDEFINED_COLUMN, message);
+                };
+                self.read_column(&columns.remove(index))
+            };
+            let (mut merged, other) = (take_column(&mut left)?, take_column(&mut right)?);
+            terms.push(self.compare_values(merged.value.clone(), "=", other.value.clone())?);
+            let types = [merged.value.data_type, other.value.data_type];
+            let (mut values, common_type) =
+                self.unify_types("JOIN/USING", vec![merged.value, other.value])?;
+            merged.value = match kind {
+                // PostgreSQL prefers the side that needs no cast.
+                JoinKind::Inner if types[0] != common_type && types[1] == common_type => {
+                    values.remove(1)
+                }
+                JoinKind::Inner | JoinKind::Left => values.remove(0),
+                JoinKind::Right => values.remove(1),
+                JoinKind::Full => self.call_function("coalesce", values)?,
+            };
+            self.get_scope()
+                .columns
+                .push(ScopeColumn::Merged(Rc::new(merged)));
+        }
+        self.get_scope()
+            .columns
+            .extend(left.into_iter().chain(right));
+        Ok((!terms.is_empty()).then(|| Expression::from_terms(ExpressionKind::And, terms)))
+    }
+
+    fn list_common_names(
+        &mut self,
+        left: &[ScopeColumn],
+        right: &[ScopeColumn],
+    ) -> Result<Vec<String>> {
+        self.charge_work(left.len() * right.len())?;
+        let [left, right] = [left, right].map(|columns| {
+            let definitions = columns.iter().map(|column| self.get_definition(column));
+            definitions.filter(|column| !column.is_hidden)
+        });
+        let names = left.filter_map(|column| {
+            let other = (right.clone())
+                .find(|it| it.matches_name(&column.name) || column.matches_name(&it.name))?;
+            // A legacy column also answers to the other one's spelling.
+            Some(
+                if column.is_legacy {
+                    &other.name
+                } else {
+                    &column.name
+                }
+                .clone(),
+            )
+        });
+        Ok(names.collect())
+    }
+}
+
+/// Joins two items of a `FROM` list. SQLite plans a join in parentheses by itself, so `left` moves
+/// inside `right` where that keeps the result.
+fn create_cross_join(left: FromItem, right: FromItem) -> FromItem {
+    FromItem::Join(match right {
+        FromItem::Join(mut join) if matches!(join.kind, JoinKind::Inner | JoinKind::Left) => {
+            join.left = create_cross_join(left, join.left);
+            join
+        }
+        right => Join {
+            kind: JoinKind::Inner,
+            left,
+            right,
+            condition: None,
+        }
+        .into(),
+    })
+}
+
+fn check_table_count(item: FromItem) -> Result<FromItem> {
+    if item.list_sources().len() > MAX_JOINED_TABLE_COUNT {
+        let message = format!("a join exceeds the limit of {MAX_JOINED_TABLE_COUNT} tables");
+        return fail(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+    }
+    Ok(item)
+}

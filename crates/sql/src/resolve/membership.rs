@@ -1,0 +1,217 @@
+//! `IN` and `= ANY`, over lists, subqueries and arrays.
+
+use sqlparser::ast::{Expr, InTarget};
+use tenure_protocol::SqlState;
+
+use super::casts::resolve_type;
+use super::coercion::list_types;
+use super::comparisons::{check_field_counts, find_comparable_types};
+use super::expressions::ARRAY_HINT;
+use super::names::strip_parentheses;
+use super::{Resolver, Result, fail, refuse};
+use crate::routines::{CastContext, find_common_type, render_array_elements};
+use crate::tree::{Expression, ExpressionKind, Query};
+use crate::types::Type;
+
+/// A longer list of rows becomes a subquery, because a chain of `OR` counts as depth.
+const MAX_EXPANDED_ROW_COUNT: usize = 100;
+
+impl Resolver<'_> {
+    pub(super) fn resolve_in(&mut self, subject: &Expr, target: &InTarget) -> Result<Expression> {
+        let mut subject = self.resolve_row(subject)?;
+        let query = match target {
+            InTarget::List(list) if list.is_empty() => {
+                return Ok(Expression::from_constant(false.into(), Type::Bool));
+            }
+            InTarget::List(list) if subject.len() == 1 => {
+                let candidates = self.resolve_each(list)?;
+                return self.search_values(subject.remove(0), candidates);
+            }
+            InTarget::List(list) => return self.search_rows(subject, list),
+            InTarget::Subquery(query) => self.resolve_query(query)?,
+            InTarget::Table { name, args } => {
+                self.resolve_whole_table(name, args.as_deref(), &[])?
+            }
+            InTarget::Unnest(_) => return refuse("IN UNNEST", ARRAY_HINT),
+        };
+        self.search_query(subject, query)
+    }
+
+    /// As in PostgreSQL, the candidates without a column share one type, and the others are compared
+    /// one by one.
+    fn search_values(
+        &mut self,
+        subject: Expression,
+        candidates: Vec<Expression>,
+    ) -> Result<Expression> {
+        let (mut fixed, mut others) = (Vec::new(), Vec::new());
+        for candidate in candidates {
+            let candidate = self.adapt_flag(candidate, subject.data_type)?;
+            match self.reads_current_level(&candidate) {
+                true => others.push(candidate),
+                false => fixed.push(candidate),
+            }
+        }
+        let mut types = list_types(&fixed);
+        types.insert(0, subject.data_type);
+        types.dedup();
+        let (subject, mut terms) = ([subject], Vec::new());
+        match find_common_type("IN", &types) {
+            Ok(common_type) if fixed.len() > 1 => {
+                let common_type = common_type.without_modifier();
+                let fixed = self.coerce_each(fixed, common_type)?;
+                let subject = self.copy_expression(&subject[0])?;
+                terms.push(self.search_list(subject, fixed, common_type)?);
+            }
+            _ => others.append(&mut fixed),
+        }
+        for candidate in others {
+            let subject = self.copy_row(&subject)?;
+            terms.push(self.compare_rows(subject, "=", vec![candidate])?);
+        }
+        Ok(Expression::from_terms(ExpressionKind::Or, terms))
+    }
+
+    /// All `candidates` have `candidate_type`.
+    fn search_list(
+        &mut self,
+        subject: Expression,
+        candidates: Vec<Expression>,
+        candidate_type: Type,
+    ) -> Result<Expression> {
+        let [subject_type, candidate_type] =
+            find_comparable_types(subject.data_type, candidate_type)?;
+        let mut operands = vec![self.coerce_expression(subject, subject_type)?];
+        operands.append(&mut self.coerce_each(candidates, candidate_type)?);
+        Ok(Expression::new(
+            ExpressionKind::InList,
+            operands,
+            Type::Bool,
+        ))
+    }
+
+    fn search_rows(&mut self, subject: Vec<Expression>, list: &[Expr]) -> Result<Expression> {
+        let (mut rows, mut terms) = (Vec::new(), Vec::new());
+        for source in list {
+            let row = self.resolve_row(source)?;
+            if list.len() <= MAX_EXPANDED_ROW_COUNT {
+                let subject = self.copy_row(&subject)?;
+                terms.push(self.compare_rows(subject, "=", row)?);
+                continue;
+            }
+            check_field_counts(subject.len(), row.len())?;
+            let fields = row.into_iter().zip(&subject).map(|(field, other)| {
+                let [_, target] = find_comparable_types(other.data_type, field.data_type)?;
+                self.coerce_expression(field, target)
+            });
+            rows.push(fields.collect::<Result<_>>()?);
+        }
+        if rows.is_empty() {
+            return Ok(Expression::from_terms(ExpressionKind::Or, terms));
+        }
+        let values = self.unify_rows(rows)?;
+        let query = self.wrap_query(values)?;
+        self.search_query(subject, query)
+    }
+
+    fn search_query(&mut self, subject: Vec<Expression>, query: Query) -> Result<Expression> {
+        let (row, query) = self.make_comparable_with_query(subject, query)?;
+        Ok(create_membership_test(row, Expression::from_query(query)))
+    }
+
+    /// Resolves `subject = ANY (collection)`.
+    pub(super) fn resolve_any(&mut self, subject: &Expr, collection: &Expr) -> Result<Expression> {
+        if let Expr::Subquery(query) = strip_parentheses(collection) {
+            let (subject, query) = (self.resolve_row(subject)?, self.resolve_query(query)?);
+            return self.search_query(subject, query);
+        }
+        let subject = self.resolve_expression(subject)?;
+        if let Some((elements, element_type)) = self.resolve_elements(collection, None)? {
+            // PostgreSQL makes untyped elements text, which only a string can be compared with.
+            let element_type = match element_type {
+                Type::Unknown if subject.data_type.is_string() => Type::Text,
+                other => other,
+            };
+            return self.search_list(subject, elements, element_type);
+        }
+        let array = self.resolve_expression(collection)?;
+        self.search_array(subject, array)
+    }
+
+    /// Returns the elements of `ARRAY[...]`, under any number of casts, and their type.
+    fn resolve_elements(
+        &mut self,
+        source: &Expr,
+        target: Option<Type>,
+    ) -> Result<Option<(Vec<Expression>, Type)>> {
+        let elements = match strip_parentheses(source) {
+            Expr::Array(array) => self.resolve_each(&array.elem)?,
+            Expr::Cast {
+                expr, data_type, ..
+            } if let Ok(Type::Array(element)) = resolve_type(data_type) => {
+                match self.descend(|resolver| resolver.resolve_elements(expr, Some(*element)))? {
+                    Some((elements, _)) => elements,
+                    None => return Ok(None),
+                }
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(match target {
+            Some(target) => {
+                let cast = |element| self.cast_expression(element, target, CastContext::Explicit);
+                (
+                    elements.into_iter().map(cast).collect::<Result<_>>()?,
+                    target,
+                )
+            }
+            None if elements.iter().all(|it| it.data_type == Type::Unknown) => {
+                (elements, Type::Unknown)
+            }
+            None => self.unify_types("ARRAY", elements)?,
+        }))
+    }
+
+    fn search_array(&mut self, subject: Expression, array: Expression) -> Result<Expression> {
+        let element_type = match array.data_type {
+            Type::Array(element) => *element,
+            Type::Unknown => find_comparable_types(subject.data_type, Type::Unknown)?[1],
+            _ => {
+                return fail(
+                    SqlState::WRONG_OBJECT_TYPE,
+                    "ANY and ALL require an array or a subquery",
+                );
+            }
+        };
+        let Some(array_type @ Type::Array(&element_type)) = element_type.to_array() else {
+            return refuse("an array of arrays", ARRAY_HINT);
+        };
+        let array = self.coerce_expression(array, array_type)?;
+        // A NULL array makes the result NULL, as one NULL element does.
+        let array = Expression::from_syntax(&["ifnull(", ", '[null]')"], [array], array_type);
+        let [subject_type, candidate_type] =
+            find_comparable_types(subject.data_type, element_type)?;
+        let element = Expression::new(
+            ExpressionKind::Stored("element".into()),
+            Vec::new(),
+            element_type,
+        );
+        let candidate = self.coerce_expression(element, candidate_type)?;
+        let mut sql = render_array_elements("$1", element_type);
+        if !candidate.operands.is_empty() {
+            let candidate =
+                self.generate_sql(|generator| generator.render_expression(&candidate))?;
+            sql = format!(
+                "WITH tenure_elements(element) AS ({sql}) SELECT {candidate} FROM tenure_elements"
+            );
+        }
+        let subject = vec![self.coerce_expression(subject, subject_type)?];
+        Ok(create_membership_test(
+            Expression::new(ExpressionKind::Row, subject, Type::Any),
+            Expression::new(ExpressionKind::Stored(sql), vec![array], candidate_type),
+        ))
+    }
+}
+
+fn create_membership_test(row: Expression, subquery: Expression) -> Expression {
+    Expression::from_syntax(&["(", " IN ", ")"], [row, subquery], Type::Bool)
+}

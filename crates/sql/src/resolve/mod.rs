@@ -1,0 +1,208 @@
+//! Binds the names of a syntax tree and types its expressions, by PostgreSQL's rules.
+//!
+//! What only SQLite accepts, such as `rowid` or an alias in `WHERE`, is tried after those rules have
+//! failed, so it never changes the meaning of a statement that PostgreSQL accepts. Any syntax that is
+//! not handled here is refused.
+
+mod assignments;
+mod calls;
+mod casts;
+mod changes;
+mod coercion;
+mod common_tables;
+mod comparisons;
+mod expressions;
+mod from;
+mod grouping;
+mod insert;
+mod joins;
+mod locking;
+mod membership;
+mod names;
+mod operators;
+mod ordering;
+mod queries;
+mod scans;
+mod scope;
+mod select;
+mod table_functions;
+mod windows;
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use sqlparser::ast;
+use tenure_protocol::{SqlError, SqlState};
+
+use self::common_tables::CommonTableEntry;
+pub(crate) use self::from::create_relation_error;
+use self::scope::{Clause, Scope};
+use crate::errors::create_unsupported_error;
+use crate::generate::Generator;
+use crate::parse::{DataStatement, create_depth_error};
+use crate::schema::{Namespace, Relation, Schema};
+use crate::table_scan::RowAccess;
+use crate::tree::{Expression, Source, Statement};
+use crate::types::Type;
+
+/// SQLite's limit on the depth of an expression. It also bounds the stack.
+const MAX_DEPTH: usize = 1000;
+/// Resolution cannot be interrupted, and a short statement can name wide tables many times. So it may
+/// compare this many names, plus the second constant for each byte of the statement.
+const BASE_WORK_LIMIT: usize = 1 << 23;
+const WORK_LIMIT_PER_BYTE: usize = 16;
+/// The work of creating a node that the statement's text does not spell out.
+const NODE_WORK: usize = 32;
+
+type Result<T> = std::result::Result<T, SqlError>;
+
+/// A cast that applies directly to a parameter.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) struct ParameterCast {
+    pub index: usize,
+    pub source: Type,
+    pub target: Type,
+}
+
+pub(crate) struct Resolver<'a> {
+    schema: Schema<'a>,
+    /// The database whose schema will hold the text. Such text has no parameters.
+    stored_in: Option<Namespace>,
+    source_size: usize,
+    /// [`Type::Unknown`] until the client or a context gives one.
+    pub parameter_types: Vec<Type>,
+    pub parameter_casts: Vec<ParameterCast>,
+    pub row_access: RowAccess,
+    /// The stored relations that were read so far, once for each use.
+    pub read_relations: Vec<Arc<Relation>>,
+    sources: Vec<Source>,
+    /// The qualifiers of `sources`, in lower case.
+    qualifiers: HashSet<String>,
+    /// The enclosing queries, innermost last. Never empty.
+    scopes: Vec<Scope>,
+    common_tables: Vec<CommonTableEntry>,
+    common_table_count: usize,
+    common_table_use_count: usize,
+    depth: usize,
+    remaining_work: usize,
+}
+
+impl<'a> Resolver<'a> {
+    pub fn new(schema: Schema<'a>, stored_in: Option<Namespace>, source_size: usize) -> Self {
+        Self {
+            schema,
+            stored_in,
+            source_size,
+            parameter_types: Vec::new(),
+            parameter_casts: Vec::new(),
+            row_access: RowAccess::default(),
+            read_relations: Vec::new(),
+            sources: Vec::new(),
+            qualifiers: HashSet::new(),
+            scopes: vec![Scope::default()],
+            common_tables: Vec::new(),
+            common_table_count: 0,
+            common_table_use_count: 0,
+            depth: 0,
+            remaining_work: BASE_WORK_LIMIT + WORK_LIMIT_PER_BYTE * source_size,
+        }
+    }
+
+    /// Returns the text that `render` produces for a tree that this resolver has built.
+    pub fn generate_sql(&self, render: impl FnOnce(&Generator<'_>) -> String) -> Result<String> {
+        Generator::new(&self.sources, self.stored_in, self.source_size).generate_sql(render)
+    }
+
+    pub fn resolve_statement(&mut self, parsed: &DataStatement) -> Result<Statement> {
+        let (with, statement) = match &parsed.statement {
+            ast::Statement::Query(query) => match &*query.body {
+                ast::SetExpr::Insert(statement)
+                | ast::SetExpr::Update(statement)
+                | ast::SetExpr::Delete(statement) => (query.with.as_ref(), statement),
+                _ => return Ok(Statement::Query(self.resolve_result_query(query)?.into())),
+            },
+            statement => (None, statement),
+        };
+        Ok(Statement::Change(
+            self.resolve_change(with, statement, parsed)?.into(),
+        ))
+    }
+
+    /// Brings the columns of `table` into scope for a constraint, an index or a generated column.
+    pub fn enter_table(&mut self, table: Arc<Relation>) -> Result<()> {
+        let name = table.name.clone();
+        let source = self.add_source(table, None, false);
+        self.expose_source(source, Some(name), false)
+    }
+
+    /// Brings a trigger's `NEW` and `OLD` rows into scope.
+    pub fn enter_trigger(&mut self, table: &Arc<Relation>) {
+        for name in ["new", "old"] {
+            self.add_pseudo_table(table.clone(), name);
+        }
+    }
+
+    /// Resolves an expression outside any query, and converts it to `target` as an assignment does.
+    pub fn resolve_standalone(
+        &mut self,
+        source: &ast::Expr,
+        target: Option<Type>,
+    ) -> Result<Expression> {
+        self.set_clause(Clause::Scalar("a table's or trigger's definition"));
+        let expression = self.resolve_expression(source)?;
+        match target {
+            Some(Type::Bool) => self.convert_to_condition(expression, "a condition"),
+            Some(target) => self.convert_for_assignment(expression, target, "the column"),
+            None => self.apply_default_type(expression),
+        }
+    }
+
+    fn charge_work(&mut self, amount: usize) -> Result<()> {
+        self.remaining_work = self.remaining_work.checked_sub(amount).ok_or_else(|| {
+            let message = "the statement refers to too many tables and columns";
+            SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message)
+        })?;
+        Ok(())
+    }
+
+    /// Clones `expression`. Nested copies would otherwise grow exponentially.
+    fn copy_expression(&mut self, expression: &Expression) -> Result<Expression> {
+        self.charge_work(measure_expression(expression))?;
+        Ok(expression.clone())
+    }
+
+    /// Runs `resolve` one level deeper.
+    fn descend<T>(&mut self, resolve: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        if self.depth == MAX_DEPTH {
+            return Err(create_depth_error());
+        }
+        self.depth += 1;
+        let result = resolve(self);
+        self.depth -= 1;
+        result
+    }
+}
+
+/// Returns the work of copying `expression`.
+fn measure_expression(expression: &Expression) -> usize {
+    use crate::value::Value;
+    let mut work = 0;
+    expression.visit(&mut |part| {
+        work += NODE_WORK
+            + match part.as_constant() {
+                Some(Value::Text(text)) => text.len(),
+                Some(Value::Blob(blob)) => blob.len(),
+                _ => 0,
+            };
+        true
+    });
+    work
+}
+
+fn fail<T>(state: SqlState, message: impl Into<String>) -> Result<T> {
+    Err(SqlError::new(state, message.into()))
+}
+
+fn refuse<T>(feature: &str, hint: &str) -> Result<T> {
+    Err(create_unsupported_error(feature, hint))
+}

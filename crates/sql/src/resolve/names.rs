@@ -1,0 +1,98 @@
+//! Identifiers, and the names that PostgreSQL gives to result columns without an alias.
+
+use sqlparser::ast::{self, Expr};
+
+use super::calls::get_trim_function;
+use super::casts::get_cast_name;
+use crate::parse::fold_identifier;
+use crate::schema::truncate_name;
+use crate::tree::{Expression, ExpressionKind};
+
+/// Returns the name that an alias or another definition introduces.
+pub(super) fn fold_alias(identifier: &ast::Ident) -> String {
+    truncate_name(&fold_identifier(identifier)).to_owned()
+}
+
+pub(super) fn fold_path(name: &ast::ObjectName) -> Vec<String> {
+    let parts = name.0.iter().filter_map(ast::ObjectNamePart::as_ident);
+    parts.map(fold_identifier).collect()
+}
+
+/// Returns the name of a function, operator or collation without the schema of the built-in ones.
+pub(super) fn fold_builtin_name(name: &ast::ObjectName) -> String {
+    match &fold_path(name)[..] {
+        [schema, name] if schema == "pg_catalog" || schema == "public" => name.clone(),
+        path => path.join("."),
+    }
+}
+
+pub(super) fn strip_parentheses(mut source: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = source {
+        source = inner;
+    }
+    source
+}
+
+/// `value` is the resolved form of `source`.
+pub(super) fn get_expression_name(source: &Expr, value: &Expression) -> String {
+    // A cast or CASE names the column only if what it contains has no name.
+    let (mut source, mut fallback) = (source, None);
+    let name = loop {
+        source = match source {
+            Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => inner,
+            Expr::Cast {
+                expr, data_type, ..
+            } => {
+                fallback.get_or_insert_with(|| get_cast_name(data_type));
+                expr
+            }
+            Expr::Case { else_result, .. } => {
+                fallback.get_or_insert_with(|| "case".to_owned());
+                match else_result {
+                    Some(result) => result,
+                    None => break None,
+                }
+            }
+            Expr::TypedString(typed) => {
+                break fallback.take().or(Some(get_cast_name(&typed.data_type)));
+            }
+            Expr::Value(literal)
+                if matches!(literal.value, ast::Value::NationalStringLiteral(_)) =>
+            {
+                break fallback.take().or(Some("bpchar".to_owned()));
+            }
+            Expr::Subquery(_) => break find_subquery_name(value),
+            _ => break find_own_name(source),
+        };
+    };
+    name.or(fallback).unwrap_or_else(|| "?column?".to_owned())
+}
+
+/// The operand of a cast, and the `ELSE` of a `CASE`, are the last operand.
+fn find_subquery_name(mut value: &Expression) -> Option<String> {
+    loop {
+        match &value.kind {
+            ExpressionKind::Subquery(query) => return Some(query.columns.first()?.name.clone()),
+            _ => value = value.operands.last()?,
+        }
+    }
+}
+
+fn find_own_name(source: &Expr) -> Option<String> {
+    let name = match source {
+        Expr::Identifier(name) => return Some(fold_alias(name)),
+        Expr::CompoundIdentifier(path) => return path.last().map(fold_alias),
+        Expr::Function(function) => return fold_path(&function.name).pop(),
+        Expr::Exists { negated: false, .. } => "exists",
+        Expr::Extract { .. } => "extract",
+        Expr::Position { .. } => "position",
+        Expr::Substring {
+            shorthand: true, ..
+        } => "substr",
+        Expr::Substring { .. } => "substring",
+        Expr::Trim { trim_where, .. } => get_trim_function(trim_where.as_ref()),
+        Expr::AtTimeZone { .. } => "timezone",
+        _ => return None,
+    };
+    Some(name.to_owned())
+}

@@ -1,0 +1,211 @@
+//! One `SELECT`, with its clauses in the order in which PostgreSQL infers their parameters.
+
+use std::rc::Rc;
+
+use sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
+use tenure_protocol::SqlState;
+
+use super::coercion::check_comparable;
+use super::grouping::is_call_at;
+use super::names::{fold_alias, fold_path};
+use super::scope::{Clause, Output};
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::create_syntax_error;
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
+
+/// SQLite's limit.
+const MAX_COLUMN_COUNT: usize = 2000;
+
+impl Resolver<'_> {
+    /// Resolves `source` in the current scope, which is new.
+    pub(super) fn resolve_select(
+        &mut self,
+        source: &ast::Select,
+        order: &[OrderByExpr],
+    ) -> Result<Query> {
+        if source.into.is_some() {
+            return refuse("SELECT INTO", "Use CREATE TABLE ... AS SELECT.");
+        }
+        if !source.lateral_views.is_empty() || !source.connect_by.is_empty() {
+            return Err(create_syntax_error(Some("SELECT")));
+        }
+        let is_distinct = match source.distinct {
+            None | Some(ast::Distinct::All) => false,
+            Some(ast::Distinct::Distinct) => true,
+            Some(ast::Distinct::On(_)) => {
+                return refuse(
+                    "DISTINCT ON",
+                    "Filter on row_number() OVER (PARTITION BY ... ORDER BY ...).",
+                );
+            }
+        };
+        let from = self.resolve_from(&source.from)?;
+        self.define_windows(&source.named_window)?;
+        self.set_clause(Clause::Output);
+        let outputs = Rc::new(self.resolve_select_list(&source.projection)?);
+        self.get_scope().outputs = outputs.clone();
+        let filter = self.resolve_filter(source.selection.as_ref())?;
+        self.set_clause(Clause::Grouped("HAVING"));
+        let having = (source.having.as_ref())
+            .map(|it| self.resolve_condition(it, "HAVING"))
+            .transpose()?;
+        let order = self.resolve_query_order(order, &outputs)?;
+        let group_keys = self.resolve_group_keys(&source.group_by)?;
+        self.record_scans(None, from.as_ref(), filter.as_ref());
+
+        let scope = self.get_scope();
+        scope.outputs = Rc::default();
+        let is_grouped = scope.has_aggregate || having.is_some() || !group_keys.is_empty();
+        let (columns, outputs) = split_outputs(Rc::unwrap_or_clone(outputs));
+        let mut select = Select {
+            is_distinct,
+            outputs,
+            from,
+            filter,
+            group_keys: is_grouped.then_some(group_keys),
+            having,
+        };
+        if is_distinct {
+            check_distinct(&select.outputs, &order)?;
+        }
+        self.finish_grouping(&mut select, &order)?;
+        Ok(Query {
+            order,
+            ..Query::from_select(select, columns)
+        })
+    }
+
+    fn finish_grouping(&mut self, select: &mut Select, order: &[SortKey]) -> Result<()> {
+        let Some(keys) = &select.group_keys else {
+            return Ok(());
+        };
+        let sort_keys = order.iter().map(|term| &term.key);
+        for expression in select.outputs.iter().chain(&select.having).chain(sort_keys) {
+            self.check_grouping(expression, keys)?;
+        }
+        // Without GROUP BY, SQLite forms a group only for an aggregate in the select list.
+        let level = self.get_level();
+        let has_aggregate =
+            |output: &Expression| output.contains(|part| is_call_at(part, level, false));
+        if keys.is_empty() && !select.outputs.iter().any(has_aggregate) {
+            let Some(output) = select.outputs.pop() else {
+                return refuse("an aggregate query without columns", "Select a constant.");
+            };
+            let output = self.apply_default_type(output)?;
+            let data_type = output.data_type;
+            let syntax = &["(CASE WHEN count(*) >= 0 THEN ", " END)"];
+            select
+                .outputs
+                .push(Expression::from_syntax(syntax, [output], data_type));
+        }
+        Ok(())
+    }
+
+    pub(super) fn resolve_filter(
+        &mut self,
+        source: Option<&ast::Expr>,
+    ) -> Result<Option<Expression>> {
+        self.set_clause(Clause::Scalar("WHERE"));
+        source
+            .map(|source| self.resolve_condition(source, "WHERE"))
+            .transpose()
+    }
+
+    pub(super) fn resolve_select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Output>> {
+        let mut outputs = Vec::new();
+        for item in items {
+            match item {
+                SelectItem::UnnamedExpr(source) => outputs.push(self.resolve_output(source)?),
+                SelectItem::ExprWithAlias { expr, alias } => {
+                    let value = self.resolve_expression(expr)?;
+                    outputs.push(self.create_output(&fold_alias(alias), value));
+                }
+                SelectItem::Wildcard(_) => outputs.append(&mut self.expand_star(&[])?),
+                SelectItem::QualifiedWildcard(
+                    SelectItemQualifiedWildcardKind::ObjectName(name),
+                    _,
+                ) => {
+                    outputs.append(&mut self.expand_star(&fold_path(name))?);
+                }
+                _ => return refuse("a composite value", "List the columns."),
+            }
+            if outputs.len() > MAX_COLUMN_COUNT {
+                let message = format!("the result exceeds the limit of {MAX_COLUMN_COUNT} columns");
+                return fail(SqlState::PROGRAM_LIMIT_EXCEEDED, message);
+            }
+        }
+        Ok(outputs)
+    }
+
+    /// Resolves `TABLE name`, and SQLite's `IN name`.
+    pub(super) fn resolve_whole_table(
+        &mut self,
+        name: &ast::ObjectName,
+        arguments: Option<&[ast::FunctionArg]>,
+        order: &[OrderByExpr],
+    ) -> Result<Query> {
+        self.run_in_scope(|resolver| {
+            let from = resolver.resolve_named_source(name, arguments, None, None)?;
+            resolver.record_scans(None, Some(&from), None);
+            resolver.select_all(from, order)
+        })
+    }
+
+    /// Returns `SELECT * FROM (query)`.
+    pub(super) fn wrap_query(&mut self, query: Query) -> Result<Query> {
+        self.sort_query(query, &[])
+    }
+
+    /// Returns `SELECT * FROM (query) ORDER BY order`.
+    pub(super) fn sort_query(&mut self, query: Query, order: &[OrderByExpr]) -> Result<Query> {
+        self.run_in_scope(|resolver| {
+            let source = resolver.add_derived_source("subquery", query.columns.clone())?;
+            resolver.expose_source(source, None, true)?;
+            resolver.select_all(
+                FromItem::Source(source, Origin::Subquery(query.into()).into()),
+                order,
+            )
+        })
+    }
+
+    fn select_all(&mut self, from: FromItem, order: &[OrderByExpr]) -> Result<Query> {
+        let outputs = self.expand_star(&[])?;
+        let order = self.resolve_query_order(order, &outputs)?;
+        let (columns, outputs) = split_outputs(outputs);
+        let select = Select {
+            outputs,
+            from: Some(from),
+            ..Select::default()
+        };
+        Ok(Query {
+            order,
+            ..Query::from_select(select, columns)
+        })
+    }
+}
+
+pub(super) fn split_outputs(outputs: Vec<Output>) -> (Vec<crate::schema::Column>, Vec<Expression>) {
+    outputs
+        .into_iter()
+        .map(|output| (output.column, output.value))
+        .unzip()
+}
+
+fn check_distinct(outputs: &[Expression], order: &[SortKey]) -> Result<()> {
+    outputs
+        .iter()
+        .try_for_each(|output| check_comparable(output.data_type))?;
+    let is_output = |key: &Expression| match key.kind {
+        ExpressionKind::Output(_) => true,
+        // One of SQLite's collations.
+        ExpressionKind::Syntax([_, suffix]) => {
+            suffix.contains("COLLATE") && outputs.contains(&key.operands[0])
+        }
+        _ => false,
+    };
+    if !order.iter().all(|term| is_output(&term.key)) {
+        let message = "for SELECT DISTINCT, ORDER BY expressions must appear in select list";
+        return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
+    }
+    Ok(())
+}

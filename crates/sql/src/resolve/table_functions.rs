@@ -1,0 +1,165 @@
+//! Functions in `FROM`: `generate_series`, `json_each` and SQLite's other table-valued functions.
+
+use std::sync::Arc;
+
+use sqlparser::ast::TableAlias;
+use tenure_protocol::SqlState;
+
+use super::coercion::list_types;
+use super::names::fold_alias;
+use super::{Resolver, Result, fail, refuse};
+use crate::errors::abbreviate_text;
+use crate::routines::{find_common_type, resolve_operator};
+use crate::schema::{Column, Relation, RelationKind};
+use crate::tree::{Expression, FromItem, Origin, Query, Select};
+use crate::types::Type;
+use crate::value::Value;
+
+const SERIES_FUNCTION: &str = "generate_series";
+
+impl Resolver<'_> {
+    pub(super) fn resolve_table_function(
+        &mut self,
+        path: &[String],
+        mut arguments: Vec<Expression>,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let path = match path {
+            [schema, name @ ..] if schema == "pg_catalog" => name,
+            _ => path,
+        };
+        if path == [SERIES_FUNCTION] {
+            return self.resolve_series(arguments, alias);
+        }
+        let relation = self.find_relation(path)?;
+        let Some(relation) = relation.filter(|relation| relation.kind == RelationKind::Virtual)
+        else {
+            let feature = format!("the function {} in FROM", abbreviate_text(&path.join(".")));
+            return refuse(
+                &feature,
+                "Use generate_series, json_each, json_tree or a subquery.",
+            );
+        };
+        self.read_relations.push(relation.clone());
+        if path == ["json_each"]
+            && matches!(list_types(&arguments)[..], [Type::Json | Type::Unknown])
+        {
+            let document = arguments.remove(0);
+            if matches!(document.as_constant(), Some(Value::Text(text)) if text.trim_start().starts_with('{'))
+            {
+                return self.list_object_members(relation, document, alias);
+            }
+            arguments.push(self.refuse_json_object(document)?);
+        }
+        if alias.is_some_and(|alias| !alias.columns.is_empty()) {
+            return refuse(
+                "renaming the columns of this function",
+                "Rename them in the select list.",
+            );
+        }
+        let arguments = arguments.into_iter().map(|argument| {
+            let argument = self.apply_default_type(argument)?;
+            self.coerce_expression(argument, Type::Any)
+        });
+        let origin = Origin::Relation {
+            arguments: arguments.collect::<Result<_>>()?,
+            index_hint: None,
+        };
+        self.add_relation_item(relation, origin, alias)
+    }
+
+    fn resolve_series(
+        &mut self,
+        mut arguments: Vec<Expression>,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        if !matches!(arguments.len(), 2 | 3) {
+            return fail(
+                SqlState::UNDEFINED_FUNCTION,
+                "generate_series takes two or three arguments",
+            );
+        }
+        if arguments
+            .iter()
+            .any(|argument| self.reads_current_level(argument))
+        {
+            let feature = "generate_series on a column of the same FROM clause";
+            return refuse(feature, "Join a series with fixed bounds, and filter it.");
+        }
+        let types = list_types(&arguments);
+        let data_type = match find_common_type(SERIES_FUNCTION, &types)? {
+            _ if types.iter().all(|it| *it == Type::Unknown) => Type::Int8,
+            Type::Int2 | Type::Int4 => Type::Int4,
+            Type::Int8 | Type::Any => Type::Int8,
+            Type::Numeric(_) | Type::LegacyNumeric => Type::NUMERIC,
+            other => {
+                return refuse(
+                    &format!("generate_series on {other}"),
+                    "Generate integers, and convert them.",
+                );
+            }
+        };
+        arguments.resize(3, Expression::from_constant(Value::Integer(1), Type::Int4));
+        let arguments = self.coerce_each(arguments, data_type)?;
+        let name = alias.map_or(SERIES_FUNCTION.to_owned(), |alias| fold_alias(&alias.name));
+        let mut columns = vec![Column::new(name, data_type)];
+        if alias.is_none() {
+            columns.push(Column {
+                is_hidden: true,
+                ..Column::new("value", data_type)
+            });
+        }
+        let origin = Origin::Series(arguments, resolve_operator("+", &[data_type; 2])?);
+        self.add_derived_item(origin, columns, Some(SERIES_FUNCTION), alias)
+    }
+
+    /// Returns PostgreSQL's `json_each`, which has two columns and whose values are JSON.
+    fn list_object_members(
+        &mut self,
+        function: Arc<Relation>,
+        document: Expression,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let document = self.coerce_expression(document, Type::Json)?;
+        let source =
+            self.run_in_scope(|resolver| Ok(resolver.add_source(function, Some("member"), false)))?;
+        let key = Expression {
+            data_type: Type::Text,
+            ..self.create_reference(source, 0)
+        };
+        let value = self.call_operator("->", vec![document.clone(), key.clone()])?;
+        let origin = Origin::Relation {
+            arguments: vec![document],
+            index_hint: None,
+        };
+        let select = Select {
+            outputs: vec![key, value],
+            from: Some(FromItem::Source(source, origin.into())),
+            ..Select::default()
+        };
+        let columns = vec![
+            Column::new("key", Type::Text),
+            Column::new("value", Type::Json),
+        ];
+        let origin = Origin::Subquery(Query::from_select(select, columns.clone()).into());
+        self.add_derived_item(origin, columns, Some("json_each"), alias)
+    }
+
+    /// Both dialects have `json_each` of a `json` object, with different results. SQLite's also takes
+    /// an array, and the document's kind is not known until the statement runs.
+    fn refuse_json_object(&mut self, document: Expression) -> Result<Expression> {
+        let document = self.apply_default_type(document)?;
+        let error = Expression::from_error(
+            SqlState::FEATURE_NOT_SUPPORTED,
+            "json_each of a json object is not supported; json_each(document, '$') is SQLite's function",
+        );
+        let operands = [self.copy_expression(&document)?, error, document];
+        let syntax = &[
+            "(CASE json_type(",
+            ") WHEN 'object' THEN ",
+            " ELSE ",
+            " END)",
+        ];
+        Ok(Expression::from_syntax(syntax, operands, Type::Any))
+    }
+}

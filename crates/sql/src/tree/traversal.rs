@@ -1,0 +1,144 @@
+//! Visits the expressions of a tree, including those of its subqueries.
+
+use super::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId, Window};
+use crate::routines::Volatility;
+
+/// Returns whether to visit the parts of its argument too.
+type Visitor<'v, 'a> = &'v mut dyn FnMut(&'a Expression) -> bool;
+
+fn visit_all<'a>(expressions: impl IntoIterator<Item = &'a Expression>, visitor: Visitor<'_, 'a>) {
+    for expression in expressions {
+        expression.visit(visitor);
+    }
+}
+
+impl Expression {
+    pub fn visit<'a>(&'a self, visitor: Visitor<'_, 'a>) {
+        if !visitor(self) {
+            return;
+        }
+        visit_all(&self.operands, visitor);
+        match &self.kind {
+            ExpressionKind::Aggregate(aggregate) => {
+                visit_all(aggregate.order.iter().map(|term| &term.key), visitor);
+                visit_all(&aggregate.filter, visitor);
+                visit_all(
+                    aggregate.window.iter().flat_map(Window::iter_parts),
+                    visitor,
+                );
+            }
+            ExpressionKind::Subquery(query) => query.visit(visitor),
+            _ => {}
+        }
+    }
+
+    /// Returns whether this expression or a part of it satisfies `predicate`.
+    pub fn contains(&self, predicate: impl Fn(&Self) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit(&mut |part| {
+            is_found = is_found || predicate(part);
+            !is_found
+        });
+        is_found
+    }
+
+    pub fn has_subquery(&self) -> bool {
+        self.contains(|part| matches!(part.kind, ExpressionKind::Subquery(_)))
+    }
+
+    pub fn get_volatility(&self) -> Volatility {
+        let mut volatility = Volatility::Immutable;
+        self.visit(&mut |part| {
+            if let ExpressionKind::Call(routine) | ExpressionKind::Comparison(_, routine) =
+                &part.kind
+            {
+                volatility = volatility.max(routine.volatility);
+            }
+            true
+        });
+        volatility
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        self.get_volatility() == Volatility::Volatile
+    }
+
+    /// Returns the conditions that `AND` joins at the top of this one.
+    pub fn list_conjuncts(&self) -> Vec<&Self> {
+        let mut conjuncts = Vec::new();
+        self.visit(&mut |part| {
+            let is_conjunction = part.kind == ExpressionKind::And;
+            conjuncts.extend((!is_conjunction).then_some(part));
+            is_conjunction
+        });
+        conjuncts
+    }
+}
+
+impl Window {
+    pub fn iter_parts(&self) -> impl Iterator<Item = &Expression> {
+        let bounds = self.frame.iter().flat_map(|frame| &frame.bounds);
+        (self.partition.iter())
+            .chain(self.order.iter().map(|term| &term.key))
+            .chain(bounds.filter_map(|(offset, _)| offset.as_ref()))
+    }
+}
+
+impl Query {
+    pub fn visit<'a>(&'a self, visitor: Visitor<'_, 'a>) {
+        for common_table in &self.common_tables {
+            common_table.query.visit(visitor);
+        }
+        match &self.body {
+            QueryBody::Select(select) => {
+                visit_all(&select.outputs, visitor);
+                select.from.iter().for_each(|from| from.visit(visitor));
+                visit_all(&select.filter, visitor);
+                visit_all(select.group_keys.iter().flatten(), visitor);
+                visit_all(&select.having, visitor);
+            }
+            QueryBody::Values(rows) => visit_all(rows.iter().flatten(), visitor),
+            QueryBody::SetOperation(_, operands) => {
+                operands.iter().for_each(|operand| operand.visit(visitor));
+            }
+        }
+        visit_all(self.order.iter().map(|term| &term.key), visitor);
+        visit_all(self.limit.iter().chain(&self.offset), visitor);
+    }
+
+    /// Returns whether one of the query's outermost expressions satisfies `predicate`.
+    pub fn has_expression(&self, predicate: impl Fn(&Expression) -> bool) -> bool {
+        let mut is_found = false;
+        self.visit(&mut |expression| {
+            is_found = is_found || predicate(expression);
+            false
+        });
+        is_found
+    }
+}
+
+impl FromItem {
+    fn visit<'a>(&'a self, visitor: Visitor<'_, 'a>) {
+        match self {
+            Self::Source(_, origin) => match &**origin {
+                Origin::Relation { arguments, .. } | Origin::Series(arguments, _) => {
+                    visit_all(arguments, visitor);
+                }
+                Origin::Subquery(query) => query.visit(visitor),
+                Origin::CommonTable(_) | Origin::Catalog(_) => {}
+            },
+            Self::Join(join) => {
+                join.left.visit(visitor);
+                join.right.visit(visitor);
+                visit_all(&join.condition, visitor);
+            }
+        }
+    }
+
+    pub fn list_sources(&self) -> Vec<(SourceId, &Origin)> {
+        match self {
+            Self::Source(source, origin) => vec![(*source, origin)],
+            Self::Join(join) => [join.left.list_sources(), join.right.list_sources()].concat(),
+        }
+    }
+}
