@@ -7,10 +7,11 @@ use rusqlite::types::{Value as StoredValue, ValueRef};
 use rusqlite::{Connection, OptionalExtension, config::DbConfig};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
+use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
 use tenure_sql::{
-    Environment, FUNCTIONS, NoEnvironment, Relation, RelationColumn, RowWriter, Schema, Value,
-    classify_statement, decode_parameter, encode_function_error, map_error, split_statements,
-    translate,
+    Environment, FUNCTIONS, NoEnvironment, Relation, RelationColumn, RowWriter, Schema,
+    Translation, Value, classify_statement, decode_parameter, encode_function_error, map_error,
+    split_statements, translate,
 };
 
 pub struct Database {
@@ -48,6 +49,8 @@ impl Database {
         ] {
             connection.set_db_config(option, false).unwrap();
         }
+        tenure_engine::register_dialect_functions(&connection).unwrap();
+        // These replace the engine's registrations, which read the real clock.
         for function in FUNCTIONS.iter() {
             let mut flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
             flags.set(
@@ -73,6 +76,21 @@ impl Database {
         database
     }
 
+    pub fn translate(
+        &self,
+        sql: &str,
+        declared_types: &[TypeOid],
+    ) -> Result<Translation, SqlError> {
+        if !tenure_sql::pipeline::is_enabled() {
+            return translate(sql, declared_types, self);
+        }
+        tenure_sql::pipeline::translate(
+            sql,
+            declared_types,
+            tenure_sql::schema::Schema::new(self, &SchemaCache::default()),
+        )
+    }
+
     /// Runs each statement and returns the last one's result.
     pub fn run_script(&self, script: &str) -> Result<QueryResult, SqlError> {
         split_statements(script).try_fold(QueryResult::default(), |_, sql| {
@@ -88,7 +106,7 @@ impl Database {
         parameters: &[&str],
     ) -> Result<QueryResult, SqlError> {
         classify_statement(sql)?;
-        let translation = translate(sql, declared_types, self)?;
+        let translation = self.translate(sql, declared_types)?;
         let Some((last, earlier)) = translation.statements.split_last() else {
             return Ok(QueryResult::default());
         };
@@ -159,6 +177,18 @@ impl Database {
             }
         };
         types.into_iter().map(get_name).collect()
+    }
+}
+
+impl SchemaSource for Database {
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        let mut statement = self.connection.prepare_cached(sql).map_err(convert_error)?;
+        let indexes = 0..statement.column_count();
+        let rows = statement.query_map(rusqlite::params_from_iter(parameters), |row| {
+            let read_value = |index| convert_from_sqlite(row.get_ref_unwrap(index)).into_owned();
+            Ok(indexes.clone().map(read_value).collect())
+        });
+        rows.and_then(Iterator::collect).map_err(convert_error)
     }
 }
 
