@@ -53,5 +53,5 @@ pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
 pub use prefetch::Prefetch;
 pub use sqlite::initialize_sqlite;
-pub use sqlite::register_dialect_functions;
+pub use sqlite::{confine_definition, convert_result, convert_value, register_dialect_functions};
 pub use transfer::TransactionExporter;

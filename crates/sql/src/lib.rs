@@ -28,7 +28,7 @@ mod lexer;
 mod parameters;
 mod parse;
 pub mod pipeline;
-mod portable;
+pub mod portable;
 mod quoting;
 mod resolve;
 mod rewrite;
@@ -60,7 +60,6 @@ pub use functions::{
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
-pub use portable::{PortableSql, convert_to_portable_sql};
 pub use rewrite::is_schema_edit;
 pub use rewrite::old_schema::{Relation, RelationColumn, Schema};
 pub use row_access::{TableFilter, has_subquery, is_schema_statement};

@@ -43,14 +43,21 @@ async fn open_source(
     path: &Path,
 ) -> anyhow::Result<(SourceFile, Option<tempfile::TempDir>)> {
     let source = SourceFile::open(path)?;
-    if !source.needs_conversion()? {
+    let (conversion, source) =
+        run_in_thread(move || Ok((source.plan_conversion()?, source))).await?;
+    if conversion.is_empty() && !source.needs_conversion()? {
         return Ok((source, None));
     }
     let directory = tempfile::TempDir::with_prefix("tenure-import-")?;
     let copy_path = directory.path().join("converted.db");
     let message = format!("Converting a copy in {}", directory.path().display());
     cluster.output.print_progress(&message);
-    let copy = run_in_thread(move || source.write_converted_copy(&copy_path)).await?;
+    let copy = run_in_thread(move || {
+        source
+            .write_converted_copy(&copy_path)?
+            .apply_conversion(conversion)
+    })
+    .await?;
     Ok((copy, Some(directory)))
 }
 

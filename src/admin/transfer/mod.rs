@@ -2,7 +2,10 @@
 
 mod export;
 mod import;
+mod imported_schema;
+mod imported_values;
 mod portable_schema;
+mod schema_edit;
 mod source_file;
 
 use anyhow::anyhow;

@@ -13,6 +13,8 @@ use rusqlite::types::FromSql;
 use rusqlite::{Connection, OpenFlags, ffi};
 use tenure_protocol::page::PAGE_SIZE;
 
+use super::imported_schema::Conversion;
+
 const HEADER_SIZE: usize = 100;
 /// The header's write and read versions: 1 for a rollback journal, 2 for WAL.
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
@@ -20,6 +22,7 @@ const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A file in a read transaction, which lasts until it is dropped.
 pub struct SourceFile {
+    path: PathBuf,
     connection: Connection,
     pages: PageReader,
     has_wal: bool,
@@ -74,6 +77,7 @@ impl SourceFile {
             page_count: read_pragma(&connection, "page_count")?,
         };
         Ok(Self {
+            path,
             connection,
             pages,
             has_wal,
@@ -106,6 +110,19 @@ impl SourceFile {
             return copy;
         }
         Self::open(output_path)
+    }
+
+    pub fn plan_conversion(&self) -> anyhow::Result<Conversion> {
+        // Corruption would explain any other failure.
+        Conversion::plan(&self.connection).or_else(|error| self.check_integrity().and(Err(error)))
+    }
+
+    /// Changes the file, which must be a temporary copy.
+    pub fn apply_conversion(self, conversion: Conversion) -> anyhow::Result<Self> {
+        let path = self.path.clone();
+        drop(self);
+        conversion.apply_to(&path)?;
+        Self::open(&path)
     }
 
     pub fn check_integrity(&self) -> anyhow::Result<()> {

@@ -169,7 +169,7 @@ fn evaluate_function<'a>(
     (function.call)(&arguments?, &SystemEnvironment).map(convert_result)
 }
 
-pub(super) fn convert_result(value: Value<'_>) -> OwnedValue {
+pub fn convert_result(value: Value<'_>) -> OwnedValue {
     match value {
         Value::Null => OwnedValue::Null,
         Value::Integer(integer) => OwnedValue::Integer(integer),
@@ -179,7 +179,7 @@ pub(super) fn convert_result(value: Value<'_>) -> OwnedValue {
     }
 }
 
-pub(super) fn convert_value(value: ValueRef<'_>) -> Result<Value<'_>, SqlError> {
+pub fn convert_value(value: ValueRef<'_>) -> Result<Value<'_>, SqlError> {
     Ok(match value {
         ValueRef::Null => Value::Null,
         ValueRef::Integer(integer) => Value::Integer(integer),

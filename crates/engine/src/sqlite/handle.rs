@@ -24,7 +24,7 @@ use crate::row_locks::{RowKey, TableKey};
 const INSTRUCTIONS_PER_PROGRESS_CHECK: c_int = 32;
 const MAX_LIKE_PATTERN_SIZE: usize = 4096;
 /// One call can scan a large value once for each argument, and nothing interrupts it.
-const MAX_FUNCTION_ARGUMENT_COUNT: usize = 127;
+pub(super) const MAX_FUNCTION_ARGUMENT_COUNT: usize = 127;
 const MAX_TRIGGER_DEPTH: usize = 100;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

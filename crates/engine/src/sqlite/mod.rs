@@ -9,6 +9,7 @@ mod authorizer;
 mod environment;
 mod functions;
 mod handle;
+mod imported;
 mod pattern;
 mod pragma;
 mod rows;
@@ -24,8 +25,9 @@ use std::sync::LazyLock;
 
 pub use authorizer::Effects;
 pub use environment::SystemEnvironment;
-pub use functions::register_dialect_functions;
+pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
+pub use imported::confine_definition;
 pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use rows::read_rows;
 pub use statement::{Statement, StepResult};

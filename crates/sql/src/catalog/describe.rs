@@ -1,7 +1,12 @@
 //! Turns stored definitions into the JSON arrays from which `relations.sql` builds the catalog.
 
-use serde_json::{Value as Json, json};
+use std::borrow::Cow;
 
+use serde_json::{Value as Json, json};
+use tenure_protocol::SqlError;
+
+use crate::codec::format_value;
+use crate::environment::Environment;
 use crate::functions::FunctionResult;
 use crate::lexer::Lexer;
 use crate::quoting::quote_string;
@@ -11,8 +16,25 @@ use crate::schema::definition::{
 };
 use crate::value::Value;
 
+/// Parsing a byte costs about as much as scanning this many.
+const PARSING_COST: usize = 16;
+
+fn read_definition<'a>(
+    value: &'a Value<'_>,
+    environment: &dyn Environment,
+) -> Result<Cow<'a, str>, SqlError> {
+    let sql = format_value(value);
+    environment
+        .record_work(PARSING_COST * sql.len())
+        .map(|()| sql)
+}
+
 /// Describes a table or a view. Only SQLite knows the columns of a virtual table or a legacy view.
-pub(crate) fn describe_relation(sql: &str) -> FunctionResult {
+pub(crate) fn describe_relation(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let sql = &read_definition(&arguments[0], environment)?;
     if let Ok(view) = ViewDefinition::parse_stored(sql) {
         let columns = view.column_types.iter().flatten().zip(&view.column_names).map(|(data_type, name)| {
             json!({ "name": name, "type": data_type.get_oid().0, "modifier": data_type.get_modifier() })
@@ -68,7 +90,11 @@ fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Optio
 }
 
 /// Describes the checks and the foreign keys of a table.
-pub(crate) fn describe_constraints(table_sql: &str) -> FunctionResult {
+pub(crate) fn describe_constraints(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let table_sql = &read_definition(&arguments[0], environment)?;
     let Some(table) = TableDefinition::parse_stored(table_sql)? else {
         return Ok(Value::Null);
     };
@@ -106,8 +132,13 @@ pub(crate) fn describe_constraints(table_sql: &str) -> FunctionResult {
     Ok(Json::from_iter(constraints).to_string().into())
 }
 
-/// Describes the index that `sql` defines, or the keys of the table if `sql` is `table_sql`.
-pub(crate) fn describe_indexes(sql: &str, table_sql: &str) -> FunctionResult {
+/// The arguments are the definitions of an index and of its table, or the table's twice for its keys.
+pub(crate) fn describe_indexes(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let sql = &read_definition(&arguments[0], environment)?;
+    let table_sql = &read_definition(&arguments[1], environment)?;
     let Some(table) = TableDefinition::parse_stored(table_sql)? else {
         return Ok(Value::Null);
     };

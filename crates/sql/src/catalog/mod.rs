@@ -5,7 +5,6 @@
 //! names one gets that query in its place, so the catalog is never stale and needs no state.
 
 mod client_queries;
-#[allow(dead_code)]
 mod describe;
 mod old;
 
@@ -15,7 +14,6 @@ use std::sync::{Arc, LazyLock};
 use tenure_protocol::SqlError;
 
 pub(crate) use self::client_queries::adapt_client_query;
-#[allow(unused_imports)]
 pub(crate) use self::describe::{describe_constraints, describe_indexes, describe_relation};
 pub(crate) use self::old::*;
 use crate::lexer::Lexer;

@@ -12,6 +12,7 @@ mod json;
 mod legacy;
 mod like;
 mod regexp;
+mod stored_form;
 mod text;
 
 use std::cmp::Ordering;
@@ -24,6 +25,7 @@ pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub(crate) use self::casts::cast_value;
 pub use self::legacy::SERVER_VERSION;
 pub(crate) use self::legacy::*;
+use crate::catalog;
 pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
@@ -107,6 +109,7 @@ macro_rules! strict {
 static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_cast", 5, strict!(casts::call_immutable_cast)),
     define_volatile("pg_cast_local", 5, strict!(casts::call_cast)),
+    define_deterministic("pg_check", 3, strict!(stored_form::check_stored_form)),
     define_deterministic("pg_int2", 1, |arguments, _| arithmetic::check_integer(&arguments[0], Type::Int2)),
     define_deterministic("pg_int4", 1, |arguments, _| arithmetic::check_integer(&arguments[0], Type::Int4)),
     define_deterministic("pg_int8", 1, |arguments, _| arithmetic::check_integer(&arguments[0], Type::Int8)),
@@ -159,6 +162,10 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_offset", 1, clauses::check_offset),
     define_deterministic("pg_window_offset", 1, clauses::check_window_offset),
     define_deterministic("pg_raise", 2, clauses::raise_error),
+
+    define_deterministic("tenure_describe_relation", 1, catalog::describe_relation),
+    define_deterministic("tenure_describe_constraints", 1, catalog::describe_constraints),
+    define_deterministic("tenure_describe_indexes", 2, catalog::describe_indexes),
 ];
 
 /// Decodes an argument that [`Type::get_code`] produced.

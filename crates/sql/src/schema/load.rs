@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tenure_protocol::SqlError;
 
 use super::definition::{IndexDefinition, TableDefinition, ViewDefinition};
+use super::legacy_view::infer_view_types;
 use super::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject, get_text,
 };
@@ -64,10 +65,21 @@ impl Schema<'_> {
     fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {
         let view = ViewDefinition::parse_stored(&object.sql)?;
         let kind = RelationKind::View {
-            query_sql: view.query.sql,
+            query_sql: view.query.sql.clone(),
         };
         let Some(types) = view.column_types else {
-            return self.load_from_pragma(object.namespace, &object.name, kind);
+            let mut relation = self.load_from_pragma(object.namespace, &object.name, kind)?;
+            let schema = match object.namespace {
+                Namespace::Main => self.without_temp(),
+                Namespace::Temp => *self,
+            };
+            let types = infer_view_types(&view.query.sql, schema)
+                .filter(|types| types.len() == relation.columns.len());
+            for (column, data_type) in relation.columns.iter_mut().zip(types.into_iter().flatten())
+            {
+                column.data_type = data_type;
+            }
+            return Ok(relation);
         };
         let columns = view.column_names.into_iter().zip(types);
         let columns = columns.map(|(name, data_type)| Column::new(name, data_type));

@@ -5,6 +5,7 @@
 //! comes from Tenure 0.1.0 or from a foreign file, and keeps the types and names that it had there.
 
 pub(crate) mod definition;
+mod legacy_view;
 mod load;
 mod relation;
 
@@ -44,6 +45,8 @@ pub struct Schema<'a> {
     source: &'a dyn SchemaSource,
     cache: &'a SchemaCache,
     searches_temp: bool,
+    /// How deeply the inference of a legacy view's types is nested.
+    inference_depth: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -129,6 +132,7 @@ impl<'a> Schema<'a> {
             source,
             cache,
             searches_temp: true,
+            inference_depth: 0,
         }
     }
 

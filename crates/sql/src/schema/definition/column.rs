@@ -78,13 +78,13 @@ impl ColumnDefinition {
     }
 
     /// Returns the condition that fails unless the column's value has the stored form of its type.
-    pub fn render_type_check(&self) -> Option<String> {
-        let is_implied = self.generated.is_some() || self.is_legacy;
+    fn render_type_check(&self) -> Option<String> {
+        let is_exempt = self.generated.is_some() || self.is_legacy || self.data_type == Type::Any;
         let (name, data_type) = (quote_name(&self.name), self.data_type);
-        (!is_implied).then(|| {
+        (!is_exempt).then(|| {
             format!(
                 "pg_check({name}, {}, {})",
-                data_type.get_oid().0,
+                data_type.get_code(),
                 data_type.get_modifier()
             )
         })

@@ -1,0 +1,109 @@
+//! Rewrites a definition so that plain SQLite can evaluate it, and reverses that at an import.
+//!
+//! The rewritten text carries the original in a comment. It is restored only if a checksum shows that
+//! nobody has changed the definition since.
+
+use std::collections::BTreeSet;
+
+use tenure_protocol::SqlError;
+
+use super::calls::{Node, rewrite_nodes};
+use super::substitutes::find_substitute;
+use crate::functions::{AGGREGATES, FUNCTIONS};
+use crate::lexer::Lexer;
+use crate::quoting::quote_name;
+use crate::schema::definition::TableDefinition;
+use crate::types::{JSONB_COLLATION, NUMERIC_COLLATION};
+
+/// A JSON array with the checksum and the original text follows. This is a stored format.
+const COMMENT_PREFIX: &str = "/*tenure:exported ";
+
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct PortableSql {
+    pub sql: String,
+    /// A call other than the check of a column's type was replaced.
+    pub has_substitutes: bool,
+    /// The functions that Tenure adds to SQLite and that `sql` still calls.
+    pub remaining_functions: BTreeSet<String>,
+}
+
+/// `sql` is the text of one row of `sqlite_schema`.
+pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
+    let (mut remaining_functions, mut has_substitutes) = (BTreeSet::new(), false);
+    if Lexer::new(sql).any(|token| token.matches_text("REGEXP")) {
+        remaining_functions.insert("regexp".to_owned());
+    }
+    let mut portable = rewrite_nodes(sql, |node| match node {
+        Node::Collate {
+            name: NUMERIC_COLLATION,
+            operand: Some(operand),
+        } => Some(format!("CAST({operand} AS NUMERIC)")),
+        Node::Collate {
+            name: NUMERIC_COLLATION | JSONB_COLLATION,
+            operand,
+        } => Some(operand.unwrap_or_default().to_owned()),
+        Node::Call { name, arguments } if is_added_function(name, arguments.len()) => {
+            find_substitute(name, arguments).inspect(|_| has_substitutes |= name != "pg_check")
+        }
+        _ => None,
+    });
+    portable = rewrite_nodes(&portable, |node| match node {
+        Node::Call { name, arguments } if is_added_function(name, arguments.len()) => {
+            remaining_functions.insert(name.to_owned());
+            // Older versions of SQLite cannot parse a keyword as the name of a function.
+            matches!(name, "left" | "right")
+                .then(|| format!("{}({})", quote_name(name), arguments.join(", ")))
+        }
+        _ => None,
+    });
+    if portable != sql {
+        let json = serde_json::json!([crc32fast::hash(portable.as_bytes()), sql]).to_string();
+        // `VACUUM` drops what follows the last token.
+        let offset = Lexer::new(&portable).last().map_or(0, |token| token.start);
+        portable.insert_str(
+            offset,
+            &format!("{COMMENT_PREFIX}{}*/", json.replace('/', "\\u002f")),
+        );
+    }
+    PortableSql {
+        sql: portable,
+        has_substitutes,
+        remaining_functions,
+    }
+}
+
+fn is_added_function(name: &str, argument_count: usize) -> bool {
+    let has_signature =
+        |other_name, count| other_name == name && [-1, argument_count as i32].contains(&count);
+    FUNCTIONS
+        .iter()
+        .any(|function| has_signature(function.name, function.argument_count))
+        || AGGREGATES.iter().any(|aggregate| aggregate.name == name)
+}
+
+/// Reverses [`convert_to_portable_sql`]. A definition that was changed since keeps its expressions as
+/// they are, and regains only the collations and checks of its columns' types.
+pub fn restore_exported_sql(sql: &str) -> Result<String, SqlError> {
+    let parse_comment = || {
+        let (head, rest) = sql.rsplit_once(COMMENT_PREFIX)?;
+        let (json, tail) = rest.split_once("*/")?;
+        let is_in_token = Lexer::new(sql)
+            .any(|token| (token.start..token.get_end_offset()).contains(&head.len()));
+        let (checksum, original): (u32, String) =
+            serde_json::from_str(json).ok().filter(|_| !is_in_token)?;
+        Some(([head, tail].concat(), checksum, original))
+    };
+    Ok(match parse_comment() {
+        None => sql.to_owned(),
+        Some((portable, checksum, original))
+            if crc32fast::hash(portable.as_bytes()) == checksum =>
+        {
+            original
+        }
+        Some((portable, ..)) if portable.starts_with("CREATE TABLE") => {
+            TableDefinition::parse_stored(&portable)?
+                .map_or(portable, |table| table.render_statement(""))
+        }
+        Some((portable, ..)) => portable,
+    })
+}

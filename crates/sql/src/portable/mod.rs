@@ -1,0 +1,12 @@
+//! Converts definitions and values between Tenure and plain SQLite, for export and import.
+
+mod calls;
+mod export;
+mod import;
+mod substitutes;
+
+pub use self::export::{PortableSql, convert_to_portable_sql, restore_exported_sql};
+pub use self::import::{
+    TypedColumn, TypedTable, apply_call_limits, convert_imported_value, find_module_name,
+    find_stale_literal, list_called_functions,
+};

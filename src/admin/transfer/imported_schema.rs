@@ -1,0 +1,117 @@
+//! Decides what an import must change in a file, and changes it in a copy.
+
+use std::collections::HashMap;
+use std::path::Path;
+
+use anyhow::{Context, anyhow, ensure};
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+use tenure_sql::portable::restore_exported_sql;
+
+use super::imported_values::TableConversion;
+use super::schema_edit::{SchemaObject, list_objects, open_for_edits, replace_definitions};
+
+pub struct Conversion {
+    /// The objects whose text changes, with the new text.
+    objects: Vec<SchemaObject>,
+    tables: Vec<TableConversion>,
+}
+
+impl Conversion {
+    /// Reads every value that has a type. Fails for a file that Tenure cannot serve.
+    pub fn plan(connection: &Connection) -> anyhow::Result<Self> {
+        let originals = list_objects(connection)?;
+        let mut objects = originals.clone();
+        for object in &mut objects {
+            let sql = restore_exported_sql(&object.sql)
+                .and_then(|sql| tenure_engine::confine_definition(&sql));
+            object.sql = sql.map_err(|error| anyhow!("{object}: {}", error.message))?;
+        }
+        replace_quoted_strings(&mut objects)?;
+        let mut tables = Vec::new();
+        for table in objects
+            .iter_mut()
+            .filter(|it| it.kind == "table" && !it.name.starts_with("sqlite_"))
+        {
+            tables.extend(TableConversion::plan(connection, table)?);
+        }
+        tables
+            .iter()
+            .try_for_each(|table| table.check_literals(&objects))?;
+        let changes = objects
+            .into_iter()
+            .zip(originals)
+            .filter(|(new, old)| new.sql != old.sql);
+        let objects = changes.map(|(new, _)| new).collect();
+        Ok(Self { objects, tables })
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.objects.is_empty() && self.tables.is_empty()
+    }
+
+    /// `path` is a copy of the planned file.
+    pub fn apply_to(mut self, path: &Path) -> anyhow::Result<()> {
+        let connection = open_for_edits(path)?;
+        // `VACUUM` has renumbered the rows of `sqlite_schema`.
+        let copies = index_objects(&connection)?;
+        for object in &mut self.objects {
+            object.rowid = copies
+                .get(&object.to_string())
+                .with_context(|| format!("its copy lacks {object}"))?
+                .rowid;
+        }
+        replace_definitions(&connection, &self.objects)?;
+        if self.tables.is_empty() {
+            return Ok(());
+        }
+        // The query fails if a foreign key has no parent key, and then no conversion can break that key.
+        let count_orphans = || {
+            let sql = "SELECT count(*) FROM pragma_foreign_key_check";
+            connection
+                .query_row(sql, [], |row| row.get::<_, i64>(0))
+                .ok()
+        };
+        let orphan_count = count_orphans();
+        self.tables
+            .into_iter()
+            .try_for_each(|table| table.apply_to(&connection))?;
+        ensure!(
+            count_orphans() <= orphan_count,
+            "converting its values breaks a foreign key; declare one type for the columns at both ends"
+        );
+        Ok(())
+    }
+}
+
+fn index_objects(connection: &Connection) -> rusqlite::Result<HashMap<String, SchemaObject>> {
+    Ok(list_objects(connection)?
+        .into_iter()
+        .map(|object| (object.to_string(), object))
+        .collect())
+}
+
+/// By default SQLite reads `"text"` as a string if no column has that name, and the engine does not.
+/// Renaming any column makes SQLite respell every such string, so that is done in an empty copy.
+fn replace_quoted_strings(objects: &mut [SchemaObject]) -> anyhow::Result<()> {
+    let connection = open_for_edits(Path::new(":memory:"))?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DQS_DDL, true)?;
+    for object in &*objects {
+        // This fails for SQLite's own tables, which keep their text.
+        let _ = connection.execute(&object.sql, []);
+    }
+    // With `writable_schema`, SQLite skips a view that does not compile.
+    connection.execute_batch(
+        "PRAGMA writable_schema = ON; CREATE TABLE \"tenure import\" (a); \
+         ALTER TABLE \"tenure import\" RENAME a TO b",
+    )?;
+    let mut copies = index_objects(&connection)?;
+    for object in objects {
+        if let Some(copy) = copies.remove(&object.to_string())
+            && copy.sql.matches('"').count() < object.sql.matches('"').count()
+        {
+            object.sql = copy.sql;
+        }
+    }
+    Ok(())
+}

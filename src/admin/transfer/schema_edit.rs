@@ -1,0 +1,108 @@
+//! Reads and replaces the definitions of a local SQLite file.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::Path;
+
+use anyhow::Context;
+use rusqlite::Connection;
+use rusqlite::config::DbConfig;
+
+/// A row of `sqlite_schema` that has a definition.
+#[derive(Clone)]
+pub struct SchemaObject {
+    pub rowid: i64,
+    pub kind: String,
+    pub name: String,
+    pub table_name: String,
+    pub sql: String,
+}
+
+impl fmt::Display for SchemaObject {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{} {:?}", self.kind, self.name)
+    }
+}
+
+pub fn list_objects(connection: &Connection) -> rusqlite::Result<Vec<SchemaObject>> {
+    let sql = "SELECT rowid, lower(type), name, tbl_name, sql FROM sqlite_schema WHERE sql IS NOT NULL ORDER BY rowid";
+    let read_object = |row: &rusqlite::Row<'_>| {
+        let (rowid, kind, name, table_name, sql) = row.try_into()?;
+        Ok(SchemaObject {
+            rowid,
+            kind,
+            name,
+            table_name,
+            sql,
+        })
+    };
+    connection
+        .prepare(sql)?
+        .query_map([], read_object)?
+        .collect()
+}
+
+/// Opens a temporary file, which a failure discards.
+pub fn open_for_edits(path: &Path) -> rusqlite::Result<Connection> {
+    let connection = Connection::open(path)?;
+    tenure_engine::register_dialect_functions(&connection)?;
+    connection.set_db_config(DbConfig::SQLITE_DBCONFIG_ENABLE_TRIGGER, false)?;
+    connection.execute_batch(
+        "PRAGMA trusted_schema = OFF; PRAGMA foreign_keys = OFF; \
+         PRAGMA journal_mode = OFF; PRAGMA synchronous = OFF",
+    )?;
+    Ok(connection)
+}
+
+/// Stores the text of each of `objects`, and rebuilds the indexes whose keys that may change.
+pub fn replace_definitions(
+    connection: &Connection,
+    objects: &[SchemaObject],
+) -> anyhow::Result<()> {
+    let old_collations = list_index_collations(connection)?;
+    connection.execute_batch("PRAGMA writable_schema = ON")?;
+    for object in objects {
+        connection.execute(
+            "UPDATE sqlite_schema SET sql = ?2 WHERE rowid = ?1",
+            (object.rowid, &object.sql),
+        )?;
+    }
+    connection.execute_batch("PRAGMA writable_schema = RESET")?;
+    let new_collations = list_index_collations(connection)?;
+    let mut names = BTreeSet::from_iter(
+        new_collations
+            .difference(&old_collations)
+            .map(|(name, _)| name.clone()),
+    );
+    for object in objects {
+        // The values of a changed table's virtual columns may differ.
+        let sql = "SELECT name FROM pragma_index_list(?1) \
+                   WHERE name = ?2 OR EXISTS (SELECT 1 FROM pragma_table_xinfo(?2) WHERE hidden = 2)";
+        for name in connection
+            .prepare_cached(sql)?
+            .query_map([&object.table_name, &object.name], |row| row.get(0))?
+        {
+            names.insert(name?);
+        }
+    }
+    for name in names {
+        let sql = format!("REINDEX main.{}", quote_name(&name));
+        connection
+            .execute_batch(&sql)
+            .with_context(|| format!("cannot rebuild index {name:?}"))?;
+    }
+    Ok(())
+}
+
+fn list_index_collations(connection: &Connection) -> rusqlite::Result<BTreeSet<(String, String)>> {
+    let sql = "SELECT i.name, group_concat(k.coll) FROM sqlite_schema i, pragma_index_xinfo(i.name) k \
+               WHERE i.type = 'index' GROUP BY i.name";
+    connection
+        .prepare(sql)?
+        .query_map([], |row| row.try_into())?
+        .collect()
+}
+
+pub fn quote_name(name: &str) -> String {
+    format!("\"{}\"", name.replace('"', "\"\""))
+}
