@@ -17,7 +17,7 @@ const SCHEMA: &str = "
     CREATE INDEX events_by_time ON events ((created::timestamp)) WHERE flag::boolean;
     CREATE INDEX events_by_rounded ON events (rounded);
     CREATE TRIGGER copy_event AFTER INSERT ON events BEGIN
-        INSERT INTO items (payload) VALUES (new.code::integer);
+        INSERT INTO items (payload) VALUES (new.code::bytea);
     END;
     CREATE VIEW casts AS SELECT code::bigint a, amount::integer b, code::float8 c, code::numeric d,
         amount::numeric(5, 1) e, amount::text f, flag::boolean g, created::date h, upper(id)::uuid i,

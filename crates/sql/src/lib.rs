@@ -15,6 +15,7 @@ mod compile;
 mod copy;
 mod cursor;
 mod datetime;
+mod ddl;
 mod decimal;
 mod environment;
 mod errors;
@@ -34,7 +35,6 @@ mod resolve;
 mod rewrite;
 pub mod routines;
 mod row_access;
-#[allow(dead_code, unused_imports)]
 pub mod schema;
 mod split;
 mod table_scan;
@@ -50,6 +50,7 @@ pub use classify::{
 pub use codec::{RowWriter, decode_parameter};
 pub use copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, pack_row, unpack_value};
 pub use datetime::{load_time_zone, parse_time_zone};
+pub use ddl::is_schema_edit;
 pub use environment::{Environment, NoEnvironment};
 pub use errors::{encode_function_error, map_error};
 pub use execute::bind_arguments;
@@ -60,7 +61,6 @@ pub use functions::{
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
-pub use rewrite::is_schema_edit;
 pub use rewrite::old_schema::{Relation, RelationColumn, Schema};
 pub use row_access::{TableFilter, has_subquery, is_schema_statement};
 pub use split::split_statements;

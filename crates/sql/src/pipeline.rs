@@ -7,6 +7,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use crate::catalog::adapt_client_query;
 use crate::cursor::Cursor;
+use crate::ddl::translate_definition;
 use crate::errors::create_unsupported_error;
 use crate::infer::ResultShape;
 use crate::parse::parse_data_statement;
@@ -59,7 +60,7 @@ pub fn translate(
                 });
             }
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
-            _ => return Err(create_unsupported_error("DDL", "Unset TENURE_NEW_SQL.")),
+            _ => (translate_definition(&sql, schema)?, ResultShape::default()),
         },
     };
     Ok(Translation {

@@ -7,6 +7,7 @@
 use super::statements::TableName;
 use super::{RewriteResult, Rewriter};
 use crate::cursor::Cursor;
+use crate::ddl::SCHEMA_EDIT_PREFIX;
 use crate::errors::create_unsupported_error;
 use crate::functions::{REFUSE_FUNCTION, REFUSE_VIOLATION_FUNCTION};
 use crate::lexer::Token;
@@ -14,7 +15,6 @@ use crate::quoting::{quote_name, quote_string};
 use crate::rewrite::old_schema::Schema;
 
 const PLACEHOLDER: &str = "CONSTRAINT tenure_placeholder CHECK (1)";
-const SCHEMA_EDIT_PREFIX: &str = "UPDATE OR ABORT ";
 const TEMP_FEATURE: &str = "adding a foreign key to a temp table";
 const TEMP_HINT: &str = "Declare the key in CREATE TEMP TABLE.";
 /// The only text that reaches the definition unquoted.
@@ -32,12 +32,6 @@ const CLAUSES: [&str; 12] = [
     "INITIALLY DEFERRED",
     "INITIALLY IMMEDIATE",
 ];
-
-/// Returns whether a statement of a script writes to `sqlite_schema`, and so needs the engine's own
-/// privileges. The translator chooses how each of them starts, so a client cannot forge one.
-pub fn is_schema_edit(script_statement: &str) -> bool {
-    script_statement.starts_with(SCHEMA_EDIT_PREFIX)
-}
 
 impl Rewriter<'_> {
     /// Translates what follows `ADD [CONSTRAINT name] FOREIGN KEY`.

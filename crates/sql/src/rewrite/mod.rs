@@ -18,7 +18,6 @@ mod tables;
 
 pub(crate) use derived_table::declare_derived_table;
 pub(crate) use expressions::ARRAY_ELEMENTS_ALIAS;
-pub use foreign_keys::is_schema_edit;
 
 use tenure_protocol::{SqlError, SqlState};
 

@@ -1,0 +1,222 @@
+//! `DROP` and `TRUNCATE`.
+//!
+//! SQLite runs foreign key actions when it drops or empties a table, and PostgreSQL never does. So the
+//! foreign keys to such a table are removed from their definitions first.
+
+use tenure_protocol::SqlError;
+
+use super::dependencies::{
+    create_dependency_error, describe_constraint, list_dependents, list_referencing_tables,
+};
+use super::index::drop_indexes;
+use super::names::{find_object, qualify_name};
+use super::script::Script;
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_string;
+use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
+use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+
+pub(super) fn drop_objects(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let kind = ObjectKind::ALL
+        .into_iter()
+        .find(|kind| parser.accept(kind.get_name()));
+    let kind = kind.ok_or_else(|| parser.create_error())?;
+    parser.accept("CONCURRENTLY");
+    let is_optional = parser.accept("IF EXISTS");
+    let names = parser.take_list(Parser::take_qualified_name)?;
+    let cascades = accept_cascade(parser);
+    if kind == ObjectKind::Index {
+        return drop_indexes(script, &names, is_optional, cascades);
+    }
+    let mut objects = find_objects(script.schema, kind, &names, is_optional)?;
+    // SQLite's procedure for rebuilding a table sets these PRAGMAs, and needs the dependents to stay.
+    if kind == ObjectKind::Table && (cascades || script.is_pragma_enabled("foreign_keys")?) {
+        if let (false, Some(reference)) = (
+            cascades,
+            list_outside_references(script.schema, &objects)?.pop(),
+        ) {
+            let dependent = describe_constraint(&reference.constraint_name, &reference.child.name);
+            return Err(create_dependency_error(&reference.parent, &dependent));
+        }
+        remove_references(script, &objects)?;
+    }
+    if kind != ObjectKind::Trigger
+        && (cascades || !script.is_pragma_enabled("legacy_alter_table")?)
+    {
+        add_dependent_views(script.schema, &mut objects, cascades)?;
+    }
+    objects
+        .iter()
+        .rev()
+        .try_for_each(|object| drop_object(script, object))
+}
+
+/// Consumes `CASCADE` or `RESTRICT` if one comes next, and returns whether it was `CASCADE`.
+pub(super) fn accept_cascade(parser: &mut Parser<'_>) -> bool {
+    !parser.accept("RESTRICT") && parser.accept("CASCADE")
+}
+
+/// An earlier action of the same statement may have dropped `object` already.
+pub(super) fn drop_object(script: &mut Script<'_>, object: &StoredObject) -> Result<(), SqlError> {
+    let (kind, name) = (
+        object.kind.get_name(),
+        qualify_name(object.namespace, &object.name),
+    );
+    script.add_statement(format!("DROP {kind} IF EXISTS {name}"))
+}
+
+/// Returns each object once.
+pub(super) fn find_objects(
+    schema: Schema<'_>,
+    kind: ObjectKind,
+    names: &[QualifiedName],
+    is_optional: bool,
+) -> Result<Vec<StoredObject>, SqlError> {
+    let mut objects = Vec::new();
+    for name in names {
+        let object = find_object(schema, kind, name, is_optional)?;
+        objects.extend(object.filter(|object| !objects.contains(object)));
+    }
+    Ok(objects)
+}
+
+/// Extends `relations` with the views that depend on them. Without `cascades`, such a view is an error.
+pub(super) fn add_dependent_views(
+    schema: Schema<'_>,
+    relations: &mut Vec<StoredObject>,
+    cascades: bool,
+) -> Result<(), SqlError> {
+    let mut index = 0;
+    while let Some(relation) = relations.get(index) {
+        let mut views = list_dependents(schema, ObjectKind::View, relation)?;
+        views.retain(|view| !relations.contains(view));
+        if let (false, Some(view)) = (cascades, views.first()) {
+            return Err(create_dependency_error(
+                &relation.to_string(),
+                &view.to_string(),
+            ));
+        }
+        relations.extend(views);
+        index += 1;
+    }
+    Ok(())
+}
+
+pub(super) fn truncate_tables(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    parser.accept("TABLE");
+    let mut names = parser.take_list(|parser| {
+        parser.accept("ONLY");
+        parser.take_qualified_name()
+    })?;
+    let restarts_identity =
+        !parser.accept("CONTINUE IDENTITY") && parser.accept("RESTART IDENTITY");
+    let cascades = accept_cascade(parser);
+    let checks_references = cascades || script.is_pragma_enabled("foreign_keys")?;
+    let tables = loop {
+        let tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
+        let references = list_outside_references(script.schema, &tables)?;
+        match references.first().filter(|_| checks_references) {
+            None => break tables,
+            Some(_) if cascades => names.extend(references.into_iter().map(|it| it.child)),
+            Some(OutsideReference { parent, child, .. }) => {
+                let feature = format!(
+                    "truncating {parent} while table \"{}\" references it",
+                    child.name
+                );
+                let hint = "List the referencing tables too, or use TRUNCATE ... CASCADE.";
+                return Err(create_unsupported_error(&feature, hint));
+            }
+        }
+    };
+    let original_definitions = remove_references(script, &tables)?;
+    for table in &tables {
+        script.add_statement(format!(
+            "DELETE FROM {}",
+            qualify_name(table.namespace, &table.name)
+        ))?;
+        let definition = TableDefinition::parse_stored(&table.sql)?;
+        if restarts_identity && definition.is_some_and(|table| table.is_autoincrement()) {
+            let sequences = qualify_name(table.namespace, "sqlite_sequence");
+            let name = quote_string(&table.name);
+            script.add_statement(format!("DELETE FROM {sequences} WHERE name = {name}"))?;
+        }
+    }
+    (original_definitions.into_iter())
+        .try_for_each(|(namespace, tables)| script.replace_definitions(namespace, tables))
+}
+
+/// A foreign key to one of a set of tables, from a table outside that set.
+struct OutsideReference {
+    parent: String,
+    child: QualifiedName,
+    constraint_name: String,
+}
+
+fn list_outside_references(
+    schema: Schema<'_>,
+    tables: &[StoredObject],
+) -> Result<Vec<OutsideReference>, SqlError> {
+    let mut references = Vec::new();
+    for parent in tables {
+        let mut children = list_referencing_tables(schema, parent)?;
+        children.retain(|child| {
+            let is_child = |table: &StoredObject| table.name.eq_ignore_ascii_case(&child.name);
+            !tables
+                .iter()
+                .any(|table| table.namespace == parent.namespace && is_child(table))
+        });
+        references.extend(children.into_iter().filter_map(|child| {
+            let mut constraints = child.constraints.into_iter();
+            Some(OutsideReference {
+                parent: parent.to_string(),
+                constraint_name: constraints
+                    .find(|it| it.get_reference_to(&parent.name).is_some())?
+                    .name,
+                child: QualifiedName {
+                    namespace: Some(parent.namespace),
+                    name: child.name,
+                },
+            })
+        }));
+    }
+    Ok(references)
+}
+
+/// Removes every foreign key to `parents`, and returns the definitions that had one.
+fn remove_references(
+    script: &mut Script<'_>,
+    parents: &[StoredObject],
+) -> Result<Vec<(Namespace, Vec<TableDefinition>)>, SqlError> {
+    let remove_in_namespace = |namespace| {
+        let parents = parents
+            .iter()
+            .filter(|parent| parent.namespace == namespace);
+        let mut children = Vec::new();
+        for parent in parents.clone() {
+            children.extend(list_referencing_tables(script.schema, parent)?);
+        }
+        children.sort_by(|first, second| first.name.cmp(&second.name));
+        children.dedup();
+        let is_kept = |it: &Constraint| {
+            parents
+                .clone()
+                .all(|parent| it.get_reference_to(&parent.name).is_none())
+        };
+        let edited_children = children.iter().cloned().map(|mut child| {
+            child.constraints.retain(is_kept);
+            child
+        });
+        script.replace_definitions(namespace, edited_children)?;
+        Ok((namespace, children))
+    };
+    [Namespace::Main, Namespace::Temp]
+        .into_iter()
+        .map(remove_in_namespace)
+        .collect()
+}

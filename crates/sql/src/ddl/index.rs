@@ -1,0 +1,102 @@
+//! `CREATE INDEX`, `ALTER INDEX` and `DROP INDEX`.
+
+use tenure_protocol::SqlError;
+
+use super::dependencies::{create_dependency_error, describe_constraint};
+use super::drop::find_objects;
+use super::names::{NewName, find_key_table, find_object};
+use super::script::Script;
+use super::table::TableEditor;
+use crate::schema::definition::{IndexDefinition, Parser, QualifiedName};
+use crate::schema::{ObjectKind, StoredObject};
+
+pub(super) fn create_index(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_unique: bool,
+) -> Result<(), SqlError> {
+    parser.accept("CONCURRENTLY");
+    let new_name = (!parser.is_at("ON")).then(|| NewName::parse(parser, false));
+    let mut new_name = new_name.transpose()?;
+    parser.expect("ON")?;
+    parser.accept("ONLY");
+    let mut table_name = parser.take_qualified_name()?;
+    // SQLite qualifies the index, and PostgreSQL the table.
+    table_name.namespace = table_name
+        .namespace
+        .or(new_name.as_ref().and_then(|it| it.namespace));
+    let (body, schema) = (parser.take_index_body()?, script.schema);
+    let mut editor = TableEditor::open_by_name(script, &table_name)?;
+    if let Some(new_name) = &mut new_name {
+        new_name.namespace = Some(editor.get_namespace());
+        if !new_name.check_available(schema)? {
+            return Ok(());
+        }
+    }
+    editor.add_index(IndexDefinition {
+        name: new_name.map(|new_name| new_name.name).unwrap_or_default(),
+        is_unique,
+        ..body
+    })?;
+    editor.finish()
+}
+
+pub(super) fn rename_index(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let is_optional = parser.accept("IF EXISTS");
+    let name = parser.take_qualified_name()?;
+    parser.expect("RENAME TO")?;
+    let new_name = parser.take_new_name()?;
+    let object = match find_key_table(script.schema, name.namespace, &name.name)? {
+        None => find_object(script.schema, ObjectKind::Index, &name, is_optional)?,
+        table => table,
+    };
+    let Some(object) = object else {
+        return Ok(());
+    };
+    let mut editor = TableEditor::open_by_name(script, &get_table_name(&object))?;
+    editor.rename_constraint_or_index(&name.name, new_name)?;
+    editor.finish()
+}
+
+pub(super) fn drop_indexes(
+    script: &mut Script<'_>,
+    names: &[QualifiedName],
+    is_optional: bool,
+    cascades: bool,
+) -> Result<(), SqlError> {
+    let create_constraint_error = |name: &str, table_name: &str| {
+        create_dependency_error(
+            &format!("index \"{name}\""),
+            &describe_constraint(name, table_name),
+        )
+        .with_hint("Use ALTER TABLE ... DROP CONSTRAINT.")
+    };
+    for name in names {
+        if let Some(table) = find_key_table(script.schema, name.namespace, &name.name)? {
+            return Err(create_constraint_error(&name.name, &table.name));
+        }
+    }
+    let mut objects = find_objects(script.schema, ObjectKind::Index, names, is_optional)?;
+    while let Some(table_name) = objects.first().map(get_table_name) {
+        let mut editor = TableEditor::open_by_name(script, &table_name)?;
+        for object in objects.extract_if(.., |object| get_table_name(object) == table_name) {
+            let index = IndexDefinition::parse_stored(&object.sql)?;
+            if index.constraint.is_some() && !index.is_legacy {
+                return Err(create_constraint_error(&index.name, &index.table_name));
+            }
+            editor.drop_index(&index.name, cascades)?;
+        }
+        editor.finish()?;
+    }
+    Ok(())
+}
+
+fn get_table_name(object: &StoredObject) -> QualifiedName {
+    QualifiedName {
+        namespace: Some(object.namespace),
+        name: object.table_name.clone(),
+    }
+}

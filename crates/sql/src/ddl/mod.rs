@@ -1,0 +1,67 @@
+//! Translates the statements that change the schema.
+//!
+//! A statement is checked against the current schema as PostgreSQL would check it, and becomes a
+//! script of SQLite statements that the engine runs atomically. Its expressions and queries go through
+//! the same resolver as any other.
+
+mod dependencies;
+mod drop;
+mod expressions;
+mod index;
+mod maintenance;
+mod names;
+mod script;
+mod table;
+mod trigger;
+mod view;
+
+use tenure_protocol::SqlError;
+
+pub(crate) use self::script::SCHEMA_EDIT_PREFIX;
+use self::script::Script;
+pub use self::script::is_schema_edit;
+use crate::schema::Schema;
+use crate::schema::definition::Parser;
+
+const COMMANDS: [&str; 7] = [
+    "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX",
+];
+
+/// The script is valid until the schema changes.
+pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
+    let (parser, mut script) = (&mut Parser::for_client(sql), Script::new(schema));
+    match parser.take_phrase(&COMMANDS)? {
+        "CREATE" => create_object(parser, &mut script),
+        "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
+        "ALTER" => table::alter_table(parser, &mut script),
+        "DROP" => drop::drop_objects(parser, &mut script),
+        "TRUNCATE" => drop::truncate_tables(parser, &mut script),
+        "REINDEX" => maintenance::rebuild_indexes(parser, &mut script),
+        command => maintenance::vacuum_or_analyze(parser, &mut script, command == "ANALYZE"),
+    }?;
+    parser.expect_end()?;
+    Ok(script.into_statements())
+}
+
+fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(), SqlError> {
+    let is_replacement = parser.accept("OR REPLACE");
+    parser.accept("UNLOGGED");
+    let is_temp = parser.accept_any(&["TEMP", "TEMPORARY"]);
+    if is_replacement && !parser.is_at("VIEW") {
+        return Err(parser.create_error());
+    }
+    match parser.take_phrase(&[
+        "TABLE",
+        "VIRTUAL TABLE",
+        "VIEW",
+        "TRIGGER",
+        "INDEX",
+        "UNIQUE INDEX",
+    ])? {
+        "TABLE" => table::create_table(parser, script, is_temp),
+        "VIRTUAL TABLE" => table::create_virtual_table(parser, script, is_temp),
+        "VIEW" => view::create_view(parser, script, is_temp, is_replacement),
+        "TRIGGER" => trigger::create_trigger(parser, script, is_temp),
+        object => index::create_index(parser, script, object == "UNIQUE INDEX"),
+    }
+}

@@ -1,0 +1,136 @@
+//! The SQLite statements that one client statement becomes.
+//!
+//! SQLite's `ALTER TABLE` can change little. A change that leaves the stored rows valid is made by
+//! replacing the table's text in `sqlite_schema`, as SQLite's manual describes.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::names::qualify_name;
+use crate::quoting::quote_string;
+use crate::schema::definition::{Constraint, ConstraintKind, Expression, TableDefinition};
+use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
+use crate::value::Value;
+
+pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ UPDATE ";
+/// A replaced definition has a constraint of this name. Dropping it makes SQLite change the schema
+/// version and parse the schema again, with the handling of a rollback that any `ALTER TABLE` gets.
+pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
+/// Each action of an `ALTER TABLE` can repeat the table's whole definition.
+const MAX_SCRIPT_SIZE: usize = 64 << 20;
+
+/// Returns whether a statement of a script writes to `sqlite_schema`, and so needs the engine's own
+/// privileges. No translated statement starts with a client's text, so a client cannot forge one.
+pub fn is_schema_edit(script_statement: &str) -> bool {
+    script_statement.starts_with(SCHEMA_EDIT_PREFIX)
+}
+
+pub(super) struct Script<'a> {
+    /// The schema before the script runs.
+    pub schema: Schema<'a>,
+    statements: Vec<String>,
+    size: usize,
+}
+
+impl<'a> Script<'a> {
+    pub fn new(schema: Schema<'a>) -> Self {
+        Self {
+            schema,
+            statements: Vec::new(),
+            size: 0,
+        }
+    }
+
+    pub fn into_statements(self) -> Vec<String> {
+        self.statements
+    }
+
+    pub fn add_statement(&mut self, statement: String) -> Result<(), SqlError> {
+        self.size += statement.len();
+        if self.size > MAX_SCRIPT_SIZE {
+            let message = format!("the statement's translation exceeds {MAX_SCRIPT_SIZE} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+                .with_hint("Split the statement."));
+        }
+        self.statements.push(statement);
+        Ok(())
+    }
+
+    /// `assignments` includes the `WHERE` clause. SQLite does not notice the edit by itself.
+    pub fn edit_schema(&mut self, namespace: Namespace, assignments: &str) -> Result<(), SqlError> {
+        let namespace = namespace.get_sqlite_name();
+        self.add_statement(format!(
+            "{SCHEMA_EDIT_PREFIX}{namespace}.sqlite_master SET {assignments}"
+        ))
+    }
+
+    pub fn edit_definition(
+        &mut self,
+        namespace: Namespace,
+        kind: ObjectKind,
+        name: &str,
+        sql: &str,
+    ) -> Result<(), SqlError> {
+        let [sql, kind, name] = [sql, kind.get_name(), name].map(quote_string);
+        self.edit_schema(
+            namespace,
+            &format!("sql = {sql} WHERE type = {kind} AND name = {name} COLLATE NOCASE"),
+        )
+    }
+
+    pub fn reload_schema(
+        &mut self,
+        namespace: Namespace,
+        table_name: &str,
+    ) -> Result<(), SqlError> {
+        let table = qualify_name(namespace, table_name);
+        self.add_statement(format!(
+            "ALTER TABLE {table} DROP CONSTRAINT {RELOAD_CONSTRAINT_NAME}"
+        ))
+    }
+
+    /// Each of `tables` must describe the rows and the indexes that SQLite has stored for it.
+    pub fn replace_definitions(
+        &mut self,
+        namespace: Namespace,
+        tables: impl IntoIterator<Item = TableDefinition>,
+    ) -> Result<(), SqlError> {
+        let mut first_name = None;
+        for mut table in tables {
+            if first_name.is_none() {
+                let (sql, source) = ("1".to_owned(), None);
+                table.constraints.push(Constraint {
+                    name: RELOAD_CONSTRAINT_NAME.to_owned(),
+                    kind: ConstraintKind::Check(Expression { sql, source }),
+                });
+            }
+            self.edit_definition(
+                namespace,
+                ObjectKind::Table,
+                &table.name,
+                &table.render_statement(""),
+            )?;
+            first_name.get_or_insert(table.name);
+        }
+        first_name.map_or(Ok(()), |name| self.reload_schema(namespace, &name))
+    }
+
+    /// Creates a trigger again after its relation was dropped and created.
+    pub fn restore_trigger(&mut self, trigger: &StoredObject) -> Result<(), SqlError> {
+        self.add_statement(match trigger.namespace {
+            Namespace::Main => trigger
+                .sql
+                .replacen("CREATE TRIGGER ", "CREATE TRIGGER main.", 1),
+            Namespace::Temp => trigger.sql.replacen("CREATE ", "CREATE TEMP ", 1),
+        })
+    }
+
+    pub fn is_pragma_enabled(&self, name: &str) -> Result<bool, SqlError> {
+        let rows = (self.schema).query_rows(&format!("SELECT * FROM pragma_{name}()"), &[])?;
+        Ok(rows != [[Value::Integer(0)]])
+    }
+}
+
+/// Returns the SQLite expression that fails with this error.
+pub(super) fn render_error(state: SqlState, message: &str) -> String {
+    format!("pg_raise('{state}', {})", quote_string(message))
+}

@@ -1,0 +1,285 @@
+//! The grammar of `ALTER TABLE`, and the order in which its actions apply.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::TableEditor;
+use super::constraints::create_missing_constraint_error;
+use super::rename::rename_table;
+use super::retype::TypeChange;
+use crate::ddl::drop::accept_cascade;
+use crate::ddl::names::find_object;
+use crate::ddl::script::Script;
+use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::schema::ObjectKind;
+use crate::schema::definition::{
+    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser,
+};
+
+enum Action {
+    Drop {
+        name: String,
+        is_constraint: bool,
+        is_optional: bool,
+        cascades: bool,
+    },
+    ChangeType(TypeChange),
+    AddColumn {
+        column: ColumnDefinition,
+        constraints: Vec<Constraint>,
+        is_optional: bool,
+    },
+    AddConstraint {
+        constraint: Constraint,
+        checks_rows: bool,
+    },
+    ChangeColumn(String, ColumnChange),
+    ValidateConstraint(String),
+}
+
+enum ColumnChange {
+    Default(Option<Expression>),
+    SetNotNull,
+    DropNotNull,
+    AddIdentity(Identity),
+    SetIdentity(Identity),
+    DropIdentity { is_optional: bool },
+}
+
+impl Action {
+    /// PostgreSQL applies the actions of one statement in passes, whatever their order in the text.
+    fn get_pass(&self) -> u8 {
+        match self {
+            Self::Drop { .. }
+            | Self::ChangeColumn(
+                _,
+                ColumnChange::Default(None)
+                | ColumnChange::DropNotNull
+                | ColumnChange::DropIdentity { .. },
+            ) => 0,
+            Self::ChangeType(_) => 1,
+            Self::AddColumn { .. } => 2,
+            Self::AddConstraint { constraint, .. } if constraint.get_key().is_some() => 3,
+            Self::AddConstraint { .. } | Self::ChangeColumn(..) => 4,
+            Self::ValidateConstraint(_) => 5,
+        }
+    }
+}
+
+pub(in crate::ddl) fn alter_table(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    parser.expect("TABLE")?;
+    let is_optional = parser.accept("IF EXISTS");
+    parser.accept("ONLY");
+    let name = parser.take_qualified_name()?;
+    let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)? else {
+        return parser.take_until(&[";"]).map(drop);
+    };
+    if parser.accept("RENAME TO") {
+        return rename_table(script, &table, parser.take_new_name()?);
+    }
+    let mut editor = TableEditor::open(script, &table)?;
+    if let Ok(command) = parser.take_phrase(&["RENAME CONSTRAINT", "RENAME COLUMN", "RENAME"]) {
+        let name = parser.take_name()?;
+        parser.expect("TO")?;
+        let new_name = parser.take_new_name()?;
+        if command != "RENAME CONSTRAINT" {
+            return editor.rename_column(&name, &new_name);
+        }
+        editor.rename_constraint_or_index(&name, new_name)?;
+        return editor.finish();
+    }
+    let mut actions = parser.take_list(take_action)?;
+    actions.sort_by_key(Action::get_pass);
+    let (mut actions, mut type_changes) = (actions.into_iter().peekable(), Vec::new());
+    while let Some(action) = actions.next() {
+        editor.apply_action(action, &mut type_changes)?;
+        if !type_changes.is_empty() && !matches!(actions.peek(), Some(Action::ChangeType(_))) {
+            editor.change_types(std::mem::take(&mut type_changes))?;
+        }
+    }
+    editor.finish()
+}
+
+impl TableEditor<'_, '_> {
+    /// A change of type is only added to `type_changes`, because those apply together.
+    fn apply_action(
+        &mut self,
+        action: Action,
+        type_changes: &mut Vec<TypeChange>,
+    ) -> Result<(), SqlError> {
+        match action {
+            Action::Drop {
+                name,
+                is_constraint: true,
+                is_optional,
+                cascades,
+            } => {
+                self.drop_constraint(&name, is_optional, cascades)?;
+            }
+            Action::Drop {
+                name,
+                is_optional,
+                cascades,
+                ..
+            } => match self.get_column_index(&name) {
+                Err(_) if is_optional => {}
+                index => self.drop_column(index?, cascades)?,
+            },
+            Action::ChangeType(change) => type_changes.push(change),
+            Action::AddColumn {
+                column,
+                constraints,
+                is_optional,
+            } => {
+                if !is_optional || self.get_column_index(&column.name).is_err() {
+                    self.add_columns(vec![column])?;
+                    self.add_constraints(constraints)?;
+                }
+            }
+            Action::AddConstraint {
+                constraint,
+                checks_rows,
+            } => self.add_constraint(constraint, checks_rows)?,
+            Action::ChangeColumn(name, change) => {
+                self.change_column(self.get_column_index(&name)?, change)?
+            }
+            Action::ValidateConstraint(name) => {
+                let index = self
+                    .find_constraint(&name)
+                    .ok_or_else(|| create_missing_constraint_error(&name))?;
+                let mut constraint = self.current.table.constraints[index].clone();
+                if let ConstraintKind::Foreign(key) = &mut constraint.kind {
+                    key.parent_namespace = Some(self.get_namespace());
+                    self.resolve_foreign_key(key, &self.build_relation())?;
+                }
+                self.validate_constraint(&constraint);
+            }
+        }
+        Ok(())
+    }
+
+    fn change_column(&mut self, index: usize, change: ColumnChange) -> Result<(), SqlError> {
+        match change {
+            ColumnChange::Default(default) => self.set_default(index, default),
+            ColumnChange::SetNotNull => {
+                self.set_not_null(index);
+                Ok(())
+            }
+            ColumnChange::DropNotNull => self.drop_not_null(index),
+            ColumnChange::AddIdentity(identity) => self.set_identity(index, false, Some(identity)),
+            ColumnChange::SetIdentity(identity) => self.set_identity(index, true, Some(identity)),
+            ColumnChange::DropIdentity { is_optional } => {
+                match self.set_identity(index, true, None) {
+                    Err(error)
+                        if is_optional
+                            && error.state == SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE =>
+                    {
+                        Ok(())
+                    }
+                    result => result,
+                }
+            }
+        }
+    }
+}
+
+fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
+    if parser.accept("ADD") {
+        take_addition(parser)
+    } else if let Ok(command) = parser.take_phrase(&["DROP CONSTRAINT", "DROP COLUMN", "DROP"]) {
+        Ok(Action::Drop {
+            is_constraint: command == "DROP CONSTRAINT",
+            is_optional: parser.accept("IF EXISTS"),
+            name: parser.take_name()?,
+            cascades: accept_cascade(parser),
+        })
+    } else if parser.accept("VALIDATE CONSTRAINT") {
+        parser.take_name().map(Action::ValidateConstraint)
+    } else if !parser.is_at_phrase("ALTER CONSTRAINT")
+        && parser.accept_any(&["ALTER COLUMN", "ALTER"])
+    {
+        take_column_action(parser)
+    } else {
+        Err(create_action_error(parser))
+    }
+}
+
+fn take_addition(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
+    let mut constraints = Vec::new();
+    if parser.is_at_table_constraint() {
+        parser.take_table_constraint(&mut constraints)?;
+    }
+    if let Some(constraint) = constraints.pop() {
+        let checks_rows = !parser.accept("NOT VALID");
+        return Ok(Action::AddConstraint {
+            constraint,
+            checks_rows,
+        });
+    }
+    parser.accept("COLUMN");
+    Ok(Action::AddColumn {
+        is_optional: parser.accept("IF NOT EXISTS"),
+        column: parser.take_column(&mut constraints)?,
+        constraints,
+    })
+}
+
+fn take_column_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
+    let column_name = parser.take_name()?;
+    let change = if parser.accept_any(&["TYPE", "SET DATA TYPE"]) {
+        parser
+            .peek()
+            .filter(|token| token.is_name())
+            .ok_or_else(|| parser.create_error())?;
+        return Ok(Action::ChangeType(TypeChange {
+            column_name,
+            type_name: parser.take_type_name()?,
+            collation: parser
+                .accept("COLLATE")
+                .then(|| parser.take_collation())
+                .transpose()?
+                .flatten(),
+            using: parser
+                .accept("USING")
+                .then(|| parser.take_expression(&[",", ";"]))
+                .transpose()?,
+        }));
+    } else if parser.accept("SET DEFAULT") {
+        ColumnChange::Default(Some(parser.take_expression(&[",", ";"])?))
+    } else if parser.accept("DROP DEFAULT") {
+        ColumnChange::Default(None)
+    } else if parser.accept("SET NOT NULL") {
+        ColumnChange::SetNotNull
+    } else if parser.accept("DROP NOT NULL") {
+        ColumnChange::DropNotNull
+    } else if parser.accept("SET GENERATED ALWAYS") {
+        ColumnChange::SetIdentity(Identity::Always)
+    } else if parser.accept("SET GENERATED BY DEFAULT") {
+        ColumnChange::SetIdentity(Identity::ByDefault)
+    } else if parser.accept("DROP IDENTITY") {
+        ColumnChange::DropIdentity {
+            is_optional: parser.accept("IF EXISTS"),
+        }
+    } else if parser.accept("ADD") {
+        ColumnChange::AddIdentity(
+            parser
+                .take_identity()?
+                .ok_or_else(|| parser.create_error())?,
+        )
+    } else {
+        return Err(create_action_error(parser));
+    };
+    Ok(Action::ChangeColumn(column_name, change))
+}
+
+fn create_action_error(parser: &mut Parser<'_>) -> SqlError {
+    match parser.take_until(&[",", ";"]) {
+        Ok(action) => create_unsupported_error(
+            &format!("the ALTER TABLE action \"{}\"", abbreviate_text(action)),
+            "docs/sql.md lists the actions.",
+        ),
+        Err(error) => error,
+    }
+}

@@ -1,0 +1,312 @@
+//! Adds, drops and renames constraints and indexes.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::TableEditor;
+use crate::ddl::dependencies::describe_constraint;
+use crate::ddl::expressions::{translate_immutable_source, translate_source};
+use crate::ddl::names::{NewName, create_missing_error, is_name_taken};
+use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
+use crate::schema::definition::{
+    Constraint, ConstraintKind, Expression, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand,
+    Parser, generate_names,
+};
+use crate::schema::{Relation, matches_name};
+use crate::types::Type;
+
+impl TableEditor<'_, '_> {
+    pub(super) fn add_constraints(
+        &mut self,
+        mut constraints: Vec<Constraint>,
+    ) -> Result<(), SqlError> {
+        // A foreign key may reference a key of its own table.
+        constraints.sort_by_key(|constraint| constraint.get_foreign_key().is_some());
+        constraints
+            .into_iter()
+            .try_for_each(|constraint| self.add_constraint(constraint, true))
+    }
+
+    /// Without `checks_rows`, a foreign key applies only to later changes.
+    pub(super) fn add_constraint(
+        &mut self,
+        mut constraint: Constraint,
+        checks_rows: bool,
+    ) -> Result<(), SqlError> {
+        let relation = self.build_relation();
+        match &mut constraint.kind {
+            ConstraintKind::Key(key) => self.resolve_key(key, &relation)?,
+            ConstraintKind::Check(condition) => {
+                translate_source(
+                    condition,
+                    Some(&relation),
+                    Some(Type::Bool),
+                    self.script.schema,
+                )?;
+            }
+            ConstraintKind::Foreign(key) => self.resolve_foreign_key(key, &relation)?,
+        }
+        match constraint.name.is_empty() {
+            true => {
+                constraint.name = self.choose_name(
+                    self.current
+                        .table
+                        .generate_constraint_names(&constraint.kind),
+                )?
+            }
+            false => self.check_new_name(&constraint.name, constraint.get_key().is_some())?,
+        }
+        // SQLite skips a check when an `UPDATE` changes none of its columns, so it must always hold.
+        if checks_rows || constraint.get_foreign_key().is_none() {
+            self.validate_constraint(&constraint);
+        }
+        // A separate index spares an existing table the rebuild that a key in its definition needs.
+        match self.current.table.convert_to_index(&constraint) {
+            Some(index)
+                if self.stored.is_some() && constraint.get_key().is_some_and(Key::is_plain) =>
+            {
+                self.current.indexes.push(index);
+            }
+            _ => self.current.table.constraints.push(constraint),
+        }
+        Ok(())
+    }
+
+    fn resolve_key(&mut self, key: &mut Key, relation: &Relation) -> Result<(), SqlError> {
+        if key.kind == KeyKind::Primary && relation.get_primary_key().is_some() {
+            let message = format!("multiple primary keys for {} are not allowed", self.object);
+            return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
+        }
+        for column in &mut key.columns {
+            let message = "a primary key or a unique constraint can contain only columns";
+            let name = column
+                .get_column_name()
+                .ok_or_else(|| SqlError::new(SqlState::SYNTAX_ERROR, message))?;
+            if key.kind == KeyKind::Primary {
+                self.set_not_null(self.get_column_index(name)?);
+            }
+            self.resolve_index_key(column, relation)?;
+        }
+        Ok(())
+    }
+
+    pub(super) fn validate_constraint(&mut self, constraint: &Constraint) {
+        let (violation, state) = match &constraint.kind {
+            ConstraintKind::Key(_) => return,
+            ConstraintKind::Check(condition) => (
+                format!("NOT ({})", condition.sql),
+                SqlState::CHECK_VIOLATION,
+            ),
+            ConstraintKind::Foreign(key) => (
+                self.render_orphan_condition(key),
+                SqlState::FOREIGN_KEY_VIOLATION,
+            ),
+        };
+        let subject = describe_constraint(&constraint.name, &self.object.name);
+        self.validate_rows(
+            &violation,
+            state,
+            &format!("{subject} is violated by some row"),
+        );
+    }
+
+    /// The caller has checked the name of `index`, unless that is empty.
+    pub fn add_index(&mut self, mut index: IndexDefinition) -> Result<(), SqlError> {
+        if index.name.is_empty() {
+            let mut labels = Vec::new();
+            for label in index.keys.iter().map(get_key_label) {
+                let mut candidates = std::iter::once(label.clone())
+                    .chain((1..).map(|number| format!("{label}{number}")));
+                labels.extend(candidates.find(|candidate| !labels.contains(candidate)));
+            }
+            index.name = self.choose_name(generate_names(&self.object.name, &labels, "idx"))?;
+        }
+        index.table_name.clone_from(&self.object.name);
+        self.resolve_index(&mut index)?;
+        self.current.indexes.push(index);
+        Ok(())
+    }
+
+    pub(super) fn resolve_index(&self, index: &mut IndexDefinition) -> Result<(), SqlError> {
+        let relation = self.build_relation();
+        if let Some(predicate) = &mut index.predicate {
+            translate_immutable_source(predicate, &relation, Some(Type::Bool), self.script.schema)?;
+        }
+        index
+            .keys
+            .iter_mut()
+            .try_for_each(|key| self.resolve_index_key(key, &relation))
+    }
+
+    fn resolve_index_key(&self, key: &mut IndexKey, relation: &Relation) -> Result<(), SqlError> {
+        let data_type = match &mut key.operand {
+            KeyOperand::Column(name) => {
+                let column = &relation.columns[self.get_column_index(name)?];
+                name.clone_from(&column.name);
+                column.data_type
+            }
+            KeyOperand::Expression(expression) => {
+                let data_type =
+                    translate_immutable_source(expression, relation, None, self.script.schema)?;
+                expression.sql = data_type.collate(std::mem::take(&mut expression.sql));
+                // SQLite would take a string for the name of a column.
+                if expression.sql.trim_start_matches('(').starts_with('\'') {
+                    expression.sql.insert(0, '+');
+                }
+                data_type
+            }
+        };
+        if !data_type.is_comparable() {
+            let message = format!(
+                "data type {data_type} has no default operator class for access method \"btree\""
+            );
+            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        Ok(())
+    }
+
+    /// Returns the index of the constraint in the table's own definition.
+    pub(super) fn find_constraint(&self, name: &str) -> Option<usize> {
+        let table = &self.current.table;
+        table
+            .constraints
+            .iter()
+            .position(|it| matches_name(&it.name, table.is_legacy, name))
+    }
+
+    fn find_index(&self, name: &str) -> Option<usize> {
+        self.current
+            .indexes
+            .iter()
+            .position(|it| matches_name(&it.name, it.is_legacy, name))
+    }
+
+    pub(super) fn drop_constraint(
+        &mut self,
+        name: &str,
+        is_optional: bool,
+        cascades: bool,
+    ) -> Result<(), SqlError> {
+        // Tenure 0.1.0 stored `ADD UNIQUE` as a plain unique index.
+        let is_constraint = |index: &IndexDefinition| {
+            index.constraint.is_some() || index.is_legacy && index.is_unique
+        };
+        if let Some(index) = self.find_constraint(name) {
+            let target = describe_constraint(name, &self.object.name);
+            self.remove_keys(&target, cascades, |definitions| {
+                drop(definitions.table.constraints.remove(index))
+            })
+        } else if self
+            .find_index(name)
+            .is_some_and(|index| is_constraint(&self.current.indexes[index]))
+        {
+            self.drop_index(name, cascades)
+        } else if is_optional {
+            Ok(())
+        } else {
+            Err(create_missing_constraint_error(name))
+        }
+    }
+
+    pub fn drop_index(&mut self, name: &str, cascades: bool) -> Result<(), SqlError> {
+        self.remove_keys(&format!("index \"{name}\""), cascades, |definitions| {
+            definitions
+                .indexes
+                .retain(|index| !matches_name(&index.name, index.is_legacy, name));
+        })
+    }
+
+    pub fn rename_constraint_or_index(
+        &mut self,
+        name: &str,
+        new_name: String,
+    ) -> Result<(), SqlError> {
+        if let Some(index) = self.find_constraint(name) {
+            self.check_new_name(
+                &new_name,
+                self.current.table.constraints[index].get_key().is_some(),
+            )?;
+            self.current.table.constraints[index].name = new_name;
+        } else {
+            let index = self
+                .find_index(name)
+                .ok_or_else(|| create_missing_constraint_error(name))?;
+            self.check_new_name(&new_name, true)?;
+            self.current.indexes[index].name = new_name;
+        }
+        Ok(())
+    }
+
+    fn check_new_name(&self, name: &str, is_index: bool) -> Result<(), SqlError> {
+        if is_index {
+            let new_name = NewName {
+                namespace: Some(self.get_namespace()),
+                name: name.to_owned(),
+                is_optional: false,
+            };
+            if !self.is_name_released(name) {
+                new_name.check_available(self.script.schema)?;
+            }
+        }
+        if self.has_name(name) || name.eq_ignore_ascii_case(RELOAD_CONSTRAINT_NAME) {
+            let message = format!(
+                "{} already exists",
+                describe_constraint(name, &self.object.name)
+            );
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        Ok(())
+    }
+
+    fn has_name(&self, name: &str) -> bool {
+        self.find_constraint(name)
+            .or(self.find_index(name))
+            .is_some()
+    }
+
+    /// Returns whether this statement has dropped the key or index that the schema has under `name`.
+    fn is_name_released(&self, name: &str) -> bool {
+        self.initial_key_names
+            .iter()
+            .any(|other| other.eq_ignore_ascii_case(name))
+            && !self.has_name(name)
+    }
+
+    fn choose_name(&self, candidates: impl Iterator<Item = String>) -> Result<String, SqlError> {
+        for name in candidates.filter(|name| !self.has_name(name)) {
+            if self.is_name_released(&name)
+                || !is_name_taken(self.script.schema, self.get_namespace(), &name)?
+            {
+                return Ok(name);
+            }
+        }
+        unreachable!("the candidates are infinite")
+    }
+}
+
+pub(super) fn create_missing_constraint_error(name: &str) -> SqlError {
+    create_missing_error(SqlState::UNDEFINED_OBJECT, "constraint", name)
+}
+
+/// Returns the part of a default index name that stands for `key`: its column, its function or `expr`.
+fn get_key_label(key: &IndexKey) -> String {
+    let find_label = |expression: &Expression| {
+        let mut parser = Parser::for_client(&expression.sql);
+        while parser.accept("(") {}
+        parser.peek().filter(|token| token.is_name())?;
+        let name = parser.take_name().ok()?;
+        parser
+            .take_optional_list(|cursor| cursor.take_until(&[")"]))
+            .ok()?;
+        while parser.accept(")") {}
+        parser
+            .peek()
+            .is_none_or(|next| next.is_any(&["::", "COLLATE"]))
+            .then_some(name)
+    };
+    match &key.operand {
+        KeyOperand::Column(name) => name.clone(),
+        KeyOperand::Expression(expression) => {
+            find_label(expression).unwrap_or_else(|| "expr".to_owned())
+        }
+    }
+}

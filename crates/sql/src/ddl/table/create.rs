@@ -1,0 +1,119 @@
+//! `CREATE TABLE` in its three forms.
+
+use std::mem;
+
+use tenure_protocol::SqlError;
+
+use super::TableEditor;
+use crate::ddl::expressions::{render_conversion, translate_named_query};
+use crate::ddl::names::{NewName, qualify_name};
+use crate::ddl::script::Script;
+use crate::errors::create_unsupported_error;
+use crate::schema::RelationKind;
+use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
+
+pub(in crate::ddl) fn create_table(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_temp: bool,
+) -> Result<(), SqlError> {
+    let new_name = NewName::parse(parser, is_temp)?;
+    if !new_name.check_available(script.schema)? {
+        return parser.take_until(&[";"]).map(drop);
+    }
+    let mut lookahead = parser.clone();
+    if let Ok(column_names) = lookahead.take_optional_names()
+        && skip_table_options(&mut lookahead).map(|()| lookahead.accept("AS"))?
+    {
+        *parser = lookahead;
+        return create_table_from_query(parser, script, new_name, &column_names);
+    }
+    let mut table = TableDefinition::new(new_name.name.clone());
+    parser.take_table_body(&mut table)?;
+    skip_table_options(parser)?;
+    let (columns, constraints) = (
+        mem::take(&mut table.columns),
+        mem::take(&mut table.constraints),
+    );
+    let mut editor = TableEditor::create(script, new_name.get_namespace(), table);
+    editor.add_columns(columns)?;
+    editor.add_constraints(constraints)?;
+    editor.finish()
+}
+
+fn skip_table_options(parser: &mut Parser<'_>) -> Result<(), SqlError> {
+    parser.skip_storage_clause("WITH")?;
+    parser.accept("ON COMMIT PRESERVE ROWS");
+    match parser.take_phrase(&["ON COMMIT", "PARTITION", "INHERITS"]) {
+        Ok(clause) => Err(create_unsupported_error(
+            &format!("{clause} in CREATE TABLE"),
+            "Remove the clause.",
+        )),
+        Err(_) => Ok(()),
+    }
+}
+
+fn create_table_from_query(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    new_name: NewName,
+    column_names: &[String],
+) -> Result<(), SqlError> {
+    let is_at_end = |parser: &Parser<'_>| {
+        let mut parser = parser.clone();
+        parser.accept_any(&["WITH DATA", "WITH NO DATA"]);
+        parser.peek().is_none_or(|token| token.matches_text(";"))
+    };
+    let source = parser.capture_expression(|parser| {
+        while parser.advance().is_some() && !is_at_end(parser) {}
+        Ok(())
+    })?;
+    let has_data = parser.accept("WITH DATA") || !parser.accept("WITH NO DATA");
+    let query = translate_named_query(&source.sql, column_names, None, script.schema)?;
+    let mut table = TableDefinition::new(new_name.name.clone());
+    let aliases = Vec::from_iter((0..query.columns.len()).map(|index| format!("value{index}")));
+    let has_legacy_source = query
+        .relations
+        .iter()
+        .any(|it| it.is_legacy || it.kind != RelationKind::Table);
+    let mut values = Vec::new();
+    for ((name, query_type), alias) in query.columns.into_iter().zip(&aliases) {
+        let mut type_name = TypeName::from_type(query_type)?;
+        let data_type = type_name.resolve_type()?;
+        type_name.adjust_affinity(data_type);
+        table
+            .columns
+            .push(ColumnDefinition::new(name, type_name, data_type));
+        values.push(match has_legacy_source {
+            true => render_conversion(alias, data_type),
+            false => alias.clone(),
+        });
+    }
+    TableEditor::create(script, new_name.get_namespace(), table).finish()?;
+    if has_data {
+        script.add_statement(format!(
+            "WITH tenure_rows ({}) AS ({}) INSERT INTO {} SELECT {} FROM tenure_rows",
+            join_items(aliases),
+            query.sql,
+            qualify_name(new_name.get_namespace(), &new_name.name),
+            join_items(values)
+        ))?;
+    }
+    Ok(())
+}
+
+/// The arguments are in the module's own syntax.
+pub(in crate::ddl) fn create_virtual_table(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_temp: bool,
+) -> Result<(), SqlError> {
+    let new_name = NewName::parse(parser, is_temp)?;
+    parser.expect("USING")?;
+    let module = parser.take_until(&[";"])?;
+    if new_name.check_available(script.schema)? {
+        let name = qualify_name(new_name.get_namespace(), &new_name.name);
+        script.add_statement(format!("CREATE VIRTUAL TABLE {name} USING {module}"))?;
+    }
+    Ok(())
+}

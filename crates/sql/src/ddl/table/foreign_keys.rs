@@ -1,0 +1,235 @@
+//! Checks foreign keys when they are defined. SQLite would check them only at the first write.
+
+use std::sync::Arc;
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::{Definitions, TableEditor};
+use crate::ddl::dependencies::{create_dependency_error, describe_constraint};
+use crate::ddl::names::{create_kind_error, create_missing_error, qualify_name};
+use crate::quoting::quote_name;
+use crate::schema::definition::{Constraint, ForeignKey};
+use crate::schema::{Column, ObjectKind, Relation, RelationKind, matches_name};
+use crate::types::Type;
+
+impl TableEditor<'_, '_> {
+    /// Gives `key` the stored names of its columns, of its parent and of the parent's columns.
+    pub(super) fn resolve_foreign_key(
+        &self,
+        key: &mut ForeignKey,
+        child: &Relation,
+    ) -> Result<(), SqlError> {
+        let column_indexes = resolve_columns(child, &mut key.columns)?;
+        let Some(parent) = self.find_parent(key, child)? else {
+            return Ok(());
+        };
+        key.parent.clone_from(&parent.name);
+        let create_error = |problem: &str| {
+            let message = format!("{problem} for referenced table \"{}\"", parent.name);
+            SqlError::new(SqlState::INVALID_FOREIGN_KEY, message)
+        };
+        if key.parent_columns.is_empty() {
+            let primary_key = parent
+                .get_primary_key()
+                .ok_or_else(|| create_error("there is no primary key"))?;
+            let names = primary_key
+                .column_indexes
+                .iter()
+                .map(|index| parent.columns[*index].name.clone());
+            key.parent_columns = names.collect();
+        }
+        let parent_indexes = resolve_columns(&parent, &mut key.parent_columns)?;
+        if !has_parent_key(&parent, key) {
+            return Err(create_error(
+                "there is no unique constraint matching given keys",
+            ));
+        } else if column_indexes.len() != parent_indexes.len() {
+            return Err(create_error(
+                "the numbers of referencing and referenced columns disagree",
+            ));
+        }
+        (column_indexes.into_iter().zip(parent_indexes)).try_for_each(|(index, parent_index)| {
+            check_key_types(&child.columns[index], &parent.columns[parent_index])
+        })
+    }
+
+    /// Returns `None` for a parent that does not exist yet, which SQLite's dumps need.
+    fn find_parent(
+        &self,
+        key: &ForeignKey,
+        child: &Relation,
+    ) -> Result<Option<Arc<Relation>>, SqlError> {
+        let is_own_namespace = key
+            .parent_namespace
+            .is_none_or(|namespace| namespace == child.namespace);
+        if is_own_namespace && matches_name(&child.name, child.is_legacy, &key.parent) {
+            return Ok(Some(Arc::new(child.clone())));
+        }
+        match self
+            .script
+            .schema
+            .find_relation(key.parent_namespace, &key.parent)?
+        {
+            None if self.script.is_pragma_enabled("foreign_keys")? => Err(create_missing_error(
+                SqlState::UNDEFINED_TABLE,
+                "relation",
+                &key.parent,
+            )
+            .with_hint("Create the referenced table first, or set PRAGMA foreign_keys = OFF.")),
+            Some(parent) if parent.kind != RelationKind::Table => {
+                Err(create_kind_error(&parent.name, ObjectKind::Table))
+            }
+            Some(parent) if parent.namespace != child.namespace => {
+                let message =
+                    "a foreign key cannot connect a temporary table and a permanent table";
+                Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message))
+            }
+            parent => Ok(parent),
+        }
+    }
+
+    /// Checks the foreign keys from and to the table after the type of a column has changed.
+    pub(super) fn check_foreign_key_types(&self, column_name: &str) -> Result<(), SqlError> {
+        let (namespace, own_relation) = (self.get_namespace(), Arc::new(self.build_relation()));
+        for table in self.current.iter_tables() {
+            let child = Relation::from_table(namespace, table, &[]);
+            for key in table
+                .constraints
+                .iter()
+                .filter_map(Constraint::get_foreign_key)
+            {
+                let parent = match key.parent.eq_ignore_ascii_case(&own_relation.name) {
+                    true => Some(own_relation.clone()),
+                    false => self
+                        .script
+                        .schema
+                        .find_relation(Some(namespace), &key.parent)?,
+                };
+                let Some(parent) = parent else { continue };
+                let pairs = find_stored_columns(&child, &key.columns)
+                    .into_iter()
+                    .zip(find_parent_columns(&parent, key));
+                for (index, parent_index) in pairs {
+                    let ends = [(&child, index), (&*parent, parent_index)];
+                    if ends.iter().any(|(it, index)| {
+                        it.name == own_relation.name && it.columns[*index].name == column_name
+                    }) {
+                        check_key_types(&child.columns[index], &parent.columns[parent_index])?;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the condition that the row `checked` has no parent.
+    pub(super) fn render_orphan_condition(&self, key: &ForeignKey) -> String {
+        let (mut condition, mut comparisons) = (String::new(), Vec::new());
+        for (column, parent_column) in key.columns.iter().zip(&key.parent_columns) {
+            let (column, parent_column) = (quote_name(column), quote_name(parent_column));
+            condition.push_str(&format!("checked.{column} IS NOT NULL AND "));
+            // As in a foreign key, only the parent's affinity and collation apply.
+            comparisons.push(format!("parent.{parent_column} = +checked.{column}"));
+        }
+        let parent = qualify_name(self.get_namespace(), &key.parent);
+        format!(
+            "{condition}NOT EXISTS (SELECT 1 FROM {parent} AS parent WHERE {})",
+            comparisons.join(" AND ")
+        )
+    }
+
+    /// Applies `remove`, and then drops the foreign keys that have lost their parent key. Without
+    /// `cascades`, such a foreign key is an error about `target`.
+    pub(super) fn remove_keys(
+        &mut self,
+        target: &str,
+        cascades: bool,
+        remove: impl FnOnce(&mut Definitions),
+    ) -> Result<(), SqlError> {
+        let before = self.build_relation();
+        remove(&mut self.current);
+        let after = self.build_relation();
+        let is_orphaned = |constraint: &mut Constraint| {
+            let key = constraint.get_reference_to(&before.name);
+            key.is_some_and(|key| has_parent_key(&before, key) && !has_parent_key(&after, key))
+        };
+        for table in std::iter::once(&mut self.current.table).chain(&mut self.current.children) {
+            if let (Some(constraint), false) = (
+                table.constraints.extract_if(.., is_orphaned).last(),
+                cascades,
+            ) {
+                return Err(create_dependency_error(
+                    target,
+                    &describe_constraint(&constraint.name, &table.name),
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Replaces each of a client's `names` with the stored name, and returns the columns' indexes.
+fn resolve_columns(table: &Relation, names: &mut [String]) -> Result<Vec<usize>, SqlError> {
+    let resolve_column = |name: &mut String| {
+        let index = table.find_column(name);
+        let index = index
+            .ok_or_else(|| create_missing_error(SqlState::UNDEFINED_COLUMN, "column", name))?;
+        name.clone_from(&table.columns[index].name);
+        Ok(index)
+    };
+    names.iter_mut().map(resolve_column).collect()
+}
+
+fn find_stored_columns(table: &Relation, names: &[String]) -> Vec<usize> {
+    let find_column = |name: &String| {
+        table
+            .columns
+            .iter()
+            .position(|it| it.name.eq_ignore_ascii_case(name))
+    };
+    names.iter().filter_map(find_column).collect()
+}
+
+fn find_parent_columns(parent: &Relation, key: &ForeignKey) -> Vec<usize> {
+    match parent.get_primary_key() {
+        Some(primary_key) if key.parent_columns.is_empty() => primary_key.column_indexes.clone(),
+        _ => find_stored_columns(parent, &key.parent_columns),
+    }
+}
+
+fn has_parent_key(parent: &Relation, key: &ForeignKey) -> bool {
+    let indexes = find_parent_columns(parent, key);
+    let mut candidates = parent
+        .unique_keys
+        .iter()
+        .map(|candidate| &candidate.column_indexes);
+    !indexes.is_empty()
+        && candidates
+            .any(|it| it.len() == indexes.len() && it.iter().all(|index| indexes.contains(index)))
+}
+
+/// SQLite compares the stored values of a foreign key, so both columns need the same stored form.
+fn check_key_types(column: &Column, parent_column: &Column) -> Result<(), SqlError> {
+    let get_stored_form = |column: &Column| match column.data_type {
+        Type::Timestamp(_) => Type::TIMESTAMPTZ,
+        data_type if data_type.is_integer() => Type::Int8,
+        data_type if data_type.is_float() => Type::Float8,
+        data_type if data_type.is_string() => Type::Text,
+        data_type => data_type.without_modifier(),
+    };
+    match (get_stored_form(column), get_stored_form(parent_column)) {
+        // The parent's affinity converts these.
+        (Type::Any, _) | (_, Type::Any) => Ok(()),
+        (Type::Int8 | Type::Numeric(_), Type::Numeric(_) | Type::LegacyNumeric | Type::Float8) => {
+            Ok(())
+        }
+        (form, parent_form) if form == parent_form => Ok(()),
+        _ => {
+            let message = format!(
+                "foreign key columns \"{}\" and \"{}\" are of incompatible types: {} and {}",
+                column.name, parent_column.name, column.data_type, parent_column.data_type
+            );
+            Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message))
+        }
+    }
+}

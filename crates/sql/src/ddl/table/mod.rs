@@ -1,0 +1,223 @@
+//! `CREATE TABLE` and `ALTER TABLE`.
+//!
+//! A [`TableEditor`] changes a table's definition in memory. Comparing that with the stored definition
+//! then yields the statements: usually an edit of the stored text, and a rebuild if the rows must change.
+
+mod alter;
+mod columns;
+mod constraints;
+mod create;
+mod foreign_keys;
+mod rebuild;
+mod rename;
+mod retype;
+
+use std::collections::HashMap;
+
+use tenure_protocol::{SqlError, SqlState};
+
+pub(super) use self::alter::alter_table;
+pub(super) use self::create::{create_table, create_virtual_table};
+use super::dependencies::list_referencing_tables;
+use super::names::{
+    create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
+};
+use super::script::{Script, render_error};
+use crate::schema::definition::{Constraint, IndexDefinition, QualifiedName, TableDefinition};
+use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, matches_name};
+
+#[derive(Clone)]
+struct Definitions {
+    table: TableDefinition,
+    indexes: Vec<IndexDefinition>,
+    /// The other tables that had a foreign key to this one when the editor was opened.
+    children: Vec<TableDefinition>,
+}
+
+pub(super) struct TableEditor<'a, 'schema> {
+    script: &'a mut Script<'schema>,
+    object: StoredObject,
+    current: Definitions,
+    /// What SQLite has after the script so far. `None` until the table is created.
+    stored: Option<Definitions>,
+    /// The value of each added or converted column, as an expression over a stored row.
+    column_values: HashMap<String, String>,
+    needs_rebuild: bool,
+    /// The names of the keys and indexes that the table had when the editor was opened.
+    initial_key_names: Vec<String>,
+    /// The queries that fail if a row violates a new constraint.
+    validations: Vec<String>,
+}
+
+impl<'a, 'schema> TableEditor<'a, 'schema> {
+    fn create(
+        script: &'a mut Script<'schema>,
+        namespace: Namespace,
+        table: TableDefinition,
+    ) -> Self {
+        Self {
+            script,
+            object: StoredObject {
+                namespace,
+                kind: ObjectKind::Table,
+                name: table.name.clone(),
+                table_name: table.name.clone(),
+                sql: String::new(),
+            },
+            current: Definitions {
+                table,
+                indexes: Vec::new(),
+                children: Vec::new(),
+            },
+            stored: None,
+            column_values: HashMap::new(),
+            needs_rebuild: false,
+            initial_key_names: Vec::new(),
+            validations: Vec::new(),
+        }
+    }
+
+    fn open(script: &'a mut Script<'schema>, object: &StoredObject) -> Result<Self, SqlError> {
+        let table = TableDefinition::parse_stored(&object.sql)?;
+        let table = table.ok_or_else(|| create_kind_error(&object.name, ObjectKind::Table))?;
+        let schema = script.schema;
+        let mut editor = Self::create(script, object.namespace, table);
+        for index in schema.list_objects(
+            "type = 'index' AND tbl_name = ?1 COLLATE NOCASE",
+            &[&object.name],
+        )? {
+            if index.namespace == object.namespace {
+                editor
+                    .current
+                    .indexes
+                    .push(IndexDefinition::parse_stored(&index.sql)?);
+            }
+        }
+        editor.current.children = list_referencing_tables(schema, object)?;
+        editor
+            .current
+            .children
+            .retain(|child| !child.name.eq_ignore_ascii_case(&object.name));
+        let keys = editor.current.table.list_constraint_indexes();
+        let names = keys
+            .iter()
+            .chain(&editor.current.indexes)
+            .map(|index| index.name.clone());
+        editor.initial_key_names = names.collect();
+        editor.stored = Some(editor.current.clone());
+        Ok(editor)
+    }
+
+    pub fn open_by_name(
+        script: &'a mut Script<'schema>,
+        name: &QualifiedName,
+    ) -> Result<Self, SqlError> {
+        match find_object(script.schema, ObjectKind::Table, name, true)? {
+            Some(object) => Self::open(script, &object),
+            None => Err(create_missing_error(
+                SqlState::UNDEFINED_TABLE,
+                "relation",
+                &name.name,
+            )),
+        }
+    }
+
+    pub fn get_namespace(&self) -> Namespace {
+        self.object.namespace
+    }
+
+    pub fn finish(mut self) -> Result<(), SqlError> {
+        self.write_changes()?;
+        (self.validations.into_iter()).try_for_each(|query| self.script.add_statement(query))
+    }
+
+    /// Adds the statements that take SQLite from `stored` to `current`.
+    fn write_changes(&mut self) -> Result<(), SqlError> {
+        self.assign_rowid()?;
+        let namespace = self.get_namespace();
+        let qualifier = get_qualifier(namespace);
+        let mut kept_indexes = Vec::new();
+        match self.stored.take() {
+            None => self
+                .script
+                .add_statement(self.current.table.render_statement(&qualifier))?,
+            Some(stored)
+                if self.needs_rebuild || !has_same_keys(&stored.table, &self.current.table) =>
+            {
+                self.rebuild_table(&stored)?;
+            }
+            Some(stored) => {
+                let pairs = self.current.iter_tables().zip(stored.iter_tables());
+                let changed_tables = pairs.filter(|(current, stored)| current != stored);
+                self.script.replace_definitions(
+                    namespace,
+                    changed_tables.map(|(table, _)| table.clone()),
+                )?;
+                kept_indexes = stored.indexes;
+                for index in
+                    kept_indexes.extract_if(.., |index| !self.current.indexes.contains(index))
+                {
+                    self.script.add_statement(format!(
+                        "DROP INDEX {}",
+                        qualify_name(namespace, &index.name)
+                    ))?;
+                }
+            }
+        }
+        for index in self
+            .current
+            .indexes
+            .iter()
+            .filter(|index| !kept_indexes.contains(index))
+        {
+            self.script
+                .add_statement(index.render_statement(&qualifier))?;
+        }
+        self.stored = Some(self.current.clone());
+        self.column_values.clear();
+        self.needs_rebuild = false;
+        Ok(())
+    }
+
+    fn get_qualified_name(&self) -> String {
+        qualify_name(self.get_namespace(), &self.object.name)
+    }
+
+    fn build_relation(&self) -> Relation {
+        Relation::from_table(
+            self.get_namespace(),
+            &self.current.table,
+            &self.current.indexes,
+        )
+    }
+
+    /// `name` is from the client's statement.
+    fn get_column_index(&self, name: &str) -> Result<usize, SqlError> {
+        let mut columns = self.current.table.columns.iter();
+        let index = columns.position(|column| matches_name(&column.name, column.is_legacy, name));
+        index.ok_or_else(|| create_missing_error(SqlState::UNDEFINED_COLUMN, "column", name))
+    }
+
+    /// Fails the statement if a row, which `violation` may call `checked`, satisfies `violation`.
+    fn validate_rows(&mut self, violation: &str, state: SqlState, message: &str) {
+        if self.stored.is_some() {
+            let (error, table) = (render_error(state, message), self.get_qualified_name());
+            self.validations.push(format!(
+                "SELECT {error} FROM {table} AS checked WHERE {violation}"
+            ));
+        }
+    }
+}
+
+impl Definitions {
+    fn iter_tables(&self) -> impl Iterator<Item = &TableDefinition> {
+        std::iter::once(&self.table).chain(&self.children)
+    }
+}
+
+/// Returns whether SQLite stores both tables in the same B-trees.
+fn has_same_keys(first: &TableDefinition, second: &TableDefinition) -> bool {
+    let [first_keys, second_keys] =
+        [first, second].map(|table| table.constraints.iter().filter_map(Constraint::get_key));
+    first_keys.eq(second_keys) && first.find_rowid_column() == second.find_rowid_column()
+}

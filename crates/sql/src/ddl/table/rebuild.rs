@@ -1,0 +1,110 @@
+//! Copies a table's rows into a new definition, without running a trigger or a foreign key action.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::{Definitions, TableEditor};
+use crate::ddl::dependencies::list_own_triggers;
+use crate::ddl::drop::drop_object;
+use crate::ddl::names::{get_qualifier, qualify_name};
+use crate::ddl::script::render_error;
+use crate::quoting::{quote_name, quote_string};
+use crate::schema::definition::{TableDefinition, join_items};
+
+impl TableEditor<'_, '_> {
+    /// Leaves the table without its separate indexes.
+    pub(super) fn rebuild_table(&mut self, stored: &Definitions) -> Result<(), SqlError> {
+        let (namespace, name) = (self.get_namespace(), self.object.name.clone());
+        self.current
+            .table
+            .columns
+            .iter_mut()
+            .for_each(|column| column.is_added = false);
+        let mut copy = self.current.table.clone();
+        copy.name = format!("{name} (altered)");
+        copy.constraints
+            .retain(|constraint| constraint.get_foreign_key().is_none());
+        self.script
+            .add_statement(copy.render_statement(&get_qualifier(namespace)))?;
+        self.rename_sequence(&name, &copy.name)?;
+        self.script.add_statement(self.render_row_copy(&copy))?;
+
+        let unlinked_tables = stored.iter_tables().cloned().map(|mut table| {
+            table
+                .constraints
+                .retain(|constraint| constraint.get_foreign_key().is_none());
+            table
+        });
+        self.script
+            .replace_definitions(namespace, unlinked_tables)?;
+        drop_object(self.script, &self.object)?;
+
+        // `RENAME TO` would reject each view of the table that has just been dropped.
+        let sql = self.current.table.render_statement("");
+        let [name_literal, copy_literal, sql] =
+            [&name, &copy.name, &sql].map(|text| quote_string(text));
+        self.script.edit_schema(
+            namespace,
+            &format!(
+                "name = replace(name, {copy_literal}, {name_literal}), tbl_name = {name_literal}, \
+             sql = iif(type = 'table', {sql}, NULL) WHERE tbl_name = {copy_literal}"
+            ),
+        )?;
+        self.script.reload_schema(namespace, &copy.name)?;
+        self.rename_sequence(&copy.name, &name)?;
+        self.script
+            .replace_definitions(namespace, self.current.children.clone())?;
+        let triggers = list_own_triggers(self.script.schema, &self.object)?;
+        triggers
+            .iter()
+            .try_for_each(|trigger| self.script.restore_trigger(trigger))
+    }
+
+    fn render_row_copy(&self, copy: &TableDefinition) -> String {
+        let rowid_index = copy.find_rowid_column();
+        let (mut names, mut values) = (Vec::new(), Vec::new());
+        // A full-text index may refer to the rowids.
+        if copy.has_rowid && rowid_index.is_none() && copy.find_stored_column("_rowid_").is_none() {
+            names.push("_rowid_".to_owned());
+            values.push("_rowid_".to_owned());
+        }
+        for (index, column) in copy
+            .columns
+            .iter()
+            .enumerate()
+            .filter(|(_, column)| column.generated.is_none())
+        {
+            let name = quote_name(&column.name);
+            let value = self.column_values.get(&column.name).unwrap_or(&name);
+            let is_generated = column.identity.is_some() && value == "NULL";
+            values.push(match rowid_index == Some(index) && !is_generated {
+                true => {
+                    let message = self.describe_null_violation(&column.name);
+                    format!(
+                        "coalesce({value}, {})",
+                        render_error(SqlState::NOT_NULL_VIOLATION, &message)
+                    )
+                }
+                false => value.clone(),
+            });
+            names.push(name);
+        }
+        format!(
+            "INSERT OR ABORT INTO {} ({}) SELECT {} FROM {}",
+            qualify_name(self.get_namespace(), &copy.name),
+            join_items(names),
+            join_items(values),
+            self.get_qualified_name()
+        )
+    }
+
+    fn rename_sequence(&mut self, name: &str, new_name: &str) -> Result<(), SqlError> {
+        if !self.current.table.is_autoincrement() {
+            return Ok(());
+        }
+        let sequences = qualify_name(self.get_namespace(), "sqlite_sequence");
+        let [name, new_name] = [name, new_name].map(quote_string);
+        self.script.add_statement(format!(
+            "UPDATE {sequences} SET name = {new_name} WHERE name = {name}"
+        ))
+    }
+}

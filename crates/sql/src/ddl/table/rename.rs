@@ -1,0 +1,125 @@
+//! Renames a table or a column. SQLite updates every definition, except the sources in its markers.
+
+use tenure_protocol::SqlError;
+
+use super::TableEditor;
+use crate::ddl::dependencies::list_dependents;
+use crate::ddl::names::{NewName, qualify_name};
+use crate::ddl::script::Script;
+use crate::lexer::Lexer;
+use crate::quoting::{quote_name, unquote_text};
+use crate::schema::definition::{ViewDefinition, format_name};
+use crate::schema::{ObjectKind, StoredObject};
+
+pub(super) fn rename_table(
+    script: &mut Script<'_>,
+    table: &StoredObject,
+    name: String,
+) -> Result<(), SqlError> {
+    let statement = format!(
+        "ALTER TABLE {} RENAME TO {}",
+        qualify_name(table.namespace, &table.name),
+        quote_name(&name)
+    );
+    let new_name = NewName {
+        namespace: Some(table.namespace),
+        name,
+        is_optional: false,
+    };
+    new_name.check_available(script.schema)?;
+    remove_view_sources(
+        script,
+        list_dependents(script.schema, ObjectKind::View, table)?,
+    )?;
+    script.add_statement(statement)
+}
+
+/// Without a source, the catalog shows the text that SQLite keeps up to date.
+fn remove_view_sources(script: &mut Script<'_>, views: Vec<StoredObject>) -> Result<(), SqlError> {
+    for object in views {
+        let mut view = ViewDefinition::parse_stored(&object.sql)?;
+        if view.query.source.take().is_some() {
+            script.edit_definition(
+                object.namespace,
+                ObjectKind::View,
+                &object.name,
+                &view.render_statement(""),
+            )?;
+        }
+    }
+    Ok(())
+}
+
+impl TableEditor<'_, '_> {
+    pub(super) fn rename_column(mut self, name: &str, new_name: &str) -> Result<(), SqlError> {
+        let name = self.current.table.columns[self.get_column_index(name)?]
+            .name
+            .clone();
+        if name == new_name || !name.eq_ignore_ascii_case(new_name) {
+            self.check_new_column_name(new_name)?;
+        }
+        let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
+        remove_view_sources(
+            self.script,
+            self.list_column_dependents(ObjectKind::View, &name)?,
+        )?;
+        let update_source =
+            |source: &mut String| *source = replace_column_name(source, &name, new_name);
+        for index in self
+            .current
+            .indexes
+            .iter_mut()
+            .filter(|index| !index.is_legacy)
+        {
+            index
+                .iter_expressions_mut()
+                .flat_map(|it| &mut it.source)
+                .for_each(update_source);
+            self.script.edit_definition(
+                namespace,
+                ObjectKind::Index,
+                &index.name,
+                &index.render_statement(""),
+            )?;
+        }
+        let mut definition = self.current.table.clone();
+        definition
+            .iter_expressions_mut()
+            .flat_map(|it| &mut it.source)
+            .for_each(update_source);
+        if definition != self.current.table {
+            self.script.edit_definition(
+                namespace,
+                ObjectKind::Table,
+                &definition.name,
+                &definition.render_statement(""),
+            )?;
+        }
+        let [name, new_name] = [&name, new_name].map(quote_name);
+        self.script.add_statement(format!(
+            "ALTER TABLE {table} RENAME COLUMN {name} TO {new_name}"
+        ))
+    }
+}
+
+/// `source` is an expression over one table. A name before a parenthesis or a string, or after `::`
+/// or `AS`, is a function or a type, and the first word in `EXTRACT` is a field.
+fn replace_column_name(source: &str, name: &str, new_name: &str) -> String {
+    let tokens = Vec::from_iter(Lexer::new(source));
+    let (mut output, mut copied_end) = (String::new(), 0);
+    for (index, token) in tokens.iter().enumerate() {
+        let follows = |distance: usize, texts: &[&str]| {
+            index >= distance && tokens[index - distance].is_any(texts)
+        };
+        let is_column = token.is_name()
+            && !(follows(1, &["::", "AS", "COLLATE"]) || follows(2, &["EXTRACT"]))
+            && tokens
+                .get(index + 1)
+                .is_none_or(|next| !next.is_any(&["(", "."]) && !next.is_string());
+        if is_column && unquote_text(token.text).eq_ignore_ascii_case(name) {
+            output.extend([&source[copied_end..token.start], &format_name(new_name)]);
+            copied_end = token.get_end_offset();
+        }
+    }
+    output + &source[copied_end..]
+}

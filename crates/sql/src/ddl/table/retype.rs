@@ -1,0 +1,192 @@
+//! `ALTER COLUMN ... TYPE`.
+
+use std::mem;
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::TableEditor;
+use crate::ddl::expressions::{render_conversion, translate_source};
+use crate::ddl::script::render_error;
+use crate::errors::create_unsupported_error;
+use crate::quoting::{quote_name, quote_string};
+use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName};
+use crate::schema::{ObjectKind, Relation, truncate_name};
+use crate::types::Type;
+
+pub(super) struct TypeChange {
+    pub column_name: String,
+    pub type_name: TypeName,
+    pub collation: Option<String>,
+    pub using: Option<Expression>,
+}
+
+impl TableEditor<'_, '_> {
+    /// Every `USING` expression reads the row as it was before any of `changes`.
+    pub(super) fn change_types(&mut self, changes: Vec<TypeChange>) -> Result<(), SqlError> {
+        let old_relation = self.build_relation();
+        let changes = changes
+            .into_iter()
+            .map(|change| self.change_type(change, &old_relation));
+        for index in changes.collect::<Result<Vec<_>, _>>()? {
+            self.translate_dependents(index)?;
+            self.check_foreign_key_types(&self.current.table.columns[index].name)?;
+            if self.needs_rebuild {
+                self.validate_foreign_keys(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the column's index.
+    fn change_type(
+        &mut self,
+        change: TypeChange,
+        old_relation: &Relation,
+    ) -> Result<usize, SqlError> {
+        let (index, name) = (
+            self.get_column_index(&change.column_name)?,
+            truncate_name(&change.column_name),
+        );
+        for kind in [ObjectKind::View, ObjectKind::Trigger] {
+            if let Some(dependent) = self.list_column_dependents(kind, name)?.first() {
+                return Err(create_dependent_error(&dependent.to_string()));
+            }
+        }
+        if change.type_name.find_serial_type().is_some() {
+            let message = format!("type \"{}\" does not exist", change.type_name);
+            return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+        }
+        let data_type = change.type_name.resolve_type()?;
+        let column = &mut self.current.table.columns[index];
+        self.needs_rebuild |= change.using.is_some()
+            || column.is_legacy
+            || column.collation != change.collation
+            || !is_widening(column.data_type, data_type);
+        let (sql, source) = (quote_name(name), None);
+        let mut value = change.using.unwrap_or(Expression { sql, source });
+        translate_source(
+            &mut value,
+            Some(old_relation),
+            Some(data_type),
+            self.script.schema,
+        )?;
+        if column.is_legacy && data_type != Type::Any {
+            value.sql = render_conversion(&value.sql, data_type);
+        }
+        // A legacy column matched in any case, and keeps the one that this statement uses.
+        if column.name.eq_ignore_ascii_case(name) {
+            name.clone_into(&mut column.name);
+        }
+        self.column_values.insert(column.name.clone(), value.sql);
+        column
+            .identity
+            .take_if(|identity| *identity == Identity::Rowid && !data_type.is_integer());
+        column.is_legacy = false;
+        column.data_type = data_type;
+        column.collation = change.collation;
+        column.type_name = change.type_name;
+        column.type_name.adjust_affinity(data_type);
+        Ok(index)
+    }
+
+    /// Translates again each expression of the table that was typed with the column's old type.
+    fn translate_dependents(&mut self, index: usize) -> Result<(), SqlError> {
+        let (table, relation) = (self.current.table.clone(), self.build_relation());
+        let is_dependent = |sql: &str| table.list_referenced_columns(sql).contains(&index);
+        let mut indexes = mem::take(&mut self.current.indexes);
+        let mut expressions = (self.current.table.iter_expressions_mut()).chain(
+            indexes
+                .iter_mut()
+                .flat_map(|index| index.iter_expressions_mut()),
+        );
+        let name = table.columns[index].name.to_ascii_lowercase();
+        if expressions.any(|it| it.source.is_none() && it.sql.to_ascii_lowercase().contains(&name))
+        {
+            return Err(create_dependent_error(
+                "a check, index or generated column of Tenure 0.1.0 or of an imported file",
+            ));
+        }
+        drop(expressions);
+        for dependent in indexes
+            .iter_mut()
+            .filter(|it| !it.is_legacy && is_dependent(&it.render_target()))
+        {
+            self.resolve_index(dependent)?;
+        }
+        self.current.indexes = indexes;
+        for constraint in &mut self.current.table.constraints {
+            if let ConstraintKind::Check(condition) = &mut constraint.kind
+                && is_dependent(&condition.sql)
+            {
+                translate_source(
+                    condition,
+                    Some(&relation),
+                    Some(Type::Bool),
+                    self.script.schema,
+                )?;
+            }
+        }
+        self.translate_default(index)?;
+        let mut generated_indexes = self
+            .list_generated_dependents(index)
+            .into_iter()
+            .chain([index]);
+        generated_indexes.try_for_each(|index| self.translate_generation(index))
+    }
+
+    /// A conversion can change the values at either end of a foreign key.
+    fn validate_foreign_keys(&mut self, index: usize) {
+        let table = &self.current.table;
+        let message = format!(
+            "the new values of column \"{}\" violate a foreign key",
+            table.columns[index].name
+        );
+        let error = render_error(SqlState::FOREIGN_KEY_VIOLATION, &message);
+        let is_referenced = self
+            .build_relation()
+            .unique_keys
+            .iter()
+            .any(|key| key.column_indexes.contains(&index));
+        let mut pairs = Vec::new();
+        for constraint in table
+            .constraints
+            .iter()
+            .filter(|it| table.list_constraint_columns(&it.kind).contains(&index))
+        {
+            pairs.extend(
+                constraint
+                    .get_foreign_key()
+                    .map(|key| (&table.name, &key.parent)),
+            );
+        }
+        pairs.extend(
+            self.current
+                .iter_tables()
+                .filter(|_| is_referenced)
+                .map(|child| (&child.name, &table.name)),
+        );
+        let namespace = self.get_namespace().get_sqlite_name();
+        self.validations.extend(pairs.into_iter().map(|(child, parent)| {
+            let [child, parent] = [child, parent].map(|name| quote_string(name));
+            format!("SELECT {error} FROM pragma_foreign_key_check({child}, '{namespace}') WHERE parent = {parent} COLLATE NOCASE")
+        }));
+    }
+}
+
+/// Returns whether every stored value of `source` is also the stored form of `target`.
+fn is_widening(source: Type, target: Type) -> bool {
+    match (source, target) {
+        (Type::Int2, Type::Int4) | (Type::Int2 | Type::Int4, Type::Int8) => true,
+        (Type::Text | Type::Varchar(_), Type::Text | Type::Varchar(None)) => true,
+        (Type::Varchar(Some(length)), Type::Varchar(Some(new_length))) => length <= new_length,
+        _ => source == target,
+    }
+}
+
+fn create_dependent_error(dependent: &str) -> SqlError {
+    let feature = format!("changing the type of a column that {dependent} uses");
+    create_unsupported_error(
+        &feature,
+        "Drop the dependent object first, and create it again afterwards.",
+    )
+}

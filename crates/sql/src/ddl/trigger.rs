@@ -1,0 +1,110 @@
+//! SQLite's `CREATE TRIGGER`.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::names::{NewName, create_missing_error, get_relation, qualify_name};
+use super::script::Script;
+use crate::compile::{compile_trigger_condition, compile_trigger_statement};
+use crate::errors::create_unsupported_error;
+use crate::quoting::quote_name;
+use crate::schema::definition::{Parser, join_names};
+use crate::schema::{Namespace, Relation, Schema};
+
+pub(super) fn create_trigger(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_temp: bool,
+) -> Result<(), SqlError> {
+    let mut lookahead = parser.clone();
+    if lookahead.take_until(&["BEGIN", "EXECUTE"]).is_ok() && lookahead.is_at("EXECUTE") {
+        let hint = "Write the trigger's statements between BEGIN and END, as in SQLite.";
+        return Err(create_unsupported_error(
+            "a trigger that executes a function",
+            hint,
+        ));
+    }
+    let mut new_name = NewName::parse(parser, is_temp)?;
+    let timing = parser
+        .take_phrase(&["BEFORE", "AFTER", "INSTEAD OF"])
+        .unwrap_or("BEFORE");
+    let mut event = parser
+        .take_phrase(&["INSERT", "UPDATE", "DELETE"])?
+        .to_owned();
+    let column_names = parser
+        .accept("OF")
+        .then(|| parser.take_list(Parser::take_name));
+    let column_names = column_names.transpose()?;
+    parser.expect("ON")?;
+    let mut table_name = parser.take_qualified_name()?;
+    if new_name.namespace == Some(Namespace::Main) {
+        table_name.namespace.get_or_insert(Namespace::Main);
+    }
+    let table = get_relation(script.schema, &table_name)?;
+    if table.namespace == Namespace::Temp {
+        new_name.move_to_temp()?;
+    }
+    if let Some(names) = column_names {
+        let get_stored_name = |name: &String| match table.find_column(name) {
+            Some(index) => Ok(&table.columns[index].name),
+            None => Err(create_missing_error(
+                SqlState::UNDEFINED_COLUMN,
+                "column",
+                name,
+            )),
+        };
+        let names: Vec<_> = names
+            .iter()
+            .map(get_stored_name)
+            .collect::<Result<_, _>>()?;
+        event.extend([" OF ", &join_names(names)]);
+    }
+    let namespace = new_name.get_namespace();
+    let action = translate_action(parser, &table, namespace, script.schema)?;
+    let target = match namespace {
+        // An export can be attached under another name.
+        Namespace::Main => quote_name(&table.name),
+        Namespace::Temp => qualify_name(table.namespace, &table.name),
+    };
+    script.add_statement(format!(
+        "CREATE TRIGGER {}{} {timing} {event} ON {target}{action}",
+        if new_name.is_optional {
+            "IF NOT EXISTS "
+        } else {
+            ""
+        },
+        qualify_name(namespace, &new_name.name),
+    ))
+}
+
+/// Translates the condition and the body.
+fn translate_action(
+    parser: &mut Parser<'_>,
+    table: &Relation,
+    namespace: Namespace,
+    schema: Schema<'_>,
+) -> Result<String, SqlError> {
+    let mut sql = String::new();
+    parser.accept("FOR EACH ROW");
+    if parser.accept("WHEN") {
+        let condition = parser.take_until(&["BEGIN"])?;
+        sql.extend([
+            " WHEN ",
+            &compile_trigger_condition(condition, table, namespace, schema)?,
+        ]);
+    }
+    parser.expect("BEGIN")?;
+    sql.push_str(" BEGIN\n");
+    while !parser.accept("END") {
+        let statement = parser
+            .take_until(&[";"])
+            .and_then(|statement| parser.expect(";").map(|()| statement));
+        let statement = statement.map_err(|error| {
+            error.with_hint(
+                "psql ends a statement at each semicolon; write \\; inside the body of a trigger.",
+            )
+        })?;
+        let statement = compile_trigger_statement(statement, table, namespace, schema)?;
+        sql.extend(["  ", &statement, ";\n"]);
+    }
+    Ok(sql + "END")
+}

@@ -1,0 +1,82 @@
+//! `CREATE VIEW`.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::dependencies::{list_dependents, list_own_triggers};
+use super::drop::drop_object;
+use super::expressions::translate_named_query;
+use super::names::{NewName, find_object, get_qualifier, get_relation};
+use super::script::Script;
+use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
+use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
+use crate::types::Type;
+
+pub(super) fn create_view(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+    is_temp: bool,
+    is_replacement: bool,
+) -> Result<(), SqlError> {
+    let (mut new_name, schema) = (NewName::parse(parser, is_temp)?, script.schema);
+    let column_names = parser.take_optional_names()?;
+    parser.expect("AS")?;
+    let source = parser.take_until(&[";"])?;
+    let translate_for =
+        |namespace| translate_named_query(source, &column_names, Some(namespace), schema);
+    let mut query = translate_for(new_name.get_namespace())?;
+    if query
+        .relations
+        .iter()
+        .any(|relation| relation.namespace == Namespace::Temp)
+    {
+        new_name.move_to_temp()?;
+        query = translate_for(Namespace::Temp)?;
+    }
+    let namespace = new_name.get_namespace();
+    let name = QualifiedName {
+        namespace: Some(namespace),
+        name: new_name.name.clone(),
+    };
+    let mut triggers = Vec::new();
+    if is_replacement && let Some(old_view) = find_object(schema, ObjectKind::View, &name, true)? {
+        // Only views that were translated against a legacy view rely on its types.
+        let dependents = list_dependents(schema, ObjectKind::View, &old_view)?;
+        if !(old_view.is_legacy() && dependents.iter().all(StoredObject::is_legacy)) {
+            check_replacement(&*get_relation(schema, &name)?, &query.columns)?;
+        }
+        triggers = list_own_triggers(schema, &old_view)?;
+        drop_object(script, &old_view)?;
+    } else if !new_name.check_available(schema)? {
+        return Ok(());
+    }
+    let (column_names, column_types) = query.columns.into_iter().unzip();
+    let view = ViewDefinition {
+        name: new_name.name,
+        column_names,
+        column_types: Some(column_types),
+        query: Expression {
+            sql: query.sql,
+            source: Some(source.to_owned()),
+        },
+    };
+    script.add_statement(view.render_statement(&get_qualifier(namespace)))?;
+    triggers
+        .iter()
+        .try_for_each(|trigger| script.restore_trigger(trigger))
+}
+
+/// A replacement may only append columns.
+fn check_replacement(old_view: &Relation, columns: &[(String, Type)]) -> Result<(), SqlError> {
+    for (index, old_column) in old_view.columns.iter().enumerate() {
+        let change = match columns.get(index) {
+            None => "drop",
+            Some((name, _)) if !old_column.matches_name(name) => "change name of",
+            Some((_, data_type)) if *data_type != old_column.data_type => "change data type of",
+            Some(_) => continue,
+        };
+        let message = format!("cannot {change} view column \"{}\"", old_column.name);
+        return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message)
+            .with_hint("Drop the view and create it again."));
+    }
+    Ok(())
+}
