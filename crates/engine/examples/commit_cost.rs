@@ -73,6 +73,7 @@ fn create_step(
         parameters: parameters.iter().cloned().map(Some).collect(),
         result_formats: Vec::new(),
         result_types: Some(result_types.to_vec()),
+        result_name_checksum: None,
         row_limit: None,
     })
 }

@@ -147,7 +147,18 @@ pub struct Execution {
     /// The column types that the client was told. If they have changed, the step fails with
     /// `0A000`. If `None`, the writer outputs a [`Description`] before any row.
     pub result_types: Option<Vec<TypeOid>>,
+    /// The [`checksum_names`] of those columns, with which a change of their names fails likewise.
+    pub result_name_checksum: Option<u32>,
     pub row_limit: Option<RowLimit>,
+}
+
+pub fn checksum_names(columns: &[Column]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for column in columns {
+        hasher.update(column.name.as_bytes());
+        hasher.update(&[0]);
+    }
+    hasher.finalize()
 }
 
 impl Execution {
@@ -160,6 +171,7 @@ impl Execution {
             parameters: Vec::new(),
             result_formats: Vec::new(),
             result_types: None,
+            result_name_checksum: None,
             row_limit: None,
         }
     }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::statement::{Column, TypeOid};
+use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{Translation, oid};
 
@@ -32,6 +32,7 @@ pub struct Plan {
     /// A column of unknown type is described as text, which can represent any value.
     pub columns: Rc<[Column]>,
     pub(super) untyped_column_indexes: Vec<usize>,
+    pub(super) name_checksum: u32,
     pub effects: Effects,
     pub is_read_only: bool,
     pub needs_write_lock: bool,
@@ -76,6 +77,7 @@ impl Plan {
                 || (!is_read_only && effects.writes_main_database),
             translation,
             statement: statement.map(RefCell::new),
+            name_checksum: checksum_names(&columns),
             columns: columns.into(),
             untyped_column_indexes,
             effects,

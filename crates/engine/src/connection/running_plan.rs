@@ -62,7 +62,9 @@ impl Plan {
             self.columns[index].type_oid == types[index]
                 || self.untyped_column_indexes.contains(&index)
         };
-        if types.len() != self.columns.len() || !(0..types.len()).all(has_type) {
+        let has_names =
+            (execution.result_name_checksum).is_none_or(|checksum| checksum == self.name_checksum);
+        if !has_names || types.len() != self.columns.len() || !(0..types.len()).all(has_type) {
             let error = SqlError::new(
                 SqlState::FEATURE_NOT_SUPPORTED,
                 "cached plan must not change result type",

@@ -21,7 +21,7 @@ const SESSION_PRAGMAS: [(&str, bool); 7] = [
     ("reverse_unordered_selects", false),
 ];
 const FOREIGN_KEYS_INDEX: usize = 0;
-/// This one changes how a statement is translated. In SQLite it would change stored expressions too.
+/// `tenure_session_like` reads this one. In SQLite it would change stored expressions too.
 const CASE_SENSITIVE_LIKE_INDEX: usize = 3;
 
 /// These only read, whatever their argument.
@@ -133,6 +133,10 @@ pub(super) fn check_pragma(
         }
     };
     Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint))
+}
+
+pub(super) fn is_like_case_sensitive(pragmas: PragmaSet) -> bool {
+    pragmas.0 >> CASE_SENSITIVE_LIKE_INDEX & 1 == 1
 }
 
 fn parse_boolean(name: &str, argument: &str) -> Result<bool, SqlError> {

@@ -14,6 +14,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
 
 use super::pattern::{Syntax, is_continuation, match_pattern, split_character};
+use super::pragma::is_like_case_sensitive;
 use crate::coroutine::{record_work, report_failure, with_current_task};
 use crate::memory::Reservation;
 use crate::task::Task;
@@ -27,12 +28,8 @@ static FUNCTIONS: [(&CStr, c_int, Implementation); 10] = [
     // Indexes and constraints call `like`, so no setting of a session may change it.
     (c"like", 2, |call| match_like(call, false)),
     (c"like", 3, |call| match_like(call, false)),
-    (c"tenure_case_sensitive_like", 2, |call| {
-        match_like(call, true)
-    }),
-    (c"tenure_case_sensitive_like", 3, |call| {
-        match_like(call, true)
-    }),
+    (c"tenure_session_like", 2, match_session_like),
+    (c"tenure_session_like", 3, match_session_like),
     (c"glob", 2, |call| match_arguments(call, Syntax::Glob)),
     (c"instr", 2, find_position),
     (c"replace", 3, replace_all),
@@ -121,6 +118,11 @@ unsafe extern "C" fn call_function(
             }
         }
     }
+}
+
+fn match_session_like<'a>(call: &Call<'a>) -> Result<Output<'a>, SqlError> {
+    let pragmas = with_current_task(|task| task.state.get().pragmas);
+    match_like(call, pragmas.is_some_and(is_like_case_sensitive))
 }
 
 fn match_like<'a>(call: &Call<'a>, is_case_sensitive: bool) -> Result<Output<'a>, SqlError> {

@@ -47,6 +47,7 @@ async fn text_functions_match_sqlite() {
     for round in 0..4000 {
         if round % 1000 == 0 {
             let pragma = format!("PRAGMA case_sensitive_like = {}", round / 1000 % 2);
+            client.query(&pragma).await;
             plain.execute_batch(&pragma).unwrap();
         }
         // Few distinct characters make matches likely.
@@ -73,10 +74,7 @@ async fn text_functions_match_sqlite() {
         ] {
             let sql = format!("SELECT typeof({call}) || hex({call})");
             let expected = query_plain_sqlite(&plain, &sql);
-            let sql = sql.replace(
-                "like(",
-                ["like(", "tenure_case_sensitive_like("][round / 1000 % 2],
-            );
+            let sql = sql.replace("like(", "tenure_session_like(");
             assert_eq!(client.try_query(&sql).await.ok(), expected, "{sql}");
             match_count += usize::from(expected.is_some_and(|rows| rows == ["integer31"]));
         }

@@ -225,6 +225,7 @@ impl Session {
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
         let execution = Execution {
             parameter_types,
+            result_name_checksum: statement.get_name_checksum(),
             parameter_formats: arguments.formats,
             parameters: arguments.values,
             ..Execution::new(statement.sql.clone())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
-use tenure_protocol::statement::{Column, Description, TypeOid};
+use tenure_protocol::statement::{Column, Description, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::EngineStatement;
 
@@ -28,6 +28,7 @@ pub(super) struct Prepared {
     /// Fixed once the client may have seen it. The writer refuses a result of any other shape.
     pub description: OnceCell<Description>,
     description_charge: OnceCell<MemoryCharge>,
+    name_checksum: OnceCell<u32>,
 }
 
 impl Prepared {
@@ -43,6 +44,7 @@ impl Prepared {
             declared_types,
             description: OnceCell::new(),
             description_charge: OnceCell::new(),
+            name_checksum: OnceCell::new(),
         })
     }
 
@@ -69,6 +71,11 @@ impl Prepared {
     pub fn get_result_types(&self) -> Option<Vec<TypeOid>> {
         let columns = &self.description.get()?.columns;
         Some(columns.iter().map(|column| column.type_oid).collect())
+    }
+
+    pub fn get_name_checksum(&self) -> Option<u32> {
+        let columns = &self.description.get()?.columns;
+        Some(*self.name_checksum.get_or_init(|| checksum_names(columns)))
     }
 
     /// Returns the size of the description, or a typical one if it is not known yet.

@@ -136,10 +136,30 @@ impl Resolver<'_> {
                 arguments.insert(0, document);
             }
         }
-        self.create_call(
-            routines::resolve_function(name, &list_types(&arguments))?,
-            arguments,
-        )
+        let mut routine = routines::resolve_function(name, &list_types(&arguments))?;
+        // SQLite's conditional functions accept text among values of another type.
+        let is_only_text = |(argument, target): (&Expression, &Type)| {
+            matches!(argument.as_constant(), Some(Value::Text(text))
+        if argument.data_type == Type::Unknown
+            && routines::convert_literal(text, *target, CastContext::Implicit).is_err())
+        };
+        if matches!(name, "ifnull" | "iif" | "if" | "min" | "max")
+            && arguments
+                .iter()
+                .zip(&routine.argument_types)
+                .any(is_only_text)
+        {
+            routine = routines::resolve_function(name, &vec![Type::Any; arguments.len()])?;
+        }
+        let mut call = self.create_call(routine, arguments)?;
+        // `PRAGMA case_sensitive_like` applies to a statement, and never to the schema.
+        if name == "like" && self.stored_in.is_none() {
+            call.kind = ExpressionKind::Syntax(match call.operands.len() {
+                2 => &["tenure_session_like(", ", ", ")"],
+                _ => &["tenure_session_like(", ", ", ", ", ")"],
+            });
+        }
+        Ok(call)
     }
 
     /// Resolves the functions whose arguments are separated by keywords.

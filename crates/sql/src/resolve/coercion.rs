@@ -45,11 +45,15 @@ impl Resolver<'_> {
                 target,
             });
         }
-        Ok(Expression::new(
-            ExpressionKind::Call(cast.into()),
-            vec![expression],
-            target,
-        ))
+        let call = Expression::new(ExpressionKind::Call(cast.into()), vec![expression], target);
+        // A definition keeps the meaning that its literal has in this session's time zone.
+        if source == Type::Unknown && self.stored_in.is_some() {
+            let sql = self.generate_sql(|generator| generator.render_expression(&call))?;
+            let rows = self.schema.query_rows(&format!("SELECT {sql}"), &[])?;
+            let value = rows.into_iter().flatten().next().unwrap_or(Value::Null);
+            return Ok(Expression::from_constant(value, target));
+        }
+        Ok(call)
     }
 
     pub(super) fn coerce_expression(
