@@ -152,6 +152,8 @@ pub struct SqlError {
     pub state: SqlState,
     pub message: String,
     pub hint: Option<String>,
+    /// PostgreSQL's `W` field, such as the line and column of a `COPY`.
+    pub context: Option<Box<str>>,
     /// PostgreSQL's `R` field. Drivers match on it to recognize a stale prepared statement.
     pub routine: Option<String>,
 }
@@ -162,6 +164,7 @@ impl SqlError {
             state,
             message: message.into(),
             hint: None,
+            context: None,
             routine: None,
         }
     }

@@ -48,7 +48,7 @@ pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
 };
 pub use codec::{RowWriter, decode_parameter};
-pub use copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, pack_row, unpack_value};
+pub use copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, pack_row};
 pub use datetime::{load_time_zone, parse_time_zone};
 pub use ddl::is_schema_edit;
 pub use environment::{Environment, NoEnvironment};

@@ -52,10 +52,14 @@ pub fn translate(
                 return translate_explain(&sql[command.get_end_offset()..], declared_types, schema);
             }
             b"copy" => {
-                let (sql, parameter_source) = crate::copy::build_statement(&sql, schema)?;
+                let (sql, copy_target) = crate::copy::build_statement(&sql, schema)?;
                 let translation = translate_data_statement(&sql, &[], schema)?;
                 return Ok(Translation {
-                    parameter_source,
+                    parameter_source: match copy_target {
+                        Some(_) => crate::ParameterSource::CopyRows,
+                        None => crate::ParameterSource::Client,
+                    },
+                    copy_target,
                     ..translation
                 });
             }

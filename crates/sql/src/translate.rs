@@ -35,6 +35,7 @@ pub struct Translation {
     pub parameter_source: ParameterSource,
     /// In the order of the parameters.
     pub(crate) parameter_casts: Vec<crate::resolve::ParameterCast>,
+    pub(crate) copy_target: Option<Box<crate::copy::CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }
 
@@ -113,6 +114,7 @@ pub fn translate(
         needs_write_lock: rewritten.needs_write_lock,
         row_access: Default::default(),
         parameter_casts: Vec::new(),
+        copy_target: None,
         parameter_source: rewritten.parameter_source,
         result_shape,
     })

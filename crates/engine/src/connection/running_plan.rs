@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Column, Execution, Format};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{ParameterSource, RowWriter, Template, Value, decode_parameter, unpack_value};
+use tenure_sql::{CopyRow, ParameterSource, RowWriter, Template, Value, decode_parameter};
 
 use super::Plan;
 use crate::config::create_limit_error;
@@ -137,17 +137,18 @@ impl RunningPlan {
         let format = Format::select(&execution.parameter_formats, 0);
         let types = &self.plan.translation.parameter_types[..statement.get_parameter_count()];
         while !rows.is_empty() {
-            for (index, type_oid) in types.iter().enumerate() {
-                let value = decode_parameter(
-                    *type_oid,
-                    format,
-                    unpack_value(&mut rows)?,
-                    &SystemEnvironment,
-                )?;
-                statement.bind_parameter(index, &value)?;
-            }
+            let row = CopyRow::take(&mut rows, types.len())?;
+            let mut insert_row = || {
+                for (index, (type_oid, bytes)) in types.iter().zip(row.iter_values()).enumerate() {
+                    let value = decode_parameter(*type_oid, format, bytes, &SystemEnvironment)?;
+                    statement.bind_parameter(index, &value)?;
+                }
+                statement.step()
+            };
+            let locate_error =
+                |error| row.locate_error(error, &self.plan.translation, format, &SystemEnvironment);
             // Only the first row can find the file busy.
-            if statement.step()? == StepResult::Busy {
+            if insert_row().map_err(locate_error)? == StepResult::Busy {
                 return Ok(Progress::NeedsWriteLock);
             }
             statement.reset();

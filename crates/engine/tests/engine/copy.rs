@@ -13,7 +13,7 @@ fn pack_rows(ids: impl IntoIterator<Item = u32>) -> Vec<u8> {
     let mut rows = Vec::new();
     for id in ids {
         let name = (id % 2 == 0).then(|| Bytes::from(format!("name {id}")));
-        pack_row(&[Some(id.to_string().into()), name], &mut rows);
+        pack_row(id.into(), &[Some(id.to_string().into()), name], &mut rows);
     }
     rows
 }

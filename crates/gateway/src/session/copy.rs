@@ -68,7 +68,7 @@ impl Session {
             is_finished = self.read_copy_data(&mut decoder).await?;
             charge.resize_beyond_allowance(decoder.get_buffered_size())?;
             while let Some(row) = decoder.next_row()? {
-                pack_row(&row, rows);
+                pack_row(decoder.get_line_number(), &row, rows);
                 row_count += 1;
                 if rows.len() >= ROW_BATCH_SIZE {
                     self.push_rows(statement, format, take(rows));

@@ -119,6 +119,7 @@ pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlE
         (b'C', Some(error.state.as_str())),
         (b'M', Some(error.message.as_str())),
         (b'H', error.hint.as_deref()),
+        (b'W', error.context.as_deref()),
         (b'R', error.routine.as_deref()),
     ];
     write_message(output, tag, |body| {

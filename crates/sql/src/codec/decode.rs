@@ -70,7 +70,7 @@ pub fn decode_parameter<'a>(
     }
 }
 
-fn decode_text(bytes: &[u8]) -> Result<&str, SqlError> {
+pub(crate) fn decode_text(bytes: &[u8]) -> Result<&str, SqlError> {
     if memchr::memchr(0, bytes).is_some() {
         let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
         return Err(SqlError::new(

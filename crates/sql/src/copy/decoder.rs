@@ -1,11 +1,11 @@
 //! Turns the payloads of `CopyData` messages, which may end anywhere, into rows of values.
 
 use bytes::{Buf, Bytes, BytesMut};
-use memchr::{memchr2, memchr3};
+use memchr::{memchr_iter, memchr2, memchr3};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{BINARY_SIGNATURE, CopyFormat, CopyOptions, END_MARKER};
-use crate::codec::take_field;
+use crate::codec::{decode_text, take_field};
 use crate::quoting::take_escaped_byte;
 
 /// The most that the decoder buffers for one row.
@@ -25,7 +25,8 @@ pub struct CopyDecoder {
     is_header_pending: bool,
     has_seen_end_marker: bool,
     is_input_complete: bool,
-    row_count: u64,
+    /// The lines consumed so far. In the binary format each row counts as one.
+    line_count: u64,
 }
 
 impl CopyDecoder {
@@ -39,7 +40,7 @@ impl CopyDecoder {
             is_in_quotes: false,
             has_seen_end_marker: false,
             is_input_complete: false,
-            row_count: 0,
+            line_count: 0,
         }
     }
 
@@ -51,6 +52,11 @@ impl CopyDecoder {
 
     pub fn get_buffered_size(&self) -> usize {
         self.buffer.len()
+    }
+
+    /// Returns the line on which the last row ended.
+    pub fn get_line_number(&self) -> u64 {
+        self.line_count
     }
 
     /// Declares the end of the input, which completes a last line that has no line feed.
@@ -66,21 +72,17 @@ impl CopyDecoder {
             CopyFormat::Text | CopyFormat::Csv => self.take_line_row()?,
         };
         match &row {
-            Some(row) => {
-                self.check_field_count(row.len())?;
-                self.row_count += 1;
-            }
             None if self.buffer.len() > MAX_ROW_LENGTH => {
                 let message = format!(
-                    "COPY row {} exceeds {MAX_ROW_LENGTH} bytes",
-                    self.row_count + 1
+                    "COPY line {} exceeds {MAX_ROW_LENGTH} bytes",
+                    self.line_count + 1
                 );
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
             }
             None if self.is_input_complete && !self.buffer.is_empty() => {
                 return Err(self.create_error("the data ends inside a value"));
             }
-            None => {}
+            _ => {}
         }
         Ok(row)
     }
@@ -115,6 +117,7 @@ impl CopyDecoder {
             .buffer
             .split_to(self.buffer.len() - rest.len())
             .freeze();
+        self.line_count += 1;
         let mut fields = &tuple[2..];
         let values = std::iter::from_fn(|| take_field(&mut fields));
         Ok(Some(
@@ -126,29 +129,48 @@ impl CopyDecoder {
 
     fn take_line_row(&mut self) -> Result<Option<Row>, SqlError> {
         while let Some(mut line) = self.take_line() {
-            if self.row_count == 0 && line.starts_with("\u{feff}".as_bytes()) {
+            let is_first = self.line_count == 0;
+            if is_first && line.starts_with("\u{feff}".as_bytes()) {
                 line.advance(3);
             }
             if line == END_MARKER {
                 return Ok(self.end_data());
-            }
-            if self.row_count == 0 && self.has_unquoted_carriage_return(&line) {
-                return Err(self
-                    .create_error("the line contains a carriage return outside a value")
-                    .with_hint("End each line with LF or CRLF."));
+            } else if is_first {
+                self.check_first_line(&line)?;
             }
             // With one column, a blank line is a value.
             let is_blank = self.column_count > 1
                 && !line.contains(&self.options.delimiter)
                 && line.trim_ascii().is_empty();
-            if !is_blank && !std::mem::take(&mut self.is_header_pending) {
-                return self.split_line(&line).map(Some);
+            let is_row = !std::mem::take(&mut self.is_header_pending) && !is_blank;
+            let row = is_row.then(|| self.split_line(&line)).transpose()?;
+            self.line_count += 1 + memchr_iter(b'\n', &line).count() as u64;
+            if is_row {
+                return Ok(row);
             }
         }
         Ok(None)
     }
 
-    /// A file whose lines end with CR alone is one line, which HEADER would silently skip.
+    /// A file in UTF-16, or one whose lines end with CR alone, can look like a single line, which
+    /// HEADER would silently skip.
+    fn check_first_line(&self, line: &[u8]) -> Result<(), SqlError> {
+        if let Err(error) = decode_text(line) {
+            let located_error = self
+                .create_error(&error.message)
+                .with_hint("Save the file as UTF-8.");
+            return Err(SqlError {
+                state: error.state,
+                ..located_error
+            });
+        } else if self.has_unquoted_carriage_return(line) {
+            return Err(self
+                .create_error("the line contains a carriage return outside a value")
+                .with_hint("End each line with LF or CRLF."));
+        }
+        Ok(())
+    }
+
     fn has_unquoted_carriage_return(&self, line: &[u8]) -> bool {
         let CopyOptions { quote, escape, .. } = self.options;
         let is_csv = self.options.format == CopyFormat::Csv;
@@ -217,7 +239,7 @@ impl CopyDecoder {
             let is_null = raw == self.options.null.as_bytes();
             row.push((!is_null).then(|| decoded.map_or_else(|| line.slice_ref(raw), Bytes::from)));
             if rest.split_off_first().is_none() {
-                return Ok(row);
+                return self.check_field_count(row.len()).map(|()| row);
             }
             if row.len() >= self.column_count {
                 return Err(
@@ -246,7 +268,7 @@ impl CopyDecoder {
     fn create_error(&self, problem: &str) -> SqlError {
         SqlError::new(
             SqlState::BAD_COPY_FILE_FORMAT,
-            format!("COPY row {}: {problem}", self.row_count + 1),
+            format!("COPY line {}: {problem}", self.line_count + 1),
         )
     }
 }

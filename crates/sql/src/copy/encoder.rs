@@ -78,14 +78,16 @@ impl CopyEncoder {
         forces_quotes: bool,
         output: &mut Vec<u8>,
     ) {
-        for (index, value) in values.enumerate() {
+        let mut values = values.enumerate().peekable();
+        while let Some((index, value)) = values.next() {
+            let is_end_marker = index == 0 && value == Some(END_MARKER) && values.peek().is_none();
             if index > 0 {
                 output.push(self.options.delimiter);
             }
             match (value, self.options.format) {
                 (None, _) => output.put_slice(self.options.null.as_bytes()),
                 (Some(value), CopyFormat::Csv) => {
-                    self.write_csv_value(value, forces_quotes, output)
+                    self.write_csv_value(value, forces_quotes || is_end_marker, output)
                 }
                 (Some(value), _) => self.write_text_value(value, output),
             }
@@ -94,14 +96,24 @@ impl CopyEncoder {
     }
 
     fn write_text_value(&self, value: &[u8], output: &mut Vec<u8>) {
-        if !contains_any(value, [b'\n', b'\r', b'\t', b'\\', self.options.delimiter]) {
+        if !contains_any(
+            value,
+            [
+                0x08,
+                b'\t',
+                b'\n',
+                0x0b,
+                0x0c,
+                b'\r',
+                b'\\',
+                self.options.delimiter,
+            ],
+        ) {
             return output.put_slice(value);
         }
         for &byte in value {
             match byte {
-                b'\n' => output.put_slice(b"\\n"),
-                b'\r' => output.put_slice(b"\\r"),
-                b'\t' => output.put_slice(b"\\t"),
+                0x08..=b'\r' => output.put_slice(&[b'\\', b"btnvfr"[usize::from(byte - 0x08)]]),
                 _ if byte == b'\\' || byte == self.options.delimiter => {
                     output.put_slice(&[b'\\', byte])
                 }
@@ -119,7 +131,6 @@ impl CopyEncoder {
         } = self.options;
         let needs_quotes = forces_quotes
             || value == self.options.null.as_bytes()
-            || value == END_MARKER
             || contains_any(value, [delimiter, quote, b'\n', b'\r']);
         if !needs_quotes {
             return output.put_slice(value);

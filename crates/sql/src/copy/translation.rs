@@ -2,19 +2,19 @@
 
 use tenure_protocol::SqlError;
 
-use super::{CopyDirection, CopyStatement};
+use super::{CopyDirection, CopyStatement, CopyTarget};
 use crate::classify::{Statement, classify_statement};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_name;
 use crate::schema::{Generation, Namespace, Schema};
-use crate::translate::ParameterSource;
 
-/// Returns an `INSERT` of one row for `COPY FROM`, and a query for `COPY TO`, in the client's dialect.
+/// Returns an `INSERT` of one row and its target for `COPY FROM`, and a query for `COPY TO`, in the
+/// client's dialect.
 pub(crate) fn build_statement(
     sql: &str,
     schema: Schema<'_>,
-) -> Result<(String, ParameterSource), SqlError> {
+) -> Result<(String, Option<Box<CopyTarget>>), SqlError> {
     let mut cursor = Cursor::new(sql);
     cursor.expect("COPY")?;
     let copy = CopyStatement::parse(&mut cursor)?;
@@ -28,7 +28,12 @@ pub(crate) fn build_statement(
             let (names, values) = (columns.join(", "), vec!["?"; columns.len()].join(", "));
             let sql =
                 format!("INSERT INTO {source} ({names}) OVERRIDING SYSTEM VALUE VALUES ({values})");
-            return Ok((sql, ParameterSource::CopyRows));
+            let columns = columns.iter().map(|column| Cursor::new(column).take_name());
+            let target = CopyTarget {
+                table: parse_path(source)?.pop().unwrap_or_default(),
+                columns: columns.collect::<Result<_, _>>()?,
+            };
+            return Ok((sql, Some(Box::new(target))));
         }
         _ if copy.is_query => {
             let is_read = !Cursor::new(source).is_at("COPY")
@@ -48,16 +53,21 @@ pub(crate) fn build_statement(
         ),
         (_, columns) => format!("SELECT {} FROM {source}", columns.join(", ")),
     };
-    Ok((query, ParameterSource::Client))
+    Ok((query, None))
 }
 
-/// Returns the quoted names of the columns that are neither computed nor hidden.
-fn list_stored_columns(table: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
+fn parse_path(table: &str) -> Result<Vec<String>, SqlError> {
     let mut cursor = Cursor::new(table);
     let mut path = vec![cursor.take_name()?];
     while cursor.accept(".") {
         path.push(cursor.take_name()?);
     }
+    Ok(path)
+}
+
+/// Returns the quoted names of the columns that are neither computed nor hidden.
+fn list_stored_columns(table: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
+    let path = parse_path(table)?;
     let namespace = Namespace::from_name(&path[0]).filter(|_| path.len() > 1);
     let relation = schema.find_relation(namespace, &path[path.len() - 1])?;
     let relation = relation.ok_or_else(|| crate::resolve::create_relation_error(&path))?;

@@ -124,23 +124,23 @@ fn refuses_malformed_data() {
         (
             "",
             &b"1\t2\n3\n"[..],
-            "COPY row 2: expected 2 values, got 1",
+            "COPY line 2: expected 2 values, got 1",
         ),
-        ("", b"1\t2\t3\n", "COPY row 1: expected 2 values, got more"),
+        ("", b"1\t2\t3\n", "COPY line 1: expected 2 values, got more"),
         (
             "CSV",
             b"1,\"open\n",
-            "COPY row 1: the data ends inside a value",
+            "COPY line 1: the data ends inside a value",
         ),
         (
             "BINARY",
             b"not the signature of COPY",
-            "COPY row 1: the binary header is not recognized",
+            "COPY line 1: the binary header is not recognized",
         ),
         (
             "BINARY",
             b"PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0\0\x09a",
-            "COPY row 1: the data ends inside a value",
+            "COPY line 1: the data ends inside a value",
         ),
     ] {
         assert_eq!(decode_rows(clause, data, 3).unwrap_err().message, message);
@@ -177,7 +177,7 @@ proptest! {
 
 #[test]
 fn skips_blank_lines_and_refuses_lines_that_end_with_cr() {
-    let rows = decode_rows("CSV HEADER", b"\na,b\n1,\"\r\"\n \r\n3,4\n\n", 1);
+    let rows = decode_rows("CSV HEADER", b"a,b\n\n1,\"\r\"\n \r\n3,4\n\n", 1);
     assert_eq!(rows.unwrap().len(), 2);
     for (clause, data) in [
         ("CSV HEADER", "\"a\",\"b\"\r1,2\r"),
