@@ -3,6 +3,8 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod cancels;
+mod cursors;
 mod errors;
 mod migrations;
 mod pgbench;

@@ -8,6 +8,7 @@
 //! passes through `startup` and then runs as a `session`, which turns protocol messages into
 //! requests. The shard's [`routing::Router`] for the database decides where and when they go.
 
+mod cancel;
 mod drain;
 #[doc(hidden)]
 pub mod fuzz;

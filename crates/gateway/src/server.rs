@@ -18,6 +18,7 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
 
+use crate::cancel::{CancelRequest, serve_cancel_requests};
 use crate::drain::SessionCounter;
 use crate::limits::Limits;
 use crate::shard::{self, ShardCommand};
@@ -52,7 +53,7 @@ pub struct Gateway {
     advertised_sql_address: Option<String>,
     shards: Shards,
     limits: Arc<Limits>,
-    cancel_requests: mpsc::Receiver<shard::CancelKey>,
+    cancel_requests: mpsc::Receiver<CancelRequest>,
 }
 
 impl Gateway {
@@ -108,11 +109,7 @@ impl Gateway {
 
     pub async fn serve(mut self) -> Result<Infallible, Error> {
         let shards = &self.shards;
-        let forward_cancel_requests = async {
-            while let Some(key) = self.cancel_requests.recv().await {
-                shards.broadcast(|| ShardCommand::Cancel(key)).await;
-            }
-        };
+        let ask_shards = |request| shards.clone().answer_request(request);
         let registration = || Registration {
             shard_count: shards.0.len() as u16,
             sql_address: self.advertised_sql_address.clone(),
@@ -122,7 +119,7 @@ impl Gateway {
             result = maintain_registration(&self.node, registration, shards) => result,
             never = accept_clients(&self.sql_listener, &self.limits, shards) => Ok(never),
             never = serve_controllers(&mut self.node_listener, shards) => Ok(never),
-            () = forward_cancel_requests => Err(Error::ShardEnded),
+            () = serve_cancel_requests(&self.node, &mut self.cancel_requests, ask_shards) => Err(Error::ShardEnded),
             () = shards.wait_for_exit() => Err(Error::ShardEnded),
         }
     }
@@ -145,7 +142,7 @@ impl Shards {
     }
 
     /// Asks every shard and merges the answers.
-    async fn answer_controller(self, request: GatewayRequest) -> GatewayResponse {
+    async fn answer_request(self, request: GatewayRequest) -> GatewayResponse {
         let request = Arc::new(request);
         let mut merged = GatewayResponse::UnknownSession;
         for shard in self.0.iter() {
@@ -232,7 +229,7 @@ async fn serve_controllers(listener: &mut NodeListener, shards: &Shards) -> Infa
         let incoming = listener.accept().await;
         while connections.try_join_next().is_some() {}
         let shards = shards.clone();
-        let answer = move |request| shards.clone().answer_controller(request);
+        let answer = move |request| shards.clone().answer_request(request);
         connections.spawn(incoming.serve_calls::<GatewayControlService, _>(answer));
     }
 }

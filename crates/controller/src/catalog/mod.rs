@@ -165,14 +165,15 @@ impl Catalog {
     }
 
     pub fn list_live_gateways(&self) -> LiveGateways {
+        let gateways = self.nodes.iter_role(Role::Gateway);
+        let (incarnations, addresses) = (gateways
+            .filter(|gateway| gateway.health != Health::Expired))
+        .map(|gateway| (gateway.incarnation, gateway.get_peer().address.to_string()))
+        .unzip();
         LiveGateways {
             revision: self.revision,
-            incarnations: self
-                .nodes
-                .iter_role(Role::Gateway)
-                .filter(|gateway| gateway.health != Health::Expired)
-                .map(|gateway| gateway.incarnation)
-                .collect(),
+            incarnations,
+            addresses,
         }
     }
 

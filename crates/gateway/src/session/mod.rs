@@ -50,6 +50,8 @@ pub(crate) struct Session {
     /// Whether the unnamed statement was parsed but has not been sent to the writer.
     is_unnamed_statement_unchecked: bool,
     portals: FxHashMap<SmolStr, Portal>,
+    /// The savepoints from the first one that followed a named portal.
+    portal_savepoints: Vec<String>,
     portal_charge: MemoryCharge,
     /// The cursors that are suspended on the writer, or will be unless their statement finishes.
     open_cursors: Vec<CursorId>,
@@ -77,6 +79,7 @@ impl Session {
             is_prepared_pin_reported: false,
             is_unnamed_statement_unchecked: false,
             portals: FxHashMap::default(),
+            portal_savepoints: Vec::new(),
             open_cursors: Vec::new(),
             cursor_count: 0,
             is_running_script: false,

@@ -21,6 +21,8 @@ pub(super) struct Portal {
     pub result_formats: Vec<Format>,
     pub arguments: Arguments,
     pub progress: Progress,
+    /// The index in `Session::portal_savepoints` of the first savepoint that is newer than the portal.
+    pub next_savepoint_index: Option<usize>,
 }
 
 /// The values of a statement's parameters.
@@ -48,6 +50,7 @@ impl Portal {
             result_formats: Vec::new(),
             arguments,
             progress: Progress::Bound,
+            next_savepoint_index: None,
         }
     }
 
@@ -66,19 +69,64 @@ impl Session {
         if let Some(name) = name {
             self.get_portal(name)?;
         }
-        let is_named = |key: &SmolStr, _: &mut Portal| name.is_none_or(|name| key == name);
-        let portals: Vec<_> = self.portals.extract_if(is_named).collect();
-        for (_, portal) in portals {
-            self.close_cursor(Some(portal));
-        }
+        self.close_matching_portals(|key, _| name.is_none_or(|name| key == name));
         Ok(())
     }
 
     /// Forgets the portals of a transaction that has ended, as the writer does its cursors.
     pub(super) fn drop_portals(&mut self) {
         self.portals.clear();
+        self.portal_savepoints.clear();
         self.portal_charge.shrink_to(0);
         self.open_cursors.clear();
+    }
+
+    /// Forgets the portals that may have been bound after the message that failed.
+    pub(super) fn drop_unconfirmed_portals(&mut self) {
+        (self.portals)
+            .retain(|_, portal| portal.is_started() || portal.next_savepoint_index.is_some());
+    }
+
+    pub(super) fn is_tracking_savepoints(&self) -> bool {
+        !self.portal_savepoints.is_empty() || self.portals.keys().any(|name| !name.is_empty())
+    }
+
+    /// Follows a savepoint step that has succeeded. An untracked savepoint is older than every portal.
+    pub(super) fn apply_savepoint_step_to_portals(&mut self, step: &Step) {
+        let savepoints = &mut self.portal_savepoints;
+        let find_index = |name| savepoints.iter().rposition(|other| other == name);
+        match step {
+            Step::Savepoint(name) => {
+                for portal in self.portals.values_mut() {
+                    portal.next_savepoint_index.get_or_insert(savepoints.len());
+                }
+                savepoints.push(name.clone());
+            }
+            Step::ReleaseSavepoint(name) => {
+                savepoints.truncate(find_index(name).unwrap_or(0));
+                for portal in self.portals.values_mut() {
+                    (portal.next_savepoint_index).take_if(|index| *index >= savepoints.len());
+                }
+            }
+            Step::RollbackToSavepoint(name) => {
+                let count = find_index(name).map_or(0, |index| index + 1);
+                savepoints.truncate(count);
+                let is_newer = |_: &SmolStr, portal: &mut Portal| {
+                    portal
+                        .next_savepoint_index
+                        .is_none_or(|index| index >= count)
+                };
+                self.close_matching_portals(is_newer);
+            }
+            _ => {}
+        }
+    }
+
+    fn close_matching_portals(&mut self, is_match: impl FnMut(&SmolStr, &mut Portal) -> bool) {
+        let portals: Vec<_> = self.portals.extract_if(is_match).collect();
+        for (_, portal) in portals {
+            self.close_cursor(Some(portal));
+        }
     }
 
     pub(super) fn close_cursor(&mut self, portal: Option<Portal>) {

@@ -206,7 +206,12 @@ impl Session {
             self.transaction = Transaction::Open;
         }
         let parameter_step = (self.parameters.has_uncommitted_changes()).then(|| step.clone());
+        let portal_step = self.is_tracking_savepoints().then(|| step.clone());
         self.push_transactional_step(step, StepOutput::Discard, false);
+        if let Some(step) = portal_step {
+            self.run_batch().await?;
+            self.apply_savepoint_step_to_portals(&step);
+        }
         if let Some(step) = parameter_step {
             self.run_batch().await?;
             self.parameters.apply_savepoint_step(step);
@@ -221,7 +226,7 @@ impl Session {
         }
         self.transaction = Transaction::Failed;
         self.parameters.roll_back_innermost_changes();
-        self.portals.retain(|_, portal| portal.is_started());
+        self.drop_unconfirmed_portals();
         Ok(())
     }
 

@@ -5,10 +5,10 @@ use std::rc::Rc;
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
 use tenure_protocol::{DatabaseId, Revision, SqlError, SqlState};
 
-use super::{CancelKey, Shard};
+use super::Shard;
 
 impl Shard {
-    pub(super) fn answer_controller(self: &Rc<Self>, request: &GatewayRequest) -> GatewayResponse {
+    pub(super) fn answer_request(self: &Rc<Self>, request: &GatewayRequest) -> GatewayResponse {
         match request {
             GatewayRequest::UpdateRoutes(routes) => {
                 for (database, route) in routes {
@@ -39,13 +39,14 @@ impl Shard {
                 });
                 response
             }
-        }
-    }
-
-    pub(super) fn cancel_request(self: &Rc<Self>, key: CancelKey) {
-        let target = self.state.borrow().cancel_keys.get(&key).copied();
-        if let Some((database, session)) = target {
-            self.update_router(database, |router, _| router.cancel_request(session));
+            GatewayRequest::CancelStatement(key) => {
+                let target = self.state.borrow().cancel_keys.get(key).copied();
+                let Some((database, session)) = target else {
+                    return GatewayResponse::UnknownSession;
+                };
+                self.update_router(database, |router, _| router.cancel_request(session));
+                GatewayResponse::Done
+            }
         }
     }
 

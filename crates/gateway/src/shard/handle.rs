@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use smol_str::SmolStr;
 use tenure_protocol::messages::controller::Credentials;
+use tenure_protocol::messages::gateway_control::CancelKey;
 use tenure_protocol::messages::session::LeaseHolder;
 use tenure_protocol::statement::{Output, Request};
 use tenure_protocol::{DatabaseId, SessionId, SqlError, SqlState};
@@ -23,15 +24,9 @@ use crate::wire::{Client, Interrupt, Outcome};
 
 const SESSION_GAUGE: &str = "tenure_gateway_sessions";
 
-/// The process id and secret of `BackendKeyData`, which a `CancelRequest` repeats.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(crate) struct CancelKey(pub [u8; 8]);
-
-impl CancelKey {
-    fn generate(sequence: u64) -> Self {
-        let process_id = sequence & i32::MAX as u64;
-        Self((process_id << 32 | u64::from(rand::random::<u32>())).to_be_bytes())
-    }
+fn generate_cancel_key(sequence: u64) -> CancelKey {
+    let process_id = sequence & i32::MAX as u64;
+    CancelKey((process_id << 32 | u64::from(rand::random::<u32>())).to_be_bytes())
 }
 
 /// The part of a session that its shard can reach.
@@ -106,7 +101,7 @@ impl SessionHandle {
             shard: shard.clone(),
             database: credentials.database,
             id: SessionId { gateway, sequence },
-            cancel_key: CancelKey::generate(sequence),
+            cancel_key: generate_cancel_key(sequence),
             _counted: counted,
             entry: Rc::new(SessionEntry {
                 client_address,

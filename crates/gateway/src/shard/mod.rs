@@ -20,7 +20,7 @@ use tenure_node::{ATTEMPT_TIMEOUT, ControllerClient, Node};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
-use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
+use tenure_protocol::messages::gateway_control::{CancelKey, GatewayRequest, GatewayResponse};
 use tenure_protocol::messages::session::GatewayMessage;
 use tenure_protocol::{DatabaseId, Revision, SessionId, Term, WriterId};
 use tenure_rpc::Endpoint;
@@ -29,7 +29,7 @@ use tokio::task::spawn_local;
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::handle::SessionEntry;
-pub(crate) use self::handle::{CancelKey, SessionHandle};
+pub(crate) use self::handle::SessionHandle;
 use self::link::Link;
 use crate::limits::{ConnectionSlot, Limits};
 use crate::routing::{Action, Router};
@@ -47,7 +47,6 @@ pub(crate) enum ShardCommand {
     },
     /// Closes the sessions of the previous incarnation.
     SetIncarnation(Option<Revision>),
-    Cancel(CancelKey),
     Control(Arc<GatewayRequest>, oneshot::Sender<GatewayResponse>),
 }
 
@@ -116,9 +115,8 @@ pub(crate) async fn run_shard(
                 Err(error) => tracing::warn!(%error, "cannot register a client's socket"),
             },
             ShardCommand::SetIncarnation(incarnation) => shard.set_incarnation(incarnation),
-            ShardCommand::Cancel(key) => shard.cancel_request(key),
             ShardCommand::Control(request, response) => {
-                let _ = response.send(shard.answer_controller(&request));
+                let _ = response.send(shard.answer_request(&request));
             }
         }
     }

@@ -21,11 +21,12 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use self::throttle::LoginThrottle;
+use crate::cancel::CancelRequest;
 use crate::drain::SessionCounter;
 use crate::limits::{ConnectionSlot, Limits};
 use crate::routing::{Delivery, HOLD_TIMEOUT};
 use crate::session::{Parameters, Session};
-use crate::shard::{CancelKey, SessionHandle, Shard};
+use crate::shard::{SessionHandle, Shard};
 use crate::tls::Tls;
 use crate::wire::backend::{self, Authentication};
 use crate::wire::{Client, Interrupt, Outcome};
@@ -42,8 +43,7 @@ pub(crate) struct StartupConfig {
     pub is_tls_required: bool,
     /// Derives a stable salt for a database that does not exist.
     pub mock_salt_key: [u8; 32],
-    /// Reaches every shard, since a cancel request arrives on a connection of its own.
-    pub cancel_requests: mpsc::Sender<CancelKey>,
+    pub cancel_requests: mpsc::Sender<CancelRequest>,
 }
 
 /// Admits a client and spawns its session. The session is a separate task so that it does not keep

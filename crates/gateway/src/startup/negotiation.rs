@@ -6,9 +6,11 @@ use bytes::{Buf, BytesMut};
 use pgwire::messages::startup::{GssEncRequest, SslRequest, Startup};
 use pgwire::messages::{DecodeContext, Message};
 use tenure_protocol::SqlState;
+use tenure_protocol::messages::gateway_control::CancelKey;
+use tokio::sync::oneshot;
 
 use super::StartupConfig;
-use crate::shard::CancelKey;
+use crate::cancel::CancelRequest;
 use crate::wire::{Client, Interrupt, Outcome, backend};
 
 /// PostgreSQL's limit for a message from a client that has not authenticated.
@@ -50,7 +52,12 @@ pub(crate) async fn read_startup(
             }
             (CANCEL_REQUEST_CODE, _) => {
                 if let Ok(key) = packet[HEADER_SIZE..].try_into() {
-                    let _ = config.cancel_requests.send(CancelKey(key)).await;
+                    let (key, (completion, completed)) = (CancelKey(key), oneshot::channel());
+                    let _ = config
+                        .cancel_requests
+                        .send(CancelRequest { key, completion })
+                        .await;
+                    let _ = completed.await;
                 }
                 return Err(Interrupt::Disconnected);
             }

@@ -233,7 +233,7 @@ async fn controller_lists_and_terminates_sessions() {
 async fn revoke_gateway(cluster: &Cluster) {
     let live_gateways = LiveGateways {
         revision: Revision(11),
-        incarnations: Vec::new(),
+        ..LiveGateways::default()
     };
     cluster
         .call_gateway::<ProbeService>(Probe {

@@ -1,4 +1,5 @@
-//! The controller tells a gateway about new writers and asks about its sessions.
+//! The controller tells a gateway about new writers and asks about its sessions. Other gateways pass
+//! on cancel requests.
 
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +20,13 @@ pub enum GatewayRequest {
     ListSessions(DatabaseId),
     /// Closes the session with `57P01`.
     TerminateSession(DatabaseId, SessionId),
+    /// From the gateway that received the client's request.
+    CancelStatement(CancelKey),
 }
+
+/// The process id and secret of `BackendKeyData`, which a `CancelRequest` repeats.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct CancelKey(pub [u8; 8]);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionInfo {

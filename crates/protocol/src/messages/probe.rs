@@ -32,6 +32,8 @@ pub enum TrustDiskResponse {
 pub struct LiveGateways {
     pub revision: Revision,
     pub incarnations: Vec<Revision>,
+    /// Where their nodes listen.
+    pub addresses: Vec<String>,
 }
 
 impl LiveGateways {

@@ -1,0 +1,79 @@
+//! Cancel requests and statement timeouts end the statement that they are meant for, and no other.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio::time::{sleep, timeout};
+use tokio_postgres::{Client, NoTls};
+
+use crate::ENDLESS_QUERY;
+use crate::support::{TIMEOUT, TestCluster, get_sqlstate};
+
+/// Like libpq, waits until the gateway closes the connection of the request.
+async fn send_cancel(client: &Client, gateway_address: &str) {
+    let (mut reader, writer) = tokio::io::duplex(64);
+    (client.cancel_token().cancel_query_raw(writer, NoTls).await).unwrap();
+    let mut packet = Vec::new();
+    reader.read_to_end(&mut packet).await.unwrap();
+    let mut socket = TcpStream::connect(gateway_address).await.unwrap();
+    socket.write_all(&packet).await.unwrap();
+    assert_eq!(socket.read(&mut [0]).await.unwrap(), 0);
+}
+
+/// Repeats the request, since one that precedes the statement has no effect. Returns the SQLSTATE.
+async fn run_until_canceled(client: &Client, sql: &str, gateway_address: &str) -> Option<String> {
+    let send_cancels = async {
+        loop {
+            sleep(Duration::from_millis(50)).await;
+            send_cancel(client, gateway_address).await;
+        }
+    };
+    tokio::select! {
+        result = client.batch_execute(sql) => get_sqlstate(&result).map(str::to_owned),
+        _ = timeout(TIMEOUT, send_cancels) => panic!("{sql} was not canceled"),
+    }
+}
+
+async fn start_session() -> (TestCluster, Client) {
+    let arguments = [
+        "--gateways",
+        "2",
+        "--controllers",
+        "1",
+        "--compute",
+        "small=1",
+        "--no-restart",
+    ];
+    let cluster = TestCluster::start(&arguments).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    (cluster, client)
+}
+
+#[tokio::test]
+async fn completed_cancel_spares_the_next_statement() {
+    let (cluster, client) = start_session().await;
+    let sql = format!("SELECT count(*) FROM ({ENDLESS_QUERY} LIMIT 3000) AS numbers");
+    for round in 0..1000 {
+        // Several at once make it likely that one of them is slow.
+        let cancels = (0..8).map(|_| send_cancel(&client, &cluster.manifest.gateways[round % 2]));
+        join_all(cancels).await;
+        client.batch_execute(&sql).await.unwrap();
+    }
+}
+
+#[tokio::test]
+async fn cancel_through_another_gateway_ends_the_statement() {
+    let (cluster, client) = start_session().await;
+    let sql = format!("SELECT count(*) FROM ({ENDLESS_QUERY}) AS numbers");
+    for is_controller_down in [false, true] {
+        if is_controller_down {
+            cluster.kill_node("controller-1").await;
+        }
+        let state = run_until_canceled(&client, &sql, &cluster.manifest.gateways[1]).await;
+        assert_eq!(state.as_deref(), Some("57014"));
+    }
+}

@@ -1,0 +1,46 @@
+//! A cursor belongs to the savepoint and the snapshot at which it was declared.
+
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::start_shop;
+
+/// Runs each statement, and compares its values or its SQLSTATE with PostgreSQL's.
+async fn assert_outcomes(client: &Client, script: &[(&str, &str)]) {
+    for (index, (sql, expected)) in script.iter().enumerate() {
+        let get_value = |message: SimpleQueryMessage| match message {
+            SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),
+            _ => None,
+        };
+        let outcome: String = match client.simple_query(sql).await {
+            Ok(messages) => messages.into_iter().filter_map(get_value).collect(),
+            Err(error) => error.code().unwrap().code().into(),
+        };
+        assert_eq!(outcome, *expected, "statement {index}: {sql}");
+    }
+}
+
+#[tokio::test]
+async fn rollback_to_a_savepoint_closes_only_later_cursors() {
+    let (cluster, database) = start_shop().await;
+    let script = [
+        ("INSERT INTO items (n) VALUES (1), (2), (3)", ""),
+        ("BEGIN; SAVEPOINT first", ""),
+        (
+            "DECLARE early CURSOR FOR SELECT n FROM items ORDER BY n",
+            "",
+        ),
+        ("SAVEPOINT second", ""),
+        (
+            "DECLARE late CURSOR FOR SELECT n FROM items ORDER BY n; FETCH 1 FROM late",
+            "1",
+        ),
+        ("SELECT missing", "42703"),
+        ("ROLLBACK TO second; FETCH 1 FROM early", "1"),
+        ("FETCH 1 FROM late", "34000"),
+        ("ROLLBACK TO second; DECLARE late CURSOR FOR SELECT 7", ""),
+        ("RELEASE second; SAVEPOINT third; ROLLBACK TO third", ""),
+        ("FETCH 1 FROM late; FETCH 1 FROM early", "72"),
+        ("ROLLBACK TO first; FETCH 1 FROM early", "34000"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}
