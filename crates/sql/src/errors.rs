@@ -39,6 +39,10 @@ const MESSAGE_PATTERNS: &[(&str, SqlState)] = &[
     ("* values were supplied", SqlState::SYNTAX_ERROR),
     ("* values for * columns", SqlState::SYNTAX_ERROR),
     ("* the same number of *", SqlState::SYNTAX_ERROR),
+    (
+        "*ON CONFLICT clause does not match*",
+        SqlState::INVALID_COLUMN_REFERENCE,
+    ),
     ("misuse of *", SqlState::GROUPING_ERROR),
     (
         "aggregate functions are not allowed*",

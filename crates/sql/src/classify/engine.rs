@@ -8,7 +8,7 @@ use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
-const COMMANDS: [(&str, CommandTag, bool); 13] = [
+const COMMANDS: [(&str, CommandTag, bool); 14] = [
     ("SELECT", CommandTag::SELECT, false),
     ("INSERT", CommandTag::INSERT, true),
     ("UPDATE", CommandTag::UPDATE, true),
@@ -16,6 +16,7 @@ const COMMANDS: [(&str, CommandTag, bool); 13] = [
     ("REPLACE", CommandTag::INSERT, true),
     ("VALUES", CommandTag::SELECT, false),
     ("TABLE", CommandTag::SELECT, false),
+    ("(", CommandTag::SELECT, false),
     ("EXPLAIN", CommandTag("EXPLAIN"), false),
     ("PRAGMA", CommandTag::PRAGMA, true),
     ("VACUUM", CommandTag::VACUUM, true),

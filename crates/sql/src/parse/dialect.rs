@@ -168,11 +168,20 @@ impl Dialect for UnionDialect {
             }
             (Token::Minus, _) => UnaryOperator::Minus,
             (Token::Plus, _) => UnaryOperator::Plus,
+            (Token::Tilde, _) => UnaryOperator::BitwiseNot,
+            (Token::AtSign, _) => UnaryOperator::PGAbs,
+            (Token::PGSquareRoot, _) => UnaryOperator::PGSquareRoot,
             _ => return None,
         };
-        // A sign binds more tightly than `^` and `COLLATE`, and less tightly than `::`.
+        let precedence = match op {
+            // A sign binds more tightly than `^` and `COLLATE`, and less tightly than `::`.
+            UnaryOperator::Minus | UnaryOperator::Plus => {
+                self.prec_value(Precedence::DoubleColon) - 1
+            }
+            _ => self.prec_value(Precedence::PgOther),
+        };
         parser.advance_token();
-        let operand = parser.parse_subexpr(self.prec_value(Precedence::DoubleColon) - 1);
+        let operand = parser.parse_subexpr(precedence);
         Some(operand.map(|operand| apply_unary_operator(op, operand)))
     }
 

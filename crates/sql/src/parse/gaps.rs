@@ -11,13 +11,17 @@ const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
 
 /// Respells the clause that ends `tokens`, if it is one of them.
 pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
-    use Keyword::{FOR, INTO, KEY, NO, OR, REPLACE, SHARE, UPDATE};
+    use Keyword::{FETCH, FOR, INTO, KEY, NO, OFFSET, OR, REPLACE, SELECT, SHARE, UPDATE, WINDOW};
     let end = tokens.len();
     match (&tokens[end - 1].token, get_last_keywords(tokens)) {
         (Token::Comma, _) => join_locked_tables(tokens),
         (Token::RParen, _) => move_frame_exclusion(tokens),
         (_, [FOR, NO, KEY, UPDATE]) => drop(tokens.drain(end - 3..end - 1)),
         (_, [_, FOR, KEY, SHARE]) => drop(tokens.remove(end - 2)),
+        // SQLite allows these names, which `sqlparser` takes for the end of an empty select list.
+        (Token::Word(word), [.., SELECT, OFFSET | FETCH | WINDOW]) => {
+            tokens[end - 1].token = Token::make_word(&word.value.to_ascii_lowercase(), Some('"'));
+        }
         (_, [_, first, REPLACE, INTO]) if first != OR => {
             let span = tokens[end - 2].span;
             let words =

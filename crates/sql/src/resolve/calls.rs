@@ -153,11 +153,8 @@ impl Resolver<'_> {
         }
         let mut call = self.create_call(routine, arguments)?;
         // `PRAGMA case_sensitive_like` applies to a statement, and never to the schema.
-        if name == "like" && self.stored_in.is_none() {
-            call.kind = ExpressionKind::Syntax(match call.operands.len() {
-                2 => &["tenure_session_like(", ", ", ")"],
-                _ => &["tenure_session_like(", ", ", ", ", ")"],
-            });
+        if name == "like" && call.operands.len() == 3 && self.stored_in.is_none() {
+            call.kind = ExpressionKind::Syntax(&["tenure_session_like(", ", ", ", ", ")"]);
         }
         Ok(call)
     }

@@ -126,7 +126,7 @@ impl Resolver<'_> {
                 let feature = format!("this reference to the WITH query \"{}\"", entry.name);
                 return refuse(
                     &feature,
-                    "Define it before its use, and recurse only after its last UNION.",
+                    "Define it before its use, and recurse only after a UNION.",
                 );
             }
         };

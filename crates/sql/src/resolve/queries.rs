@@ -200,8 +200,9 @@ impl Resolver<'_> {
         [left, right]: [&SetExpr; 2],
         definition: Option<usize>,
     ) -> Result<Query> {
-        let left = self.resolve_body(left, &Clauses::default(), None)?;
         let definition = definition.filter(|_| operator.starts_with("UNION"));
+        // SQLite allows several recursive terms.
+        let left = self.resolve_body(left, &Clauses::default(), definition)?;
         if let Some(index) = definition {
             self.allow_recursion(index, &left.columns)?;
         }

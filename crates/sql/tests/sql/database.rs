@@ -107,15 +107,28 @@ impl Database {
     ) -> Result<QueryResult, SqlError> {
         classify_statement(sql)?;
         let translation = self.translate(sql, declared_types)?;
-        let Some((last, earlier)) = translation.statements.split_last() else {
-            return Ok(QueryResult::default());
-        };
-        for statement in earlier {
-            self.connection
-                .execute(statement, [])
-                .map_err(convert_error)?;
+        let mut result = QueryResult::default();
+        for sql in &translation.statements {
+            if tenure_sql::is_schema_edit(sql) {
+                let script =
+                    format!("PRAGMA writable_schema = ON; {sql}; PRAGMA writable_schema = RESET");
+                self.connection
+                    .execute_batch(&script)
+                    .map_err(convert_error)?;
+            } else {
+                result = self.run_translated(sql, &translation, parameters)?;
+            }
         }
-        let mut statement = self.connection.prepare(last).map_err(convert_error)?;
+        Ok(result)
+    }
+
+    fn run_translated(
+        &self,
+        sql: &str,
+        translation: &Translation,
+        parameters: &[&str],
+    ) -> Result<QueryResult, SqlError> {
+        let mut statement = self.connection.prepare(sql).map_err(convert_error)?;
         for (index, (text, type_oid)) in parameters
             .iter()
             .zip(&translation.parameter_types)
@@ -165,18 +178,7 @@ impl Database {
     }
 
     pub fn get_type_names(&self, types: impl IntoIterator<Item = TypeOid>) -> Vec<String> {
-        let get_name = |type_oid: TypeOid| match type_oid {
-            TypeOid::UNSPECIFIED => "?".to_owned(),
-            _ => {
-                self.run_script(&format!(
-                    "SELECT typname FROM pg_type WHERE oid = {}",
-                    type_oid.0
-                ))
-                .unwrap()
-                .rows
-            }
-        };
-        types.into_iter().map(get_name).collect()
+        types.into_iter().map(get_type_name).collect()
     }
 }
 
@@ -214,6 +216,14 @@ impl Schema for Database {
             .optional()
             .ok()?;
         (!columns.is_empty()).then(|| Arc::new(Relation { columns, view_sql }))
+    }
+}
+
+pub fn get_type_name(type_oid: TypeOid) -> String {
+    match tenure_sql::Type::from_oid(type_oid).unwrap() {
+        tenure_sql::Type::Unknown => "?".to_owned(),
+        tenure_sql::Type::Array(element) => format!("_{}", element.get_catalog_name()),
+        data_type => data_type.get_catalog_name().to_owned(),
     }
 }
 
