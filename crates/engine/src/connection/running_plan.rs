@@ -16,6 +16,7 @@ use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
 use crate::sqlite::{StepResult, SystemEnvironment};
+use crate::task::Task;
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
 /// The values of one row. Encoded, it must fit in a message between nodes.
@@ -145,8 +146,16 @@ impl RunningPlan {
                 }
                 statement.step()
             };
-            let locate_error =
-                |error| row.locate_error(error, &self.plan.translation, format, &SystemEnvironment);
+            let locate_error = |error| {
+                // A function's own error takes the place of SQLite's.
+                let cause = with_current_task(Task::take_failure)
+                    .flatten()
+                    .unwrap_or(error);
+                let error =
+                    row.locate_error(cause, &self.plan.translation, format, &SystemEnvironment);
+                report_failure(error.clone());
+                error
+            };
             // Only the first row can find the file busy.
             if insert_row().map_err(locate_error)? == StepResult::Busy {
                 return Ok(Progress::NeedsWriteLock);
