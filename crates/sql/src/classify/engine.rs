@@ -25,7 +25,7 @@ const COMMANDS: [(&str, CommandTag, bool); 14] = [
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
 ];
 
-const SCHEMA_COMMANDS: [&str; 9] = [
+const SCHEMA_COMMANDS: [&str; 10] = [
     "CREATE TABLE",
     "CREATE INDEX",
     "CREATE VIEW",
@@ -35,6 +35,7 @@ const SCHEMA_COMMANDS: [&str; 9] = [
     "DROP VIEW",
     "DROP TRIGGER",
     "ALTER TABLE",
+    "ALTER INDEX",
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
@@ -132,7 +133,10 @@ fn classify_schema_command(
     let command = format!("{} {}", verb.text, object.text).to_ascii_uppercase();
     match SCHEMA_COMMANDS.into_iter().find(|tag| *tag == command) {
         Some(tag) => Ok(EngineStatement {
-            tag: CommandTag(tag),
+            tag: match tag {
+                "CREATE TABLE" => find_table_creation_tag(cursor),
+                _ => CommandTag(tag),
+            },
             can_write: true,
         }),
         None if POSTGRESQL_OBJECTS
@@ -148,7 +152,19 @@ fn classify_schema_command(
     }
 }
 
-const POSTGRESQL_OBJECTS: [&str; 24] = [
+fn find_table_creation_tag(cursor: &mut Cursor<'_>) -> CommandTag {
+    if cursor.take_until(&["AS"]).is_err() || !cursor.is_at("AS") {
+        return CommandTag("CREATE TABLE");
+    }
+    while cursor.advance().is_some() {
+        if cursor.accept("WITH NO DATA") {
+            return CommandTag("CREATE TABLE AS");
+        }
+    }
+    CommandTag::SELECT
+}
+
+const POSTGRESQL_OBJECTS: [&str; 23] = [
     "AGGREGATE",
     "CAST",
     "COLLATION",
@@ -157,7 +173,6 @@ const POSTGRESQL_OBJECTS: [&str; 24] = [
     "EXTENSION",
     "FOREIGN",
     "FUNCTION",
-    "INDEX",
     "MATERIALIZED",
     "POLICY",
     "PROCEDURE",

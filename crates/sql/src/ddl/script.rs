@@ -40,7 +40,11 @@ impl<'a> Script<'a> {
         }
     }
 
-    pub fn into_statements(self) -> Vec<String> {
+    pub fn into_statements(mut self) -> Vec<String> {
+        // The engine would send the client the columns of a validation that is the only statement.
+        if matches!(&self.statements[..], [statement] if statement.starts_with("SELECT")) {
+            self.statements.push("SELECT 1".to_owned());
+        }
         self.statements
     }
 
