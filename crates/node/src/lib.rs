@@ -6,6 +6,7 @@
 mod clock;
 mod controller_client;
 mod failpoint;
+mod failures;
 mod memory;
 mod monitoring;
 mod node;
@@ -18,6 +19,7 @@ mod tls;
 pub use clock::get_unix_time_us;
 pub use controller_client::{ATTEMPT_TIMEOUT, ControllerClient};
 pub use failpoint::wait_at_failpoint;
+pub use failures::FailureTracker;
 pub use memory::MemoryOptions;
 pub use node::{LoadSource, Node, NodeListener};
 pub use operator::{Notice, OperatorChannel};

@@ -11,6 +11,8 @@ use parking_lot::{Mutex, MutexGuard};
 use tenure_protocol::messages::probe::TrustDiskResponse;
 use tokio::sync::watch;
 
+use crate::failures::{FailureList, FailureTracker};
+
 /// An ordinary restart ends its wait sooner than this, and is not reported.
 const REPORT_INTERVAL: Duration = Duration::from_secs(1);
 const REPORTS_PER_WARNING: usize = 10;
@@ -25,6 +27,7 @@ pub struct Notice {
 #[derive(Debug, Default)]
 pub struct OperatorChannel {
     notices: Mutex<Vec<Weak<str>>>,
+    failures: Arc<FailureList>,
     trust: watch::Sender<()>,
 }
 
@@ -33,6 +36,11 @@ impl OperatorChannel {
         let text = Arc::from(text);
         self.lock_notices().push(Arc::downgrade(&text));
         Notice { _text: text }
+    }
+
+    /// `action` completes the phrase "cannot ...".
+    pub fn track_failures(&self, action: &'static str) -> FailureTracker {
+        FailureTracker::new(&self.failures, action)
     }
 
     /// Keeps the result of `describe_wait` posted as a notice, and logs it now and then.
@@ -61,10 +69,11 @@ impl OperatorChannel {
         }
     }
 
-    pub(crate) fn list_notices(&self) -> Vec<String> {
+    pub fn list_notices(&self) -> Vec<String> {
         let notices = self.lock_notices();
         let texts = notices.iter().filter_map(Weak::upgrade);
-        texts.map(|text| text.to_string()).collect()
+        let texts = texts.map(|text| text.to_string());
+        texts.chain(self.failures.list_notices()).collect()
     }
 
     fn lock_notices(&self) -> MutexGuard<'_, Vec<Weak<str>>> {
