@@ -48,9 +48,11 @@ pub struct Acceptor {
     pub journal_changed: Notify,
     pub compaction_needed: Notify,
     pub recovery_finished: Notify,
+    pub log_removed: Notify,
     /// Set while a batch waits for disk space.
     pub is_write_blocked: Cell<bool>,
-    incarnation: Revision,
+    /// For a log that is created now. The node has forgotten no term that was issued after it.
+    incarnation: Cell<Revision>,
     journal_synced: Notify,
 }
 
@@ -83,7 +85,8 @@ impl Acceptor {
             compaction_needed: Notify::new(),
             recovery_finished: Notify::new(),
             is_write_blocked: Cell::new(false),
-            incarnation,
+            incarnation: incarnation.into(),
+            log_removed: Notify::new(),
             journal_synced: Notify::new(),
         }
     }
@@ -99,7 +102,7 @@ impl Acceptor {
         let state = &mut *self.state.borrow_mut();
         let log = state.logs.entry(database).or_insert_with(|| {
             Log::new(
-                self.incarnation,
+                self.incarnation.get(),
                 LogMetadata::default(),
                 StoredLog::default(),
             )
@@ -119,6 +122,10 @@ impl Acceptor {
             self.stop_awaiting(log, &mut state.awaited_count);
         }
         (result, log.stored.get_newest_entry())
+    }
+
+    pub fn raise_incarnation(&self, revision: Revision) {
+        self.incarnation.update(|current| current.max(revision));
     }
 
     pub fn stop_awaiting(&self, log: &mut Log, awaited_count: &mut usize) {

@@ -42,7 +42,7 @@ async fn relocate_log(acceptor: &Acceptor, database: DatabaseId) -> Result<(), J
     let extents = access_log(acceptor, database, |store, log| {
         store.begin_relocation(database, &mut log.stored, log.machine.get_metadata())
     });
-    for extent in extents {
+    for extent in extents.unwrap_or_default() {
         let read = access_log(acceptor, database, |store, log| {
             let extent = Store::find_remainder(&log.stored, &extent)?;
             let (after_lsn, last_lsn) = (extent.after_lsn, extent.get_last_lsn());
@@ -51,7 +51,7 @@ async fn relocate_log(acceptor: &Acceptor, database: DatabaseId) -> Result<(), J
                 store.read_records(database, &log.stored, after_lsn, last_lsn),
             ))
         });
-        if let Some((extent, read)) = read {
+        if let Some((extent, read)) = read.flatten() {
             let records = read?.finish().await?;
             access_log(acceptor, database, |store, log| {
                 store.relocate_extent(database, &mut log.stored, &extent, records);
@@ -70,15 +70,13 @@ async fn end_step(acceptor: &Acceptor) {
     }
 }
 
+/// Returns `None` for a log that has been forgotten.
 fn access_log<T>(
     acceptor: &Acceptor,
     database: DatabaseId,
     access: impl FnOnce(&mut Store, &mut Log) -> T,
-) -> T {
+) -> Option<T> {
     let state = &mut *acceptor.state.borrow_mut();
-    let log = state
-        .logs
-        .get_mut(&database)
-        .expect("a log in the journal is never forgotten");
-    access(&mut state.store, log)
+    let log = state.logs.get_mut(&database)?;
+    Some(access(&mut state.store, log))
 }

@@ -15,6 +15,7 @@ mod journal;
 mod recovery;
 mod services;
 mod store;
+mod tombstones;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -130,7 +131,7 @@ async fn follow_catalog(
     loop {
         let recover = async {
             recovery::recover_logs(acceptor, node, registration.is_cluster_verified).await;
-            std::future::pending().await
+            match tombstones::forget_tombstones(acceptor, node).await {}
         };
         tokio::select! {
             () = recover => {}

@@ -11,7 +11,7 @@ use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::append::LogExtent;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::{DatabaseId, Term};
+use tenure_protocol::{DatabaseId, Revision, Term};
 use tenure_rpc::Backoff;
 
 use crate::acceptor::Acceptor;
@@ -25,9 +25,10 @@ const MAX_RELIST_DELAY: Duration = Duration::from_secs(10);
 pub async fn recover_logs(acceptor: &Acceptor, node: &Node, is_cluster_verified: bool) {
     let client = node.create_controller_client();
     let stored_logs = list_stored_logs(acceptor);
-    let catalog = list_logs(&client, node).await;
+    let (_, catalog) = list_logs(&client, node).await;
     if is_cluster_verified {
         remove_unlisted_logs(acceptor, stored_logs, &catalog);
+        acceptor.log_removed.notify_one();
     }
     adopt_logs(acceptor, &catalog).await;
     let awaited = mark_awaited_logs(acceptor, &catalog);
@@ -73,9 +74,7 @@ fn remove_unlisted_logs(
     mut stored_logs: Vec<(DatabaseId, Term)>,
     catalog: &[CatalogLog],
 ) {
-    stored_logs.retain(|(database, _)| {
-        (catalog.binary_search_by_key(database, |listed| listed.database)).is_err()
-    });
+    stored_logs.retain(|(database, _)| !is_listed(catalog, *database));
     for (database, term) in stored_logs {
         tracing::debug!(%database, "dropping a log that the catalog does not list");
         acceptor.update_log(database, |log| (log.remove(term), ()));
@@ -129,7 +128,7 @@ async fn follow_catalog(
     let mut backoff = Backoff::new(MIN_RELIST_DELAY, MAX_RELIST_DELAY);
     while !awaited.is_empty() {
         backoff.wait().await;
-        let mut catalog = list_logs(client, node).await;
+        let (_, mut catalog) = list_logs(client, node).await;
         catalog.retain(|listed| awaited.remove(&listed.database));
         adopt_logs(acceptor, &catalog).await;
         let state = &mut *acceptor.state.borrow_mut();
@@ -142,7 +141,16 @@ async fn follow_catalog(
     }
 }
 
-async fn list_logs(client: &ControllerClient, node: &Node) -> Vec<CatalogLog> {
+pub fn is_listed(catalog: &[CatalogLog], database: DatabaseId) -> bool {
+    (catalog.binary_search_by_key(&database, |listed| listed.database)).is_ok()
+}
+
+/// Also returns the revision of the first page, which no later page precedes.
+pub async fn list_logs(client: &ControllerClient, node: &Node) -> (Revision, Vec<CatalogLog>) {
+    let mut first_revision = None;
+    let mut failures = node
+        .get_operator_channel()
+        .track_failures("list this node's logs");
     let mut catalog: Vec<CatalogLog> = Vec::new();
     let mut backoff = Backoff::new(MIN_RELIST_DELAY, MAX_RELIST_DELAY);
     loop {
@@ -151,10 +159,15 @@ async fn list_logs(client: &ControllerClient, node: &Node) -> Vec<CatalogLog> {
             after: catalog.last().map(|listed| listed.database),
         };
         match client.call(&request).await {
-            Ok(ControllerResponse::Logs(page)) if page.is_empty() => return catalog,
-            Ok(ControllerResponse::Logs(page)) => catalog.extend(page),
+            Ok(ControllerResponse::Logs { revision, logs }) => {
+                let revision = *first_revision.get_or_insert(revision);
+                if logs.is_empty() {
+                    return (revision, catalog);
+                }
+                catalog.extend(logs);
+            }
             response => {
-                tracing::warn!(?response, "the controller did not list this node's logs");
+                failures.record_failure(format!("the controller answered {response:?}"));
                 backoff.wait().await;
             }
         }

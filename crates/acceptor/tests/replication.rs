@@ -193,6 +193,20 @@ async fn unread_feed_does_not_delay_appends_or_lose_records() {
 }
 
 #[tokio::test]
+async fn an_election_reports_the_size_of_the_untrimmed_records() {
+    let cluster = TestCluster::start(1, 16).await;
+    let mut writer = Writer::win_election(&cluster, DATABASE, &[0]).await;
+    assert_eq!(writer.proposer.get_inherited_backlog(), None);
+    for record_count in [5, 10] {
+        writer.commit_records(5, 1000).await;
+        writer = Writer::win_election(&cluster, DATABASE, &[0]).await;
+        let backlog = writer.proposer.get_inherited_backlog().unwrap();
+        let actual = (backlog.after_lsn, backlog.end_lsn, backlog.size / 1000);
+        assert_eq!(actual, (Lsn::ZERO, Lsn(record_count), record_count));
+    }
+}
+
+#[tokio::test]
 async fn seal_and_removal_outlive_a_restart() {
     let mut cluster = TestCluster::start(1, 16).await;
     for database in [DATABASE, OTHER_DATABASE] {

@@ -3,11 +3,13 @@
 //! Pressure is the larger of two ratios: the age of the oldest commit that no page server has
 //! ingested, and the size of the log that is not in the object store, each over its allowance.
 //! Above 1, the permitted write rate falls with the cube of the pressure, so a short outage is
-//! barely felt and a long one adds little to the acceptors' backlog. That backlog has a hard limit.
+//! barely felt and a long one adds little to the acceptors' backlog. That backlog has a hard limit,
+//! which includes what earlier writers left.
 
 use std::collections::VecDeque;
 use std::time::Duration;
 
+use tenure_consensus::log::Backlog;
 use tenure_consensus::writer::Timestamp;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::page_server::Progress;
@@ -21,6 +23,8 @@ const MAX_PACED_RATE: f64 = (64 << 20) as f64;
 /// The longest pause after one record, so that a writer recovers soon after its page servers do.
 const MAX_DELAY: Duration = Duration::from_secs(1);
 const MAX_SAMPLE_COUNT: usize = 256;
+/// An inherited backlog shrinks in this many steps as it is uploaded.
+const INHERITED_SAMPLE_COUNT: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
 struct Sample {
@@ -31,7 +35,8 @@ struct Sample {
 
 #[derive(Debug, Default)]
 pub struct Pacer {
-    /// The size of all records appended so far.
+    has_inherited_backlog: bool,
+    /// The size of the inherited backlog and of all records appended since.
     appended_size: u64,
     /// Past commit positions that are not yet known to be uploaded, oldest first.
     samples: VecDeque<Sample>,
@@ -43,6 +48,32 @@ pub struct Pacer {
 }
 
 impl Pacer {
+    /// Counts the records of earlier writers, assuming that they are of equal size. It must precede
+    /// the first append, and only the first call has an effect.
+    pub fn inherit_backlog(&mut self, backlog: Backlog, get_time: impl FnOnce() -> Timestamp) {
+        if std::mem::replace(&mut self.has_inherited_backlog, true) {
+            return;
+        }
+        let Backlog {
+            after_lsn,
+            end_lsn,
+            size,
+        } = backlog;
+        let time = get_time();
+        self.samples
+            .extend((1..=INHERITED_SAMPLE_COUNT).map(|step| {
+                let scale =
+                    |total: u64| total.saturating_mul(step).div_ceil(INHERITED_SAMPLE_COUNT);
+                Sample {
+                    time,
+                    commit_lsn: Lsn(after_lsn.0 + scale(end_lsn.0 - after_lsn.0)),
+                    appended_size: scale(size),
+                }
+            }));
+        self.appended_size = self.samples.back().map_or(0, |sample| sample.appended_size);
+        self.update_rate(end_lsn, time);
+    }
+
     pub fn record_append(&mut self, size: usize, get_time: impl FnOnce() -> Timestamp) {
         self.appended_size += size as u64;
         if let Some(rate) = self.permitted_rate {
@@ -90,17 +121,23 @@ impl Pacer {
             .iter()
             .find(|sample| sample.commit_lsn > ingested_lsn);
         let ingest_lag = oldest_missing.map_or(Duration::ZERO, |sample| now - sample.time);
-        let upload_pressure =
-            (self.appended_size - self.uploaded_size) as f64 / UPLOAD_BACKLOG_ALLOWANCE;
         let pressure = ingest_lag
             .div_duration_f64(INGEST_LAG_ALLOWANCE)
-            .max(upload_pressure);
+            .max(self.get_upload_pressure());
         self.permitted_rate = (pressure > 1.0).then(|| MAX_PACED_RATE / pressure.powi(3));
-        if upload_pressure >= MAX_UPLOAD_PRESSURE {
+        if self.is_backlog_full() {
             // The next update comes sooner, and extends the wait.
             self.next_write_at = self.next_write_at.max(now + MAX_DELAY);
         }
         self.needs_progress()
+    }
+
+    pub fn is_backlog_full(&self) -> bool {
+        self.get_upload_pressure() >= MAX_UPLOAD_PRESSURE
+    }
+
+    fn get_upload_pressure(&self) -> f64 {
+        (self.appended_size - self.uploaded_size) as f64 / UPLOAD_BACKLOG_ALLOWANCE
     }
 
     /// Returns whether a sampled commit is not known to be ingested, or writes are being paced.
@@ -169,6 +206,40 @@ mod tests {
         });
         write_for_an_hour(&mut pacer, 1);
         assert_eq!(pacer.appended_size, 4 << 30);
+    }
+
+    #[test]
+    fn backlog_limit_spans_successive_writers() {
+        const RECORD_SIZE: u64 = 16 << 20;
+        let (mut pacer, mut end_lsn, mut now) = (Pacer::default(), Lsn(1), Duration::ZERO);
+        let can_write = |pacer: &Pacer, now| pacer.get_next_write_time() <= Some(now);
+        // Each writer stays below the allowance by itself.
+        for _ in 0..10 {
+            pacer = Pacer::default();
+            let backlog = Backlog {
+                after_lsn: Lsn::ZERO,
+                end_lsn,
+                size: end_lsn.0 * RECORD_SIZE,
+            };
+            pacer.inherit_backlog(backlog, || now);
+            for _ in 0..30 {
+                if can_write(&pacer, now) {
+                    pacer.record_append(RECORD_SIZE as usize, || now);
+                    end_lsn = end_lsn.next();
+                }
+                now += MAX_DELAY;
+                pacer.update_rate(end_lsn, now);
+            }
+        }
+        assert_eq!(end_lsn.0 * RECORD_SIZE, 2 << 30);
+
+        pacer.record_progress(Progress {
+            ingested_lsn: end_lsn,
+            uploaded_lsn: Lsn(2),
+        });
+        now += MAX_DELAY;
+        pacer.update_rate(end_lsn, now);
+        assert!(can_write(&pacer, now));
     }
 
     #[test]

@@ -1,6 +1,6 @@
 //! The engine's view of remote storage: pages come from page servers, and records go to the log.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, RefCell, RefMut};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
@@ -8,7 +8,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
+use tenure_consensus::writer::Timestamp;
 use tenure_engine::{Database, DatabaseConfig, EngineError, Limits, Storage};
+use tenure_node::FailureTracker;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::{Lsn, Peer, SqlError};
@@ -33,20 +35,23 @@ pub struct WriterStorage {
     pub context: Rc<ShardContext>,
     pub writer: Rc<WriterHandle>,
     pub load_meter: LoadMeter,
-    pub pacer: RefCell<Pacer>,
     pub subscriber: RefCell<Option<Rc<dyn RecordSubscriber>>>,
     prefetcher: Rc<Prefetcher>,
+    pacer: RefCell<Pacer>,
+    backlog_failures: RefCell<FailureTracker>,
     /// The holder of the write lock, if it is waiting for the acceptors.
     capacity_waiter: Cell<Option<Waker>>,
 }
 
 impl WriterStorage {
     pub fn new(context: &Rc<ShardContext>, writer: &Rc<WriterHandle>) -> Self {
+        let operator = context.node.get_operator_channel();
         Self {
             context: Rc::clone(context),
             writer: Rc::clone(writer),
             load_meter: LoadMeter::default(),
             pacer: RefCell::default(),
+            backlog_failures: operator.track_failures("accept writes").into(),
             subscriber: RefCell::default(),
             prefetcher: Prefetcher::new(context, writer),
             capacity_waiter: Cell::new(None),
@@ -83,6 +88,30 @@ impl WriterStorage {
         }
     }
 
+    /// Returns the pacer, once it knows what the election found on the acceptors.
+    fn get_pacer(&self) -> RefMut<'_, Pacer> {
+        let mut pacer = self.pacer.borrow_mut();
+        if let Some(backlog) = self.writer.get_machine().get_inherited_backlog() {
+            pacer.inherit_backlog(backlog, || self.context.scheduler.get_time());
+        }
+        pacer
+    }
+
+    /// Returns whether the page servers' progress is of interest.
+    fn update_pacer(&self, now: Timestamp) -> bool {
+        let commit_lsn = self.writer.get_machine().get_commit_lsn();
+        let (mut pacer, mut failures) = (self.get_pacer(), self.backlog_failures.borrow_mut());
+        let needs_progress = pacer.update_rate(commit_lsn, now) && !self.writer.is_engine_closed();
+        match needs_progress && pacer.is_backlog_full() {
+            true => failures.record_failure(format!(
+                "database {} has reached the limit on log that is not in the object store",
+                self.writer.database
+            )),
+            false => failures.record_success(),
+        }
+        needs_progress
+    }
+
     fn has_log_capacity(&self) -> bool {
         self.writer.get_machine().get_uncommitted_size() < MAX_UNCOMMITTED_SIZE
     }
@@ -107,7 +136,7 @@ impl Storage for WriterStorage {
 
     fn append_record(&self, record: Bytes) {
         let get_time = || self.context.scheduler.get_time();
-        (self.pacer.borrow_mut()).record_append(record.len(), get_time);
+        self.get_pacer().record_append(record.len(), get_time);
         self.context.record_counter.increment(1);
         if let Some(subscriber) = &*self.subscriber.borrow() {
             subscriber.push_record(&record);
@@ -121,7 +150,7 @@ impl Storage for WriterStorage {
             self.capacity_waiter.set(Some(context.waker().clone()));
             return Poll::Pending;
         }
-        let next_write_time = self.pacer.borrow().get_next_write_time();
+        let next_write_time = self.get_pacer().get_next_write_time();
         let Some(delay) =
             next_write_time.and_then(|time| time.checked_sub(self.context.scheduler.get_time()))
         else {
@@ -145,10 +174,8 @@ pub fn request_progress<'a>(
     let now = context.scheduler.get_time();
     let mut storages_by_page_server = BTreeMap::<Peer, Vec<_>>::new();
     for storage in storages {
-        let writer = &storage.writer;
-        let commit_lsn = writer.get_machine().get_commit_lsn();
-        if storage.pacer.borrow_mut().update_rate(commit_lsn, now) && !writer.is_engine_closed() {
-            for peer in writer.get_page_servers() {
+        if storage.update_pacer(now) {
+            for peer in storage.writer.get_page_servers() {
                 let storages = storages_by_page_server.entry(peer).or_default();
                 storages.push(Rc::clone(storage));
             }

@@ -6,14 +6,14 @@ use tenure_protocol::messages::append::{AcceptorMessage, Acknowledgement, LogExt
 use tenure_protocol::{Lsn, Membership, Peer, Revision, Term, TermGrant};
 
 use crate::Target;
-use crate::storage::{decode_sequence, encode_value, has_unreachable_position};
+use crate::storage::{decode_sequence, encode_value};
 
 const TERM: Term = Term(2);
 
 /// The input is a sequence of an acceptor's index and its message.
 pub const ACCEPTOR_REPLIES: Target = Target {
     name: "acceptor-replies",
-    run: |input| !has_unreachable_position(input) && handle_replies(decode_sequence(input)),
+    run: |input| handle_replies(decode_sequence(input)),
     list_seeds: || vec![create_replies().iter().flat_map(encode_value).collect()],
 };
 
@@ -38,7 +38,7 @@ fn handle_replies(replies: Vec<(u8, AcceptorMessage)>) -> bool {
     }
     for (index, reply) in replies {
         proposer.flush(|_, _| {});
-        proposer.handle_message(&members[usize::from(index) % members.len()].id, reply);
+        let _ = proposer.handle_message(&members[usize::from(index) % members.len()].id, reply);
         if proposer.is_elected() {
             proposer.append_record(Bytes::from_static(b"record"));
             proposer.request_round();
@@ -61,6 +61,7 @@ fn create_replies() -> Vec<(u8, AcceptorMessage)> {
             incarnation,
             is_recovering,
             log,
+            stored_size: 0,
         })
     };
     let acknowledge = |flush_lsn| {

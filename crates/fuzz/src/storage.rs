@@ -13,7 +13,7 @@ use tenure_protocol::messages::{
 };
 use tenure_protocol::page::ZERO_PAGE;
 use tenure_protocol::record::RecordBuilder;
-use tenure_protocol::{DatabaseId, Lsn, Revision, Service, Term};
+use tenure_protocol::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Service, Term};
 
 use crate::{Target, block_on};
 
@@ -44,10 +44,7 @@ pub const NODE_MESSAGES: Target = Target {
 
 pub const ACCEPTOR_MESSAGES: Target = Target {
     name: "acceptor-messages",
-    run: |input| {
-        !has_unreachable_position(input)
-            && !tenure_acceptor::fuzz::handle_messages(decode_sequence(input)).is_empty()
-    },
+    run: |input| !tenure_acceptor::fuzz::handle_messages(decode_sequence(input)).is_empty(),
     list_seeds: || {
         vec![
             create_proposer_messages()
@@ -60,7 +57,7 @@ pub const ACCEPTOR_MESSAGES: Target = Target {
 
 pub const JOURNAL_ENTRIES: Target = Target {
     name: "journal-entries",
-    run: |input| !has_unreachable_position(input) && tenure_acceptor::fuzz::replay_entries(input),
+    run: |input| tenure_acceptor::fuzz::replay_entries(input),
     list_seeds: || {
         vec![tenure_acceptor::fuzz::handle_messages(
             create_proposer_messages(),
@@ -123,12 +120,6 @@ pub fn decode_sequence<T: DeserializeOwned>(mut input: &[u8]) -> Vec<T> {
     std::iter::from_fn(take_value).collect()
 }
 
-/// Returns whether `input` may encode an integer of 57 bits or more. No log gets that far, and
-/// adding to such a position overflows.
-pub fn has_unreachable_position(input: &[u8]) -> bool {
-    (input.windows(8)).any(|window| window.iter().all(|byte| *byte >= 0x80))
-}
-
 fn decode_frame<S: Service>(input: &[u8]) -> bool {
     fn decode_message<M: Serialize + DeserializeOwned>(input: &[u8]) -> bool {
         let Ok(message) = postcard::from_bytes_exact::<M>(input) else {
@@ -177,7 +168,10 @@ fn create_proposer_messages() -> Vec<ProposerMessage> {
             ProposerMessage::RequestVote(VoteRequest {
                 term,
                 issued_at: Revision(2),
-                consumed_seal: None,
+                consumed_seal: Some(ConsumedSeal {
+                    seal: Seal::default(),
+                    consumed_at: Revision(2),
+                }),
                 final_position: None,
             }),
             ProposerMessage::Announce(Announcement {

@@ -6,10 +6,12 @@ use proptest::test_runner::{Config, TestRunner};
 use tenure_fuzz::{TARGETS, Target};
 
 const CASE_COUNT: u32 = 3000;
+/// The postcard encoding of `u64::MAX`.
+const MAX_VARINT: [u8; 10] = [0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0xFF, 0x01];
 
 fn generate_input(seeds: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
     let byte = prop_oneof![any::<u8>(), select(&[0, 1, 2, 0x7F, 0x80, 0xFF][..])];
-    let mutations = prop::collection::vec((any::<[Index; 2]>(), byte, 0..5), 1..5);
+    let mutations = prop::collection::vec((any::<[Index; 2]>(), byte, 0..6), 1..5);
     (select(seeds.clone()), select(seeds), mutations).prop_map(|(mut input, other, mutations)| {
         for ([index, other_index], byte, kind) in mutations {
             let offset = index.index(input.len() + 1);
@@ -23,6 +25,7 @@ fn generate_input(seeds: Vec<Vec<u8>>) -> impl Strategy<Value = Vec<u8>> {
                 1 => drop(input.drain(offset..next_offset)),
                 2 => input.insert(offset, byte),
                 3 => drop(input.splice(offset..offset, fragment.copied())),
+                4 => drop(input.splice(offset..next_offset, MAX_VARINT)),
                 _ => input.truncate(offset),
             }
         }

@@ -83,13 +83,17 @@ impl Connection<'_> {
                 .update_log(database, |log| match log.handle_message(message) {
                     Ok(output) => (output.entry, output.reply),
                     Err(error) => {
-                        tracing::error!(%database, %error, "refused an announcement");
+                        tracing::error!(%database, %error, "refused a writer's message");
                         (None, None)
                     }
                 });
         match reply {
             None => {}
-            Some(Reply::Message(message)) => {
+            Some(Reply::Message(mut message)) => {
+                if let AcceptorMessage::Vote(vote) = &mut message {
+                    let state = self.acceptor.state.borrow();
+                    vote.stored_size = state.logs[&database].stored.get_records_size();
+                }
                 self.acceptor
                     .send_reply(entry, &self.sender, (database, message));
             }

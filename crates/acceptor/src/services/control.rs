@@ -26,6 +26,7 @@ pub async fn handle_request(acceptor: &Acceptor, request: AcceptorRequest) -> Ac
         }
         AcceptorRequest::Remove { database, term } => {
             let ((), entry) = acceptor.update_log(database, |log| (log.remove(term), ()));
+            acceptor.log_removed.notify_one();
             acceptor.wait_until_synced(entry).await;
             AcceptorResponse::Done
         }

@@ -205,7 +205,9 @@ impl Feed<'_> {
         };
         let after_lsn = subscription.sent_lsn;
         let state = self.acceptor.state.borrow();
-        let log = &state.logs[&database];
+        let Some(log) = state.logs.get(&database) else {
+            return Ok(());
+        };
         let trim_lsn = log.machine.get_metadata().log.trim_lsn;
         // The log may have been removed during the wait for the sync.
         let through_lsn = commit_lsn.min(log.machine.get_commit_lsn());

@@ -2,7 +2,7 @@
 
 use tenure_consensus::log::{AcceptorLog, LogMetadata};
 use tenure_protocol::messages::append::ProposerMessage;
-use tenure_protocol::{DatabaseId, Revision};
+use tenure_protocol::{DatabaseId, Lsn, Revision};
 
 use super::entry::{Body, Entry};
 use super::usage::{StoredLog, Usage};
@@ -65,9 +65,11 @@ pub fn handle_messages(messages: Vec<ProposerMessage>) -> Vec<u8> {
 pub fn replay_entries(mut input: &[u8]) -> bool {
     let _ = (SegmentHeader::decode(input), get_entry(input, 0));
     let mut replay = Replay::default();
-    while let Ok((entry, rest)) = postcard::take_from_bytes(input) {
+    while let Some((entry, rest)) = Entry::decode_prefix(input) {
         replay.apply_entry(&entry);
         input = rest;
     }
+    // A repeated trim only asserts the log's invariants.
+    let _ = AcceptorLog::new(Revision(1), replay.metadata).trim(Lsn::ZERO);
     input.is_empty()
 }

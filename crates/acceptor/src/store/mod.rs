@@ -93,6 +93,11 @@ impl Store {
         self.write_entry(database, log, Body::Change(change));
     }
 
+    /// Makes the entries of `log` garbage. Until they are released, a restart replays them.
+    pub fn forget_log(&mut self, log: &StoredLog) {
+        self.usage.live_size -= log.get_live_size();
+    }
+
     fn write_entry(&mut self, database: DatabaseId, log: &mut StoredLog, body: Body) {
         let is_append = matches!(body, Body::Change(JournalEntry::Append { .. }));
         let mut entry = Entry {

@@ -111,6 +111,7 @@ impl TestStore {
             }
             Change::Trim(count) => {
                 changed.log.trim_lsn.0 = (trim_lsn + count).min(flush_lsn);
+                changed.log.commit_lsn = changed.log.trim_lsn;
                 JournalEntry::Metadata(changed)
             }
         };

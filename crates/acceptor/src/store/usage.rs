@@ -29,7 +29,12 @@ impl StoredLog {
         self.newest_entry
     }
 
-    fn get_live_size(&self) -> u64 {
+    /// Returns the bytes of the entries that hold the untrimmed records.
+    pub fn get_records_size(&self) -> u64 {
+        self.index.get_size()
+    }
+
+    pub(super) fn get_live_size(&self) -> u64 {
         self.index.get_size() + u64::from(self.checkpoint_size)
     }
 }

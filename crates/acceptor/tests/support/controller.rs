@@ -41,7 +41,10 @@ impl Catalog {
                 let page = logs
                     .take(PAGE_LIMIT)
                     .map(|(database, _)| self.describe_log(*database));
-                ControllerResponse::Logs(page.collect())
+                ControllerResponse::Logs {
+                    revision: self.revision,
+                    logs: page.collect(),
+                }
             }
             request => panic!("an acceptor sent {request:?}"),
         }
@@ -128,6 +131,8 @@ impl MockController {
     }
 
     pub fn delete_log(&self, database: DatabaseId) {
-        self.catalog.lock().unwrap().logs.remove(&database);
+        let catalog = &mut *self.catalog.lock().unwrap();
+        catalog.revision = catalog.revision.next();
+        catalog.logs.remove(&database);
     }
 }

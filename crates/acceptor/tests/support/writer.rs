@@ -124,7 +124,7 @@ impl Writer {
                 connection.unwrap().1.send(&(self.database, message));
             });
             tokio::select! {
-                Some((id, reply)) = self.replies.recv() => self.proposer.handle_message(&id, reply),
+                Some((id, reply)) = self.replies.recv() => self.proposer.handle_message(&id, reply).unwrap(),
                 now = ticks.tick() => {
                     assert!(now < deadline, "the writer is stuck: {:?}", self.proposer);
                     self.proposer.handle_tick();

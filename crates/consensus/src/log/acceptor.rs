@@ -14,6 +14,7 @@ use tenure_protocol::messages::append::{
 use tenure_protocol::{Lsn, Revision, Seal, Term};
 
 use super::recovery::Recovery;
+use super::validation::{MessageError, is_valid_seal, validate_request};
 use super::{JournalEntry, LogMetadata};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -37,15 +38,6 @@ pub enum Reply {
     },
 }
 
-/// More disks were lost than the fault model allows, or an outdated one was trusted. The acceptor
-/// keeps its records and stays out of the term.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
-#[error("term {} starts at LSN {}, but this log is committed through LSN {commit_lsn}", start.term, start.lsn)]
-pub struct CommitConflictError {
-    pub start: LogPosition,
-    pub commit_lsn: Lsn,
-}
-
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct AcceptorLog {
     incarnation: Revision,
@@ -67,10 +59,20 @@ impl AcceptorLog {
         }
     }
 
-    pub fn handle_message(
-        &mut self,
-        message: ProposerMessage,
-    ) -> Result<Output, CommitConflictError> {
+    pub fn handle_message(&mut self, message: ProposerMessage) -> Result<Output, MessageError> {
+        validate_request(&message)?;
+        // A restored catalog's seal may end before records that a left-out acceptor has.
+        let min_commit_lsn = match &message {
+            ProposerMessage::RequestVote(request) if request.consumed_seal.is_some() => Lsn::ZERO,
+            _ => self.get_commit_lsn(),
+        };
+        let min_promised_term = self.metadata.promised_term;
+        let output = self.dispatch_message(message);
+        self.assert_invariants(min_promised_term, min_commit_lsn);
+        output
+    }
+
+    fn dispatch_message(&mut self, message: ProposerMessage) -> Result<Output, MessageError> {
         let term = message.get_term();
         let promised_term = self.metadata.promised_term;
         if term < promised_term {
@@ -96,9 +98,12 @@ impl AcceptorLog {
         })
     }
 
-    /// Adopts what the catalog says. A late or repeated `catalog` is harmless.
+    /// Adopts what the catalog says. A late, repeated or malformed `catalog` is harmless.
     #[must_use]
     pub fn handle_catalog(&mut self, catalog: &CatalogLog) -> Option<JournalEntry> {
+        if (catalog.seal).is_some_and(|seal| !is_valid_seal(seal, catalog.newest_term)) {
+            return None;
+        }
         let is_after_restart = catalog.revision >= self.incarnation;
         let needs_term = self
             .recovery
@@ -195,6 +200,7 @@ impl AcceptorLog {
             incarnation: self.incarnation,
             is_recovering: self.is_recovering(),
             log: self.metadata.log.clone(),
+            stored_size: 0,
         };
         Output {
             entry,
@@ -233,17 +239,14 @@ impl AcceptorLog {
         })
     }
 
-    fn handle_announcement(
-        &mut self,
-        announcement: Announcement,
-    ) -> Result<Output, CommitConflictError> {
+    fn handle_announcement(&mut self, announcement: Announcement) -> Result<Output, MessageError> {
         let history = announcement.history;
         let start = history.get_newest();
         // A repeated announcement must not truncate what its own term has appended since.
         let is_repeated = start.term == self.metadata.get_announced_term();
         if self.metadata.log.has_commit_conflict(&history) {
             let commit_lsn = self.get_commit_lsn();
-            return Err(CommitConflictError { start, commit_lsn });
+            return Err(MessageError::CommitConflict { start, commit_lsn });
         }
         if announcement.incarnation == self.incarnation
             && let Some(recovery) = &mut self.recovery
@@ -324,8 +327,21 @@ impl AcceptorLog {
     fn update_metadata(&mut self, update: impl FnOnce(&mut LogMetadata)) -> Option<JournalEntry> {
         let previous = self.metadata.clone();
         update(&mut self.metadata);
+        self.assert_invariants(previous.promised_term, Lsn::ZERO);
         self.check_recovery();
         (self.metadata != previous).then(|| self.build_checkpoint())
+    }
+
+    /// Stops the node before it journals or reports a broken promise or the loss of a commit.
+    fn assert_invariants(&self, min_promised_term: Term, min_commit_lsn: Lsn) {
+        let metadata = &self.metadata;
+        assert!(
+            metadata.is_valid()
+                && metadata.promised_term >= min_promised_term
+                && metadata.log.commit_lsn >= min_commit_lsn,
+            "{metadata:?} cannot follow promised_term {min_promised_term} and commit_lsn \
+             {min_commit_lsn}"
+        );
     }
 
     fn check_recovery(&mut self) {

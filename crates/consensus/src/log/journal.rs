@@ -4,11 +4,12 @@
 //! truncation and its new history are therefore atomic, and any such entry is a checkpoint.
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::append::LogExtent;
 use tenure_protocol::{Lsn, Term};
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+use super::validation::{find_last_lsn, is_valid_extent};
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub enum JournalEntry {
     /// Replaces the metadata and discards every record outside `trim_lsn + 1..=flush_lsn`.
     Metadata(LogMetadata),
@@ -21,8 +22,23 @@ pub enum JournalEntry {
     },
 }
 
+impl JournalEntry {
+    /// Returns whether an acceptor can have written the entry. Only such entries may be replayed.
+    pub fn is_valid(&self) -> bool {
+        match self {
+            Self::Metadata(metadata) => metadata.is_valid(),
+            Self::Append {
+                after_lsn,
+                records,
+                commit_lsn,
+                ..
+            } => find_last_lsn(*after_lsn, records) >= Some(*commit_lsn),
+        }
+    }
+}
+
 /// The durable state of a log, apart from its records. The default is that of an unknown log.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct LogMetadata {
     pub promised_term: Term,
     pub log: LogExtent,
@@ -44,7 +60,7 @@ impl LogMetadata {
             } => {
                 if *term == self.get_announced_term() && *after_lsn == self.log.flush_lsn {
                     self.log.flush_lsn.0 += records.len() as u64;
-                    self.log.commit_lsn = *commit_lsn;
+                    self.log.commit_lsn = self.log.commit_lsn.max(*commit_lsn);
                 }
             }
         }
@@ -56,6 +72,10 @@ impl LogMetadata {
         let log = &mut self.log;
         log.flush_lsn = log.flush_lsn.min(lsn).max(log.trim_lsn);
         log.commit_lsn = log.commit_lsn.min(log.flush_lsn);
+    }
+
+    pub(super) fn is_valid(&self) -> bool {
+        is_valid_extent(&self.log, self.promised_term)
     }
 
     pub(super) fn get_announced_term(&self) -> Term {

@@ -16,8 +16,10 @@ mod acceptor;
 mod journal;
 mod proposer;
 mod recovery;
+mod validation;
 
-pub use acceptor::{AcceptorLog, CommitConflictError, Output, Reply};
+pub use acceptor::{AcceptorLog, Output, Reply};
 pub use journal::{JournalEntry, LogMetadata};
-pub use proposer::{ElectionMode, Proposer, ProposerEvent, ProposerLimits};
+pub use proposer::{Backlog, ElectionMode, Proposer, ProposerEvent, ProposerLimits};
 pub use tenure_protocol::messages::append::Round;
+pub use validation::MessageError;

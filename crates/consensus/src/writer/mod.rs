@@ -48,7 +48,7 @@ pub use stall::Reachability;
 use stall::Stall;
 pub use tombstones::Tombstones;
 
-use crate::log::{ElectionMode, Proposer, ProposerEvent};
+use crate::log::{Backlog, ElectionMode, Proposer, ProposerEvent};
 
 /// Ticks fall on multiples of this interval, so that a shard's writers share one wakeup.
 const TICK_INTERVAL_MS: u64 = 10;
@@ -158,6 +158,10 @@ impl Writer {
             .map_or(0, Proposer::get_uncommitted_bytes)
     }
 
+    pub fn get_inherited_backlog(&self) -> Option<Backlog> {
+        self.proposer.as_ref()?.get_inherited_backlog()
+    }
+
     pub fn is_following(&self) -> bool {
         self.phase == Phase::Following
     }
@@ -176,7 +180,8 @@ impl Writer {
 
     pub fn handle_acceptor_message(&mut self, acceptor: &NodeId, message: AcceptorMessage) {
         if let Some(proposer) = &mut self.proposer {
-            proposer.handle_message(acceptor, message);
+            // An invalid reply is reported as a refusal, which renews the term.
+            let _ = proposer.handle_message(acceptor, message);
         }
     }
 

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
-use tenure_consensus::log::{AcceptorLog, CommitConflictError, JournalEntry, LogMetadata, Reply};
+use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata, MessageError, Reply};
 use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage};
 use tenure_protocol::{Lsn, Revision};
 
@@ -83,7 +83,7 @@ impl AcceptorNode {
         &mut self,
         writer: usize,
         message: ProposerMessage,
-    ) -> Result<(), CommitConflictError> {
+    ) -> Result<(), MessageError> {
         let output = self.log.handle_message(message)?;
         self.write_entry(output.entry);
         let reply = output.reply.map(|reply| match reply {

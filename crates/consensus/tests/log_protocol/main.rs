@@ -10,6 +10,7 @@ mod network;
 mod election;
 mod fencing;
 mod flow_control;
+mod malformed_messages;
 mod membership;
 mod model;
 mod random;

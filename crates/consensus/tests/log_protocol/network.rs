@@ -130,7 +130,7 @@ impl Cluster {
             Delayed::Reply(writer, acceptor, message) => {
                 let id = build_acceptor_id(acceptor);
                 return self.update_writer(writer, |writer| {
-                    writer.proposer.handle_message(&id, message)
+                    writer.proposer.handle_message(&id, message).unwrap()
                 });
             }
             Delayed::Request(writer, acceptor, message) => {

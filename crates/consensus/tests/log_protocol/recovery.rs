@@ -247,8 +247,7 @@ fn replay_from_a_checkpoint_ignores_appends_without_their_predecessors() {
         commit_lsn: Lsn(0),
     });
     assert_eq!(metadata, LogMetadata::default());
-    let bytes = postcard::to_vec(&cluster.acceptors[A].log.build_checkpoint()).unwrap();
-    metadata.replay(&postcard::from_bytes(&bytes).unwrap());
+    metadata.replay(&cluster.acceptors[A].log.build_checkpoint());
     assert_eq!(&metadata, cluster.acceptors[A].log.get_metadata());
 }
 

@@ -97,9 +97,10 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
                 None => Err(CatalogError::UnknownNode(acceptor.clone()).into()),
                 Some(_) => {
                     let logs = catalog.iter_logs(&acceptor, after);
-                    Ok(ControllerResponse::Logs(
-                        logs.take(MAX_LOGS_PER_RESPONSE).collect(),
-                    ))
+                    Ok(ControllerResponse::Logs {
+                        revision: catalog.get_revision(),
+                        logs: logs.take(MAX_LOGS_PER_RESPONSE).collect(),
+                    })
                 }
             })
         }

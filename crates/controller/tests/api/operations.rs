@@ -54,7 +54,7 @@ async fn database_wakes_once_hands_off_stops_and_is_deleted() {
     };
     let response = cluster.call_leader(request).await;
     assert!(
-        matches!(response, ControllerResponse::Logs(logs) if logs[0].seal.unwrap().lsn == COMMIT_LSN)
+        matches!(response, ControllerResponse::Logs { logs, .. } if logs[0].seal.unwrap().lsn == COMMIT_LSN)
     );
 
     assert_eq!(cluster.get_route(database, None).await.term, Term(3));

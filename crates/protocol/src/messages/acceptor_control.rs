@@ -27,7 +27,7 @@ pub enum AcceptorRequest {
     /// Installs seals, which release the logs' records.
     Adopt(Vec<CatalogLog>),
     /// The database was deleted, or this acceptor left its membership at `term`. The acceptor drops
-    /// the records and keeps refusing lower terms.
+    /// the records and counts toward no term through `term`.
     Remove {
         database: DatabaseId,
         term: Term,

@@ -158,6 +158,8 @@ pub struct Vote {
     /// Set if `log` may lack records that the acceptor acknowledged before it restarted.
     pub is_recovering: bool,
     pub log: LogExtent,
+    /// The bytes that the records of `log` occupy. The acceptor's host fills it in.
+    pub stored_size: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -158,8 +158,11 @@ pub enum ControllerResponse {
         incarnation: Revision,
     },
     ClusterId(u64),
-    /// The next logs, or none at the end of the list.
-    Logs(Vec<CatalogLog>),
+    /// The next logs as of `revision`, or none at the end of the list.
+    Logs {
+        revision: Revision,
+        logs: Vec<CatalogLog>,
+    },
     Credentials(Credentials),
     Route(Route),
     /// The pins of each database whose generation is current, and `None` for the others.

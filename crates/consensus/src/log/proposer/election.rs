@@ -17,6 +17,15 @@ pub enum ElectionMode {
     Succeed { term: Term, lsn: Lsn },
 }
 
+/// The records in `after_lsn + 1..=end_lsn`, which acceptors keep until they are uploaded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Backlog {
+    pub after_lsn: Lsn,
+    pub end_lsn: Lsn,
+    /// In bytes.
+    pub size: u64,
+}
+
 /// What identifies the log of a writer that has been elected at least once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Lineage {
@@ -66,7 +75,7 @@ impl Proposer {
         if self.has_election_quorum(|_| false) {
             let votes = self.links.iter().filter_map(|link| self.get_vote(link));
             if let Some(donor) = votes.max_by_key(|vote| vote.log.get_position()) {
-                self.start_term(donor.log.clone());
+                self.start_term(donor.log.clone(), donor.stored_size);
             }
         } else if !self.has_election_quorum(|link| {
             matches!(
@@ -105,7 +114,7 @@ impl Proposer {
         has_complete_voter && sets.all(|new_members| has_majority(new_members, has_voted))
     }
 
-    fn start_term(&mut self, donor: LogExtent) {
+    fn start_term(&mut self, donor: LogExtent, stored_size: u64) {
         let (term, start_lsn) = (self.grant.term, donor.flush_lsn);
         let can_continue = match (&self.lineage, self.final_position) {
             (Some(lineage), _) => lineage.can_continue(&donor, &self.tail),
@@ -117,10 +126,21 @@ impl Proposer {
             self.events.push_back(ProposerEvent::Diverged);
             return;
         }
+        let (donor_term, commit_lsn) = (donor.history.get_newest().term, self.get_commit_lsn());
+        assert!(
+            donor_term < term && commit_lsn <= start_lsn,
+            "term {term} at LSN {start_lsn} cannot follow term {donor_term} and commit_lsn \
+             {commit_lsn}"
+        );
         let mut won_terms = match self.lineage.take() {
             Some(lineage) => lineage.won_terms,
             None => {
                 self.tail = Tail::new(start_lsn);
+                self.inherited_backlog = (stored_size > 0).then_some(Backlog {
+                    after_lsn: donor.trim_lsn,
+                    end_lsn: start_lsn,
+                    size: stored_size,
+                });
                 Vec::new()
             }
         };

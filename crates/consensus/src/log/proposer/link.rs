@@ -27,7 +27,7 @@ pub(super) enum LinkState {
     Streaming(Stream),
     /// The log goes past the final position. The acceptor is asked again if the others elect us.
     Declined,
-    /// The acceptor has promised a newer term, or rejects this term's start.
+    /// The acceptor has promised a newer term, rejects this term's start, or sent an invalid reply.
     Fenced,
 }
 

@@ -5,6 +5,7 @@
 
 mod catch_up;
 mod election;
+mod invariants;
 mod link;
 mod replication;
 mod tail;
@@ -15,8 +16,9 @@ use bytes::Bytes;
 use tenure_protocol::messages::append::{AcceptorMessage, LogPosition, Round};
 use tenure_protocol::{Lsn, Membership, NodeId, Term, TermGrant};
 
-pub use election::ElectionMode;
+use super::MessageError;
 use election::Lineage;
+pub use election::{Backlog, ElectionMode};
 use link::{Link, LinkState};
 use tail::Tail;
 
@@ -86,6 +88,7 @@ pub struct Proposer {
     final_position: Option<LogPosition>,
     /// Set by the first election won.
     lineage: Option<Lineage>,
+    inherited_backlog: Option<Backlog>,
     tail: Tail,
     /// The highest trim point that an acceptor has reported.
     trim_lsn: Lsn,
@@ -118,6 +121,7 @@ impl Proposer {
                 ElectionMode::Succeed { term, lsn } => Some(LogPosition { term, lsn }),
             },
             lineage: None,
+            inherited_backlog: None,
             tail: Tail::default(),
             trim_lsn: Lsn::ZERO,
             started_round: Round::default(),
@@ -158,17 +162,32 @@ impl Proposer {
         self.reset_link(acceptor, false);
     }
 
-    pub fn handle_message(&mut self, acceptor: &NodeId, message: AcceptorMessage) {
+    /// After an error, `acceptor` takes no part in the term, which is reported as refused.
+    pub fn handle_message(
+        &mut self,
+        acceptor: &NodeId,
+        message: AcceptorMessage,
+    ) -> Result<(), MessageError> {
         let Some(index) = self.links.iter().position(|link| link.id == *acceptor) else {
-            return;
+            return Ok(());
         };
-        let link = &mut self.links[index];
         if message.get_term() != self.grant.term
             || self.phase == Phase::Diverged
-            || !link.is_connected
+            || !self.links[index].is_connected
         {
-            return;
+            return Ok(());
         }
+        self.validate_reply(&message).inspect_err(|_| {
+            self.links[index].state = LinkState::Fenced;
+            self.report_refusal();
+        })?;
+        self.dispatch_message(index, message);
+        self.assert_invariants();
+        Ok(())
+    }
+
+    fn dispatch_message(&mut self, index: usize, message: AcceptorMessage) {
+        let link = &mut self.links[index];
         match message {
             AcceptorMessage::Vote(vote) => self.handle_vote(index, vote),
             AcceptorMessage::Acknowledge(acknowledgement) => {
@@ -245,6 +264,11 @@ impl Proposer {
     /// Returns zero until the start of a term is committed, and never decreases.
     pub fn get_commit_lsn(&self) -> Lsn {
         self.tail.get_commit_lsn()
+    }
+
+    /// Returns the untrimmed records that the first election found, if there were any.
+    pub fn get_inherited_backlog(&self) -> Option<Backlog> {
+        self.inherited_backlog
     }
 
     pub fn get_confirmed_round(&self) -> Round {

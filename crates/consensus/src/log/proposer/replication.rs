@@ -23,6 +23,7 @@ impl Proposer {
         for index in 0..self.links.len() {
             self.request_missing_records(index, &mut send);
         }
+        self.assert_invariants();
     }
 
     /// Returns whether [`Self::handle_tick`] has work. It is false for an idle, healthy log.
@@ -96,7 +97,9 @@ impl Proposer {
         let LinkState::Streaming(stream) = &mut link.state else {
             return;
         };
-        let (term, trim_lsn) = (self.grant.term, self.trim_lsn);
+        // A voter with a commit conflict has trimmed records that this log does not have.
+        let max_trim_lsn = self.tail.get_base_lsn().max(self.tail.get_commit_lsn());
+        let (term, trim_lsn) = (self.grant.term, self.trim_lsn.min(max_trim_lsn));
         if stream.sent_lsn < trim_lsn.min(self.tail.get_base_lsn())
             && stream.has_capacity(&self.limits)
         {

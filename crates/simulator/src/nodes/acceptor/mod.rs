@@ -243,7 +243,7 @@ async fn list_logs() -> Vec<CatalogLog> {
         after: None,
     };
     match call_controller(request).await {
-        Ok(ControllerResponse::Logs(catalog)) => catalog,
+        Ok(ControllerResponse::Logs { logs, .. }) => logs,
         response => panic!("the controller answered ListLogs with {response:?}"),
     }
 }
