@@ -41,6 +41,8 @@ enum Command {
     Db(admin::Invocation<admin::DatabaseCommand>),
     /// List, drain and remove nodes
     Node(admin::Invocation<admin::NodeCommand>),
+    /// Show and change the settings of the whole cluster
+    Cluster(admin::Invocation<admin::ClusterCommand>),
     /// Back up and restore the catalog
     Catalog(admin::Invocation<admin::CatalogCommand>),
     /// Print the state of all nodes and databases as JSON, without secrets or SQL, for a bug report
@@ -90,6 +92,7 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Demo(options) => block_on(demo::run_demo(options)),
         Command::Db(invocation) => block_on(admin::run_database_command(invocation)),
         Command::Node(invocation) => block_on(admin::run_node_command(invocation)),
+        Command::Cluster(invocation) => block_on(admin::run_cluster_command(invocation)),
         Command::Catalog(invocation) => block_on(admin::run_catalog_command(invocation)),
         Command::Diagnostics(options) => block_on(admin::print_diagnostics(options)),
         Command::Gateway(role) => role.run_role(tenure_gateway::run),

@@ -7,7 +7,7 @@ use std::time::Duration;
 use serde::{Serialize, Serializer};
 
 const SIZES: [&str; 3] = ["small", "medium", "large"];
-const POLICIES: [&str; 2] = ["pin", "migrate"];
+pub const POLICIES: [&str; 2] = ["pin", "migrate"];
 
 #[derive(Debug, clap::Subcommand)]
 pub enum DatabaseCommand {
@@ -165,8 +165,8 @@ pub struct Settings {
     #[serde(skip_serializing_if = "Option::is_none")]
     idle_timeout: Option<Duration>,
     /// Whether temp objects, prepared statements and PRAGMAs postpone a handoff or move with it
-    /// (initially pin)
-    #[arg(long, value_name = "POLICY", value_parser = POLICIES)]
+    /// (initially default, which follows `tenure cluster show`)
+    #[arg(long, value_name = "POLICY", value_parser = ["pin", "migrate", "default"])]
     #[serde(skip_serializing_if = "Option::is_none")]
     session_state: Option<String>,
     /// Whether the controller resizes the database by its load (initially true)
@@ -225,6 +225,9 @@ pub struct HandoffOptions {
     /// Override the database's policy for this handoff: with `migrate`, session state moves too
     #[arg(long, value_name = "POLICY", value_parser = POLICIES)]
     pub session_state: Option<String>,
+    /// Move temp objects, prepared statements and PRAGMAs too. Short for --session-state migrate
+    #[arg(long, conflicts_with = "session_state")]
+    pub migrate_sessions: bool,
     /// Return once the handoff is requested
     #[arg(long)]
     pub no_wait: bool,

@@ -34,7 +34,9 @@ pub async fn run_handoff(
     mut request: Value,
     options: HandoffOptions,
 ) -> anyhow::Result<()> {
-    if let Some(policy) = options.session_state {
+    if options.migrate_sessions {
+        request["session_state"] = "migrate".into();
+    } else if let Some(policy) = options.session_state {
         request["session_state"] = policy.into();
     }
     let mut handoff = cluster
@@ -148,7 +150,7 @@ fn describe_phase(phase: &Value) -> anyhow::Result<String> {
     let description = match name {
         "prepare" => "the new writer copied the cache and followed the log",
         "wait" => "no session postpones the handoff, and the new term is issued",
-        "drain" => "requests were held while open transactions finished",
+        "drain" => "requests were held while the log committed",
         "elect" => "the new writer won its term and took the held requests",
         _ => "",
     };
@@ -179,6 +181,12 @@ pub fn summarize_handoff(handoff: &Value) -> String {
 /// Returns the sessions that postpone `handoff` and the remedies, unless there are none.
 pub fn explain_blockers(name: &str, handoff: &Value) -> Option<String> {
     let blockers = get_list(handoff, "blocked_by");
+    if blockers.is_empty() {
+        return Some(format!(
+            "The handoff is postponed: {}.",
+            handoff["hint"].as_str()?
+        ));
+    }
     let session = format_value(blockers.first()?.get("session_id"));
     let (listed, unlisted) = blockers.split_at(blockers.len().min(MAX_LISTED_BLOCKER_COUNT));
     let mut text = format!(
@@ -196,9 +204,19 @@ pub fn explain_blockers(name: &str, handoff: &Value) -> Option<String> {
         .iter()
         .any(|blocker| blocker["reason"] != "open_transaction")
     {
+        let retry = match handoff["requested_by"] == "drain" {
+            true => format!(
+                "tenure node drain {}",
+                format_value(handoff.get("from_node"))
+            ),
+            false => "cancel it, and repeat the move or resize with".into(),
+        };
+        text += &format!("  move their state this time  {retry} --migrate-sessions\n");
         text += &format!(
-            "  move their state with them  tenure db update {name} --session-state migrate\n"
+            "  always for this database    tenure db update {name} --session-state migrate\n"
         );
+        text +=
+            "  for all databases           tenure cluster update --default-session-state migrate\n";
     }
     text += &format!("  end a session               tenure db end-session {name} {session}\n");
     text += &format!("  give up                     tenure db cancel-handoff {name}");

@@ -1,10 +1,11 @@
-//! `tenure db`, `node`, `catalog` and `diagnostics`: the admin API on the command line.
+//! `tenure db`, `node`, `cluster`, `catalog` and `diagnostics`: the admin API on the command line.
 //!
 //! Responses stay JSON values from end to end, so `--json` prints exactly what the API returned.
 //! Results go to stdout; progress and hints go to stderr.
 
 mod catalog;
 mod client;
+mod cluster;
 mod database;
 mod database_command;
 mod diagnostics;
@@ -21,6 +22,7 @@ use serde_json::Value;
 
 pub use self::catalog::{CatalogCommand, run_catalog_command};
 pub use self::client::AdminClient;
+pub use self::cluster::{ClusterCommand, run_cluster_command};
 pub use self::database::run_database_command;
 pub use self::database_command::DatabaseCommand;
 pub use self::diagnostics::print_diagnostics;

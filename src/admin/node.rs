@@ -37,6 +37,9 @@ Examples:
         /// Show what is left on the node, and return once it is empty
         #[arg(long, conflicts_with = "cancel")]
         wait: bool,
+        /// Move temp objects, prepared statements and PRAGMAs with their sessions, whatever each database's policy
+        #[arg(long, conflicts_with = "cancel")]
+        migrate_sessions: bool,
     },
     /// Forget a node that is down for good and has no database left
     Remove {
@@ -101,8 +104,10 @@ pub async fn run_node_command(invocation: Invocation<NodeCommand>) -> anyhow::Re
             id,
             cancel: false,
             wait,
+            migrate_sessions,
         } => {
-            let response = client.post(&["nodes", &id, "drain"], &json!({})).await?;
+            let body = json!({ "session_state": migrate_sessions.then_some("migrate") });
+            let response = client.post(&["nodes", &id, "drain"], &body).await?;
             if wait {
                 let node = wait_until_empty(&client, output, &id).await?;
                 return output.print_result(&node, &format!("{id} is empty."));
@@ -139,7 +144,7 @@ async fn wait_until_empty(client: &AdminClient, output: Output, id: &str) -> any
             ),
             "compute" => (
                 "database_count",
-                "Writers left, which a pinned session can postpone",
+                "Writers left, which a pinned session can postpone without --migrate-sessions",
             ),
             _ => ("database_count", "Databases left, which need a spare node"),
         };

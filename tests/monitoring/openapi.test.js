@@ -90,6 +90,7 @@ test("every operation's reply matches its schema", async () => {
   await pollOperation("getHandoff", postponed, ({ blocked_by }) => blocked_by.length > 0);
   await callOperation("cancelHandoff", postponed);
   await callOperation("updateDatabase", { body: { max_sessions: 5 } });
+  await callOperation("updateCluster", { body: await callOperation("getCluster") });
   const { sessions } = await callOperation("listSessions");
   await callOperation("terminateSession", sessions[0]);
   await pollOperation("getDatabase", {}, ({ session_count }) => session_count === 0);

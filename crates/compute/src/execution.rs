@@ -7,6 +7,7 @@ use std::task::{Context, Waker};
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::Execution;
 use tenure_engine::{Database, OutputSink};
+use tenure_node::wait_at_failpoint;
 use tenure_protocol::statement::{Output, Request};
 use tenure_protocol::{Lsn, SessionId};
 use tokio::sync::Semaphore;
@@ -87,9 +88,13 @@ pub fn start_execution(
         if sink.credit.is_some() {
             sink.credits.0.borrow_mut().remove(&session);
         }
+        wait_at_failpoint("before-reply").await;
         let execution = sink.describe_execution(completion.gate_lsn);
-        sink.writer
-            .update(|machine, now| machine.handle_completion(execution, completion.reply, now));
+        let (reply, resume_step) = (completion.reply, completion.resume_step);
+        let export_transaction = || engine.export_late_transaction(session);
+        sink.writer.update(|machine, now| {
+            machine.handle_completion(execution, reply, resume_step, export_transaction, now)
+        });
     });
     if running
         .as_mut()

@@ -5,11 +5,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_consensus::writer::{Action, Timestamp};
-use tenure_engine::Database;
+use tenure_engine::{BlockReason, Database};
 use tenure_node::wait_at_failpoint;
-use tenure_protocol::messages::compute_control::WriterSpec;
+use tenure_protocol::messages::compute_control::{Blocker, WriterSpec};
 use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
+use tenure_protocol::messages::session::PinReason;
 use tenure_protocol::{Lsn, Membership, NodeId};
 use tenure_rpc::Backoff;
 use tokio::task::spawn_local;
@@ -115,6 +116,23 @@ impl HostedWriter {
                 engine.append_empty_record();
             }),
             Action::CloseEngine => self.handle.close_engine(),
+            Action::ListBlockers => self.with_engine(|engine| {
+                let blockers = convert_blockers(engine.list_blockers());
+                self.handle
+                    .update(|machine, now| machine.handle_blockers(blockers, now));
+            }),
+            Action::FreezeEngine => self.with_engine(|engine| {
+                let result = engine.try_freeze().map_err(convert_blockers);
+                self.handle
+                    .update(|machine, now| machine.handle_freeze_result(result, now));
+            }),
+            Action::ThawEngine => self.with_engine(|engine| engine.thaw()),
+            Action::InstallTransaction(session, image) => self.with_engine(|engine| {
+                // The engine then refuses the session's request, whose transaction it lacks.
+                if let Err(error) = engine.install_late_transaction(&image) {
+                    tracing::warn!(%session, %error, "cannot install a transaction");
+                }
+            }),
             Action::FeedCandidate(candidate) => self.with_engine(|engine| {
                 let feed = HostedFeed::start(&self.storage, engine, candidate);
                 self.feed.replace(Some(feed));
@@ -225,4 +243,17 @@ impl HostedWriter {
                 .fail(format!("cannot open the database at LSN {lsn}: {error}")),
         }
     }
+}
+
+fn convert_blockers(blockers: Vec<tenure_engine::Blocker>) -> Vec<Blocker> {
+    let convert = |blocker: tenure_engine::Blocker| Blocker {
+        session: blocker.session,
+        reason: match blocker.reason {
+            BlockReason::TempWrites => PinReason::TempObject,
+            BlockReason::LongStatement | BlockReason::LargeTransaction => {
+                PinReason::OpenTransaction
+            }
+        },
+    };
+    blockers.into_iter().map(convert).collect()
 }

@@ -235,6 +235,8 @@ paths:
     post:
       operationId: beginDrain
       summary: Move everything off a node
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { session_state: *session_state } } } }
       responses:
         "202": &node
           description: The node
@@ -254,6 +256,22 @@ paths:
           description: The node proceeds
           content: { application/json: { schema: { type: object, properties: { id: *string } } } }
         default: *error
+  /v1/cluster:
+    get:
+      operationId: getCluster
+      summary: Show the settings of the cluster
+      responses: &cluster_responses
+        "200":
+          description: The settings
+          content: &cluster
+            application/json:
+              schema: { type: object, properties: { default_session_state: *session_state } }
+        default: *error
+    patch:
+      operationId: updateCluster
+      summary: Set the policy of every database that has none of its own
+      requestBody: { required: true, content: *cluster }
+      responses: *cluster_responses
   /v1/store-usage:
     get:
       operationId: getStoreUsage
@@ -331,7 +349,7 @@ components:
       type: object
       properties:
         idle_timeout_ms: { type: integer, minimum: 1, default: 300000 }
-        session_state: *session_state
+        session_state: { type: string, enum: [pin, migrate, default] }
         autoscale: { type: boolean, default: true }
         max_sessions: { type: integer, minimum: 1, maximum: 1000000, default: 1000 }
         concurrency_control: { type: string, enum: [lock, hybrid, optimistic], default: hybrid }

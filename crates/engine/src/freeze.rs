@@ -27,7 +27,9 @@ impl Database {
             session,
             reason: BlockReason::LargeTransaction,
         };
-        (self.shared.sessions.borrow().keys().map(create_blocker)).collect()
+        let sessions = self.shared.sessions.borrow();
+        let busy_sessions = sessions.iter().filter(|(_, slot)| !matches!(slot, crate::session::SessionSlot::Idle(it) if it.transaction.is_none()));
+        busy_sessions.map(|(id, _)| create_blocker(id)).collect()
     }
 
     /// Returns the sessions whose long reads finish on this writer.

@@ -29,6 +29,13 @@ pub fn plan_compaction(stack: &[Layer], min_start_lsn: Lsn) -> Option<&[Layer]> 
     })
 }
 
+/// The oldest state that must stay readable is the one at `time_us`, or at `pinned_lsn` if that is older.
+#[derive(Clone, Copy, Debug)]
+pub struct Cutoff {
+    pub time_us: u64,
+    pub pinned_lsn: Option<Lsn>,
+}
+
 #[derive(Debug)]
 pub struct Collection {
     pub oldest_lsn: Lsn,
@@ -36,19 +43,24 @@ pub struct Collection {
     pub garbage: Vec<Layer>,
 }
 
-/// Splits `layers` so that the state at time `cutoff_us` and every later state stay readable.
+/// Splits `layers` so that the state at `cutoff` and every later state stay readable.
 /// Without a cutoff no state expires. Returns `None` if `layers` have no stack at that state.
 pub fn plan_collection(
     layers: &LayerSet,
     oldest_lsn: Lsn,
-    cutoff_us: Option<u64>,
+    cutoff: Option<Cutoff>,
 ) -> Option<Collection> {
     // Stopping at the first recent layer keeps a writer with a slow clock from expiring history.
     let unexpired = layers
         .as_slice()
         .iter()
         .filter(|layer| layer.end_lsn > oldest_lsn);
-    let expired = unexpired.take_while(|layer| Some(layer.end_commit.timestamp_us) <= cutoff_us);
+    let expired = unexpired.take_while(|layer| {
+        cutoff.is_some_and(|cutoff| {
+            layer.end_commit.timestamp_us <= cutoff.time_us
+                && cutoff.pinned_lsn.is_none_or(|lsn| layer.end_lsn <= lsn)
+        })
+    });
     let oldest_lsn = expired.last().map_or(oldest_lsn, |layer| layer.end_lsn);
     // Ranges are nested, so a later layer that starts before `oldest_lsn` starts on this stack.
     let stack = find_stack(&[layers], oldest_lsn)?;

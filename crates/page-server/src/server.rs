@@ -15,6 +15,7 @@ use tokio::time::timeout;
 use crate::context::{Context, Permits};
 use crate::creation::{self, Imports};
 use crate::feed::Feed;
+use crate::policy::Cutoff;
 use crate::read_ahead::ReadAhead;
 use crate::reads::ReadTarget;
 use crate::registry::{DatabaseGuard, Registry, open_database, run_ticks};
@@ -163,13 +164,19 @@ impl PageServer {
                 source,
                 generation,
                 retention_ms,
+                pinned_lsn,
                 is_stopped,
             } => {
                 let database = self.open_for_upload(&source)?;
-                let cutoff_us =
-                    get_unix_time_us().saturating_sub(retention_ms.saturating_mul(1000));
-                let collection =
-                    database.collect_garbage(generation, cutoff_us, COLLECTION_TIMEOUT);
+                let time_us = get_unix_time_us().saturating_sub(retention_ms.saturating_mul(1000));
+                let collection = database.collect_garbage(
+                    generation,
+                    Cutoff {
+                        time_us,
+                        pinned_lsn,
+                    },
+                    COLLECTION_TIMEOUT,
+                );
                 let report = collection.await;
                 if is_stopped {
                     database.detach(generation);

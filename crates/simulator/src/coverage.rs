@@ -34,6 +34,10 @@ define_events! {
     ConnectionRefused,
     RequestCancelled,
     RequestNotExecuted,
+    /// A freeze stopped a request after some of its steps.
+    RequestSuspended,
+    /// A client got `25P03`.
+    TransactionTimedOut,
     GatewayRevoked,
     LeasesVerified,
 
@@ -60,6 +64,13 @@ define_events! {
     FinalStateSent,
     FinalStateReceived,
     TempObjectsMigrated,
+    TransactionMoved,
+    WriteLockMoved,
+    /// A long read ended on a writer that had handed off.
+    LateReadFinished,
+    LateTransactionMoved,
+    /// A freeze was refused because a transaction could not move.
+    FreezeBlocked,
     ThawRecordAppended,
     /// An acceptor declined a candidate because it had the thaw record.
     VoteDeclined,

@@ -112,9 +112,11 @@ pub fn inject_after_event(event: Event) {
     use Event::*;
     let cluster = get_cluster();
     let percent = match event {
-        FinalStateSent | FinalStateReceived | ThawRecordAppended | CandidateContested => 200,
+        FinalStateSent | FinalStateReceived | ThawRecordAppended | CandidateContested
+        | LateTransactionMoved => 200,
         HandoffTermIssued
         | Frozen
+        | WriteLockMoved
         | WriterElected
         | ReelectedInPlace
         | WriterStopped

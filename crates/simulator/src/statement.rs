@@ -1,6 +1,8 @@
 //! The statements that clients send to the stand-in engine, and their results. Both are JSON, so
 //! that a trace shows them.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -13,6 +15,8 @@ pub enum Statement {
     Append(Key, Value),
     /// Returns the list's length and at most this many of its last values.
     Read(Key, usize),
+    /// Like `Read`, and runs for this long.
+    SlowRead(Key, usize, Duration),
     /// Appends to the session's temp list, and returns all of it.
     AppendTemp(Value),
     /// Returns the session's temp list.
@@ -37,6 +41,16 @@ impl From<Statement> for Step {
 
 pub fn is_append(step: &Step) -> bool {
     matches!(step, Step::Execute(it) if matches!(decode_value(&it.sql), Statement::Append(..)))
+}
+
+pub fn get_run_time(step: &Step) -> Option<Duration> {
+    let Step::Execute(execution) = step else {
+        return None;
+    };
+    match decode_value(&execution.sql) {
+        Statement::SlowRead(.., run_time) => Some(run_time),
+        _ => None,
+    }
 }
 
 /// The one error that needs no fault.

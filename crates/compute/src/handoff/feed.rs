@@ -9,7 +9,8 @@ use futures::future::{Fuse, FusedFuture, FutureExt};
 use tenure_consensus::feed::{Feed, FeedAction};
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::Database;
-use tenure_protocol::messages::handoff::FinalState;
+use tenure_node::wait_at_failpoint;
+use tenure_protocol::messages::handoff::{CandidateMessage, FinalState};
 use tenure_protocol::{WriterId, WriterLocation};
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
@@ -69,9 +70,20 @@ impl HostedFeed {
             match action {
                 FeedAction::Send(message) => channel.send(message),
                 FeedAction::Report(report) => (self.storage.writer)
-                    .update(|machine, _| report.deliver_to(machine, self.candidate)),
+                    .update(|machine, now| report.deliver_to(machine, self.candidate, now)),
             }
         }
+    }
+
+    /// `message` is `None` once the connection has closed.
+    async fn deliver_message(&self, message: Option<CandidateMessage>) {
+        if let Some(CandidateMessage::Serving(_)) = message {
+            wait_at_failpoint("before-retirement").await;
+        }
+        self.update_feed(|feed, now| match message {
+            Some(message) => feed.handle_message(message, now),
+            None => feed.handle_connection_closed(),
+        });
     }
 
     async fn connect_and_run(self: Rc<Self>, engine: Database, candidate: WriterLocation) {
@@ -89,7 +101,9 @@ impl HostedFeed {
             Err(error) => {
                 let reason = format!("cannot connect to the candidate: {error}");
                 let writer = &self.storage.writer;
-                writer.update(|machine, _| machine.handle_candidate_failed(candidate.id, reason));
+                writer.update(|machine, now| {
+                    machine.handle_candidate_failed(candidate.id, reason, now)
+                });
             }
         }
     }
@@ -115,10 +129,7 @@ impl HostedFeed {
             let deadline = feed.borrow().get_deadline();
             tokio::select! {
                 biased;
-                message = inbox.recv() => self.update_feed(|feed, now| match message {
-                    Some(message) => feed.handle_message(message, now),
-                    None => feed.handle_connection_closed(),
-                }),
+                message = inbox.recv() => self.deliver_message(message).await,
                 slot = &mut next_slot => {
                     self.update_feed(Feed::send_part);
                     if slots.len() < feed.borrow().count_window_slots() {

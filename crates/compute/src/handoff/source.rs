@@ -5,7 +5,7 @@ use std::rc::Rc;
 use rustc_hash::FxHashMap;
 use tenure_consensus::feed::FeedSource;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::Database;
+use tenure_engine::{Database, TransactionExporter};
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{Lsn, SessionId, SqlError};
@@ -14,12 +14,14 @@ use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
 
 const MAX_HOT_STATEMENT_COUNT: usize = 256;
+const MAX_PART_SIZE: usize = 256 << 10;
 
 pub struct EngineSource {
     storage: Rc<WriterStorage>,
     /// Outlives the writer, for the deferred pages.
     engine: Database,
     pages: PageCopy,
+    transactions: TransactionExporter,
     are_statements_sent: bool,
     /// The temp objects to send ahead.
     pending_temp_objects: Vec<(SessionId, StateId)>,
@@ -30,6 +32,7 @@ impl EngineSource {
     pub fn new(storage: &Rc<WriterStorage>, engine: Database) -> Self {
         Self {
             storage: Rc::clone(storage),
+            transactions: engine.create_exporter(),
             engine,
             pages: PageCopy::default(),
             are_statements_sent: false,
@@ -83,6 +86,11 @@ impl FeedSource for EngineSource {
         (self.pages.take_early_part(&self.engine, now))
             .or_else(|| self.take_statements())
             .or_else(|| self.take_temp_objects())
+            .or_else(|| {
+                self.transactions
+                    .export_ahead(MAX_PART_SIZE)
+                    .map(StatePart::StagedTransactions)
+            })
     }
 
     fn take_final_parts(&mut self, state: &FinalState) -> Result<Vec<StatePart>, SqlError> {
@@ -94,6 +102,7 @@ impl FeedSource for EngineSource {
                 parts.push(self.export_temp_objects(lease.session, id)?);
             }
         }
+        parts.push(StatePart::Transactions(self.transactions.export_final()));
         Ok(parts)
     }
 

@@ -84,6 +84,8 @@ impl FeedTarget for EngineTarget {
             StatePart::TempObjects { session, id, image } => {
                 engine.import_temp_objects(session, id, TempImage { contents: image })?
             }
+            StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
+            StatePart::Transactions(part) => engine.install_transactions(&part)?,
             StatePart::DeferredPages { lsn, pages } => {
                 engine.install_unchanged_pages(&pages, lsn);
                 metrics::counter!("tenure_compute_handoff_deferred_pages_total")

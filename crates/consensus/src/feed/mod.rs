@@ -87,11 +87,13 @@ pub enum FeedReport {
 }
 
 impl FeedReport {
-    pub fn deliver_to(self, writer: &mut Writer, candidate: WriterId) {
+    pub fn deliver_to(self, writer: &mut Writer, candidate: WriterId, now: Timestamp) {
         match self {
             Self::Progress { is_ready } => writer.handle_candidate_progress(candidate, is_ready),
             Self::Serving(route) => writer.handle_candidate_serving(route),
-            Self::Failed(error) => writer.handle_candidate_failed(candidate, error.to_string()),
+            Self::Failed(error) => {
+                writer.handle_candidate_failed(candidate, error.to_string(), now)
+            }
         }
     }
 }

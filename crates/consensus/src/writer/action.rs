@@ -1,5 +1,6 @@
 //! What a [`Writer`](super::Writer) asks its host to do.
 
+use bytes::Bytes;
 use tenure_protocol::messages::append::ProposerMessage;
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::FinalState;
@@ -41,9 +42,18 @@ pub enum Action {
     /// Interrupt all requests. The engine must commit nothing from now on.
     CloseEngine,
 
+    /// Report the sessions whose work cannot move, through `handle_blockers`.
+    ListBlockers,
+    /// Suspend all requests but long reads unless a session blocks, and report the outcome through
+    /// `handle_freeze_result`. A frozen engine commits nothing.
+    FreezeEngine,
+    ThawEngine,
+    /// Give the session this transaction, which an earlier writer exported after a long read.
+    InstallTransaction(SessionId, Bytes),
+
     /// Warm up the candidate and stream the log to it. Report whether it is near the tail.
     FeedCandidate(WriterLocation),
-    /// Send the candidate the rest of the log and the temp objects, and then this.
+    /// Send the candidate the rest of the log, the temp objects and the transactions, and then this.
     SendFinalState(Box<FinalState>),
     StopFeedingCandidate,
     /// Tell the predecessor that this candidate serves.

@@ -10,6 +10,12 @@ use super::{Action, Phase, Timestamp, Writer};
 impl Writer {
     pub fn handle_command(&mut self, command: WriterCommand, now: Timestamp) -> ComputeResponse {
         match command {
+            WriterCommand::Remove
+                if matches!(self.phase, Phase::Moved(_))
+                    && (self.has_late_reads() || now < self.transit_deadline) =>
+            {
+                return ComputeResponse::Busy;
+            }
             WriterCommand::Remove => self.exit(),
             _ if matches!(self.phase, Phase::Moved(_) | Phase::Exited) => {
                 return ComputeResponse::Unknown;
@@ -29,7 +35,9 @@ impl Writer {
             } => {
                 return self.begin_handoff(id, candidate, policy, now);
             }
-            WriterCommand::CancelHandoff { candidate } => return self.cancel_handoff(candidate),
+            WriterCommand::CancelHandoff { candidate } => {
+                return self.cancel_handoff(candidate, now);
+            }
             WriterCommand::AbortCandidate if self.won_term.is_some() => {
                 return ComputeResponse::TooLate;
             }
@@ -84,6 +92,15 @@ impl Writer {
                 self.handle_handoff_term(*held_term, *candidate, grant, now);
             }
             (WriterRequest::ListSessions, response) => {
+                let complete_list = match &response {
+                    Ok(ControllerResponse::Sessions {
+                        sessions,
+                        unreachable_gateways,
+                        ..
+                    }) if unreachable_gateways.is_empty() => Some(&sessions[..]),
+                    _ => None,
+                };
+                self.sessions.record_census(complete_list, now);
                 let mut unverified = self.sessions.finish_verification(now);
                 if let Ok(ControllerResponse::Sessions {
                     sessions,

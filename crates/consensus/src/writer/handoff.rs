@@ -7,31 +7,24 @@
 //!
 //! Waiting costs sessions nothing, and lasts until the candidate is near the tail, no session
 //! blocks, and the controller has issued the candidate's term. The controller takes no part after
-//! that. A drain that misses its deadline is simply undone. Sending the final LSN cannot be undone:
-//! from then on the candidate may win at any time, unless a majority holds a record past that LSN.
+//! that. The other stages are the [freeze](super::freeze).
 
 use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::{Blocker, ComputeResponse, HandoffProgress};
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::messages::handoff::FinalState;
-use tenure_protocol::messages::session::Notice;
+use tenure_protocol::messages::session::{Notice, PinReason};
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{
-    HandoffId, Lsn, Route, SessionId, SessionStatePolicy, Term, TermGrant, WriterId, WriterLocation,
+    HandoffId, Lsn, SessionId, SessionStatePolicy, Term, TermGrant, WriterId, WriterLocation,
 };
 
+use super::blockers::Blockers;
 use super::sessions::{Session, Sessions};
 use super::timeline::Timeline;
 use super::{Action, Phase, Renewal, Timestamp, Writer};
 
-const INITIAL_DRAIN_TIMEOUT: Duration = Duration::from_millis(10);
-/// A shorter transaction costs at most some retries. No drain outwaits a longer one, so only that is
-/// reported as a postponement.
-const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
-/// The extra time for the log to commit once every transaction has ended.
-const COMMIT_TIMEOUT: Duration = Duration::from_millis(500);
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(1);
+const INITIAL_DRAIN_TIMEOUT: Duration = Duration::from_millis(500);
 const TERM_RETRY_DELAY: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Debug)]
@@ -40,45 +33,35 @@ pub(super) struct Handoff {
     pub candidate: WriterLocation,
     policy: Option<SessionStatePolicy>,
     is_candidate_ready: bool,
-    term: CandidateTerm,
-    /// How long a drain waits for open transactions. An older transaction delays the freeze.
-    drain_timeout: Duration,
-    /// The session that blocked at the last check. Checking it first avoids a scan for each event.
-    last_blocker: Option<SessionId>,
-    stage: Stage,
+    pub term: CandidateTerm,
+    /// How long a freeze waits for the log to commit.
+    pub drain_timeout: Duration,
+    /// The session that pinned at the last check. Checking it first avoids a scan for each event.
+    last_pinned_session: Option<SessionId>,
+    pub blockers: Blockers,
+    pub stage: Stage,
     pub timeline: Timeline,
 }
 
 #[derive(Clone, Debug)]
-enum CandidateTerm {
+pub(super) enum CandidateTerm {
     None,
     Requested,
     Issued(TermGrant),
 }
 
 #[derive(Clone, Debug)]
-enum Stage {
-    Waiting {
-        retry_at: Option<Timestamp>,
-    },
-    Draining {
-        frozen_at: Timestamp,
-        deadline: Timestamp,
-    },
-    AwaitingElection {
-        final_lsn: Lsn,
-        deadline: Timestamp,
-    },
-    Thawing {
-        final_lsn: Lsn,
-        reason: String,
-    },
+pub(super) enum Stage {
+    Waiting { retry_at: Option<Timestamp> },
+    Draining { deadline: Timestamp },
+    AwaitingElection { final_lsn: Lsn, deadline: Timestamp },
+    Thawing { final_lsn: Lsn, reason: String },
 }
 
 impl Handoff {
     pub fn get_deadline(&self) -> Option<Timestamp> {
         match self.stage {
-            Stage::Waiting { retry_at } => retry_at,
+            Stage::Waiting { retry_at } => retry_at.or(self.blockers.get_deadline()),
             Stage::Draining { deadline, .. } | Stage::AwaitingElection { deadline, .. } => {
                 Some(deadline)
             }
@@ -90,59 +73,23 @@ impl Handoff {
         matches!(self.stage, Stage::AwaitingElection { .. })
     }
 
-    fn find_session(
-        &mut self,
-        sessions: &Sessions,
-        is_match: impl Fn(&Session) -> bool,
-    ) -> Option<SessionId> {
-        if !self
-            .last_blocker
-            .and_then(|id| sessions.table.get(&id))
-            .is_some_and(&is_match)
-        {
-            self.last_blocker = sessions
-                .table
-                .iter()
-                .find(|(_, session)| is_match(session))
-                .map(|(id, _)| *id);
-        }
-        self.last_blocker
+    /// Returns whether the engine may commit. In a freeze, only the thaw record is appended.
+    pub fn allows_append(&self) -> bool {
+        matches!(self.stage, Stage::Waiting { .. } | Stage::Thawing { .. })
     }
 
-    fn increase_drain_timeout(&mut self) {
-        self.drain_timeout = (self.drain_timeout * 2).min(MAX_DRAIN_TIMEOUT);
-    }
-
-    fn is_blocked(
-        &mut self,
-        sessions: &Sessions,
-        policy: SessionStatePolicy,
-        now: Timestamp,
-    ) -> bool {
-        let is_pinned = |session: &Session| {
-            session
-                .iter_blocking_reasons(policy, Timestamp::ZERO)
-                .next()
-                .is_some()
-        };
-        let oldest_start = now.saturating_sub(self.drain_timeout);
-        let previous_blocker = self.last_blocker;
-        let blocker = self.find_session(sessions, |session| {
-            session
-                .iter_blocking_reasons(policy, oldest_start)
-                .next()
-                .is_some()
-        });
-        // One long transaction ended and another took over. They may always overlap, and then only
-        // a longer drain gets through. A single one, however old, lengthens nothing.
-        if previous_blocker.is_some()
-            && blocker.is_some()
-            && blocker != previous_blocker
-            && !sessions.table.values().any(is_pinned)
-        {
-            self.increase_drain_timeout();
+    fn is_pinned(&mut self, sessions: &Sessions, policy: SessionStatePolicy) -> bool {
+        let has_pin = |session: &Session| session.iter_pin_reasons(policy).next().is_some();
+        let last_pinned = self
+            .last_pinned_session
+            .and_then(|id| sessions.table.get(&id));
+        if policy == SessionStatePolicy::Migrate {
+            self.last_pinned_session = None;
+        } else if !last_pinned.is_some_and(has_pin) {
+            let pinned = sessions.table.iter().find(|(_, session)| has_pin(session));
+            self.last_pinned_session = pinned.map(|(id, _)| *id);
         }
-        blocker.is_some()
+        self.last_pinned_session.is_some()
     }
 }
 
@@ -154,26 +101,16 @@ impl Writer {
         }
     }
 
-    /// `candidate` has given up, or the connection to it has closed.
-    pub fn handle_candidate_failed(&mut self, candidate: WriterId, reason: String) {
-        let Some(handoff) = self.get_handoff_to(candidate) else {
-            return;
-        };
-        match handoff.stage {
-            Stage::Waiting { .. } | Stage::Draining { .. } => self.fail_handoff(reason),
-            Stage::AwaitingElection { final_lsn, .. } => {
-                handoff.stage = Stage::Thawing { final_lsn, reason };
-                self.actions.push_back(Action::AppendThawRecord);
-            }
-            Stage::Thawing { .. } => {}
+    /// Answers [`Action::ListBlockers`].
+    pub fn handle_blockers(&mut self, mut blockers: Vec<Blocker>, now: Timestamp) {
+        if self.get_policy() == SessionStatePolicy::Migrate {
+            // Uncommitted temp objects then block only because their transaction cannot move.
+            blockers
+                .iter_mut()
+                .for_each(|it| it.reason = PinReason::OpenTransaction);
         }
-    }
-
-    /// A candidate won `route.term`. It is stale if this writer has since been granted a newer one.
-    pub fn handle_candidate_serving(&mut self, route: Route) {
-        if self.get_handoff_to(route.writer.id).is_some() && Some(route.term) > self.get_held_term()
-        {
-            self.retire(Phase::Moved(route));
+        if let Some(handoff) = &mut self.handoff {
+            handoff.blockers.record_check(blockers, now);
         }
     }
 
@@ -184,13 +121,34 @@ impl Writer {
             .sessions
             .table
             .iter()
-            .filter(|(_, session)| is_moving && !session.is_busy());
+            .filter(|(_, session)| is_moving && session.request.is_none());
         sessions
             .filter_map(|(id, session)| Some((*id, session.temp_objects?)))
             .collect()
     }
 
-    fn get_handoff_to(&mut self, candidate: WriterId) -> Option<&mut Handoff> {
+    pub(super) fn get_blockers_mut(&mut self) -> Option<&mut Blockers> {
+        Some(&mut self.handoff.as_mut()?.blockers)
+    }
+
+    pub(super) fn record_session_progress(&mut self, session: SessionId) {
+        if let Some(blockers) = self.get_blockers_mut() {
+            blockers.record_progress(session);
+        }
+    }
+
+    /// Returns whether a session pins, or may pin without this writer's knowledge.
+    pub(super) fn is_pinned(&mut self) -> bool {
+        let policy = self.get_policy();
+        self.needs_census()
+            || (self.handoff.as_mut()).is_some_and(|it| it.is_pinned(&self.sessions, policy))
+    }
+
+    fn needs_census(&self) -> bool {
+        !self.sessions.are_complete && self.get_policy() == SessionStatePolicy::Pin
+    }
+
+    pub(super) fn get_handoff_to(&mut self, candidate: WriterId) -> Option<&mut Handoff> {
         self.handoff
             .as_mut()
             .filter(|handoff| handoff.candidate.id == candidate)
@@ -201,40 +159,29 @@ impl Writer {
         policy.unwrap_or(self.config.settings.session_state)
     }
 
-    pub(super) fn is_frozen(&self) -> bool {
-        self.handoff
-            .as_ref()
-            .is_some_and(|handoff| !matches!(handoff.stage, Stage::Waiting { .. }))
-    }
-
-    pub(super) fn is_final_lsn_outstanding(&self) -> bool {
-        let stage = self.handoff.as_ref().map(|handoff| &handoff.stage);
-        matches!(
-            stage,
-            Some(Stage::AwaitingElection { .. } | Stage::Thawing { .. })
-        )
-    }
-
     pub(super) fn get_handoff_progress(
         &self,
         now: Timestamp,
     ) -> Option<(HandoffId, HandoffProgress)> {
         let handoff = self.handoff.as_ref()?;
         let policy = self.get_policy();
-        let oldest_start = now.saturating_sub(MAX_DRAIN_TIMEOUT);
         let list_blockers = |(id, session): (&SessionId, &Session)| {
             let id = *id;
-            session
-                .iter_blocking_reasons(policy, oldest_start)
-                .map(move |reason| Blocker {
-                    session: id,
-                    reason,
-                })
+            session.iter_pin_reasons(policy).map(move |reason| Blocker {
+                session: id,
+                reason,
+            })
         };
-        let blockers: Vec<_> = self.sessions.table.iter().flat_map(list_blockers).collect();
+        let pins = self.sessions.table.iter().flat_map(list_blockers);
+        let mut blockers: Vec<_> = pins.chain(handoff.blockers.iter_reported(now)).collect();
+        blockers.sort_unstable();
+        blockers.dedup();
         let progress = match handoff.stage {
-            Stage::Waiting { .. } if blockers.is_empty() => HandoffProgress::Preparing,
-            Stage::Waiting { .. } => HandoffProgress::Postponed(blockers),
+            Stage::Waiting { .. } if !blockers.is_empty() => HandoffProgress::Postponed(blockers),
+            Stage::Waiting { .. } if self.needs_census() && self.sessions.has_census_failed() => {
+                HandoffProgress::AwaitingGateways
+            }
+            Stage::Waiting { .. } => HandoffProgress::Preparing,
             _ => HandoffProgress::Draining,
         };
         Some((handoff.id, progress))
@@ -257,7 +204,11 @@ impl Writer {
         } else if self.phase != Phase::Serving {
             return ComputeResponse::Busy;
         }
-        self.abandon_handoff();
+        self.abandon_handoff(now);
+        let earlier = self
+            .abandoned_handoff
+            .take()
+            .filter(|(earlier_id, _)| *earlier_id == id);
         self.min_candidate = candidate.id.next();
         self.actions
             .push_back(Action::FeedCandidate(candidate.clone()));
@@ -269,21 +220,26 @@ impl Writer {
             is_candidate_ready: false,
             term: CandidateTerm::None,
             drain_timeout: INITIAL_DRAIN_TIMEOUT,
-            last_blocker: None,
+            last_pinned_session: None,
+            blockers: Blockers::new(now),
             stage: Stage::Waiting { retry_at: None },
-            timeline: Timeline::new(now),
+            timeline: Timeline::new(now, earlier.map(|(_, phases)| phases).unwrap_or_default()),
         });
         ComputeResponse::Done
     }
 
-    pub(super) fn cancel_handoff(&mut self, candidate: WriterId) -> ComputeResponse {
+    pub(super) fn cancel_handoff(
+        &mut self,
+        candidate: WriterId,
+        now: Timestamp,
+    ) -> ComputeResponse {
         if self.get_handoff_to(candidate).is_some() {
             if self.is_final_lsn_outstanding() {
                 return ComputeResponse::TooLate;
             }
             // The controller may have lost this response and its reason for asking. It would then
             // keep the candidate, which this writer never takes up again.
-            self.fail_handoff("the controller withdrew the candidate".into());
+            self.fail_handoff("the controller withdrew the candidate".into(), now);
         }
         self.min_candidate = self.min_candidate.max(candidate.next());
         ComputeResponse::Done
@@ -320,53 +276,46 @@ impl Writer {
         if is_final_lsn_outstanding {
             // The candidate may have served, and granted leases, before it was declared lost.
             self.lost_writer = Some(handoff.candidate.id);
-            self.sessions.are_complete = false;
             self.sessions.require_new_attachments(now);
         }
     }
 
     pub(super) fn advance_handoff(&mut self, now: Timestamp) {
-        let (policy, commit_lsn) = (self.get_policy(), self.get_commit_lsn());
         let Some(handoff) = &mut self.handoff else {
             return;
         };
-        let candidate = handoff.candidate.id;
         if handoff.is_candidate_ready {
             handoff.timeline.record_readiness(now);
         }
-        match &mut handoff.stage {
-            Stage::Waiting { retry_at } => {
-                retry_at.take_if(|retry_at| *retry_at <= now);
-                if retry_at.is_none()
-                    && handoff.is_candidate_ready
-                    && !handoff.is_blocked(&self.sessions, policy, now)
-                {
-                    self.begin_freeze(now);
-                }
-            }
-            Stage::Draining { .. } => self.advance_drain(now),
-            Stage::AwaitingElection { deadline, .. } if *deadline <= now => {
-                self.handle_candidate_failed(
-                    candidate,
-                    format!("the candidate was not elected within {ELECTION_TIMEOUT:?}"),
-                );
-            }
-            Stage::Thawing { final_lsn, reason } if commit_lsn > *final_lsn => {
-                let reason = std::mem::take(reason);
-                self.fail_handoff(reason);
-            }
-            Stage::AwaitingElection { .. } | Stage::Thawing { .. } => {}
+        let Stage::Waiting { retry_at } = &mut handoff.stage else {
+            return self.advance_freeze(now);
+        };
+        retry_at.take_if(|retry_at| *retry_at <= now);
+        if retry_at.is_none() {
+            self.advance_wait(now);
         }
     }
 
-    /// Returns the held term if this writer has won it and is not replacing it.
-    fn get_stable_term(&self) -> Option<Term> {
-        self.won_term
-            .filter(|term| Some(*term) == self.get_held_term() && self.renewal == Renewal::Unneeded)
-    }
-
-    fn begin_freeze(&mut self, now: Timestamp) {
-        let (Some(held_term), Some(handoff)) = (self.get_stable_term(), &mut self.handoff) else {
+    fn advance_wait(&mut self, now: Timestamp) {
+        let stable_term = self.get_stable_term();
+        if stable_term.is_some() && self.needs_census() && self.sessions.poll_census(now) {
+            self.actions
+                .push_back(Action::CallController(WriterRequest::ListSessions));
+        }
+        let is_ready = self
+            .handoff
+            .as_ref()
+            .is_some_and(|it| it.is_candidate_ready)
+            && !self.is_pinned();
+        let handoff = self.handoff.as_mut().expect("a handoff is waiting");
+        if handoff.blockers.poll_check(now) {
+            self.actions.push_back(Action::ListBlockers);
+        }
+        if !is_ready || handoff.blockers.has_hold_expired(now) {
+            self.actions.extend(handoff.blockers.end_hold());
+        }
+        let Some(held_term) = stable_term.filter(|_| is_ready && handoff.blockers.is_clear())
+        else {
             return;
         };
         match handoff.term {
@@ -379,105 +328,43 @@ impl Writer {
                 self.actions.push_back(Action::CallController(request));
             }
             CandidateTerm::Requested => {}
-            CandidateTerm::Issued(_) => {
-                handoff.stage = Stage::Draining {
-                    frozen_at: now,
-                    deadline: now + handoff.drain_timeout,
-                };
-                handoff.timeline.record_freeze(now);
-                self.broadcast_state();
-                self.advance_drain(now);
-            }
+            CandidateTerm::Issued(_) => self.actions.push_back(Action::FreezeEngine),
         }
     }
 
-    fn advance_drain(&mut self, now: Timestamp) {
-        let (policy, stable_term) = (self.get_policy(), self.get_stable_term());
-        let (is_log_drained, final_lsn) = (self.is_log_drained(), self.get_commit_lsn());
-        let Some(handoff) = &mut self.handoff else {
-            return;
-        };
-        let Stage::Draining {
-            frozen_at,
-            deadline,
-        } = handoff.stage
-        else {
-            return;
-        };
-        let (Some(term), CandidateTerm::Issued(grant)) = (stable_term, handoff.term.clone()) else {
-            return self.undo_freeze(None);
-        };
-        let is_busy = handoff
-            .find_session(&self.sessions, Session::is_busy)
-            .is_some();
-        if is_busy || !is_log_drained {
-            let deadline = if is_busy {
-                deadline
-            } else {
-                frozen_at + handoff.drain_timeout + COMMIT_TIMEOUT
-            };
-            handoff.stage = Stage::Draining {
-                frozen_at,
-                deadline,
-            };
-            if deadline <= now {
-                // After this delay a transaction that outlasted the drain is older than the next
-                // timeout, so it delays the handoff instead of freezing everyone again.
-                let retry_at = now + handoff.drain_timeout * 2;
-                handoff.increase_drain_timeout();
-                self.undo_freeze(Some(retry_at));
-            }
-        } else if handoff.is_blocked(&self.sessions, policy, now) {
-            self.undo_freeze(None);
-        } else {
-            handoff.stage = Stage::AwaitingElection {
-                final_lsn,
-                deadline: now + ELECTION_TIMEOUT,
-            };
-            handoff.timeline.record_drain(now);
-            self.actions
-                .push_back(Action::SendFinalState(Box::new(FinalState {
-                    grant,
-                    term,
-                    lsn: final_lsn,
-                    leases: self.sessions.list_leases(),
-                    are_leases_complete: self.sessions.are_complete,
-                    phases: handoff.timeline.measure_phases(now),
-                })));
-        }
+    /// Returns the held term if this writer has won it and is not replacing it.
+    pub(super) fn get_stable_term(&self) -> Option<Term> {
+        self.won_term
+            .filter(|term| Some(*term) == self.get_held_term() && self.renewal == Renewal::Unneeded)
     }
 
-    /// Undoes a freeze that has sent no final LSN.
-    fn undo_freeze(&mut self, retry_at: Option<Timestamp>) {
-        if let Some(handoff) = &mut self.handoff {
-            (handoff.stage, handoff.last_blocker) = (Stage::Waiting { retry_at }, None);
-            handoff.timeline.record_thaw();
-            self.broadcast_state();
-        }
-    }
-
-    fn fail_handoff(&mut self, reason: String) {
-        if let Some(handoff) = &self.handoff {
+    pub(super) fn fail_handoff(&mut self, reason: String, now: Timestamp) {
+        if let Some(candidate) = self.handoff.as_ref().map(|it| it.candidate.id) {
+            self.abandon_handoff(now);
+            let phases = self.abandoned_handoff.map(|(_, phases)| phases);
             let report = WriterRequest::ReportHandoffFailed {
-                candidate: handoff.candidate.id,
+                candidate,
                 reason,
+                phases,
             };
             self.actions.push_back(Action::CallController(report));
-            self.abandon_handoff();
         }
     }
 
     /// Serves on without the candidate, which the caller knows can no longer be elected.
-    fn abandon_handoff(&mut self) {
-        let was_frozen = self.is_frozen();
-        self.drop_handoff();
-        if was_frozen {
-            self.broadcast_state();
+    fn abandon_handoff(&mut self, now: Timestamp) {
+        if self.is_frozen() {
+            self.end_freeze(None, now);
         }
+        if let Some(handoff) = &self.handoff {
+            self.abandoned_handoff = Some((handoff.id, handoff.timeline.measure_phases(now)));
+        }
+        self.drop_handoff();
     }
 
     pub(super) fn drop_handoff(&mut self) {
-        if self.handoff.take().is_some() {
+        if let Some(mut handoff) = self.handoff.take() {
+            self.actions.extend(handoff.blockers.end_hold());
             self.actions.push_back(Action::StopFeedingCandidate);
         }
     }

@@ -11,17 +11,22 @@
 //!                                   └─────> Moved
 //! ```
 //!
-//! Three rules carry the promises:
+//! Four rules carry the promises:
 //!
 //! - No reply leaves before the [`gate`] shows that what it observed is committed and that this
 //!   writer still held its term after the request arrived.
-//! - A command is either answered `NotExecuted` on arrival or executed here, never both.
+//! - A step is either returned to the gateway, as `NotExecuted` or `Suspended`, or executed here.
+//! - A request runs only on the version of its transaction that the gateway names.
 //! - Once it has sent its final LSN, the writer takes no new work until a thaw record commits.
 
 mod action;
+mod blockers;
 mod commands;
+mod freeze;
 mod gate;
 mod handoff;
+mod lock_timers;
+mod output;
 mod requests;
 mod sessions;
 mod stall;
@@ -37,12 +42,13 @@ use tenure_protocol::messages::compute_control::{WriterConfig, WriterSpec, Write
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::handoff::{FinalState, PhaseDurations};
 use tenure_protocol::messages::session::Notice;
-use tenure_protocol::{Lsn, NodeId, Route, Term, TermGrant, WriterId, WriterLocation};
+use tenure_protocol::{HandoffId, Lsn, NodeId, Route, Term, TermGrant, WriterId, WriterLocation};
 
 pub use action::{Action, LinkId, Timestamp};
 use gate::Gate;
 use handoff::Handoff;
-pub use requests::{Execution, answer_for_unknown_writer};
+pub use output::Execution;
+pub use requests::answer_for_unknown_writer;
 use sessions::Sessions;
 pub use stall::Reachability;
 use stall::Stall;
@@ -87,6 +93,10 @@ pub struct Writer {
     /// Set while the writer waits for acceptors.
     stall: Option<Stall>,
     handoff: Option<Handoff>,
+    /// The timeline of the last abandoned candidate, whose freezes count toward the same handoff.
+    abandoned_handoff: Option<(HandoffId, PhaseDurations)>,
+    /// Until this time, a gateway may hold the transaction of a late read.
+    transit_deadline: Timestamp,
     /// Candidates below this id were abandoned, and a late `BeginHandoff` cannot revive them.
     min_candidate: WriterId,
     tick_at: Option<Timestamp>,
@@ -118,6 +128,8 @@ impl Writer {
             gate: Gate::default(),
             stall: None,
             handoff: None,
+            abandoned_handoff: None,
+            transit_deadline: Timestamp::ZERO,
             min_candidate: WriterId::ZERO,
             tick_at: None,
             actions: VecDeque::new(),
@@ -187,6 +199,10 @@ impl Writer {
 
     /// The engine committed `record` locally, at the next LSN.
     pub fn append_record(&mut self, record: Bytes) {
+        assert!(
+            self.handoff.as_ref().is_none_or(Handoff::allows_append),
+            "a frozen engine committed"
+        );
         if let Some(proposer) = &mut self.proposer {
             proposer.append_record(record);
         }
@@ -239,6 +255,7 @@ impl Writer {
             self.expire_session_timers(now);
             self.advance_handoff(now);
         }
+        self.close_engine_if_retired();
         self.request_term_if_needed();
         if let Some(proposer) = &mut self.proposer {
             proposer.flush(|acceptor, message| {
@@ -357,6 +374,7 @@ impl Writer {
         };
         self.phase = Phase::Serving;
         self.sessions.start_idle_timer(now);
+        self.sessions.lock_timers.resume_all(now);
         let phases = self
             .inherited_freeze
             .take()
@@ -440,22 +458,29 @@ impl Writer {
         );
     }
 
-    /// Ends this writer's work on the log and the database.
+    /// Ends this writer's work on the log.
     fn retire(&mut self, phase: Phase) {
         self.phase = phase;
         self.broadcast_state();
         (self.proposer, self.tick_at, self.gate) = (None, None, Gate::default());
         self.stall = None;
         self.drop_handoff();
-        self.actions.push_back(Action::CloseEngine);
+    }
+
+    /// A writer that has handed off keeps its engine only for its late reads.
+    fn close_engine_if_retired(&mut self) {
+        if self.is_engine_open && matches!(self.phase, Phase::Moved(_)) && !self.has_late_reads() {
+            self.is_engine_open = false;
+            self.actions.push_back(Action::CloseEngine);
+        }
     }
 
     fn exit(&mut self) {
         match self.phase {
             Phase::Exited => return,
-            Phase::Moved(_) => self.phase = Phase::Exited,
+            Phase::Moved(_) if !self.has_late_reads() => self.phase = Phase::Exited,
             _ => self.retire(Phase::Exited),
         }
-        self.actions.push_back(Action::Exit);
+        self.actions.extend([Action::CloseEngine, Action::Exit]);
     }
 }

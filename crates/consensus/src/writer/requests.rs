@@ -1,29 +1,18 @@
 //! The writer's side of the session protocol: attachments, leases and requests.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
+use std::collections::BTreeSet;
 
+use bytes::Bytes;
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::session::{
-    GatewayMessage, LeaseHolder, Notice, Pins, RequestId, SessionCommand, SessionResponse,
-    WriterMessage,
+    AttachedSession, GatewayMessage, LeaseHolder, Notice, RequestId, SessionCommand,
+    SessionResponse, TransactionVersion, WriterMessage,
 };
-use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SessionState};
+use tenure_protocol::statement::{Reply, Request, SessionState};
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 
 use super::sessions::RunningRequest;
 use super::{Action, LinkId, Phase, Timestamp, Writer};
-
-/// What the engine knows about a request when it produces output.
-#[derive(Clone, Copy, Debug)]
-pub struct Execution {
-    pub session: SessionId,
-    /// The last record that the output could have observed. `None` only for output without rows or
-    /// error inside a write transaction, whose `COMMIT` or `ROLLBACK` passes the gate instead.
-    pub gate_lsn: Option<Lsn>,
-    /// The transaction holds the write lock or has written optimistically, so others may wait for it.
-    pub is_writing: bool,
-}
 
 /// Returns a shard's answer to a message for a writer that it does not host.
 pub fn answer_for_unknown_writer(message: &GatewayMessage) -> Option<WriterMessage> {
@@ -88,40 +77,11 @@ impl Writer {
         }
     }
 
-    /// The engine has produced part of a large result, and waits for [`Action::Continue`].
-    pub fn handle_partial(&mut self, execution: Execution, outputs: Vec<Output>, now: Timestamp) {
-        let session = self.sessions.table.get_mut(&execution.session);
-        if let Some(request) = session.and_then(|session| session.request.as_mut()) {
-            request.has_sent_partial = true;
-            let request = *request;
-            self.send_output(execution, request, SessionResponse::Partial(outputs), now);
-        }
-    }
-
-    pub fn handle_completion(&mut self, execution: Execution, reply: Reply, now: Timestamp) {
-        let Some(session) = self.sessions.table.get_mut(&execution.session) else {
-            return;
-        };
-        let Some(request) = session.request.take() else {
-            return;
-        };
-        session.temp_objects = reply.state.temp_objects;
-        if request.link.is_none() {
-            return self.abort_transaction(execution.session);
-        }
-        if session.transaction.is_some() && session.transaction != reply.state.transaction {
-            session.busy_since = now;
-        }
-        session.transaction = reply.state.transaction;
-        session.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
-        self.send_output(execution, request, SessionResponse::Reply(reply), now);
-    }
-
     fn attach_holder(
         &mut self,
         link: LinkId,
         holder: LeaseHolder,
-        sessions: Vec<(SessionId, Pins)>,
+        sessions: Vec<AttachedSession>,
         now: Timestamp,
     ) {
         match self.sessions.find_link(holder) {
@@ -139,12 +99,17 @@ impl Writer {
             self.sessions.schedule_verification(now);
         }
         self.sessions.unconfirmed_links.remove(&link);
-        let sessions = BTreeMap::from_iter(sessions);
+        let ids: BTreeSet<_> = sessions.iter().map(|session| session.id).collect();
         let mut closed_sessions = self.sessions.list_sessions_of(holder);
-        closed_sessions.retain(|id| !sessions.contains_key(id));
+        closed_sessions.retain(|id| !ids.contains(id));
         self.close_sessions(closed_sessions, now);
-        for (id, pins) in sessions {
-            self.sessions.open(id, holder).update_pins(pins);
+        for session in sessions {
+            self.sessions
+                .open(session.id, holder)
+                .update_pins(session.pins);
+            if !session.is_awaiting_reply {
+                self.abort_unexpected_work(session.id, session.transaction);
+            }
         }
         self.notify_state(link);
     }
@@ -182,7 +147,19 @@ impl Writer {
                 id,
                 has_prepared_statement,
                 request,
+                transaction_image,
             } => {
+                if let Some(blockers) = self.get_blockers_mut()
+                    && blockers.is_holding(session_id)
+                    && request.state.transaction.is_none()
+                {
+                    let refusal =
+                        Action::respond(link, session_id, id, SessionResponse::NotExecuted);
+                    return blockers.hold_refusal(session_id, refusal);
+                }
+                if let Some(image) = transaction_image {
+                    self.install_transaction(session_id, &request.state, image);
+                }
                 if let Some(refusal) = self.check_admission(session_id, request.state) {
                     return self
                         .actions
@@ -192,16 +169,25 @@ impl Writer {
                     .open(session_id, holder)
                     .pins
                     .has_prepared_statement = has_prepared_statement;
-                self.start_request(link, session_id, id, request, now);
+                self.start_request(link, session_id, id, request);
             }
             SessionCommand::Continue(id) if is_running(self, id) => {
-                self.sessions.stop_lock_timer(session_id);
+                self.sessions.lock_timers.stop_timer(session_id);
                 self.actions.push_back(Action::Continue(session_id));
             }
             SessionCommand::Cancel(id) if is_running(self, id) => {
                 self.actions.push_back(Action::Cancel(session_id))
             }
-            SessionCommand::Continue(_) | SessionCommand::Cancel(_) => {}
+            SessionCommand::Cancel(_) => {
+                let refusal = self
+                    .get_blockers_mut()
+                    .and_then(|it| it.release_refusal(session_id));
+                self.actions.extend(refusal);
+            }
+            SessionCommand::Continue(_) => {}
+            SessionCommand::ExpectTransaction(expected) => {
+                self.abort_unexpected_work(session_id, expected)
+            }
             SessionCommand::UpdatePins(pins) => {
                 if let Some(session) = self.sessions.table.get_mut(&session_id) {
                     session.update_pins(pins);
@@ -239,8 +225,24 @@ impl Writer {
             .push_back(Action::respond(link, session, id, refusal));
     }
 
+    /// Adopts the transaction of a read that outlasted a freeze, if its request will be admitted.
+    fn install_transaction(&mut self, id: SessionId, state: &SessionState, image: Bytes) {
+        if self.is_admitting()
+            && let Some(session) = self.sessions.table.get_mut(&id)
+            && session.request.is_none()
+            && session.transaction.is_none()
+        {
+            session.transaction = TransactionVersion::from_state(state);
+            self.actions
+                .push_back(Action::InstallTransaction(id, image));
+        }
+    }
+
     /// Returns the answer to a request that must not reach the engine.
     fn check_admission(&mut self, id: SessionId, state: SessionState) -> Option<SessionResponse> {
+        if !self.is_admitting() {
+            return Some(SessionResponse::NotExecuted);
+        }
         let session = self.sessions.table.get(&id);
         let is_running = session.is_some_and(|session| session.request.is_some());
         let message = if is_running {
@@ -249,8 +251,10 @@ impl Writer {
             if session.is_some_and(|session| session.transaction.is_some()) {
                 self.abort_transaction(id);
             }
-            return (!self.is_admitting()).then_some(SessionResponse::NotExecuted);
-        } else if session.is_none_or(|session| session.transaction != state.transaction) {
+            return None;
+        } else if session
+            .is_none_or(|session| session.transaction != TransactionVersion::from_state(&state))
+        {
             "the transaction was rolled back because the connection to its writer was lost"
         } else {
             return None;
@@ -272,66 +276,41 @@ impl Writer {
         session_id: SessionId,
         id: RequestId,
         request: Request,
-        now: Timestamp,
     ) {
-        self.sessions.stop_lock_timer(session_id);
-        let Some(session) = self.sessions.table.get_mut(&session_id) else {
-            return;
-        };
-        if request.state.transaction.is_none() {
-            session.busy_since = now;
-        }
+        self.sessions.lock_timers.stop_timer(session_id);
+        let session = self
+            .sessions
+            .table
+            .get_mut(&session_id)
+            .expect("an admitted request has a lease");
+        assert!(
+            session.request.is_none(),
+            "session {session_id} has two requests"
+        );
         let idle_in_transaction_ms = request.timeouts.idle_in_transaction_ms;
         session.request = Some(RunningRequest {
             id,
             link: Some(link),
             has_sent_partial: false,
             idle_in_transaction_ms,
+            late_read_round: None,
         });
         self.actions.push_back(Action::Execute(session_id, request));
     }
 
-    fn send_output(
-        &mut self,
-        execution: Execution,
-        request: RunningRequest,
-        response: SessionResponse,
-        now: Timestamp,
-    ) {
-        let Some(link) = request.link else { return };
-        self.sessions.stop_lock_timer(execution.session);
-        if execution.is_writing && request.idle_in_transaction_ms > 0 {
-            let deadline = now + Duration::from_millis(request.idle_in_transaction_ms.into());
-            self.sessions.start_lock_timer(execution.session, deadline);
-        }
-        let action = Action::respond(link, execution.session, request.id, response);
-        match execution.gate_lsn {
-            None if !request.has_sent_partial => self.actions.push_back(action),
-            // A reply must not overtake its own partial results.
-            gate_lsn => self.hold_at_gate(gate_lsn.unwrap_or_default(), action),
+    /// Rolls back whatever the session has here besides the idle transaction `expected`, such as the
+    /// copy of a transaction that has gone on at another writer.
+    fn abort_unexpected_work(&mut self, id: SessionId, expected: Option<TransactionVersion>) {
+        if let Some(session) = self.sessions.table.get(&id)
+            && (session.request.is_some()
+                || session.transaction.is_some_and(|it| Some(it) != expected))
+        {
+            self.abort_transaction(id);
         }
     }
 
-    fn hold_at_gate(&mut self, lsn: Lsn, action: Action) {
-        if let Some(proposer) = &mut self.proposer {
-            self.gate.hold_reply(lsn, proposer.request_round(), action);
-        }
-    }
-
-    pub(super) fn release_replies(&mut self, now: Timestamp) {
-        let Some(proposer) = &self.proposer else {
-            return;
-        };
-        let has_released = self.gate.release_replies(
-            proposer.get_commit_lsn(),
-            proposer.get_confirmed_round(),
-            &mut self.actions,
-        );
-        self.check_stall(has_released, now);
-    }
-
-    fn abort_transaction(&mut self, id: SessionId) {
-        self.sessions.stop_lock_timer(id);
+    pub(super) fn abort_transaction(&mut self, id: SessionId) {
+        self.sessions.lock_timers.stop_timer(id);
         let Some(session) = self.sessions.table.get_mut(&id) else {
             return;
         };
@@ -340,6 +319,7 @@ impl Writer {
             request.link = None;
         }
         self.actions.push_back(Action::AbortTransaction(id));
+        self.record_session_progress(id);
     }
 
     pub(super) fn close_sessions(
@@ -350,17 +330,20 @@ impl Writer {
         for id in ids {
             if self.sessions.remove(id, now).is_some() {
                 self.actions.push_back(Action::CloseSession(id));
+                self.record_session_progress(id);
             }
         }
     }
 
     pub(super) fn expire_session_timers(&mut self, now: Timestamp) {
-        while let Some(id) = self.sessions.find_expired_lock_timer(now) {
+        while let Some(id) = self.sessions.lock_timers.find_expired_timer(now) {
             let link = self
                 .sessions
                 .table
                 .get(&id)
-                .and_then(|session| self.sessions.find_link(session.holder));
+                .and_then(|session| self.sessions.find_link(session.holder))
+                // A holder that has not attached again may have ended the transaction elsewhere.
+                .filter(|link| !self.sessions.unconfirmed_links.contains(link));
             let error = SqlError::new(
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "terminating connection due to idle-in-transaction timeout",
@@ -368,6 +351,9 @@ impl Writer {
             self.actions.extend(
                 link.map(|link| Action::SendToGateway(link, WriterMessage::Terminated(id, error))),
             );
+            self.abort_transaction(id);
+        }
+        for id in self.sessions.poll_attach_timeout(now) {
             self.abort_transaction(id);
         }
         if self.sessions.poll_idle_report(self.get_idle_timeout(), now) {

@@ -7,17 +7,25 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use tenure_protocol::messages::append::Round;
 use tenure_protocol::messages::handoff::Lease;
-use tenure_protocol::messages::session::{LeaseHolder, PinReason, Pins, RequestId};
+use tenure_protocol::messages::session::{
+    LeaseHolder, PinReason, Pins, RequestId, TransactionVersion,
+};
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{SessionId, SessionStatePolicy};
 
+use super::lock_timers::LockTimers;
 use super::{LinkId, Timestamp};
 
 /// How long a new writer waits for its first session, and the least time between idle reports.
 const MIN_IDLE_REPORT_INTERVAL: Duration = Duration::from_secs(1);
 /// How often the leases of holders that are not attached are checked with the controller.
 const VERIFICATION_INTERVAL: Duration = Duration::from_secs(2);
+/// How long a holder has to attach before its transactions are rolled back. It equals the silence
+/// after which a connection closes, which has the same effect.
+const ATTACH_TIMEOUT: Duration = Duration::from_secs(5);
+const MIN_CENSUS_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub(super) struct Session {
@@ -25,10 +33,8 @@ pub(super) struct Session {
     /// Prepared statements and PRAGMAs, which the gateway holds.
     pub pins: Pins,
     pub temp_objects: Option<StateId>,
-    pub transaction: Option<StateId>,
+    pub transaction: Option<TransactionVersion>,
     pub request: Option<RunningRequest>,
-    /// When the open transaction or the running request began.
-    pub busy_since: Timestamp,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +44,8 @@ pub(super) struct RunningRequest {
     pub link: Option<LinkId>,
     pub has_sent_partial: bool,
     pub idle_in_transaction_ms: u32,
+    /// Set for a long read that a freeze lets finish: the round that confirms all of its output.
+    pub late_read_round: Option<Round>,
 }
 
 impl Session {
@@ -48,7 +56,6 @@ impl Session {
             temp_objects: None,
             transaction: None,
             request: None,
-            busy_since: Timestamp::ZERO,
         }
     }
 
@@ -61,16 +68,10 @@ impl Session {
         };
     }
 
-    pub fn is_busy(&self) -> bool {
-        self.transaction.is_some() || self.request.is_some()
-    }
-
-    /// Returns why this session postpones a handoff. A transaction that began before
-    /// `oldest_start` is not expected to finish within a drain.
-    pub fn iter_blocking_reasons(
+    /// Returns the state with which this session postpones a handoff under `policy`.
+    pub fn iter_pin_reasons(
         &self,
         policy: SessionStatePolicy,
-        oldest_start: Timestamp,
     ) -> impl Iterator<Item = PinReason> + use<> {
         let pins = match policy {
             SessionStatePolicy::Pin => Pins {
@@ -79,9 +80,7 @@ impl Session {
             },
             SessionStatePolicy::Migrate => Pins::default(),
         };
-        let is_old = self.is_busy() && self.busy_since < oldest_start;
         pins.iter_reasons()
-            .chain(is_old.then_some(PinReason::OpenTransaction))
     }
 }
 
@@ -94,12 +93,24 @@ pub(super) struct Sessions {
     pub unconfirmed_links: BTreeSet<LinkId>,
     /// False if a gateway may have sessions that it has not stated to this writer.
     pub are_complete: bool,
-    /// The sessions that have written and wait for their client, by the time at which they time out.
-    lock_timers: BTreeSet<(Timestamp, SessionId)>,
-    lock_deadlines: BTreeMap<SessionId, Timestamp>,
+    pub lock_timers: LockTimers,
+    /// When the transactions of holders that have not attached are rolled back.
+    attach_deadline: Option<Timestamp>,
+    census: Census,
     /// When the last lease ended, and the earliest time for the next idle report.
     idle_timer: Option<(Timestamp, Timestamp)>,
     verification: Verification,
+}
+
+/// Progress toward `are_complete`, through the controller's lists of every gateway's sessions.
+#[derive(Clone, Debug, Default)]
+struct Census {
+    is_requested: bool,
+    retry_at: Timestamp,
+    retry_delay: Duration,
+    /// The sessions of the first complete list that have neither been stated here nor ended. A later
+    /// session got its lease from this writer.
+    unstated_sessions: Option<BTreeSet<SessionId>>,
 }
 
 /// The check of leases whose holder is not attached.
@@ -139,46 +150,38 @@ impl Sessions {
 
     pub fn remove(&mut self, id: SessionId, now: Timestamp) -> Option<Session> {
         let session = self.table.remove(&id)?;
-        self.stop_lock_timer(id);
+        self.lock_timers.stop_timer(id);
         if self.table.is_empty() {
             self.idle_timer = Some((now, now));
         }
         Some(session)
     }
 
-    pub fn start_lock_timer(&mut self, id: SessionId, deadline: Timestamp) {
-        self.stop_lock_timer(id);
-        self.lock_deadlines.insert(id, deadline);
-        self.lock_timers.insert((deadline, id));
-    }
-
-    pub fn find_expired_lock_timer(&self, now: Timestamp) -> Option<SessionId> {
-        let (deadline, id) = self.lock_timers.first()?;
-        (*deadline <= now).then_some(*id)
-    }
-
-    pub fn stop_lock_timer(&mut self, id: SessionId) {
-        if let Some(deadline) = self.lock_deadlines.remove(&id) {
-            self.lock_timers.remove(&(deadline, id));
-        }
-    }
-
-    pub fn list_leases(&self) -> Vec<Lease> {
+    pub fn list_leases(&self, now: Timestamp) -> Vec<Lease> {
         let convert = |(id, session): (&SessionId, &Session)| Lease {
             session: *id,
             holder: session.holder,
             pins: session.pins,
             temp_objects: session.temp_objects,
+            // A late read's transaction follows through the gateway.
+            transaction: session.transaction.filter(|_| session.request.is_none()),
+            idle_timeout: self.lock_timers.get_remaining_time(*id, now),
         };
         self.table.iter().map(convert).collect()
     }
 
     pub fn inherit_leases(&mut self, leases: &[Lease], are_complete: bool, now: Timestamp) {
         self.are_complete = are_complete;
+        self.lock_timers.pause_all(now);
         for lease in leases {
             let session = self.open(lease.session, lease.holder);
             (session.pins, session.temp_objects) = (lease.pins, lease.temp_objects);
+            session.transaction = lease.transaction;
+            if let Some(timeout) = lease.idle_timeout {
+                self.lock_timers.start_timer(lease.session, timeout, now);
+            }
         }
+        self.attach_deadline = Some(now + ATTACH_TIMEOUT);
         self.schedule_verification(now);
     }
 
@@ -211,7 +214,58 @@ impl Sessions {
     /// another writer and released them there never does.
     pub fn require_new_attachments(&mut self, now: Timestamp) {
         self.unconfirmed_links = self.iter_links().collect();
+        (self.are_complete, self.census) = (false, Census::default());
+        self.attach_deadline = Some(now + ATTACH_TIMEOUT);
         self.schedule_verification(now);
+    }
+
+    /// Returns the sessions whose transaction has waited too long for its holder to attach.
+    pub fn poll_attach_timeout(&mut self, now: Timestamp) -> BTreeSet<SessionId> {
+        if self
+            .attach_deadline
+            .take_if(|deadline| *deadline <= now)
+            .is_none()
+        {
+            return BTreeSet::new();
+        }
+        let mut ids = self.list_unattached();
+        ids.retain(|id| self.table[id].transaction.is_some());
+        ids
+    }
+
+    /// Returns whether the controller must be asked for all sessions, to complete the leases.
+    pub fn poll_census(&mut self, now: Timestamp) -> bool {
+        if now < self.census.retry_at || matches!(self.verification, Verification::Requested(_)) {
+            return false;
+        }
+        self.census.is_requested = true;
+        self.verification = Verification::Requested(self.list_unattached());
+        true
+    }
+
+    pub fn has_census_failed(&self) -> bool {
+        !self.are_complete && !self.census.retry_delay.is_zero()
+    }
+
+    /// `sessions` is `None` unless every gateway has answered.
+    pub fn record_census(&mut self, sessions: Option<&[SessionId]>, now: Timestamp) {
+        if !std::mem::take(&mut self.census.is_requested) {
+            return;
+        }
+        let unattached = self.list_unattached();
+        let census = &mut self.census;
+        census.retry_delay =
+            (census.retry_delay * 2).clamp(MIN_CENSUS_INTERVAL, VERIFICATION_INTERVAL);
+        census.retry_at = now + census.retry_delay;
+        if let Some(sessions) = sessions {
+            let mut unstated = BTreeSet::from_iter(sessions.iter().copied());
+            unstated.retain(|id| !self.table.contains_key(id) || unattached.contains(id));
+            if let Some(earlier) = &census.unstated_sessions {
+                unstated.retain(|id| earlier.contains(id));
+            }
+            self.are_complete = unstated.is_empty();
+            census.unstated_sessions = Some(unstated);
+        }
     }
 
     pub fn schedule_verification(&mut self, now: Timestamp) {
@@ -262,10 +316,11 @@ impl Sessions {
             Verification::Due(due_at) => Some(due_at),
             _ => None,
         };
-        let lock_deadline = self.lock_timers.first().map(|(deadline, _)| *deadline);
+
         [
             self.get_idle_deadline(idle_timeout),
-            lock_deadline,
+            self.lock_timers.get_deadline(),
+            self.attach_deadline,
             verification_deadline,
         ]
         .into_iter()

@@ -1,5 +1,7 @@
 //! Times a handoff's phases for the operator. No decision reads these times.
 
+use std::time::Duration;
+
 use tenure_protocol::messages::handoff::PhaseDurations;
 
 use super::Timestamp;
@@ -11,12 +13,16 @@ pub(super) struct Timeline {
     frozen_at: Option<Timestamp>,
     drained_at: Option<Timestamp>,
     thaw_count: u32,
+    undone_freeze: Duration,
 }
 
 impl Timeline {
-    pub fn new(begun_at: Timestamp) -> Self {
+    /// `earlier` is the timeline of the same handoff's previous candidate.
+    pub fn new(begun_at: Timestamp, earlier: PhaseDurations) -> Self {
         Self {
             begun_at,
+            thaw_count: earlier.thaw_count,
+            undone_freeze: earlier.undone_freeze,
             ..Self::default()
         }
     }
@@ -30,8 +36,10 @@ impl Timeline {
         self.frozen_at = Some(now);
     }
 
-    pub fn record_thaw(&mut self) {
-        self.frozen_at = None;
+    pub fn record_thaw(&mut self, now: Timestamp) {
+        let frozen_at = self.frozen_at.take().expect("a thaw follows a freeze");
+        self.drained_at = None;
+        self.undone_freeze += now.saturating_sub(frozen_at);
         self.thaw_count = self.thaw_count.saturating_add(1);
     }
 
@@ -47,6 +55,7 @@ impl Timeline {
             drain: self.frozen_at.map(|start| measure(start, self.drained_at)),
             elect: self.drained_at.map(|start| measure(start, None)),
             thaw_count: self.thaw_count,
+            undone_freeze: self.undone_freeze,
         }
     }
 }

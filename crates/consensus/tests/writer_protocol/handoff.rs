@@ -1,23 +1,23 @@
 use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::*;
-use tenure_protocol::messages::controller::WriterRequest;
+use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::session::*;
 use tenure_protocol::{HandoffId, Lsn, SessionStatePolicy, Term};
 
 use crate::host::*;
 
-const PAST_ELECTION_TIMEOUT: Duration = Duration::from_millis(1100);
+pub const PAST_ELECTION_TIMEOUT: Duration = Duration::from_millis(1100);
 
-fn get_progress(cluster: &mut Cluster) -> Option<HandoffProgress> {
+pub fn get_progress(cluster: &mut Cluster) -> Option<HandoffProgress> {
     cluster
         .get_status(OLD)
         .handoff
         .map(|(_, progress)| progress)
 }
 
-fn build_postponement(sequence: u64, reason: PinReason) -> Option<HandoffProgress> {
+pub fn build_postponement(sequence: u64, reason: PinReason) -> Option<HandoffProgress> {
     Some(HandoffProgress::Postponed(vec![Blocker {
         session: build_session(sequence),
         reason,
@@ -38,6 +38,21 @@ fn start_drained_cluster() -> Cluster {
         Some(Lsn(1))
     );
     cluster
+}
+
+/// Returns a cluster whose frozen writer waits for its acceptors to store a write of session 1.
+fn start_draining_cluster() -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    freeze_behind_write(&mut cluster);
+    cluster
+}
+
+fn freeze_behind_write(cluster: &mut Cluster) {
+    cluster.hosts[OLD].is_partitioned = true;
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    cluster.grant_term(OLD);
+    assert_eq!(get_progress(cluster), Some(HandoffProgress::Draining));
 }
 
 #[test]
@@ -64,7 +79,7 @@ fn handoff_passes_the_log_and_redirects_late_requests() {
         NEW,
         GatewayMessage::Attach {
             holder: HOLDER,
-            sessions: vec![(build_session(1), Pins::default())],
+            sessions: vec![build_attached_session(1, None)],
         },
     );
     assert!(cluster.is_served(NEW, 1, Work::Write));
@@ -72,18 +87,12 @@ fn handoff_passes_the_log_and_redirects_late_requests() {
 }
 
 #[test]
-fn final_lsn_waits_for_open_transactions_and_their_commit() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.begin_handoff(None);
-    cluster.grant_term(OLD);
+fn final_lsn_waits_for_the_log() {
+    let mut cluster = start_draining_cluster();
     assert_eq!(
         cluster.execute_request(OLD, 2, Work::Read),
         Some(SessionResponse::NotExecuted)
     );
-
-    cluster.hosts[OLD].is_partitioned = true;
-    assert_eq!(cluster.execute_request(OLD, 1, Work::Commit), None);
     assert_eq!(cluster.hosts[OLD].final_state, None);
     cluster.heal_partition(OLD);
     assert_eq!(cluster.hosts[OLD].take_responses().len(), 1);
@@ -94,7 +103,6 @@ fn final_lsn_waits_for_open_transactions_and_their_commit() {
 fn candidate_reports_the_duration_of_each_phase() {
     let build_duration = |milliseconds| Some(Duration::from_millis(milliseconds));
     let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
     cluster.begin_handoff(None);
     cluster.advance_time(Duration::from_millis(3));
     let waiting = PhaseDurations {
@@ -102,9 +110,9 @@ fn candidate_reports_the_duration_of_each_phase() {
         ..PhaseDurations::default()
     };
     assert_eq!(cluster.get_status(OLD).handoff_phases, Some(waiting));
-    cluster.grant_term(OLD);
+    freeze_behind_write(&mut cluster);
     cluster.advance_time(Duration::from_millis(2));
-    assert!(cluster.is_served(OLD, 1, Work::Commit));
+    cluster.heal_partition(OLD);
     cluster.deliver_final_state();
     let expected = WriterRequest::ReportServing {
         term: Term(2),
@@ -118,18 +126,85 @@ fn candidate_reports_the_duration_of_each_phase() {
 }
 
 #[test]
-fn only_a_transaction_that_outlasts_the_longest_drain_postpones() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.advance_time(Duration::from_millis(100));
-    cluster.begin_handoff(None);
-    cluster.advance_time(Duration::from_millis(4800));
+fn slow_log_lengthens_the_drain_and_every_freeze_is_reported() {
+    let mut cluster = start_draining_cluster();
+    cluster.advance_time(Duration::from_millis(500));
     assert_eq!(get_progress(&mut cluster), Some(HandoffProgress::Preparing));
-    cluster.advance_time(Duration::from_millis(200));
+    cluster.advance_time(Duration::from_millis(500 + 900));
+    assert_eq!(get_progress(&mut cluster), Some(HandoffProgress::Draining));
+    cluster.heal_partition(OLD);
+    cluster.deliver_final_state();
+    let Some(WriterRequest::ReportServing {
+        phases: Some(phases),
+        ..
+    }) = cluster.hosts[NEW].controller_calls.pop()
+    else {
+        panic!("the candidate does not serve")
+    };
     assert_eq!(
-        get_progress(&mut cluster),
-        build_postponement(1, PinReason::OpenTransaction)
+        (phases.thaw_count, phases.get_freeze()),
+        (1, Some(Duration::from_millis(1400)))
     );
+}
+
+/// Counterexample: a paused gateway has a session that pins, and the writer of a failover hands off
+/// before it has heard of that session.
+#[test]
+fn handoff_after_a_failover_waits_until_every_gateway_has_stated_its_sessions() {
+    let mut cluster = Cluster::start();
+    cluster.fail_over();
+    let candidate = build_location(2);
+    let command = WriterCommand::BeginHandoff {
+        id: HandoffId(1),
+        candidate: candidate.clone(),
+        policy: None,
+    };
+    cluster.run_command(NEW, command);
+    cluster.hosts[NEW]
+        .writer
+        .handle_candidate_progress(candidate.id, true);
+    let answer_census = |cluster: &mut Cluster, sessions, unreachable_gateways| {
+        cluster.advance_time(Duration::from_secs(1));
+        let host = &mut cluster.hosts[NEW];
+        let request = host.controller_calls.pop().unwrap();
+        assert_eq!(request, WriterRequest::ListSessions);
+        let response = ControllerResponse::Sessions {
+            sessions,
+            unreachable_gateways,
+        };
+        host.writer
+            .handle_controller_response(&request, Ok(response), cluster.now);
+        cluster
+            .get_status(NEW)
+            .handoff
+            .map(|(_, progress)| progress)
+    };
+    let expected = Some(HandoffProgress::AwaitingGateways);
+    assert_eq!(
+        answer_census(&mut cluster, vec![], vec![HOLDER.gateway]),
+        expected
+    );
+    assert_eq!(
+        answer_census(&mut cluster, vec![build_session(1)], vec![]),
+        expected
+    );
+
+    let mut session = build_attached_session(1, None);
+    session.pins.has_prepared_statement = true;
+    cluster.attach_sessions(NEW, &[session]);
+    // Session 3 has begun since the first list, so it can get its lease only from this writer.
+    let progress = answer_census(
+        &mut cluster,
+        vec![build_session(1), build_session(3)],
+        vec![],
+    );
+    assert_eq!(
+        progress,
+        build_postponement(1, PinReason::PreparedStatement)
+    );
+    cluster.send_command(NEW, 1, SessionCommand::Close);
+    cluster.grant_term(NEW);
+    assert!(cluster.hosts[NEW].final_state.is_some());
 }
 
 #[test]
@@ -165,10 +240,7 @@ fn migrate_policy_passes_temp_objects_on() {
 
 #[test]
 fn pin_taken_during_the_drain_thaws_the_writer() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.begin_handoff(None);
-    cluster.grant_term(OLD);
+    let mut cluster = start_draining_cluster();
     cluster.send_command(
         OLD,
         2,
@@ -177,55 +249,13 @@ fn pin_taken_during_the_drain_thaws_the_writer() {
             ..Pins::default()
         }),
     );
-    assert!(cluster.is_served(OLD, 1, Work::Commit));
+    cluster.heal_partition(OLD);
     assert_eq!(cluster.hosts[OLD].final_state, None);
     assert_eq!(
         get_progress(&mut cluster),
         build_postponement(2, PinReason::PreparedStatement)
     );
     assert!(cluster.is_served(OLD, 1, Work::Write));
-}
-
-/// Counterexample: one idle transaction makes every retry freeze all sessions.
-#[test]
-fn idle_transaction_causes_one_short_freeze() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.begin_handoff(None);
-    cluster.grant_term(OLD);
-    cluster.advance_time(Duration::from_millis(10));
-    for _ in 0..200 {
-        assert!(cluster.is_served(OLD, 2, Work::Read));
-        cluster.advance_time(Duration::from_millis(100));
-    }
-    assert_eq!(cluster.hosts[OLD].count_notices(&Notice::Frozen), 1);
-    assert_eq!(
-        get_progress(&mut cluster),
-        build_postponement(1, PinReason::OpenTransaction)
-    );
-
-    assert!(cluster.is_served(OLD, 1, Work::Commit));
-    assert!(cluster.hosts[OLD].final_state.is_some());
-}
-
-#[test]
-fn overlapping_long_transactions_lengthen_the_drain_until_it_succeeds() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.begin_handoff(None);
-    cluster.grant_term(OLD);
-    for (ending, beginning) in [(1, 2), (2, 1)].into_iter().cycle().take(40) {
-        let has_begun = cluster.is_served(OLD, beginning, Work::BeginWrite);
-        cluster.advance_time(Duration::from_millis(200));
-        assert!(cluster.is_served(OLD, ending, Work::Commit));
-        if cluster.hosts[OLD].final_state.is_some() {
-            return;
-        }
-        assert!(has_begun, "a freeze began and ended without draining");
-        let progress = get_progress(&mut cluster);
-        assert!(!matches!(progress, Some(HandoffProgress::Postponed(_))));
-    }
-    panic!("the handoff never drained");
 }
 
 /// Counterexample: the old writer thaws, takes new state, and then the stalled candidate wins.
@@ -312,10 +342,7 @@ fn cancel_is_refused_once_the_final_lsn_is_sent() {
 
 #[test]
 fn cancel_during_the_drain_thaws_and_outlasts_a_late_begin() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.begin_handoff(None);
-    cluster.grant_term(OLD);
+    let mut cluster = start_draining_cluster();
     let candidate = build_location(NEW);
     assert_eq!(
         cluster.run_command(
@@ -335,6 +362,7 @@ fn cancel_during_the_drain_thaws_and_outlasts_a_late_begin() {
         },
     );
     assert_eq!(get_progress(&mut cluster), None);
+    cluster.heal_partition(OLD);
     assert!(cluster.is_served(OLD, 2, Work::Read));
 }
 
@@ -353,12 +381,9 @@ fn cancelled_candidate_is_reported_to_the_catalog() {
 
 #[test]
 fn renewal_voids_the_candidates_term() {
-    let mut cluster = Cluster::start();
-    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
-    cluster.begin_handoff(None);
-    cluster.grant_term(OLD);
+    let mut cluster = start_draining_cluster();
     cluster.run_command(OLD, WriterCommand::RenewTerm(Term(1)));
-    assert!(cluster.is_served(OLD, 1, Work::Commit));
+    cluster.heal_partition(OLD);
     assert_eq!(cluster.hosts[OLD].final_state, None);
 
     cluster.grant_term(OLD);
@@ -373,7 +398,7 @@ fn pins_stated_before_the_reply_to_a_pragma_do_not_clear_it() {
     assert!(cluster.is_served(OLD, 1, Work::SetPragma));
     let attach = GatewayMessage::Attach {
         holder: HOLDER,
-        sessions: vec![(build_session(1), Pins::default())],
+        sessions: vec![build_attached_session(1, None)],
     };
     cluster.send_message(OLD, attach);
     cluster.send_command(OLD, 1, SessionCommand::UpdatePins(Pins::default()));

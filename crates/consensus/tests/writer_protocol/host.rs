@@ -22,6 +22,31 @@ pub const HOLDER: LeaseHolder = LeaseHolder {
 pub const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
 pub const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 
+pub const TRANSACTION_IMAGE: Bytes = Bytes::from_static(b"image");
+
+/// Returns the transaction of session `sequence` after `step_count` updates.
+pub fn build_transaction(sequence: u64, step_count: u32) -> Option<TransactionVersion> {
+    Some(TransactionVersion {
+        id: StateId {
+            writer: WriterId(1),
+            sequence,
+        },
+        step_count,
+    })
+}
+
+pub fn build_attached_session(
+    sequence: u64,
+    transaction: Option<TransactionVersion>,
+) -> AttachedSession {
+    AttachedSession {
+        id: build_session(sequence),
+        pins: Pins::default(),
+        transaction,
+        is_awaiting_reply: false,
+    }
+}
+
 pub fn build_session(sequence: u64) -> SessionId {
     SessionId {
         gateway: HOLDER.gateway,
@@ -57,6 +82,12 @@ pub enum Work {
     Read,
     Write,
     BeginWrite,
+    /// A statement of the open transaction.
+    Update,
+    /// Runs until a freeze suspends it before its second step.
+    WaitForLock,
+    /// Opens a transaction, and runs until [`Cluster::finish_long_read`].
+    LongRead,
     Commit,
     CreateTempTable,
     SetPragma,
@@ -70,6 +101,10 @@ pub struct Host {
     pub aborted_sessions: Vec<SessionId>,
     pub final_state: Option<FinalState>,
     pub has_exited: bool,
+    pub is_engine_closed: bool,
+    pub blockers: Vec<Blocker>,
+    pub installed_sessions: Vec<SessionId>,
+    running_requests: Vec<(SessionId, Work, SessionState)>,
     /// While set, messages to acceptors wait in `delayed`.
     pub is_partitioned: bool,
     /// The acceptors that answer this host's probes, and those that answer the leader's.
@@ -111,16 +146,49 @@ impl Host {
             sequence: session.sequence,
         };
         match self.work {
-            Work::Read => {}
+            Work::Read | Work::WaitForLock => {}
             Work::Write | Work::Commit => {
                 state.transaction = None;
                 self.append_record();
             }
-            Work::BeginWrite => state.transaction = Some(id),
+            Work::BeginWrite | Work::LongRead => state.transaction = Some(id),
+            Work::Update => state.step_count += 1,
             Work::CreateTempTable => state.temp_objects = Some(id),
             Work::SetPragma => state.pragmas = PragmaSet(1),
         }
-        let is_writing = self.work == Work::BeginWrite;
+        match self.work {
+            Work::WaitForLock | Work::LongRead => {
+                self.running_requests.push((session, self.work, state))
+            }
+            work => self.complete_request(session, work, state, now),
+        }
+    }
+
+    fn freeze_engine(&mut self, now: Timestamp) {
+        if !self.blockers.is_empty() {
+            return self
+                .writer
+                .handle_freeze_result(Err(self.blockers.clone()), now);
+        }
+        let waiters = Vec::from_iter(
+            self.running_requests
+                .extract_if(.., |it| it.1 == Work::WaitForLock),
+        );
+        let late_readers = self.running_requests.iter().map(|it| it.0).collect();
+        self.writer.handle_freeze_result(Ok(late_readers), now);
+        for (session, work, state) in waiters {
+            self.complete_request(session, work, state, now);
+        }
+    }
+
+    fn complete_request(
+        &mut self,
+        session: SessionId,
+        work: Work,
+        state: SessionState,
+        now: Timestamp,
+    ) {
+        let is_writing = matches!(work, Work::BeginWrite | Work::Update);
         let gate_lsn = (!is_writing).then_some(self.head_lsn);
         let reply = Reply {
             outputs: Vec::new(),
@@ -134,6 +202,8 @@ impl Host {
                 is_writing,
             },
             reply,
+            (work == Work::WaitForLock).then_some(1),
+            || Some(TRANSACTION_IMAGE),
             now,
         );
     }
@@ -143,6 +213,9 @@ pub struct Cluster {
     pub hosts: Vec<Host>,
     pub acceptors: Vec<(NodeId, AcceptorLog)>,
     pub now: Timestamp,
+    /// What the next request states about its transaction.
+    pub step_count: u32,
+    pub transaction_image: Option<Bytes>,
     newest_term: Term,
 }
 
@@ -164,6 +237,8 @@ impl Cluster {
             hosts: Vec::new(),
             acceptors,
             now: Timestamp::ZERO,
+            step_count: 0,
+            transaction_image: None,
             newest_term: Term::ZERO,
         };
         let grant = TermGrant {
@@ -231,6 +306,10 @@ impl Cluster {
             aborted_sessions: Vec::new(),
             final_state: None,
             has_exited: false,
+            is_engine_closed: false,
+            blockers: Vec::new(),
+            installed_sessions: Vec::new(),
+            running_requests: Vec::new(),
             is_partitioned: false,
             reachable_acceptors: "",
             live_acceptors: "",
@@ -317,6 +396,11 @@ impl Cluster {
         self.run_until_idle();
     }
 
+    pub fn attach_sessions(&mut self, host: usize, sessions: &[AttachedSession]) {
+        let (holder, sessions) = (HOLDER, sessions.to_vec());
+        self.send_message(host, GatewayMessage::Attach { holder, sessions });
+    }
+
     pub fn send_command(&mut self, host: usize, sequence: u64, command: SessionCommand) {
         self.send_message(
             host,
@@ -331,13 +415,14 @@ impl Cluster {
         sequence: u64,
         work: Work,
     ) -> Option<SessionResponse> {
-        let transaction = (work == Work::Commit).then_some(StateId {
+        let transaction = matches!(work, Work::Update | Work::Commit).then_some(StateId {
             writer: WriterId(1),
             sequence,
         });
         let request = Request {
             state: SessionState {
                 transaction,
+                step_count: self.step_count,
                 ..SessionState::default()
             },
             timeouts: Timeouts {
@@ -348,6 +433,7 @@ impl Cluster {
             steps: Vec::new(),
         };
         self.hosts[host].work = work;
+        let transaction_image = self.transaction_image.take();
         self.send_command(
             host,
             sequence,
@@ -355,8 +441,16 @@ impl Cluster {
                 id: RequestId(1),
                 has_prepared_statement: false,
                 request,
+                transaction_image,
             },
         );
+        self.hosts[host].take_responses().pop()
+    }
+
+    pub fn finish_long_read(&mut self, host: usize) -> Option<SessionResponse> {
+        let (session, work, state) = self.hosts[host].running_requests.remove(0);
+        self.hosts[host].complete_request(session, work, state, self.now);
+        self.run_until_idle();
         self.hosts[host].take_responses().pop()
     }
 
@@ -451,6 +545,10 @@ impl Cluster {
             Action::AbortTransaction(session) | Action::CloseSession(session) => {
                 host.aborted_sessions.push(session)
             }
+            Action::ListBlockers => host.writer.handle_blockers(host.blockers.clone(), self.now),
+            Action::FreezeEngine => host.freeze_engine(self.now),
+            Action::InstallTransaction(session, _) => host.installed_sessions.push(session),
+            Action::CloseEngine => host.is_engine_closed = true,
             Action::AppendThawRecord => host.append_record(),
             Action::SendFinalState(state) => host.final_state = Some(*state),
             Action::ReleasePredecessor(route) => {

@@ -132,7 +132,7 @@ fn transaction_of_a_closed_link_cannot_continue() {
         OLD,
         GatewayMessage::Attach {
             holder: HOLDER,
-            sessions: vec![(build_session(1), Pins::default())],
+            sessions: vec![build_attached_session(1, None)],
         },
     );
     assert!(

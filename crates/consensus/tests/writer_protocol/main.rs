@@ -5,3 +5,4 @@ mod host;
 mod leases;
 mod output_gate;
 mod stalls;
+mod transactions;

@@ -116,6 +116,11 @@ pub(super) async fn restore_backup(
         .map_err(ApiError::unavailable)?;
     let apply_step = |step| controller.propose_command(Command::Restore(epoch, step));
     apply_step(RestoreStep::Begin { cluster_id }).await?;
+    controller
+        .propose_command(Command::SetDefaultSessionState(
+            backup.get_default_session_state(),
+        ))
+        .await?;
     let current = controller.read_catalog(|catalog| catalog.get_nodes().clone());
     let nodes = Vec::from_iter(current.iter().chain(backup.get_nodes().iter()));
     for node in nodes {

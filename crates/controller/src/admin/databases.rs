@@ -31,13 +31,31 @@ const DEFAULT_LIMIT: u64 = 100;
 const DEFAULT_IDLE_TIMEOUT_MS: u64 = 300_000;
 const DEFAULT_MAX_SESSIONS: u32 = 1000;
 
+#[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+enum PolicySetting {
+    Pin,
+    Migrate,
+    Default,
+}
+
+impl PolicySetting {
+    fn get_own_policy(self) -> Option<SessionStatePolicy> {
+        match self {
+            Self::Pin => Some(SessionStatePolicy::Pin),
+            Self::Migrate => Some(SessionStatePolicy::Migrate),
+            Self::Default => None,
+        }
+    }
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CreateBody {
     name: String,
     size: Option<Size>,
     idle_timeout_ms: Option<u64>,
-    session_state: Option<SessionStatePolicy>,
+    session_state: Option<PolicySetting>,
     autoscale: Option<bool>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
@@ -50,7 +68,7 @@ pub(super) struct CreateBody {
 pub(super) struct UpdateBody {
     retention_ms: Option<u64>,
     idle_timeout_ms: Option<u64>,
-    session_state: Option<SessionStatePolicy>,
+    session_state: Option<PolicySetting>,
     autoscale: Option<bool>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
@@ -101,16 +119,18 @@ pub(super) async fn build_new_database(
     check_settings(body.idle_timeout_ms, body.max_sessions)?;
     check_range("retention_ms", body.retention_ms, RETENTION_RANGE_MS)?;
     let (password, verifier) = generate_password().await?;
+    let own_policy = body.session_state.and_then(PolicySetting::get_own_policy);
     let database = Box::new(NewDatabase {
         name: body.name,
         verifier,
         size: body.size.unwrap_or(Size::Small),
         settings: DatabaseSettings {
             idle_timeout_ms: body.idle_timeout_ms.unwrap_or(DEFAULT_IDLE_TIMEOUT_MS),
-            session_state: body.session_state.unwrap_or_default(),
+            session_state: own_policy.unwrap_or_default(),
             max_sessions: body.max_sessions.unwrap_or(DEFAULT_MAX_SESSIONS),
             concurrency_control: body.concurrency_control.unwrap_or_default(),
         },
+        inherits_session_state: own_policy.is_none(),
         is_autoscaled: body.autoscale.unwrap_or(true),
         retention_ms: body.retention_ms.unwrap_or(DEFAULT_RETENTION_MS),
         acceptor_count: controller.acceptors_per_database,
@@ -158,7 +178,8 @@ pub(super) async fn update_database(
     let command = DatabaseCommand::UpdateSettings(SettingsPatch {
         retention_ms: body.retention_ms,
         idle_timeout_ms: body.idle_timeout_ms,
-        session_state: body.session_state,
+        session_state: body.session_state.and_then(PolicySetting::get_own_policy),
+        resets_session_state: body.session_state == Some(PolicySetting::Default),
         max_sessions: body.max_sessions,
         concurrency_control: body.concurrency_control,
         is_autoscaled: body.autoscale,

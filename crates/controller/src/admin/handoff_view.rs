@@ -10,6 +10,12 @@ use tenure_protocol::{HandoffId, NodeId, Size};
 
 use crate::catalog::{Database, Handoff, HandoffRequester, HandoffState};
 
+const PIN_HINT: &str = "the handoff proceeds when these sessions close; to move their state with them \
+    instead, set session_state to \"migrate\" on the database, on the handoff or drain \
+    (--migrate-sessions), or as the cluster's default";
+const GATEWAY_HINT: &str = "a gateway has not reported its sessions since the last failover; the handoff \
+    proceeds when it does or is revoked, or when session_state is \"migrate\"";
+
 #[derive(Serialize)]
 pub(super) struct HandoffView {
     id: HandoffId,
@@ -52,7 +58,14 @@ pub(super) fn build_handoff_view(
     let phases = handoff
         .phases
         .or(live_phases.and_then(|status| status.handoff_phases));
-    let freeze = handoff.phases.and_then(|phases| phases.get_freeze());
+    let thawed = phases
+        .or(handoff.abandoned_phases)
+        .filter(|phases| phases.thaw_count > 0);
+    let undone_freeze = thawed.map(|phases| phases.undone_freeze);
+    let freeze = handoff
+        .phases
+        .and_then(|phases| phases.get_freeze())
+        .or(undone_freeze);
     let has_term = database
         .get_assignment()
         .and_then(|assignment| assignment.candidate.as_ref())
@@ -62,6 +75,7 @@ pub(super) fn build_handoff_view(
         (HandoffState::Cancelled, _) => ("cancelled", &[][..]),
         (HandoffState::Failed, _) => ("failed", &[][..]),
         (_, Some(HandoffProgress::Postponed(blockers))) => ("postponed", &blockers[..]),
+        (_, Some(HandoffProgress::AwaitingGateways)) => ("postponed", &[][..]),
         (_, Some(HandoffProgress::Draining)) => ("draining", &[][..]),
         (_, None) if has_term => ("draining", &[][..]),
         (_, Some(HandoffProgress::Preparing) | None) => ("preparing", &[][..]),
@@ -81,14 +95,15 @@ pub(super) fn build_handoff_view(
         from_node: handoff.from_node.clone(),
         to_node: handoff.to_nodes.last().cloned(),
         blocked_by: blocked_by.collect(),
-        hint: is_pinned.then_some(
-            "the handoff proceeds when these sessions close; to move their state with them \
-             instead, set session_state to \"migrate\" on the database or on the handoff",
-        ),
+        hint: match state {
+            _ if is_pinned => Some(PIN_HINT),
+            "postponed" if blockers.is_empty() => Some(GATEWAY_HINT),
+            _ => None,
+        },
         requested_at_us: handoff.requested_at_us,
         ended_at_us: handoff.ended_at_us,
         phases: phases.map(list_phases).unwrap_or_default(),
-        thaw_count: phases.map_or(0, |phases| phases.thaw_count),
+        thaw_count: thawed.map_or(0, |phases| phases.thaw_count),
         freeze_ms: freeze.map(convert_to_milliseconds),
         error: handoff
             .failure

@@ -4,6 +4,7 @@
 //! result. A follower authenticates the call and forwards it over the node transport.
 
 mod backup;
+mod cluster;
 mod creation;
 mod credentials;
 mod databases;
@@ -83,6 +84,10 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             post(databases::create_database).get(databases::list_databases),
         )
         .nest("/v1/databases/{name}", database)
+        .route(
+            "/v1/cluster",
+            get(cluster::get_cluster).patch(cluster::update_cluster),
+        )
         .route("/v1/store-usage", get(store_usage::list_store_usage))
         .route("/v1/imports", post(creation::begin_import))
         .route(

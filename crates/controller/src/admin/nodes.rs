@@ -5,32 +5,42 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::{Path, State};
 use axum::http::StatusCode;
+use futures::future::join_all;
+use serde::Deserialize;
 use serde_json::{Value, json};
-use tenure_protocol::NodeId;
+use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::probe::NodeLoad;
+use tenure_protocol::{NodeId, Role, SessionStatePolicy};
+use tenure_rpc::Endpoint;
 
-use super::ApiResult;
+use super::status::STATUS_TIMEOUT;
+use super::{ApiResult, JsonBody};
 use crate::catalog::{Command, NodeEntry};
 use crate::driver::Controller;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct DrainBody {
+    session_state: Option<SessionStatePolicy>,
+}
 
 pub(super) async fn list_nodes(
     State(controller): State<Arc<Controller>>,
 ) -> ApiResult<Json<Value>> {
     controller.confirm_leadership().await?;
-    let nodes: Value = controller.read_catalog(|catalog| {
-        let nodes = catalog.get_nodes().iter();
-        nodes.map(|node| describe_node(&controller, node)).collect()
-    });
+    let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
+    let nodes = join_all(nodes.iter().map(|node| describe_node(&controller, node))).await;
     Ok(Json(json!({"nodes": nodes})))
 }
 
 pub(super) async fn begin_drain(
     State(controller): State<Arc<Controller>>,
     Path(id): Path<NodeId>,
+    JsonBody(body): JsonBody<DrainBody>,
 ) -> ApiResult<(StatusCode, Json<Value>)> {
     Ok((
         StatusCode::ACCEPTED,
-        set_draining(&controller, id, true).await?,
+        set_draining(&controller, id, true, body.session_state).await?,
     ))
 }
 
@@ -38,7 +48,7 @@ pub(super) async fn end_drain(
     State(controller): State<Arc<Controller>>,
     Path(id): Path<NodeId>,
 ) -> ApiResult<Json<Value>> {
-    set_draining(&controller, id, false).await
+    set_draining(&controller, id, false, None).await
 }
 
 pub(super) async fn remove_node(
@@ -53,16 +63,42 @@ async fn set_draining(
     controller: &Arc<Controller>,
     id: NodeId,
     is_draining: bool,
+    policy: Option<SessionStatePolicy>,
 ) -> ApiResult<Json<Value>> {
     let node = id.clone();
     controller
-        .propose_command(Command::SetDraining { node, is_draining })
+        .propose_command(Command::SetDraining {
+            node,
+            is_draining,
+            policy,
+        })
         .await?;
-    Ok(controller
-        .read_catalog(|catalog| Json(describe_node(controller, &catalog.get_nodes()[&id]))))
+    let node = controller.read_catalog(|catalog| catalog.get_nodes()[&id].clone());
+    Ok(Json(describe_node(controller, &node).await))
 }
 
-fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
+/// A draining compute node is not empty while it finishes the long reads of moved databases. A
+/// shard that does not answer counts as one.
+async fn count_databases(controller: &Controller, node: &NodeEntry) -> u32 {
+    let is_emptied = node.is_up() && node.is_draining && node.database_count == 0;
+    if !is_emptied || node.registration.role != Role::Compute {
+        return node.database_count;
+    }
+    let counts = (0..node.registration.shard_count).map(async |shard| {
+        let endpoint = Endpoint::new(node.registration.peer.address.clone(), shard);
+        let clients = &controller.clients.compute;
+        match clients
+            .call(endpoint, &ComputeRequest::CountLateReaders, STATUS_TIMEOUT)
+            .await
+        {
+            Ok(ComputeResponse::LateReaderCount(count)) => count,
+            _ => 1,
+        }
+    });
+    join_all(counts).await.into_iter().sum()
+}
+
+async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
     let state = if !node.is_up() {
         "down"
     } else if node.is_draining {
@@ -90,7 +126,7 @@ fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         "size": node.registration.size,
         "address": node.registration.peer.address,
         "failure_domain": node.registration.failure_domain,
-        "database_count": node.database_count,
+        "database_count": count_databases(controller, node).await,
         "max_writer_count": node.registration.max_writer_count,
         "session_count": session_count,
         "notices": controller.read_failure_detector(|detector| detector.get_notices(node).to_vec()),

@@ -22,7 +22,7 @@ use crate::driver::Controller;
 use crate::requests::list_sessions;
 
 /// A paused node must not hang the API.
-const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
+pub(super) const STATUS_TIMEOUT: Duration = Duration::from_millis(300);
 
 #[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]

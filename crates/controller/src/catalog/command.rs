@@ -17,6 +17,8 @@ pub enum Command {
     SetDraining {
         node: NodeId,
         is_draining: bool,
+        /// Overrides the policy of the databases that the drain moves.
+        policy: Option<SessionStatePolicy>,
     },
     /// Requires the node to be down, with no database placed on it.
     RemoveNode(NodeId),
@@ -29,6 +31,8 @@ pub enum Command {
         ancestor: Option<DatabaseId>,
     },
     History(DatabaseId, HistoryCommand),
+    /// Applies to every database that has no policy of its own.
+    SetDefaultSessionState(SessionStatePolicy),
 }
 
 /// Ignored unless `incarnation` is the node's current one.
@@ -45,6 +49,8 @@ pub struct NewDatabase {
     pub verifier: ScramVerifier,
     pub size: Size,
     pub settings: DatabaseSettings,
+    /// Whether the cluster's default replaces `settings.session_state`.
+    pub inherits_session_state: bool,
     pub is_autoscaled: bool,
     pub retention_ms: u64,
     pub acceptor_count: usize,
@@ -54,6 +60,8 @@ pub struct NewDatabase {
 pub struct SettingsPatch {
     pub idle_timeout_ms: Option<u64>,
     pub session_state: Option<SessionStatePolicy>,
+    /// Returns the database to the cluster's default.
+    pub resets_session_state: bool,
     pub max_sessions: Option<u32>,
     pub concurrency_control: Option<ConcurrencyControl>,
     pub is_autoscaled: Option<bool>,

@@ -19,6 +19,8 @@ pub struct Database {
     /// The requested size. The writer runs on another while no node of this size is up.
     pub size: Size,
     pub settings: DatabaseSettings,
+    /// Whether `settings.session_state` follows the cluster's default.
+    pub inherits_session_state: bool,
     pub is_autoscaled: bool,
     /// The last revision that changed what a writer is configured with.
     pub config_revision: Revision,
@@ -142,6 +144,8 @@ pub struct Handoff {
     pub ended_at_us: Option<u64>,
     /// What the candidate reported once it served.
     pub phases: Option<PhaseDurations>,
+    /// What the old writer reported when it last abandoned a candidate after a freeze.
+    pub abandoned_phases: Option<PhaseDurations>,
 }
 
 impl Handoff {
@@ -230,6 +234,16 @@ impl Assignment {
 }
 
 impl Database {
+    pub(super) fn inherit_session_state(
+        &mut self,
+        default: SessionStatePolicy,
+        revision: Revision,
+    ) {
+        if self.inherits_session_state && self.settings.session_state != default {
+            (self.settings.session_state, self.config_revision) = (default, revision);
+        }
+    }
+
     pub fn get_assignment(&self) -> Option<&Assignment> {
         match &self.lifecycle {
             Lifecycle::Awake(assignment) => Some(assignment),

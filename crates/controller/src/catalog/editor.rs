@@ -87,7 +87,12 @@ impl Editor<'_> {
             } => return self.issue_handoff_term(held_term, candidate),
             WriterRequest::ReportMembersCaughtUp { term } => self.leave_joint_membership(term)?,
             WriterRequest::ReportIdle => ignore_stale(self.begin_stop(sender))?,
-            WriterRequest::ReportHandoffFailed { candidate, reason } => {
+            WriterRequest::ReportHandoffFailed {
+                candidate,
+                reason,
+                phases,
+            } => {
+                self.record_undone_freezes(candidate, phases.unwrap_or_default());
                 ignore_stale(self.drop_candidate(candidate, true, reason))?;
             }
         }
@@ -103,6 +108,8 @@ impl Editor<'_> {
         settings.concurrency_control = patch
             .concurrency_control
             .unwrap_or(settings.concurrency_control);
+        database.inherits_session_state = patch.resets_session_state
+            || (database.inherits_session_state && patch.session_state.is_none());
         database.is_autoscaled = patch.is_autoscaled.unwrap_or(database.is_autoscaled);
         database.history.retention_ms = patch.retention_ms.unwrap_or(database.history.retention_ms);
         database.config_revision = self.revision;

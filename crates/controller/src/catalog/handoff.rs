@@ -37,6 +37,7 @@ impl Editor<'_> {
             requested_at_us: self.time_us,
             ended_at_us: None,
             phases: None,
+            abandoned_phases: None,
         };
         let needs_move = match handoff.from_node.clone() {
             Some(from_node) => self.check_move(&mut handoff, from_node)?,
@@ -172,10 +173,23 @@ impl Editor<'_> {
 
     /// The controller may have completed the handoff before the new writer's own report arrived.
     pub(super) fn record_phases(&mut self, writer: WriterId, phases: PhaseDurations) {
-        let mut handoffs = self.database.handoffs.iter_mut().rev();
-        if let Some(handoff) = handoffs.find(|handoff| handoff.id.0 <= writer.0) {
+        if let Some(handoff) = self.find_handoff_to(writer) {
             handoff.phases.get_or_insert(phases);
         }
+    }
+
+    /// Each report includes the freezes of the earlier ones, and may arrive after the handoff's end.
+    pub(super) fn record_undone_freezes(&mut self, candidate: WriterId, phases: PhaseDurations) {
+        if let Some(handoff) = self.find_handoff_to(candidate)
+            && phases.thaw_count > handoff.abandoned_phases.map_or(0, |it| it.thaw_count)
+        {
+            handoff.abandoned_phases = Some(phases);
+        }
+    }
+
+    fn find_handoff_to(&mut self, candidate: WriterId) -> Option<&mut Handoff> {
+        let mut handoffs = self.database.handoffs.iter_mut().rev();
+        handoffs.find(|handoff| handoff.id.0 <= candidate.0)
     }
 
     pub(super) fn cancel_handoff(&mut self, id: HandoffId) -> EditResult {

@@ -24,7 +24,7 @@ use std::ops::Bound;
 
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::probe::LiveGateways;
-use tenure_protocol::{DatabaseId, NodeId, Revision, Role};
+use tenure_protocol::{DatabaseId, NodeId, Revision, Role, SessionStatePolicy};
 
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
@@ -45,6 +45,7 @@ pub struct Catalog {
     time_us: u64,
     /// The nonce of the first registration, which tells this catalog from one that started over.
     cluster_id: Option<u64>,
+    default_session_state: SessionStatePolicy,
     nodes: Nodes,
     databases: BTreeMap<DatabaseId, Database>,
     /// Omits deleted databases, whose entries remain until their data is removed.
@@ -69,11 +70,22 @@ impl Catalog {
                 self.nodes.set_health(changes);
                 Ok(Effect::Done)
             }
-            Command::SetDraining { node, is_draining } => self
+            Command::SetDraining {
+                node,
+                is_draining,
+                policy,
+            } => self
                 .nodes
-                .set_draining(&node, is_draining)
+                .set_draining(&node, is_draining, policy)
                 .map(|()| Effect::Done),
             Command::Restore(epoch, step) => self.apply_restore_step(epoch, step),
+            Command::SetDefaultSessionState(policy) => {
+                self.default_session_state = policy;
+                for database in self.databases.values_mut() {
+                    database.inherit_session_state(policy, revision);
+                }
+                Ok(Effect::Done)
+            }
             _ if self.is_restoring() => Err(CatalogError::Restoring),
             Command::CreateDatabase(new_database) => self.create_database(*new_database),
             Command::Database(id, command) => {
@@ -105,6 +117,10 @@ impl Catalog {
 
     pub fn get_cluster_id(&self) -> Option<u64> {
         self.cluster_id
+    }
+
+    pub fn get_default_session_state(&self) -> SessionStatePolicy {
+        self.default_session_state
     }
 
     pub fn get_nodes(&self) -> &Nodes {
@@ -229,7 +245,8 @@ impl Catalog {
     }
 
     /// Returns [`Effect::PinsReleased`] if that changed other entries too.
-    fn store_database(&mut self, database: Database) -> Option<Effect> {
+    fn store_database(&mut self, mut database: Database) -> Option<Effect> {
+        database.inherit_session_state(self.default_session_state, self.revision);
         let effect = self.update_pins(&database);
         if let Some(previous) = self.databases.remove(&database.id) {
             self.nodes.add_load(&previous, -1);

@@ -7,7 +7,7 @@ use std::ops::Index;
 use tenure_protocol::messages::compute_control::WriterConfig;
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::messages::page_server::LogSource;
-use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route};
+use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route, SessionStatePolicy};
 
 use super::{CatalogError, Database, Effect, HealthChange, Instance, Outcome};
 
@@ -27,6 +27,8 @@ pub struct NodeEntry {
     pub incarnation: Revision,
     pub health: Health,
     pub is_draining: bool,
+    /// Overrides the policy of the databases that the drain moves.
+    pub drain_policy: Option<SessionStatePolicy>,
     /// Set from the operator's removal until the node registers again.
     pub(super) is_removed: bool,
     /// The number of logs, page sets, or writers and candidates placed on the node.
@@ -150,6 +152,7 @@ impl Nodes {
                 incarnation: revision,
                 health: Health::Up,
                 is_draining: false,
+                drain_policy: None,
                 is_removed: false,
                 database_count: 0,
                 shard_loads: BTreeMap::new(),
@@ -188,6 +191,7 @@ impl Nodes {
         &mut self,
         id: &NodeId,
         is_draining: bool,
+        policy: Option<SessionStatePolicy>,
     ) -> Result<(), CatalogError> {
         let node = self.get_mut(id)?;
         if node.registration.role == Role::Controller {
@@ -197,7 +201,7 @@ impl Nodes {
                 restriction: "cannot be drained",
             });
         }
-        node.is_draining = is_draining;
+        (node.is_draining, node.drain_policy) = (is_draining, policy);
         Ok(())
     }
 

@@ -136,7 +136,7 @@ impl Catalog {
             self.nodes.register(self.revision, registration)?;
         }
         match is_draining {
-            true => self.nodes.set_draining(&id, true),
+            true => self.nodes.set_draining(&id, true, None),
             false => Ok(()),
         }
     }

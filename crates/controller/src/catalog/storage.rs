@@ -48,6 +48,7 @@ pub(super) fn place_database(
         verifier: new_database.verifier,
         size: new_database.size,
         settings: new_database.settings,
+        inherits_session_state: new_database.inherits_session_state,
         is_autoscaled: new_database.is_autoscaled,
         config_revision: revision,
         newest_term: Term::ZERO,

@@ -240,6 +240,7 @@ impl Controller {
             | Command::RemoveNode(_)
             | Command::Restore(..)
             | Command::SetHealth(_)
+            | Command::SetDefaultSessionState(_)
             | Command::SetDraining { .. } => {
                 self.work_queue.request_scan();
                 self.watchers.notify_all();

@@ -119,7 +119,8 @@ impl Pass<'_> {
                 HandoffRequester::Operator => false,
                 HandoffRequester::Autoscaler => node.is_draining,
                 HandoffRequester::Drain => {
-                    !node.is_draining && active.from_node.as_ref() == Some(node.get_id())
+                    (!node.is_draining || active.request.policy != node.drain_policy)
+                        && active.from_node.as_ref() == Some(node.get_id())
                 }
             };
             if is_obsolete {
@@ -133,6 +134,7 @@ impl Pass<'_> {
         if let Some(last) = self.database.handoffs.last()
             && last.request.requester == HandoffRequester::Drain
             && last.state != HandoffState::Completed
+            && last.request.policy == node.drain_policy
             && !self.has_elapsed(Timer::DrainBackoff(last.id), DRAIN_BACKOFF)
         {
             return;
@@ -141,7 +143,7 @@ impl Pass<'_> {
             requester: HandoffRequester::Drain,
             size: None,
             node: None,
-            policy: None,
+            policy: node.drain_policy,
         }));
     }
 }

@@ -124,6 +124,7 @@ fn build_definition(
             verifier: entry.verifier.clone(),
             size: entry.size,
             settings: entry.settings,
+            inherits_session_state: entry.inherits_session_state,
             is_autoscaled: entry.is_autoscaled,
             retention_ms: entry.history.retention_ms,
             acceptor_count: entry.acceptors.len(),

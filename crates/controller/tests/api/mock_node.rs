@@ -164,6 +164,8 @@ impl MockNode {
                 ComputeResponse::Done
             }
             ComputeRequest::TakeLoad => ComputeResponse::Load(Default::default()),
+            ComputeRequest::CountLateReaders => ComputeResponse::LateReaderCount(0),
+            ComputeRequest::GetOldestSnapshot(_) => ComputeResponse::OldestSnapshot(Lsn::ZERO),
             ComputeRequest::ListWriters => {
                 let writers = state
                     .writers

@@ -19,6 +19,7 @@ const PHASES: PhaseDurations = PhaseDurations {
     drain: Some(Duration::from_millis(2)),
     elect: Some(Duration::from_millis(1)),
     thaw_count: 0,
+    undone_freeze: Duration::ZERO,
 };
 
 /// Returns a script whose writer on `small-1` is handing off to `large-1`, and the candidate.
@@ -63,6 +64,7 @@ fn report_failure(script: &mut Script) {
     let request = WriterRequest::ReportHandoffFailed {
         candidate: script.get_candidate().unwrap(),
         reason: "too slow".to_owned(),
+        phases: None,
     };
     script
         .send_writer_request(script.get_writer(), request)

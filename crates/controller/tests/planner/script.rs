@@ -81,6 +81,7 @@ pub fn build_create_command(name: &str) -> Command {
             max_sessions: 10,
             concurrency_control: Default::default(),
         },
+        inherits_session_state: true,
         is_autoscaled: true,
         retention_ms: 86_400_000,
         acceptor_count: 3,
@@ -219,8 +220,12 @@ impl Script {
 
     pub fn set_draining(&mut self, name: &str, is_draining: bool) {
         let node = name.into();
-        self.apply_command(Command::SetDraining { node, is_draining })
-            .unwrap();
+        self.apply_command(Command::SetDraining {
+            node,
+            is_draining,
+            policy: None,
+        })
+        .unwrap();
     }
 
     pub fn list_calls(&self) -> Vec<String> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tenure_protocol::messages::controller::ControllerError;
-use tenure_protocol::messages::session::{GatewayMessage, Notice};
+use tenure_protocol::messages::session::{AttachedSession, GatewayMessage, Notice};
 use tenure_protocol::{Route, SqlError, SqlState, WriterId};
 use tenure_rpc::Endpoint;
 
@@ -24,7 +24,7 @@ pub(super) enum Phase {
     },
     Serving,
     Frozen,
-    /// The connection broke or the writer is gone. Either way, no open transaction survives.
+    /// The connection broke or the writer is gone.
     Detached,
 }
 
@@ -94,7 +94,10 @@ impl Router {
                 }
             }
             Notice::Frozen => self.confirm_attachment(writer, Phase::Frozen, now),
-            Notice::Moved(route) => self.handle_route(route, now),
+            Notice::Moved(route) => {
+                self.handle_route(route, now);
+                self.await_late_reads(writer);
+            }
             Notice::Successor(location) => {
                 if self.get_writer() == Some(writer) {
                     self.send_message((&location).into(), GatewayMessage::Watch);
@@ -137,7 +140,12 @@ impl Router {
             holder: self.holder,
             sessions: (self.sessions.iter())
                 .filter(|(_, session)| session.has_lease)
-                .map(|(id, session)| (*id, session.pins))
+                .map(|(id, session)| AttachedSession {
+                    id: *id,
+                    pins: session.pins,
+                    transaction: session.transaction,
+                    is_awaiting_reply: session.get_recipient().is_some(),
+                })
                 .collect(),
         };
         self.send_message(recipient, message);

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_protocol::messages::session::{
-    GatewayMessage, Pins, RequestId, SessionCommand, SessionResponse,
+    GatewayMessage, Pins, RequestId, SessionCommand, SessionResponse, TransactionVersion,
 };
-use tenure_protocol::statement::{PragmaSet, Request};
+use tenure_protocol::statement::{PragmaSet, Reply, Request};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
@@ -17,6 +17,8 @@ use super::{Action, Delivery, Envelope, Recipient, Router};
 pub(super) struct Session {
     pub has_lease: bool,
     pub pins: Pins,
+    /// The transaction that the current or next request continues.
+    pub transaction: Option<TransactionVersion>,
     /// The id of the latest transmission. A response with any other is outdated.
     request_id: RequestId,
     pub command: Option<Command>,
@@ -25,10 +27,13 @@ pub(super) struct Session {
 /// An `Open` until the session has its lease, and an `Execute` afterwards.
 #[derive(Clone, Debug)]
 pub(super) struct Command {
-    envelope: Envelope,
+    pub envelope: Envelope,
     submission_index: u64,
-    /// The writer that has the transaction which the request continues.
-    pub transaction_writer: Option<WriterId>,
+    /// The result of the steps that ran before a handoff suspended the request.
+    pub earlier_result: Option<Box<Reply>>,
+    /// The writer has handed off and will still answer, so the request is a late read.
+    pub is_answer_promised: bool,
+    sent_at: Duration,
     pub may_commit: bool,
     is_cancelled: bool,
     /// How much longer the command may be held. Time at a writer does not count for a request, or
@@ -52,6 +57,12 @@ pub(super) enum Stage {
 }
 
 impl Session {
+    fn adopt_state(&mut self, reply: &Reply) {
+        self.pins.has_temp_object = reply.state.temp_objects.is_some();
+        self.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
+        self.transaction = TransactionVersion::from_state(&reply.state);
+    }
+
     pub fn get_recipient(&self) -> Option<&Recipient> {
         match &self.command.as_ref()?.stage {
             Stage::Sent(recipient) => Some(recipient),
@@ -67,6 +78,7 @@ impl Router {
         let session = Session {
             has_lease: false,
             pins: Pins::default(),
+            transaction: None,
             request_id: RequestId(0),
             command: Some(command),
         };
@@ -87,14 +99,14 @@ impl Router {
         may_commit: bool,
         now: Duration,
     ) {
-        let transaction_writer = request.state.transaction.map(|state| state.writer);
+        let transaction = TransactionVersion::from_state(&request.state);
         let execute = SessionCommand::Execute {
             id: RequestId(0),
             has_prepared_statement,
             request,
+            transaction_image: None,
         };
         let command = Command {
-            transaction_writer,
             may_commit,
             ..self.create_command(id, execute, HOLD_TIMEOUT, now)
         };
@@ -103,6 +115,7 @@ impl Router {
         };
         assert!(session.command.is_none(), "session {id} has two commands");
         session.pins.has_prepared_statement = has_prepared_statement;
+        session.transaction = transaction;
         session.command = Some(command);
         self.dispatch_command(id, now);
     }
@@ -118,7 +131,7 @@ impl Router {
         };
         command.is_cancelled = true;
         if command.stage == Stage::Held {
-            self.finish_command(id, Delivery::Failed(create_cancel_error()));
+            self.cancel_held_command(id);
         } else {
             self.send_to_recipient(id, SessionCommand::Cancel);
         }
@@ -185,30 +198,71 @@ impl Router {
                 let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
                 self.terminate_session(id, error, now);
             }
-            SessionResponse::Partial(outputs) => {
+            SessionResponse::Partial(mut outputs) => {
                 if let Some(command) = &mut session.command {
+                    command.prepend_earlier_outputs(&mut outputs);
                     command.since = now;
                     command.deadline = command.deadline.map(|_| now + SUPERSEDED_TIMEOUT);
                 }
                 self.actions
                     .push_back(Action::Deliver(id, Delivery::Partial(outputs)));
             }
-            SessionResponse::Reply(reply) => {
-                session.pins.has_temp_object = reply.state.temp_objects.is_some();
-                session.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
+            SessionResponse::Reply(mut reply) => {
+                let previous_transaction = session.transaction;
+                session.adopt_state(&reply);
+                if let Some(command) = &mut session.command {
+                    command.prepend_earlier_result(&mut reply);
+                }
                 self.finish_command(id, Delivery::Reply(reply));
-            }
-            SessionResponse::NotExecuted => {
-                if session.command.as_ref().is_some_and(|it| it.is_cancelled) {
-                    return self.finish_command(id, Delivery::Failed(create_cancel_error()));
-                }
-                self.hold_command(id, now);
-                if self.get_writer() != Some(writer) {
-                    self.dispatch_command(id, now);
-                } else if self.get_phase() == Phase::Serving {
-                    self.schedule_timeout(now + RESEND_DELAY);
+                if previous_transaction.is_some() && self.get_writer() != Some(writer) {
+                    self.state_transaction(id);
                 }
             }
+            SessionResponse::Suspended(suspension) => {
+                session.adopt_state(&suspension.reply);
+                if let Some(command) = session.command.as_mut().filter(|_| session.has_lease) {
+                    command.apply_suspension(*suspension, now.saturating_sub(command.sent_at));
+                }
+                self.resend_command(id, writer, now);
+            }
+            SessionResponse::NotExecuted => self.resend_command(id, writer, now),
+        }
+    }
+
+    /// Takes back a command that `writer` has returned.
+    fn resend_command(&mut self, id: SessionId, writer: WriterId, now: Duration) {
+        self.hold_command(id, now);
+        if self.sessions[&id]
+            .command
+            .as_ref()
+            .is_some_and(|it| it.is_cancelled)
+        {
+            self.cancel_held_command(id);
+        }
+        if self.get_writer() != Some(writer) {
+            self.dispatch_command(id, now);
+        } else if self.get_phase() == Phase::Serving {
+            self.schedule_timeout(now + RESEND_DELAY);
+        }
+    }
+
+    /// The session's transaction stays open.
+    fn cancel_held_command(&mut self, id: SessionId) {
+        let error = create_cancel_error();
+        let command = self
+            .sessions
+            .get_mut(&id)
+            .and_then(|it| it.command.as_mut());
+        if command.is_some_and(|command| command.cancel_steps(&error)) {
+            self.deliver_failure(id, error);
+        }
+    }
+
+    /// Tells the current writer which transaction the session has, so that it frees any other's locks.
+    pub(super) fn state_transaction(&mut self, id: SessionId) {
+        if let Some(recipient) = self.get_attached_recipient() {
+            let command = SessionCommand::ExpectTransaction(self.sessions[&id].transaction);
+            self.send_message(recipient, GatewayMessage::Session(id, command));
         }
     }
 
@@ -240,7 +294,9 @@ impl Router {
         Command {
             envelope: Arc::new((WriterId::ZERO, GatewayMessage::Session(id, command))),
             submission_index: self.submission_count,
-            transaction_writer: None,
+            earlier_result: None,
+            is_answer_promised: false,
+            sent_at: now,
             may_commit: false,
             is_cancelled: false,
             hold_budget,
@@ -260,14 +316,12 @@ impl Router {
         let Some(command) = &mut session.command else {
             return;
         };
-        let is_in_transaction = command.transaction_writer.is_some();
-        if is_in_transaction && command.transaction_writer != recipient.as_ref().map(|at| at.writer)
-        {
+        // A writer rolls back the transactions of a closed connection, unless it has passed them on.
+        if session.transaction.is_some() && phase == Phase::Detached && self.successor.is_none() {
             return self.fail_command(id, now);
         }
-        let is_accepted = phase == Phase::Serving || phase == Phase::Frozen && is_in_transaction;
         let deadline = command.deadline;
-        if let Some(recipient) = recipient.filter(|_| is_accepted) {
+        if let Some(recipient) = recipient.filter(|_| phase == Phase::Serving) {
             session.request_id.0 = session.request_id.0.wrapping_add(1);
             set_destination(&mut command.envelope, recipient.writer, session.request_id);
             let send = Action::Send(recipient.endpoint.clone(), command.envelope.clone());
@@ -276,6 +330,7 @@ impl Router {
             command.hold_budget = deadline.unwrap_or(now).saturating_sub(now);
             command.deadline = deadline.filter(|_| !session.has_lease);
             command.stage = Stage::Sent(recipient);
+            (command.sent_at, command.is_answer_promised) = (now, false);
         } else {
             self.held.insert(command.submission_index, id);
         }
@@ -300,7 +355,17 @@ impl Router {
         self.schedule_timeout(deadline.min(now + STALL_TIMEOUT));
     }
 
-    pub(super) fn finish_command(&mut self, id: SessionId, delivery: Delivery) {
+    pub(super) fn deliver_failure(&mut self, id: SessionId, error: SqlError) {
+        if let Some(session) = self.sessions.get_mut(&id)
+            && let Some(command) = session.command.take()
+        {
+            self.held.remove(&command.submission_index);
+            let delivery = command.into_failure(error, session.transaction.is_some());
+            self.actions.push_back(Action::Deliver(id, delivery));
+        }
+    }
+
+    fn finish_command(&mut self, id: SessionId, delivery: Delivery) {
         if let Some(command) = self.sessions.get_mut(&id).and_then(|it| it.command.take()) {
             self.held.remove(&command.submission_index);
             self.actions.push_back(Action::Deliver(id, delivery));

@@ -2,13 +2,13 @@
 //!
 //! | The command | Error |
 //! | --- | --- |
-//! | was sent and may have committed | `08007` |
+//! | was sent, or partly run, and may have committed | `08007` |
 //! | was sent and cannot have committed, or continues a transaction that has ended | `40001` |
 //! | is held and starts a session or a transaction | `57P03` |
 
 use std::time::Duration;
 
-use tenure_protocol::{SessionId, SqlError, SqlState};
+use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::commands::{Command, Stage};
 use super::timeouts::{RESOLUTION_TIMEOUT, SUPERSEDED_TIMEOUT};
@@ -20,7 +20,7 @@ impl Router {
         let Some(session) = self.sessions.get(&id) else {
             return;
         };
-        if (session.command.as_ref()).is_some_and(|it| it.may_commit && it.stage != Stage::Held) {
+        if (session.command.as_ref()).is_some_and(Command::may_have_committed) {
             let delivery = Delivery::Failed(create_unknown_outcome_error());
             self.actions.push_back(Action::Deliver(id, delivery));
         }
@@ -47,6 +47,7 @@ impl Router {
                 _ if !session.has_lease => self.hold_command(id, now),
                 Some(command) if command.may_commit && !is_fenced => {
                     command.stage = Stage::Unresolved;
+                    session.transaction = None;
                     command.deadline = Some(now + RESOLUTION_TIMEOUT);
                 }
                 _ => self.fail_command(id, now),
@@ -58,7 +59,7 @@ impl Router {
     pub(super) fn fail_unresolved_requests(&mut self) {
         let is_unresolved = |command: &Command| command.stage == Stage::Unresolved;
         for id in self.find_sessions(|it| it.command.as_ref().is_some_and(is_unresolved)) {
-            self.finish_command(id, Delivery::Failed(create_unknown_outcome_error()));
+            self.deliver_failure(id, create_unknown_outcome_error());
         }
     }
 
@@ -68,9 +69,23 @@ impl Router {
         for session in self.sessions.values_mut().filter(|it| it.has_lease) {
             if let Some(command) = &mut session.command
                 && let Stage::Sent(recipient) = &command.stage
+                && !command.is_answer_promised
             {
                 command.deadline = (Some(recipient.writer) != current_writer)
                     .then(|| command.deadline.unwrap_or(now + SUPERSEDED_TIMEOUT));
+            }
+        }
+    }
+
+    /// Lifts that bound for `writer`, which has handed off and finishes its long reads.
+    pub(super) fn await_late_reads(&mut self, writer: WriterId) {
+        for session in self.sessions.values_mut().filter(|it| it.has_lease) {
+            if session
+                .get_recipient()
+                .is_some_and(|at| at.writer == writer)
+                && let Some(command) = &mut session.command
+            {
+                (command.deadline, command.is_answer_promised) = (None, true);
             }
         }
     }
@@ -87,17 +102,29 @@ impl Router {
             return self.terminate_session(id, create_no_writer_error(), now);
         }
         let error = match command.stage {
-            Stage::Held if command.transaction_writer.is_none() => create_no_writer_error(),
-            Stage::Sent(_) | Stage::Unresolved if command.may_commit => {
-                create_unknown_outcome_error()
-            }
+            _ if command.may_have_committed() => create_unknown_outcome_error(),
+            Stage::Held if session.transaction.is_none() => create_no_writer_error(),
             _ => SqlError::new(
                 SqlState::SERIALIZATION_FAILURE,
                 "the transaction was rolled back because its writer was lost",
             )
             .with_hint("Retry the transaction."),
         };
-        self.finish_command(id, Delivery::Failed(error));
+        let may_have_transaction =
+            session.transaction.is_some() || session.get_recipient().is_some();
+        self.sessions
+            .entry(id)
+            .and_modify(|session| session.transaction = None);
+        self.deliver_failure(id, error);
+        if may_have_transaction {
+            self.state_transaction(id);
+        }
+    }
+}
+
+impl Command {
+    fn may_have_committed(&self) -> bool {
+        self.may_commit && (self.stage != Stage::Held || self.earlier_result.is_some())
     }
 }
 

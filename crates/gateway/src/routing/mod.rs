@@ -8,15 +8,16 @@
 //!
 //! - A command goes only to a writer that has answered on the current connection, and after an
 //!   `Attach`. Until then it is held, so a failed connection attempt leaves no outcome in doubt.
-//! - A request is sent again only after the writer answered `NotExecuted`.
+//! - A step is sent again only after the writer returned it, as `NotExecuted` or `Suspended`.
 //! - A request that may have committed fails with `08007`, and never with a retryable error.
 //!
-//! `attachment` follows the writer, `commands` follows each session's command, `failures` chooses
-//! its error, and `timeouts` bounds every wait.
+//! `attachment` follows the writer, `commands` follows each session's command, `resumption` carries
+//! it through a handoff, `failures` chooses its error, and `timeouts` bounds every wait.
 
 mod attachment;
 mod commands;
 mod failures;
+mod resumption;
 mod timeouts;
 
 use std::collections::{BTreeMap, VecDeque};

@@ -34,10 +34,10 @@ async fn start_hanging(cluster: &Cluster, client: &mut RawClient, sql: &str) {
 #[tokio::test]
 async fn handoff_needs_no_controller_and_keeps_prepared_statements() {
     let cluster = Cluster::start().await;
-    let (mut held, mut draining) = (cluster.connect_raw().await, cluster.connect_raw().await);
+    let (mut held, mut moving) = (cluster.connect_raw().await, cluster.connect_raw().await);
     let _idle = cluster.connect_raw().await;
     held.push_parse("s", "SELECT $1").run_sync().await;
-    draining.run_query("BEGIN; UPDATE a").await;
+    moving.run_query("BEGIN; UPDATE a").await;
     cluster.catalog.lock().unwrap().is_unavailable = true;
 
     let successor = Writer::start(2).await;
@@ -52,12 +52,13 @@ async fn handoff_needs_no_controller_and_keeps_prepared_statements() {
         .push_message(b'S', &[])
         .send_messages()
         .await;
-    assert_eq!(draining.run_query("COMMIT").await, "C(COMMIT) Z(I)");
+    moving.push_query("COMMIT").send_messages().await;
     successor.serve_term(2);
 
     assert_eq!(held.read_until('Z').await, "2 D(x) C(SELECT 1) Z(I)");
-    assert_eq!(cluster.writer.take_steps(), "Commit");
-    assert_eq!(successor.take_steps(), "Execute");
+    assert_eq!(moving.read_until('Z').await, "C(COMMIT) Z(I)");
+    assert_eq!(cluster.writer.take_steps(), "");
+    assert_eq!(successor.lock_state().requests.len(), 2);
     wait_until(|| successor.lock_state().leases.len() == 3).await;
 }
 
@@ -88,6 +89,7 @@ async fn lost_writer_gives_each_session_its_own_outcome() {
     start_hanging(&cluster, &mut reading, "SELECT hang").await;
     cluster.writer.crash();
     let successor = fail_over(&cluster).await;
+    successor.lock_state().has_dropped_state = true;
 
     assert_eq!(writing.read_until('Z').await, "E(08007) Z(I)");
     assert_eq!(committing.read_until('Z').await, "E(08007) Z(I)");
@@ -97,7 +99,12 @@ async fn lost_writer_gives_each_session_its_own_outcome() {
     assert_eq!(in_block.run_query("COMMIT").await, "C(ROLLBACK) Z(I)");
     assert_eq!(leaving.run_query("ROLLBACK").await, "C(ROLLBACK) Z(I)");
     assert_eq!(temp.read_until('Z').await, "E(FATAL 57P02) EOF");
-    assert_eq!(successor.take_steps(), "");
+    // Only the two requests that name a lost transaction were sent, and the successor refused them.
+    let requests = std::mem::take(&mut successor.lock_state().requests);
+    assert_eq!(
+        Vec::from_iter(requests.iter().map(|it| it.state.transaction.is_some())),
+        [true; 2]
+    );
     assert_eq!(idle.run_query("UPDATE a").await, "C(UPDATE 1) Z(I)");
     wait_until(|| successor.lock_state().leases.len() == 6).await;
 }

@@ -145,7 +145,7 @@ impl State {
             GatewayMessage::Attach { sessions, .. } => {
                 let leases = sessions
                     .iter()
-                    .map(|(id, pins)| (*id, pins.has_prepared_statement));
+                    .map(|session| (session.id, session.pins.has_prepared_statement));
                 self.leases.extend(leases);
                 self.notice.clone().map(WriterMessage::Notice)
             }
@@ -179,19 +179,19 @@ impl State {
                 self.leases.remove(&session);
                 None
             }
+            SessionCommand::ExpectTransaction(_) => None,
             SessionCommand::UpdatePins(pins) => {
                 self.leases.insert(session, pins.has_prepared_statement);
                 None
             }
-            SessionCommand::Execute { id, request, .. }
-                if !is_serving && request.state.transaction.is_none() =>
-            {
+            SessionCommand::Execute { id, .. } if !is_serving => {
                 Some((id, SessionResponse::NotExecuted))
             }
             SessionCommand::Execute {
                 id,
                 has_prepared_statement,
                 request,
+                ..
             } => {
                 *self.leases.get_mut(&session).expect("no lease") = has_prepared_statement;
                 self.requests.push(request.clone());

@@ -1,6 +1,7 @@
 //! Scripts for the routing state machine. Each line is an event and all the actions it causes.
 
 mod random;
+mod resumption;
 mod script;
 
 use script::{Script, create_failover_route, create_location, create_route};
@@ -44,17 +45,18 @@ fn handoff_releases_held_requests_in_order_at_the_candidates_notice() {
         "w2 watch"
     );
     assert_eq!(script.submit_write(3), "w1 execute s3");
+    assert_eq!(script.submit_write(4), "w1 execute s4");
     assert_eq!(script.send_notice(1, Frozen), "");
     assert_eq!(script.submit_write(2), "");
     assert_eq!(script.submit_read(1), "");
     assert_eq!(script.send_response(1, 3, NotExecuted), "");
-    assert_eq!(script.submit_write(4), "w1 execute s4");
+
     assert_eq!(
         script.serve_term(2, 2),
         "w2 attach [s1 s2 s3 s4], w2 execute s3, w2 execute s2, w2 execute s1"
     );
     // The old writer's messages trail the successor's.
-    assert_eq!(script.send_reply(1, 4), "s4 reply");
+    assert_eq!(script.send_reply(1, 4), "s4 reply, w2 expecttransaction s4");
     assert_eq!(script.send_notice(1, Moved(create_route(2, 2))), "");
     assert_eq!(script.send_notice(1, Gone), "");
     assert_eq!(script.send_reply(2, 3), "s3 reply");
@@ -119,7 +121,10 @@ fn superseded_writer_has_five_seconds_to_answer() {
     script.submit_read(2);
     script.serve_term(2, 2);
     assert_eq!(script.advance_ms(4999), "lookup past 2");
-    assert_eq!(script.advance_ms(1), "s1 08007, s2 40001");
+    assert_eq!(
+        script.advance_ms(1),
+        "s1 08007, w2 expecttransaction s1, s2 40001, w2 expecttransaction s2"
+    );
     assert_eq!(script.send_reply(1, 1), "");
 }
 
@@ -237,11 +242,12 @@ fn transaction_does_not_continue_after_a_broken_connection() {
 }
 
 #[test]
-fn transaction_does_not_continue_at_another_writer() {
+fn transaction_is_held_in_a_freeze_and_continues_at_the_successor() {
     let mut script = Script::with_sessions(1);
     script.begin_transaction(1, 1);
-    script.serve_term(2, 2);
-    assert_eq!(script.submit_write(1), "s1 40001");
+    script.send_notice(1, Frozen);
+    assert_eq!(script.submit_write(1), "");
+    assert_eq!(script.serve_term(2, 2), "w2 attach [s1], w2 execute s1");
 }
 
 #[test]

@@ -240,7 +240,7 @@ impl World {
                 match message {
                     GatewayMessage::Attach { sessions, .. } => {
                         writer.is_attached = true;
-                        writer.leases = sessions.into_iter().map(|(id, _)| id).collect();
+                        writer.leases = sessions.into_iter().map(|session| session.id).collect();
                     }
                     _ => writer.is_watched = true,
                 }
@@ -249,7 +249,11 @@ impl World {
             }
         };
         assert!(
-            writer.is_attached || command == SessionCommand::Close,
+            writer.is_attached
+                || matches!(
+                    command,
+                    SessionCommand::Close | SessionCommand::ExpectTransaction(_)
+                ),
             "no Attach before {command:?}"
         );
         let is_serving = matches!(writer.notice, Some(Notice::Serving(_)));
@@ -275,6 +279,7 @@ impl World {
                 };
                 (id, SessionResponse::Reply(reply))
             }
+            SessionCommand::ExpectTransaction(_) => return,
             _ => {
                 writer.leases.remove(&session);
                 return;

@@ -18,6 +18,8 @@ use tenure_rpc::Endpoint;
 pub struct Script {
     pub router: Router,
     pub now: Duration,
+    pub messages: Vec<GatewayMessage>,
+    pub deliveries: Vec<Delivery>,
     /// The id of each session's last command at each writer.
     request_ids: BTreeMap<(u64, u64), RequestId>,
     /// The state in each session's last reply.
@@ -61,6 +63,8 @@ impl Script {
         Self {
             router: Router::new(LeaseHolder { gateway, shard: 0 }),
             now: Duration::ZERO,
+            messages: Vec::new(),
+            deliveries: Vec::new(),
             request_ids: BTreeMap::new(),
             states: BTreeMap::new(),
         }
@@ -229,6 +233,7 @@ impl Script {
                     None => "lookup".to_owned(),
                 },
                 Action::Deliver(session, delivery) => {
+                    self.deliveries.push(delivery.clone());
                     format!("s{} {}", session.sequence, format_delivery(delivery))
                 }
             });
@@ -237,13 +242,18 @@ impl Script {
     }
 
     fn record_message(&mut self, writer: u64, message: &GatewayMessage) -> String {
+        self.messages.push(message.clone());
         let (session, command) = match message {
             GatewayMessage::Watch => return "watch".to_owned(),
             GatewayMessage::Detach => return "detach".to_owned(),
             GatewayMessage::Attach { sessions, .. } => {
-                let names = sessions.iter().map(|(session, pins)| {
-                    let pin = if pins.has_temp_object { "+temp" } else { "" };
-                    format!("s{}{pin}", session.sequence)
+                let names = sessions.iter().map(|session| {
+                    let pin = if session.pins.has_temp_object {
+                        "+temp"
+                    } else {
+                        ""
+                    };
+                    format!("s{}{pin}", session.id.sequence)
                 });
                 return format!("attach [{}]", names.collect::<Vec<_>>().join(" "));
             }

@@ -25,6 +25,7 @@ use crate::StorageError;
 use crate::context::Context;
 use crate::feed::Link;
 use crate::index::IndexVersion;
+use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
 pub use state::MemoryUsage;
 use state::{CollectionRequest, State, Work};
@@ -198,12 +199,12 @@ impl Database {
         result.unwrap_or_else(|| Err(self.state.lock().describe_timeout(lsn)))
     }
 
-    /// Publishes an index without the states that were superseded by `cutoff_us`, and returns once
+    /// Publishes an index without the states that were superseded by `cutoff`, and returns once
     /// `generation` was validated afterwards and the garbage is deleted.
     pub async fn collect_garbage(
         &self,
         generation: Revision,
-        cutoff_us: u64,
+        cutoff: Cutoff,
         timeout: Duration,
     ) -> Result<CollectionReport, PageServerError> {
         let (report_sender, report) = oneshot::channel();
@@ -212,7 +213,7 @@ impl Database {
             state.attach(generation)?;
             if let Some(attachment) = state.get_attachment(generation) {
                 attachment.collection = Some(CollectionRequest {
-                    cutoff_us,
+                    cutoff,
                     report_sender,
                 });
             }

@@ -13,6 +13,7 @@ use crate::Config;
 use crate::context::Context;
 use crate::index::Index;
 use crate::memory::MemoryLayer;
+use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
 
 /// The shortest time between two searches for an index that another page server uploaded.
@@ -34,8 +35,7 @@ pub enum Work {
 
 #[derive(Debug)]
 pub struct CollectionRequest {
-    /// The state at this Unix time and every later one stay readable.
-    pub cutoff_us: u64,
+    pub cutoff: Cutoff,
     pub report_sender: oneshot::Sender<CollectionReport>,
 }
 

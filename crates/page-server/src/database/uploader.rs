@@ -17,7 +17,7 @@ use crate::context::Context;
 use crate::index::{Archive, Index, IndexVersion, find_stack};
 use crate::layer::history::write_history_layer;
 use crate::memory::MemoryLayer;
-use crate::policy::plan_collection;
+use crate::policy::{Cutoff, plan_collection};
 use crate::storage::ObjectId;
 
 /// A backlog is uploaded in layers of at most this multiple of the upload size.
@@ -81,8 +81,8 @@ impl Uploader {
         if let Some(records) = records.filter(|records| records.get_size() > 0) {
             self.upload_records(records, &mut index).await?;
         }
-        let cutoff_us = collection.as_ref().map(|request| request.cutoff_us);
-        let garbage = self.collect_garbage(&mut index, cutoff_us).await?;
+        let cutoff = collection.as_ref().map(|request| request.cutoff);
+        let garbage = self.collect_garbage(&mut index, cutoff).await?;
         let old_indexes = self.publish_index(index).await?;
         self.releaser.add_publication(Publication {
             index: Arc::clone(&self.index),
@@ -147,25 +147,24 @@ impl Uploader {
         Ok(())
     }
 
-    /// Drops the layers that expired by `cutoff_us` from `index`, and moves superseded ones to a new
+    /// Drops the layers that expired by `cutoff` from `index`, and moves superseded ones to a new
     /// archive if there are too many. Returns the objects that `index` no longer refers to.
     async fn collect_garbage(
         &self,
         index: &mut Index,
-        cutoff_us: Option<u64>,
+        cutoff: Option<Cutoff>,
     ) -> Result<Vec<ObjectId>, StorageError> {
         let Context {
             config, storage, ..
         } = &*self.context;
         let superseded_count = index.layers.as_slice().len() - index.get_stack()?.len();
-        if superseded_count <= config.max_inline_history_count && cutoff_us.is_none() {
+        if superseded_count <= config.max_inline_history_count && cutoff.is_none() {
             return Ok(Vec::new());
         }
         let corrupt =
             || StorageError::Corrupt(format!("the layer list of index {}", self.index.version));
         let layers = index.load_all_layers(storage).await?;
-        let collection =
-            plan_collection(&layers, index.oldest_lsn, cutoff_us).ok_or_else(corrupt)?;
+        let collection = plan_collection(&layers, index.oldest_lsn, cutoff).ok_or_else(corrupt)?;
         let mut garbage: Vec<_> = collection
             .garbage
             .iter()

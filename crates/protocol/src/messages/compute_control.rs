@@ -28,6 +28,11 @@ pub enum ComputeRequest {
     ListWriters,
     /// Reports what the shard's writers have used since the previous call.
     TakeLoad,
+    /// Counts the writers that have passed their database on and still run a read.
+    CountLateReaders,
+    /// Returns the oldest LSN that the writer or a successor may read. `Busy` means that some of its
+    /// transactions are on their way to another writer.
+    GetOldestSnapshot(WriterId),
     Writer(WriterId, WriterCommand),
 }
 
@@ -92,7 +97,8 @@ pub enum WriterCommand {
     Stop {
         are_gateways_polled: bool,
     },
-    /// Discards a writer that the catalog no longer names.
+    /// Discards a writer that the catalog no longer names. One that has handed off answers `Busy`
+    /// while it still runs a read, or the transaction of one is in transit.
     Remove,
 }
 
@@ -106,6 +112,8 @@ pub struct Blocker {
 pub enum HandoffProgress {
     Preparing,
     Postponed(Vec<Blocker>),
+    /// Since a failover, some gateway has not stated its sessions, which may pin.
+    AwaitingGateways,
     Draining,
 }
 
@@ -155,6 +163,8 @@ pub enum ComputeResponse {
     Busy,
     Writers(Vec<(DatabaseId, WriterId)>),
     Load(ShardLoad),
+    LateReaderCount(u32),
+    OldestSnapshot(Lsn),
     Status(WriterStatus),
     Stopped {
         final_lsn: Lsn,

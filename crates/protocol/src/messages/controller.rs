@@ -113,7 +113,11 @@ pub enum WriterRequest {
     /// the sender reports again after each further idle timeout.
     ReportIdle,
     /// The sender abandoned `candidate`, which can no longer be elected, and serves on.
-    ReportHandoffFailed { candidate: WriterId, reason: String },
+    ReportHandoffFailed {
+        candidate: WriterId,
+        reason: String,
+        phases: Option<PhaseDurations>,
+    },
     /// The sender, a writer or a candidate, has discarded its state.
     ReportLost { reason: String },
     /// Asks every unrevoked gateway for the database's sessions. A session that is neither listed

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::session::{LeaseHolder, Pins};
+use super::session::{LeaseHolder, Pins, TransactionVersion};
 use crate::page::{PageImage, PageNumber};
 use crate::service::define_service;
 use crate::statement::{StateId, TypeOid};
@@ -56,6 +56,10 @@ pub enum StatePart {
         id: StateId,
         image: Bytes,
     },
+    /// Step logs and old page versions of open transactions. They serve no request by themselves.
+    StagedTransactions(Bytes),
+    /// The open transactions with their locks, as of the final LSN.
+    Transactions(Bytes),
     /// Pages as of the final LSN, for a candidate that has reported [`CandidateMessage::Serving`].
     DeferredPages {
         lsn: Lsn,
@@ -70,6 +74,9 @@ pub struct Lease {
     pub holder: LeaseHolder,
     pub pins: Pins,
     pub temp_objects: Option<StateId>,
+    pub transaction: Option<TransactionVersion>,
+    /// What is left of the transaction's idle timeout, if others may be waiting for it.
+    pub idle_timeout: Option<Duration>,
 }
 
 /// The state of a drained writer, and the candidate's permission to take over from it.
@@ -94,13 +101,17 @@ pub struct PhaseDurations {
     pub wait: Option<Duration>,
     pub drain: Option<Duration>,
     pub elect: Option<Duration>,
-    /// The number of freezes that were undone during `wait`.
+    /// The number of freezes that were undone, for this candidate or an earlier one.
     pub thaw_count: u32,
+    /// How long those freezes held requests.
+    pub undone_freeze: Duration,
 }
 
 impl PhaseDurations {
+    /// Returns all the time for which a completed handoff held requests.
     pub fn get_freeze(&self) -> Option<Duration> {
-        Some(self.drain?.saturating_add(self.elect?))
+        let last_freeze = self.drain?.saturating_add(self.elect?);
+        Some(last_freeze.saturating_add(self.undone_freeze))
     }
 }
 

@@ -80,6 +80,8 @@ pub enum PageServerRequest {
         source: LogSource,
         generation: Revision,
         retention_ms: u64,
+        /// The oldest snapshot of an open transaction, which stays readable whatever its age.
+        pinned_lsn: Option<Lsn>,
         is_stopped: bool,
     },
     /// Writes the first index of `database`, which refers to the objects of `ancestor` as of `lsn`.

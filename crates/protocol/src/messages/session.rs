@@ -4,11 +4,15 @@
 //! in flight. When a connection closes, the writer rolls back its open transactions and starts none
 //! of its queued requests. Temp objects and leases stay until the holder attaches again or the
 //! controller revokes the gateway.
+//!
+//! A transaction follows its session from one writer to the next. A failed handoff can leave copies
+//! of it on both, so the gateway decides which one is current, by its [`TransactionVersion`].
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
-use crate::statement::{Output, Reply, Request};
+use crate::statement::{Output, Reply, Request, SessionState, StateId};
 use crate::{Revision, Route, SessionId, SqlError, WriterId, WriterLocation};
 
 define_service! {
@@ -39,6 +43,7 @@ pub enum PinReason {
     TempObject,
     PreparedStatement,
     Pragma,
+    /// A transaction or a running statement that cannot move.
     OpenTransaction,
 }
 
@@ -54,6 +59,33 @@ impl Pins {
     }
 }
 
+/// An open transaction, and how far it has run.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct TransactionVersion {
+    pub id: StateId,
+    pub step_count: u32,
+}
+
+impl TransactionVersion {
+    pub fn from_state(state: &SessionState) -> Option<Self> {
+        Some(Self {
+            id: state.transaction?,
+            step_count: state.step_count,
+        })
+    }
+}
+
+/// A session as its gateway knows it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AttachedSession {
+    pub id: SessionId,
+    pub pins: Pins,
+    /// The writer rolls back any other transaction of the session, unless `is_awaiting_reply`.
+    pub transaction: Option<TransactionVersion>,
+    /// A request is at this writer or at its predecessor, so `transaction` may be outdated.
+    pub is_awaiting_reply: bool,
+}
+
 /// Matches a response to its command. A session numbers its commands in increasing order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct RequestId(pub u32);
@@ -67,7 +99,7 @@ pub enum GatewayMessage {
     /// The writer closes the holder's other sessions and answers with a [`Notice`] of its state.
     Attach {
         holder: LeaseHolder,
-        sessions: Vec<(SessionId, Pins)>,
+        sessions: Vec<AttachedSession>,
     },
     /// The holder has no session left and needs no more notices.
     Detach,
@@ -85,6 +117,8 @@ pub enum SessionCommand {
         id: RequestId,
         has_prepared_statement: bool,
         request: Request,
+        /// From a [`Suspension`]. The writer installs it before it runs `request`.
+        transaction_image: Option<Bytes>,
     },
     /// The client has consumed one [`SessionResponse::Partial`], so the writer may send another.
     Continue(RequestId),
@@ -92,6 +126,9 @@ pub enum SessionCommand {
     Cancel(RequestId),
     /// The session's pins changed without a request.
     UpdatePins(Pins),
+    /// The session's request has ended without a reply from this writer, which rolls back any other
+    /// transaction of the session.
+    ExpectTransaction(Option<TransactionVersion>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,14 +142,14 @@ pub enum WriterMessage {
 /// A change in a writer's state, sent to each attached or watching holder.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Notice {
-    /// The writer takes new transactions: it was elected, or it thawed.
+    /// The writer takes requests: it was elected, or it thawed.
     Serving(Route),
-    /// The writer takes only requests of open transactions. Hold all others until the next notice
-    /// or a newer route.
+    /// The writer takes no request. Hold them until the next notice or a newer route.
     Frozen,
     /// A handoff is being prepared. Connect to the candidate and [`GatewayMessage::Watch`] it.
     Successor(WriterLocation),
-    /// The handoff completed. This writer has answered, or will answer, every request it received.
+    /// The handoff completed. This writer has answered, or will answer, every request it received,
+    /// however long a read takes.
     Moved(Route),
     /// The writer stopped, was deposed or is unknown. Requests that it has not answered have an
     /// unknown outcome, and it executes no other. The controller has the current route.
@@ -131,4 +168,17 @@ pub enum SessionResponse {
     /// The next part of a large result.
     Partial(Vec<Output>),
     Reply(Reply),
+    Suspended(Box<Suspension>),
+}
+
+/// A request that a handoff stopped between two steps. The gateway sends the remaining steps, even
+/// if there is none, to the writer that serves next.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Suspension {
+    /// The result of the steps that ran. If it has an error, no step remains.
+    pub reply: Reply,
+    /// The index of the first step that had no effect, or `None` if no step remains.
+    pub resume_step: Option<usize>,
+    /// The transaction of a read that outlasted the freeze. No writer has it meanwhile.
+    pub transaction_image: Option<Bytes>,
 }

@@ -116,7 +116,12 @@ impl Oracle {
             record_event(Event::HandoffCompleted);
             // P4.
             let policy = before.get_active_handoff().and_then(|it| it.request.policy);
-            let session = self.find_session(catalog, |it| it.pinned_writer == Some(old_writer));
+            let session = self.find_session(catalog, |it| {
+                it.pinned_writer.is_some_and(|writer| {
+                    writer == old_writer
+                        || it.is_pin_inherited && it.database == before.id && writer < id
+                })
+            });
             check!(
                 session.is_none()
                     || policy.unwrap_or(before.settings.session_state) != SessionStatePolicy::Pin,

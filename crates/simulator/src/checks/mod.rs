@@ -6,14 +6,16 @@ pub mod liveness;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_checker::{History, Value, check_history};
 use tenure_gateway::routing::Delivery;
-use tenure_protocol::{DatabaseId, Lsn, SessionId, Term, WriterId};
+use tenure_protocol::{DatabaseId, Lsn, Role, SessionId, SqlState, Term, WriterId};
 
 use crate::cluster::get_cluster;
-use crate::runtime::check;
+use crate::nodes::compute::Compute;
+use crate::runtime::{check, get_time};
 
 #[derive(Default)]
 pub struct Oracle {
@@ -24,6 +26,8 @@ pub struct Oracle {
     committed_logs: RefCell<BTreeMap<DatabaseId, BTreeMap<Lsn, Bytes>>>,
     /// The sessions whose client has been told that it is connected.
     sessions: RefCell<BTreeMap<SessionId, ConnectedSession>>,
+    /// Since when each session has had neither a transaction nor a request, in its client's view.
+    idle_times: RefCell<BTreeMap<SessionId, Duration>>,
     /// The handoff terms that their candidate won.
     won_terms: RefCell<BTreeSet<(WriterId, Term)>>,
     /// The handoff terms that the catalog withdrew from a candidate that was not lost.
@@ -34,6 +38,8 @@ struct ConnectedSession {
     database: DatabaseId,
     /// The writer that has acknowledged state which pins the session.
     pinned_writer: Option<WriterId>,
+    /// That state is in the gateway, so it pins later writers too.
+    is_pin_inherited: bool,
 }
 
 impl Oracle {
@@ -113,23 +119,59 @@ impl Oracle {
                 let entry = ConnectedSession {
                     database,
                     pinned_writer: None,
+                    is_pin_inherited: false,
                 };
                 self.sessions.borrow_mut().insert(session, entry);
             }
-            Delivery::Terminated(_) => self.remove_session(session),
+            Delivery::Terminated(error) => {
+                check!(
+                    error.state != SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT
+                        || !self.idle_times.borrow().contains_key(&session),
+                    "stale copy: session {session} timed out in a transaction that it had ended"
+                );
+                self.remove_session(session)
+            }
             // The request may have changed the temp objects, which the next one then finds lost.
-            Delivery::Failed(_) => self.set_pin(session, None),
+            Delivery::Failed(_) => self.set_pin(session, None, false),
             Delivery::Partial(_) | Delivery::Reply(_) => {}
         }
     }
 
-    pub fn set_pin(&self, session: SessionId, writer: Option<WriterId>) {
+    pub fn set_pin(&self, session: SessionId, writer: Option<WriterId>, is_inherited: bool) {
         if let Some(session) = self.sessions.borrow_mut().get_mut(&session) {
-            session.pinned_writer = writer;
+            (session.pinned_writer, session.is_pin_inherited) = (writer, is_inherited);
+        }
+    }
+
+    pub fn set_idle(&self, session: SessionId, is_idle: bool) {
+        let mut idle_times = self.idle_times.borrow_mut();
+        match is_idle {
+            true => idle_times.insert(session, get_time()),
+            false => idle_times.remove(&session),
+        };
+    }
+
+    /// `writer` has run a request that `session` submitted at `submitted_at`, so it has heard of
+    /// every transaction that had ended on the same gateway by then.
+    pub fn check_ended_transactions(
+        &self,
+        writer: WriterId,
+        session: SessionId,
+        submitted_at: Duration,
+    ) {
+        let nodes = get_cluster().list_nodes(Role::Compute).into_iter();
+        let computes = nodes.filter_map(|node| node.get_server::<Compute>());
+        for id in computes.flat_map(|compute| compute.list_idle_transactions(writer)) {
+            let idle_since = self.idle_times.borrow().get(&id).copied();
+            check!(
+                id.gateway != session.gateway || idle_since.is_none_or(|time| time >= submitted_at),
+                "stale copy: writer {writer} keeps a transaction that session {id} has ended"
+            );
         }
     }
 
     pub fn remove_session(&self, session: SessionId) {
+        self.set_idle(session, true);
         self.sessions.borrow_mut().remove(&session);
     }
 }

@@ -366,6 +366,7 @@ impl State {
                 timeouts: Default::default(),
                 steps,
             },
+            transaction_image: None,
         };
         self.update_host(writer, |host| {
             let message = GatewayMessage::Session(session, command);
@@ -406,6 +407,8 @@ impl State {
                 host.controller_calls.push_back(request);
             }
             Action::OpenEngine(_) => host.writer.handle_engine_opened(host.now),
+            Action::ListBlockers => host.writer.handle_blockers(Vec::new(), host.now),
+            Action::FreezeEngine => host.writer.handle_freeze_result(Ok(Vec::new()), host.now),
             Action::AppendThawRecord => host.append_record(),
             Action::SendFinalState(state) => host.final_state = Some(*state),
             Action::ReleasePredecessor(route) => host.serving_route = Some(route),
@@ -425,7 +428,8 @@ impl State {
                     error: None,
                     state: request.state,
                 };
-                host.writer.handle_completion(execution, reply, host.now);
+                host.writer
+                    .handle_completion(execution, reply, None, || None, host.now);
             }
             Action::SendToGateway(_, WriterMessage::Response(.., SessionResponse::Reply(_))) => {
                 let (log, earlier_log) = host.observation.take().unwrap();

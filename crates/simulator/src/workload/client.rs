@@ -42,6 +42,8 @@ async fn run_session(mut session: Session) {
     while !session.is_closed && get_time() < end_time && cluster.is_active() {
         if is_stateful && draw_bool(20) {
             use_session_state(&mut session, &mut temp_list).await;
+        } else if draw_bool(10) {
+            run_script(&mut session).await;
         } else {
             run_transaction(&mut session).await;
         }
@@ -57,7 +59,7 @@ async fn use_session_state(session: &mut Session, temp_list: &mut Vec<Value>) {
         0 => Statement::SetPragma,
         1 | 2 if session.has_prepared_statement => {
             session.has_prepared_statement = false;
-            oracle.set_pin(id, None);
+            oracle.set_pin(id, None, false);
             return (session.handle).update_router(|it, _| it.update_prepared_pin(id, false));
         }
         1 | 2 => {
@@ -67,9 +69,23 @@ async fn use_session_state(session: &mut Session, temp_list: &mut Vec<Value>) {
         3..=6 => Statement::AppendTemp(oracle.create_value()),
         _ => Statement::ReadTemp,
     };
-    let Ok(rows) = session.run_request(vec![statement.into()], false).await else {
+    let is_in_block = matches!(statement, Statement::AppendTemp(_)) && draw_bool(30);
+    let begin = is_in_block.then_some(Step::Begin(TransactionMode::Deferred));
+    let steps = begin.into_iter().chain([statement.into()]);
+    let Ok(rows) = session.run_request(steps.collect(), false).await else {
         return;
     };
+    if is_in_block {
+        sleep(draw_transaction_think_time(true)).await;
+        let commit = session.run_request(vec![Statement::ReadTemp.into(), Step::Commit], false);
+        let Ok(later_rows) = commit.await else {
+            return;
+        };
+        check!(
+            later_rows[0].writer == rows[0].writer,
+            "pin: session {id} moved with uncommitted temp writes"
+        );
+    }
     if let Statement::AppendTemp(value) = statement {
         temp_list.push(value);
     }
@@ -80,7 +96,63 @@ async fn use_session_state(session: &mut Session, temp_list: &mut Vec<Value>) {
         rows[0].values
     );
     if is_pragma || session.has_prepared_statement || !temp_list.is_empty() {
-        oracle.set_pin(id, Some(rows[0].writer));
+        oracle.set_pin(
+            id,
+            Some(rows[0].writer),
+            is_pragma || session.has_prepared_statement,
+        );
+    }
+}
+
+/// Sends a whole transaction and a read in one request, which a freeze may stop at any step.
+async fn run_script(session: &mut Session) {
+    let (key, value) = (
+        draw_integer(1..=KEY_COUNT),
+        get_cluster().oracle.create_value(),
+    );
+    let (append, read) = (Statement::Append(key, value), draw_read(key, false));
+    let recorder = Recorder::start(session.handle.database);
+    recorder.update(|transaction| {
+        transaction.outcome = Outcome::Unknown;
+        transaction.operations.push(Operation::Append {
+            key,
+            value,
+            position: None,
+        });
+    });
+    let steps = vec![
+        Step::Begin(TransactionMode::Deferred),
+        append.into(),
+        Step::Commit,
+        read.into(),
+        Statement::Read(key, usize::MAX).into(),
+    ];
+    let outcome = match session.run_request(steps, true).await {
+        Ok(rows) => {
+            check!(
+                rows.len() == 3 && rows[2].values.contains(&value),
+                "script: the request that appends {value} returned {rows:?}"
+            );
+            Outcome::Committed
+        }
+        Err(error) => match error.state {
+            SqlState::SERIALIZATION_FAILURE | SqlState::CANNOT_CONNECT_NOW => Outcome::Aborted,
+            _ => Outcome::Unknown,
+        },
+    };
+    recorder.update(|transaction| transaction.outcome = outcome);
+}
+
+/// A slow read outside a write may outlast every timeout that follows a handoff.
+fn draw_read(key: Key, is_in_write: bool) -> Statement {
+    let max_run_time_us = if is_in_write { 200_000 } else { 8_000_000 };
+    match draw_bool(10) {
+        true => Statement::SlowRead(
+            key,
+            READ_VALUE_COUNT,
+            draw_duration(20_000, max_run_time_us),
+        ),
+        false => Statement::Read(key, READ_VALUE_COUNT),
     }
 }
 
@@ -90,7 +162,7 @@ async fn run_transaction(session: &mut Session) {
     let is_write = draw_bool(60);
     let draw_statement = || match draw_integer(1..=KEY_COUNT) {
         key if is_write && draw_bool(70) => Statement::Append(key, oracle.create_value()),
-        key => Statement::Read(key, READ_VALUE_COUNT),
+        key => draw_read(key, is_write),
     };
     let mut recorder = Recorder::start(session.handle.database);
     if draw_bool(60) {

@@ -50,6 +50,7 @@ pub fn build_create_command(name: &str, settings: DatabaseSettings) -> Command {
         },
         size: Size::Small,
         settings,
+        inherits_session_state: false,
         is_autoscaled: false,
         retention_ms: 86_400_000,
         acceptor_count: 3,
@@ -145,6 +146,7 @@ async fn drain_node(node: NodeIndex) {
     let build_command = |is_draining| Command::SetDraining {
         node: node.get_id(),
         is_draining,
+        policy: (is_draining && draw_bool(30)).then_some(SessionStatePolicy::Migrate),
     };
     cluster.raft.propose(build_command(true)).await;
     let duration = draw_duration(5_000, 4_000_000);

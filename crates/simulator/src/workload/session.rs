@@ -17,9 +17,10 @@ use crate::nodes::controller::call_controller;
 use crate::nodes::gateway::{Gateway, SessionHandle};
 use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{check, get_current_node, get_time, run_with_timeout, trace};
-use crate::statement::{Row, create_conflict_error, decode_value};
+use crate::statement::{Row, create_conflict_error, decode_value, get_run_time};
 
 const MAX_HANDOFF_WAIT: Duration = Duration::from_secs(10);
+const IDLE_IN_TRANSACTION_TIMEOUT_MS: u32 = 1000;
 const MAX_CONNECT_WAIT: Duration = Duration::from_secs(15);
 
 pub struct Session {
@@ -65,8 +66,24 @@ impl Session {
         })
     }
 
-    /// Returns one row for each statement. A client that disconnects gets `08007` here.
+    /// Returns one row for each statement. A client that disconnects gets `08007` here. After an
+    /// error, the session has no transaction.
     pub async fn run_request(
+        &mut self,
+        steps: Vec<Step>,
+        may_commit: bool,
+    ) -> Result<Vec<Row>, SqlError> {
+        let (oracle, id) = (&get_cluster().oracle, self.handle.id);
+        oracle.set_idle(id, false);
+        let result = self.exchange_request(steps, may_commit).await;
+        while result.is_err() && self.state.transaction.is_some() && !self.is_closed {
+            let _ = self.exchange_request(vec![Step::Rollback], false).await;
+        }
+        oracle.set_idle(id, self.state.transaction.is_none() && !self.is_closed);
+        result
+    }
+
+    async fn exchange_request(
         &mut self,
         steps: Vec<Step>,
         may_commit: bool,
@@ -74,9 +91,13 @@ impl Session {
         let (id, start_time) = (self.handle.id, get_time());
         let (cluster, database) = (get_cluster(), self.handle.database);
         let submitted_lsn = cluster.oracle.get_commit_lsn(database);
+        let run_time: Duration = steps.iter().filter_map(get_run_time).sum();
         let request = Request {
             state: self.state,
-            timeouts: Timeouts::default(),
+            timeouts: Timeouts {
+                idle_in_transaction_ms: IDLE_IN_TRANSACTION_TIMEOUT_MS,
+                ..Timeouts::default()
+            },
             steps,
         };
         self.handle.update_router(|router, now| {
@@ -105,16 +126,19 @@ impl Session {
         for lsn in rows.iter().filter_map(|row| row.observed_lsn) {
             (cluster.oracle).check_observed_lsn(database, submitted_lsn, lsn);
         }
+        for row in &rows {
+            cluster
+                .oracle
+                .check_ended_transactions(row.writer, id, start_time);
+        }
         let wait = get_time() - start_time;
         check!(
-            wait <= MAX_HANDOFF_WAIT || !faults.is_empty(),
+            wait <= run_time + MAX_HANDOFF_WAIT || !faults.is_empty(),
             "handoff wait: session {id} waited {wait:?} without any fault"
         );
         if let Err(error) = &result {
             check_error(error);
             self.is_closed |= error.state.is_fatal();
-            // The writer rolls back a transaction that the next request does not name.
-            self.state.transaction = None;
         }
         result.map(|()| rows)
     }
@@ -138,7 +162,12 @@ impl Session {
                     add_rows(reply.outputs);
                     return reply.error.map_or(Ok(()), Err);
                 }
-                Delivery::Failed(error) => return Err(error),
+                Delivery::Failed(error) => {
+                    if error.state != SqlState::QUERY_CANCELED {
+                        self.state.transaction = None;
+                    }
+                    return Err(error);
+                }
                 Delivery::Terminated(error) => {
                     self.is_closed = true;
                     return Err(error);
@@ -162,6 +191,7 @@ fn check_error(error: &SqlError) {
         SqlState::SERIALIZATION_FAILURE => Event::TransactionLost,
         SqlState::CRASH_SHUTDOWN => Event::SessionStateLost,
         SqlState::CANNOT_CONNECT_NOW => Event::ConnectionRefused,
+        SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT => Event::TransactionTimedOut,
         SqlState::QUERY_CANCELED => Event::RequestCancelled,
         _ => return check!(false, "unexpected error: a client got {error}"),
     });

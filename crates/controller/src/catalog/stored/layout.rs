@@ -16,13 +16,14 @@ store_enums! {
     Command {
         0 => Register(registration),
         1 => SetHealth(changes),
-        2 => SetDraining { node, is_draining },
+        2 => SetDraining { node, is_draining, policy since 2 },
         3 => RemoveNode(node),
         4 => Restore(epoch, step),
         5 => CreateDatabase(database),
         6 => Database(id, command),
         7 => BeginCreation { database, ancestor },
         8 => History(id, command),
+        20 => SetDefaultSessionState(policy),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -51,7 +52,7 @@ store_enums! {
         2 => ReportServing { term, phases },
         3 => ReportMembersCaughtUp { term },
         4 => ReportIdle,
-        5 => ReportHandoffFailed { candidate, reason },
+        5 => ReportHandoffFailed { candidate, reason, phases since 2 },
         6 => ReportLost { reason },
         7 => ListSessions,
     }
@@ -91,11 +92,12 @@ store_enums! {
 store_structs! {
     Catalog {
         revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
-        restored_databases,
+        restored_databases, default_session_state since 2,
     }
 
     NodeEntry {
         registration, incarnation, health, is_draining, is_removed, database_count, shard_loads,
+        drain_policy since 2,
     }
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,
@@ -107,14 +109,17 @@ store_structs! {
     Database {
         id, name, verifier, size, settings, is_autoscaled, config_revision, newest_term, acceptors,
         next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
-        cleanups,
+        cleanups, inherits_session_state since 2 = has_initial_policy(settings),
     }
-    NewDatabase { name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count }
+    NewDatabase {
+        name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count,
+        inherits_session_state since 2 = has_initial_policy(settings),
+    }
     ScramVerifier { salt, iteration_count, stored_key, server_key }
     DatabaseSettings { idle_timeout_ms, session_state, max_sessions, concurrency_control }
     SettingsPatch {
         idle_timeout_ms, session_state, max_sessions, concurrency_control, is_autoscaled,
-        retention_ms,
+        retention_ms, resets_session_state since 2,
     }
 
     Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }
@@ -130,9 +135,9 @@ store_structs! {
     HandoffRequest { requester, size, node, policy }
     Handoff {
         id, request, size, state, from_node, to_nodes, failure, requested_at_us, ended_at_us,
-        phases,
+        phases, abandoned_phases since 2,
     }
-    PhaseDurations { prepare, wait, drain, elect, thaw_count }
+    PhaseDurations { prepare, wait, drain, elect, thaw_count, undone_freeze since 2 }
 
     Uploader { node, node_incarnation, generation }
     History { retention_ms, borrowed_objects, changed_at }
@@ -140,6 +145,11 @@ store_structs! {
     CollectionReport { borrowed_objects, is_complete }
     Creation { database, ancestor }
     RestoredDatabase { id, definition, log, holders, borrowed_objects }
+}
+
+/// Version 1 does not record whether `pin` was chosen, so such a database follows the default.
+fn has_initial_policy(settings: DatabaseSettings) -> bool {
+    settings.session_state == SessionStatePolicy::Pin
 }
 
 impl Stored for Nodes {

@@ -24,7 +24,8 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
     vec![
         ("register", Command::Register(build_registration(Role::Compute))),
         ("set_health", Command::SetHealth(list_health_changes())),
-        ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true }),
+        ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
+        ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
         ("remove_node", Command::RemoveNode("n2".into())),
         ("create_database", Command::CreateDatabase(build_definition().into())),
 
@@ -80,7 +81,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("report_members_caught_up", request(WriterRequest::ReportMembersCaughtUp { term })),
         ("report_idle", request(WriterRequest::ReportIdle)),
         ("report_handoff_failed", request(WriterRequest::ReportHandoffFailed {
-            candidate, reason: "refused".into(),
+            candidate, reason: "refused".into(), phases: None,
         })),
         ("report_lost", request(WriterRequest::ReportLost { reason: "deposed".into() })),
         ("list_sessions", request(WriterRequest::ListSessions)),
@@ -114,6 +115,7 @@ const PHASES: PhaseDurations = PhaseDurations {
     drain: Some(Duration::from_micros(25)),
     elect: Some(Duration::from_nanos(26)),
     thaw_count: 27,
+    undone_freeze: Duration::ZERO,
 };
 
 fn build_catalog() -> Catalog {
@@ -146,6 +148,7 @@ fn build_catalog() -> Catalog {
         revision: Epoch(1).build_revision(35),
         time_us: 1_700_000_000_000_036,
         cluster_id: Some(37),
+        default_session_state: SessionStatePolicy::Pin,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),
         ids_by_name: [("database-30".into(), DatabaseId(30))].into(),
@@ -182,6 +185,7 @@ fn build_node(role: Role) -> NodeEntry {
         incarnation: Revision(44),
         health: Health::Down,
         is_draining: role == Role::Compute,
+        drain_policy: None,
         is_removed: role == Role::Gateway,
         database_count: 45,
         shard_loads: [(46, 47)].into(),
@@ -210,6 +214,7 @@ fn build_settings_patch() -> SettingsPatch {
     SettingsPatch {
         idle_timeout_ms: Some(50),
         session_state: Some(SessionStatePolicy::Migrate),
+        resets_session_state: false,
         max_sessions: Some(51),
         concurrency_control: Some(ConcurrencyControl::Lock),
         is_autoscaled: Some(true),
@@ -223,6 +228,7 @@ fn build_definition() -> NewDatabase {
         verifier: VERIFIER,
         size: Size::Small,
         settings: build_settings(ConcurrencyControl::Hybrid),
+        inherits_session_state: true,
         is_autoscaled: false,
         retention_ms: 53,
         acceptor_count: 3,
@@ -236,6 +242,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         verifier: VERIFIER,
         size: Size::Large,
         settings: build_settings(ConcurrencyControl::Optimistic),
+        inherits_session_state: true,
         is_autoscaled: true,
         config_revision: Revision(54),
         newest_term: Term(55),
@@ -326,6 +333,7 @@ fn list_handoffs() -> Vec<Handoff> {
         requested_at_us: 73,
         ended_at_us: Some(74),
         phases: Some(PHASES),
+        abandoned_phases: None,
     };
     vec![
         build_handoff(HandoffRequester::Operator, HandoffState::Completed),

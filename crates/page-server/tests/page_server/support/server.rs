@@ -119,6 +119,7 @@ impl TestServer {
             source: self.source.clone(),
             generation,
             retention_ms: retention.as_millis() as u64,
+            pinned_lsn: None,
             is_stopped: false,
         };
         match self.call(request).await? {

@@ -5,12 +5,14 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tenure_checker::{Key, Value};
 use tenure_protocol::statement::{PragmaSet, SessionState, StateId, Step, TransactionMode};
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState, WriterId};
 
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
+use crate::runtime::check;
 use crate::statement::{
     Row, Statement, create_conflict_error, decode_value, encode_value, is_append,
 };
@@ -30,27 +32,34 @@ pub struct Engine {
     pub log: Vec<Bytes>,
     writer: WriterId,
     lists: BTreeMap<Key, Vec<Value>>,
-    sessions: BTreeMap<SessionId, Session>,
+    pub(super) sessions: BTreeMap<SessionId, Session>,
     /// The first one holds the write lock.
-    lock_queue: VecDeque<SessionId>,
+    pub(super) lock_queue: VecDeque<SessionId>,
+    pub(super) is_frozen: bool,
     state_count: u64,
 }
 
 #[derive(Default)]
-struct Session {
-    is_running: bool,
-    interrupt: Option<Interrupt>,
-    transaction: Option<Transaction>,
-    temp_id: Option<StateId>,
+pub(super) struct Session {
+    pub is_running: bool,
+    pub is_in_long_read: bool,
+    pub interrupt: Option<Interrupt>,
+    pub transaction: Option<Transaction>,
+    pub temp_id: Option<StateId>,
     temp_list: Vec<Value>,
 }
 
-struct Transaction {
+#[derive(Serialize, Deserialize)]
+pub(super) struct Transaction {
     id: StateId,
+    step_count: u32,
+    /// It has held the write lock since its start.
+    pub is_exclusive: bool,
     /// The length of each list at its start.
     snapshot: BTreeMap<Key, usize>,
     read_keys: Vec<Key>,
-    writes: Vec<(Key, Value)>,
+    pub writes: Vec<(Key, Value)>,
+    pub temp_writes: Vec<Value>,
 }
 
 impl Engine {
@@ -61,6 +70,7 @@ impl Engine {
             lists: BTreeMap::new(),
             sessions: BTreeMap::new(),
             lock_queue: VecDeque::new(),
+            is_frozen: false,
             state_count: 0,
         }
     }
@@ -99,7 +109,7 @@ impl Engine {
         if !self.lock_queue.contains(&id) {
             self.lock_queue.push_back(id);
         }
-        self.holds_write_lock(id) || self.get_session(id).interrupt.is_some()
+        self.is_frozen || self.holds_write_lock(id) || self.get_session(id).interrupt.is_some()
     }
 
     pub fn interrupt_session(&mut self, id: SessionId, interrupt: Interrupt) {
@@ -131,6 +141,13 @@ impl Engine {
                 return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, "no temp objects"));
             }
         } else if state.transaction == session.transaction.as_ref().map(|it| it.id) {
+            check!(
+                session
+                    .transaction
+                    .as_ref()
+                    .is_none_or(|it| it.step_count == state.step_count),
+                "stale copy: session {id} runs on an outdated copy of its transaction"
+            );
             return Ok(());
         }
         self.end_transaction(id);
@@ -149,6 +166,7 @@ impl Engine {
         }
         let session = self.get_session(id);
         state.transaction = session.transaction.as_ref().map(|it| it.id);
+        state.step_count = session.transaction.as_ref().map_or(0, |it| it.step_count);
         state.temp_objects = session.temp_id;
         session.is_running = false;
         if let Some(interrupt) = session.interrupt.take() {
@@ -179,14 +197,17 @@ impl Engine {
         if self.get_session(id).interrupt.is_some() {
             return Err(SqlError::new(SqlState::QUERY_CANCELED, "interrupted"));
         }
+        if let Some(transaction) = &mut self.get_session(id).transaction {
+            transaction.step_count += 1;
+        }
         match step {
-            Step::Begin(_) => self.begin_transaction(id),
+            Step::Begin(mode) => self.begin_transaction(id, *mode),
             Step::Commit => self.commit_transaction(id)?,
             Step::Rollback => self.end_transaction(id),
             Step::Execute(execution) => {
                 let is_autocommit = self.get_session(id).transaction.is_none();
                 if is_autocommit {
-                    self.begin_transaction(id);
+                    self.begin_transaction(id, TransactionMode::Deferred);
                 }
                 let mut row = self.run_statement(id, decode_value(&execution.sql), state);
                 if is_autocommit {
@@ -208,7 +229,6 @@ impl Engine {
         statement: Statement,
         state: &mut SessionState,
     ) -> Row {
-        let state_id = self.create_state_id();
         let session = self.sessions.entry(id).or_default();
         let transaction = session
             .transaction
@@ -220,7 +240,8 @@ impl Engine {
                 get_cluster().oracle.check_single_execution(value);
                 transaction.writes.push((key, value));
             }
-            Statement::Read(key, max_value_count) => {
+            Statement::Read(key, max_value_count)
+            | Statement::SlowRead(key, max_value_count, _) => {
                 transaction.read_keys.push(key);
                 let committed = self.lists.get(&key).map_or(&[][..], Vec::as_slice);
                 values = committed[..transaction.snapshot.get(&key).map_or(0, |it| *it)].to_vec();
@@ -231,9 +252,8 @@ impl Engine {
             }
             Statement::AppendTemp(value) => {
                 get_cluster().oracle.check_single_execution(value);
-                session.temp_id = Some(state_id);
-                session.temp_list.push(value);
-                values.clone_from(&session.temp_list);
+                transaction.temp_writes.push(value);
+                values = [&session.temp_list[..], &transaction.temp_writes].concat();
             }
             Statement::ReadTemp => values.clone_from(&session.temp_list),
             Statement::SetPragma => state.pragmas = PragmaSet(1),
@@ -250,7 +270,7 @@ impl Engine {
         self.sessions.get(&id)?.transaction.as_ref()
     }
 
-    fn get_session(&mut self, id: SessionId) -> &mut Session {
+    pub(super) fn get_session(&mut self, id: SessionId) -> &mut Session {
         self.sessions.entry(id).or_default()
     }
 
@@ -262,23 +282,36 @@ impl Engine {
         }
     }
 
-    fn begin_transaction(&mut self, id: SessionId) {
+    fn begin_transaction(&mut self, id: SessionId, mode: TransactionMode) {
         let snapshot = self.lists.iter().map(|(key, list)| (*key, list.len()));
         let transaction = Transaction {
             snapshot: snapshot.collect(),
             id: self.create_state_id(),
+            step_count: 1,
+            is_exclusive: mode == TransactionMode::Immediate,
             read_keys: Vec::new(),
             writes: Vec::new(),
+            temp_writes: Vec::new(),
         };
         self.get_session(id).transaction = Some(transaction);
     }
 
     fn commit_transaction(&mut self, id: SessionId) -> Result<(), SqlError> {
-        let transaction = self.get_session(id).transaction.take();
+        let temp_id = self.create_state_id();
+        let session = self.get_session(id);
+        let transaction = session.transaction.take();
+        for value in transaction.iter().flat_map(|it| &it.temp_writes) {
+            session.temp_id = Some(temp_id);
+            session.temp_list.push(*value);
+        }
         if let Some(transaction) = transaction.filter(|it| !it.writes.is_empty()) {
             let get_length = |key| self.lists.get(key).map(Vec::len);
             let is_current = |key| get_length(key) == transaction.snapshot.get(key).copied();
             if !transaction.read_keys.iter().all(is_current) {
+                check!(
+                    !transaction.is_exclusive,
+                    "lock: another session wrote while {id} held the write lock"
+                );
                 return Err(create_conflict_error());
             }
             if (transaction.writes.iter()).any(|write| !is_current(&write.0)) {

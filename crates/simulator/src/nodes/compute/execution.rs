@@ -1,16 +1,19 @@
 //! Runs one request in the engine, and reports its output to the writer.
 
+use std::cell::RefMut;
 use std::rc::Rc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use tenure_consensus::writer::Execution;
 use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step};
-use tenure_protocol::{SessionId, SqlError};
+use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use super::hosted_writer::HostedWriter;
+use crate::coverage::{Event, record_event};
 use crate::runtime::random::{draw_bool, draw_duration};
-use crate::runtime::{sleep, spawn};
-use crate::statement::{Row, encode_value, is_append};
+use crate::runtime::{run_with_timeout, spawn};
+use crate::statement::{Row, encode_value, get_run_time, is_append};
 
 impl HostedWriter {
     /// Runs `request` until it first waits, so that the engine knows it before any later action.
@@ -50,33 +53,71 @@ impl HostedWriter {
             let outputs = std::mem::take(&mut outputs);
             self.update(|machine, now| machine.handle_partial(execution, outputs, now));
         }
+        let resume_step = result.as_ref().map_or(None, |step| *step);
+        if resume_step > Some(0) {
+            record_event(Event::RequestSuspended);
+        }
+        if self.machine.borrow().has_late_reads() {
+            record_event(Event::LateReadFinished);
+        }
         let reply = Reply {
             outputs,
             error: result.err(),
             state,
         };
-        self.update(|machine, now| machine.handle_completion(execution, reply, now));
+        let export = || Some(engine.export_transactions(|id| id == session));
+        self.update(|machine, now| {
+            machine.handle_completion(execution, reply, resume_step, export, now)
+        });
     }
 
+    /// Returns the step at which a freeze has suspended the request, if any.
     async fn run_steps(
         &self,
         session: SessionId,
         request: &Request,
         state: &mut SessionState,
         rows: &mut Vec<Row>,
-    ) -> Result<(), SqlError> {
+    ) -> Result<Option<usize>, SqlError> {
         self.update_engine(|engine| engine.start_request(session, state))?;
-        for step in &request.steps {
-            if self.engine.borrow().needs_write_lock(session, step) {
-                let poll_lock = || self.engine.borrow_mut().poll_write_lock(session);
-                self.engine_changed.wait_until(poll_lock).await;
-            }
-            // A page miss.
-            if draw_bool(10) {
-                sleep(draw_duration(100, 20_000)).await;
+        for (index, step) in request.steps.iter().enumerate() {
+            if !self.wait_until_runnable(session, step).await {
+                self.update_engine(|engine| engine.suspend_step(session));
+                return Ok(Some(index));
             }
             rows.extend(self.update_engine(|engine| engine.run_step(session, step, state))?);
+            if let Some(run_time) = get_run_time(step) {
+                self.run_long_read(session, run_time).await?;
+            }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Waits for the write lock and for pages. Returns `false` if the engine freezes first.
+    async fn wait_until_runnable(&self, session: SessionId, step: &Step) -> bool {
+        let is_frozen = || self.engine.borrow().is_frozen;
+        if self.engine.borrow().needs_write_lock(session, step) {
+            let poll_lock = || self.engine.borrow_mut().poll_write_lock(session);
+            self.engine_changed.wait_until(poll_lock).await;
+        }
+        if !is_frozen() && draw_bool(10) {
+            let fetch_time = draw_duration(100, 20_000);
+            run_with_timeout(fetch_time, self.engine_changed.wait_until(is_frozen)).await;
+        }
+        !is_frozen()
+    }
+
+    async fn run_long_read(&self, id: SessionId, run_time: Duration) -> Result<(), SqlError> {
+        let get_session = || RefMut::map(self.engine.borrow_mut(), |it| it.get_session(id));
+        get_session().is_in_long_read = true;
+        let interrupt = self
+            .engine_changed
+            .wait_until(|| get_session().interrupt.is_some());
+        let is_interrupted = run_with_timeout(run_time, interrupt).await.is_some();
+        get_session().is_in_long_read = false;
+        match is_interrupted {
+            true => Err(SqlError::new(SqlState::QUERY_CANCELED, "interrupted")),
+            false => Ok(()),
+        }
     }
 }

@@ -72,7 +72,7 @@ impl HostedFeed {
                 (FeedAction::Send(message), Some(sender)) => sender.send((candidate, message)),
                 (FeedAction::Send(_), None) => {}
                 (FeedAction::Report(report), _) => {
-                    writer.update(|machine, _| report.deliver_to(machine, candidate))
+                    writer.update(|machine, _| report.deliver_to(machine, candidate, now))
                 }
             }
         }
@@ -157,6 +157,8 @@ impl FeedSource for EngineSource {
                 parts.extend(self.export_temp_objects(lease.session, id));
             }
         }
+        let transactions = self.engine.borrow().export_transactions(|_| true);
+        parts.push(StatePart::Transactions(transactions));
         Ok(parts)
     }
 
@@ -198,6 +200,7 @@ impl FeedTarget for EngineTarget {
                 record_event(Event::TempObjectsMigrated);
                 engine.import_temp_objects(session, id, &image);
             }
+            StatePart::Transactions(image) => engine.install_transactions(&image),
             part => unreachable!("the stand-in engine never exports {part:?}"),
         }
         Ok(())

@@ -174,6 +174,18 @@ impl HostedWriter {
                 self.is_engine_closed.set(true);
                 self.update_engine(Engine::close_all_sessions);
             }
+            Action::ListBlockers => {
+                let blockers = self.engine.borrow().list_blockers();
+                self.update(|machine, now| machine.handle_blockers(blockers, now));
+            }
+            Action::FreezeEngine => {
+                let result = self.update_engine(Engine::try_freeze);
+                self.update(|machine, now| machine.handle_freeze_result(result, now));
+            }
+            Action::ThawEngine => self.update_engine(|engine| engine.is_frozen = false),
+            Action::InstallTransaction(_, image) => {
+                self.update_engine(|it| it.install_transactions(&image))
+            }
             Action::FeedCandidate(candidate) => self.start_feed(candidate),
             Action::SendFinalState(state) => {
                 if let Some(feed) = &*self.feed.borrow() {
@@ -215,6 +227,7 @@ impl HostedWriter {
                 observed.is_draining = false;
                 Event::FinalStateSent
             }
+            Action::InstallTransaction(..) => Event::LateTransactionMoved,
             Action::AppendThawRecord => Event::ThawRecordAppended,
             Action::CallController(WriterRequest::ReportLost { reason })
                 if reason.contains("cut off") =>

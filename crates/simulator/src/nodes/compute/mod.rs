@@ -2,6 +2,7 @@
 
 mod engine;
 mod execution;
+mod freeze;
 mod handoff;
 mod hosted_writer;
 
@@ -18,7 +19,7 @@ use tenure_protocol::messages::compute_control::{
 };
 use tenure_protocol::messages::probe::LIVE_ACCEPTORS_LIFETIME;
 use tenure_protocol::messages::session::{GatewayMessage, WriterMessage};
-use tenure_protocol::{DatabaseId, NodeId, Role, WriterId};
+use tenure_protocol::{DatabaseId, NodeId, Role, SessionId, WriterId};
 
 use super::acceptor::OpenAppendStream;
 use crate::cluster::get_cluster;
@@ -51,6 +52,18 @@ pub async fn run_compute() {
 impl Compute {
     pub fn list_writer_ids(&self) -> Vec<WriterId> {
         self.writers.borrow().keys().copied().collect()
+    }
+
+    /// Returns the sessions that are between two statements of a transaction on writer `id`.
+    pub fn list_idle_transactions(&self, id: WriterId) -> Vec<SessionId> {
+        let writer = self.get_writer(id);
+        writer.map_or(Vec::new(), |it| {
+            it.engine
+                .borrow()
+                .iter_idle_transactions()
+                .map(|(id, _)| id)
+                .collect()
+        })
     }
 
     fn list_writers(&self) -> Vec<Rc<HostedWriter>> {
@@ -189,7 +202,9 @@ impl Call for ComputeRequest {
                 }
                 ComputeResponse::Done
             }
-            Self::TakeLoad => unreachable!("the simulated controller does not autoscale"),
+            Self::TakeLoad | Self::CountLateReaders | Self::GetOldestSnapshot(_) => {
+                unreachable!("the simulated controller never sends {self:?}")
+            }
             Self::ListWriters => {
                 let writers = compute.list_writers().into_iter();
                 ComputeResponse::Writers(writers.map(|it| (it.database, it.id)).collect())

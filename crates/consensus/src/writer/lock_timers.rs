@@ -1,0 +1,67 @@
+//! The idle timeouts of transactions that others may be waiting for.
+//!
+//! They stand still during a freeze: a session whose next request is being held is not idle, and
+//! after the final LSN its transaction may be running on the successor.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tenure_protocol::SessionId;
+
+use super::Timestamp;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct LockTimers {
+    /// Deadlines are on a clock that omits the pauses.
+    deadlines: BTreeMap<SessionId, Duration>,
+    queue: BTreeSet<(Duration, SessionId)>,
+    paused_at: Option<Timestamp>,
+    total_pause: Duration,
+}
+
+impl LockTimers {
+    pub fn start_timer(&mut self, id: SessionId, timeout: Duration, now: Timestamp) {
+        self.stop_timer(id);
+        let deadline = self.read_clock(now) + timeout;
+        self.deadlines.insert(id, deadline);
+        self.queue.insert((deadline, id));
+    }
+
+    pub fn stop_timer(&mut self, id: SessionId) {
+        if let Some(deadline) = self.deadlines.remove(&id) {
+            self.queue.remove(&(deadline, id));
+        }
+    }
+
+    pub fn pause_all(&mut self, now: Timestamp) {
+        assert!(self.paused_at.replace(now).is_none(), "two freezes overlap");
+    }
+
+    pub fn resume_all(&mut self, now: Timestamp) {
+        if let Some(paused_at) = self.paused_at.take() {
+            self.total_pause += now - paused_at;
+        }
+    }
+
+    pub fn get_remaining_time(&self, id: SessionId, now: Timestamp) -> Option<Duration> {
+        Some(
+            self.deadlines
+                .get(&id)?
+                .saturating_sub(self.read_clock(now)),
+        )
+    }
+
+    pub fn get_deadline(&self) -> Option<Timestamp> {
+        let (deadline, _) = self.queue.first().filter(|_| self.paused_at.is_none())?;
+        Some(*deadline + self.total_pause)
+    }
+
+    pub fn find_expired_timer(&self, now: Timestamp) -> Option<SessionId> {
+        self.get_deadline().filter(|deadline| *deadline <= now)?;
+        self.queue.first().map(|(_, id)| *id)
+    }
+
+    fn read_clock(&self, now: Timestamp) -> Duration {
+        self.paused_at.unwrap_or(now) - self.total_pause
+    }
+}

@@ -1,0 +1,123 @@
+//! Carries the engine's results through the output gate to the gateways.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use tenure_protocol::messages::session::{SessionResponse, Suspension, TransactionVersion};
+use tenure_protocol::statement::{Output, PragmaSet, Reply};
+use tenure_protocol::{Lsn, SessionId};
+
+use super::sessions::RunningRequest;
+use super::{Action, Timestamp, Writer};
+
+/// Longer than a gateway holds a request.
+const MAX_TRANSIT_TIME: Duration = Duration::from_secs(15);
+
+/// What the engine knows about a request when it produces output.
+#[derive(Clone, Copy, Debug)]
+pub struct Execution {
+    pub session: SessionId,
+    /// The last record that the output could have observed. `None` only for output without rows or
+    /// error inside a write transaction, whose `COMMIT` or `ROLLBACK` passes the gate instead.
+    pub gate_lsn: Option<Lsn>,
+    /// The transaction holds the write lock or has written optimistically, so others may wait for it.
+    pub is_writing: bool,
+}
+
+impl Writer {
+    /// The engine has produced part of a large result, and waits for [`Action::Continue`].
+    pub fn handle_partial(&mut self, execution: Execution, outputs: Vec<Output>, now: Timestamp) {
+        let session = self.sessions.table.get_mut(&execution.session);
+        if let Some(request) = session.and_then(|session| session.request.as_mut()) {
+            request.has_sent_partial = true;
+            let request = *request;
+            self.send_output(execution, request, SessionResponse::Partial(outputs), now);
+        }
+    }
+
+    /// The engine has finished a request, or a freeze has stopped it before `resume_step`.
+    /// `export_transaction` is called if the request is a late read that leaves a transaction open.
+    pub fn handle_completion(
+        &mut self,
+        execution: Execution,
+        reply: Reply,
+        resume_step: Option<usize>,
+        export_transaction: impl FnOnce() -> Option<Bytes>,
+        now: Timestamp,
+    ) {
+        let id = execution.session;
+        let Some(session) = self.sessions.table.get_mut(&id) else {
+            return;
+        };
+        let Some(request) = session.request.take() else {
+            return;
+        };
+        session.temp_objects = reply.state.temp_objects;
+        if request.link.is_none() {
+            return self.abort_transaction(id);
+        }
+        session.transaction = TransactionVersion::from_state(&reply.state);
+        session.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
+        let mut transaction_image = None;
+        if request.late_read_round.is_some() && session.transaction.is_some() {
+            transaction_image = export_transaction();
+            self.transit_deadline = now + MAX_TRANSIT_TIME;
+            self.abort_transaction(id);
+        }
+        self.record_session_progress(id);
+        let response = if resume_step.is_none() && transaction_image.is_none() {
+            SessionResponse::Reply(reply)
+        } else {
+            SessionResponse::Suspended(Box::new(Suspension {
+                reply,
+                resume_step,
+                transaction_image,
+            }))
+        };
+        self.send_output(execution, request, response, now);
+    }
+
+    fn send_output(
+        &mut self,
+        execution: Execution,
+        request: RunningRequest,
+        response: SessionResponse,
+        now: Timestamp,
+    ) {
+        let Some(link) = request.link else { return };
+        let timers = &mut self.sessions.lock_timers;
+        if execution.is_writing && request.idle_in_transaction_ms > 0 {
+            let timeout = Duration::from_millis(request.idle_in_transaction_ms.into());
+            timers.start_timer(execution.session, timeout, now);
+        } else {
+            timers.stop_timer(execution.session);
+        }
+        let action = Action::respond(link, execution.session, request.id, response);
+        match (request.late_read_round, execution.gate_lsn) {
+            // The final LSN waited for this round, and for all that the read can observe.
+            (Some(_), _) if self.has_sent_final_lsn() => self.actions.push_back(action),
+            (Some(round), lsn) => self.gate.hold_reply(lsn.unwrap_or_default(), round, action),
+            (None, None) if !request.has_sent_partial => self.actions.push_back(action),
+            // A reply must not overtake its own partial results.
+            (None, lsn) => self.hold_at_gate(lsn.unwrap_or_default(), action),
+        }
+    }
+
+    pub(super) fn hold_at_gate(&mut self, lsn: Lsn, action: Action) {
+        if let Some(proposer) = &mut self.proposer {
+            self.gate.hold_reply(lsn, proposer.request_round(), action);
+        }
+    }
+
+    pub(super) fn release_replies(&mut self, now: Timestamp) {
+        let Some(proposer) = &self.proposer else {
+            return;
+        };
+        let has_released = self.gate.release_replies(
+            proposer.get_commit_lsn(),
+            proposer.get_confirmed_round(),
+            &mut self.actions,
+        );
+        self.check_stall(has_released, now);
+    }
+}

@@ -1,0 +1,240 @@
+//! Transactions and running requests at a freeze.
+
+use std::time::Duration;
+
+use tenure_protocol::SqlState;
+use tenure_protocol::messages::compute_control::*;
+use tenure_protocol::messages::session::*;
+use tenure_protocol::statement::Reply;
+
+use crate::handoff::{PAST_ELECTION_TIMEOUT, build_postponement, get_progress};
+use crate::host::*;
+
+/// Returns a cluster whose old writer has sent its final state after session 1 began `work`.
+fn freeze_after(work: Work) -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.execute_request(OLD, 1, work);
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    assert!(cluster.hosts[OLD].final_state.is_some());
+    cluster
+}
+
+/// Moves the transaction of session 1 to a candidate that wins its term and dies unheard.
+fn fall_back_to_old_writer() -> Cluster {
+    let mut cluster = freeze_after(Work::BeginWrite);
+    cluster.hosts[NEW].is_partitioned = true;
+    cluster.deliver_final_state();
+    cluster.deliver_delayed(NEW);
+    cluster.hosts.truncate(NEW);
+    cluster.advance_time(PAST_ELECTION_TIMEOUT);
+    cluster.grant_term(OLD);
+    cluster
+}
+
+fn is_terminated(host: &Host) -> bool {
+    (host.gateway_messages.iter()).any(|it| matches!(it, WriterMessage::Terminated(..)))
+}
+
+fn set_blocker(cluster: &mut Cluster, sequence: u64) {
+    let (session, reason) = (build_session(sequence), PinReason::OpenTransaction);
+    cluster.hosts[OLD].blockers = vec![Blocker { session, reason }];
+}
+
+#[test]
+fn idle_transaction_moves_and_runs_no_further_step_on_the_old_writer() {
+    let mut cluster = freeze_after(Work::BeginWrite);
+    assert_eq!(
+        cluster.execute_request(OLD, 1, Work::Update),
+        Some(SessionResponse::NotExecuted)
+    );
+    cluster.deliver_final_state();
+    cluster.attach_sessions(NEW, &[build_attached_session(1, build_transaction(1, 0))]);
+    assert!(cluster.is_served(NEW, 1, Work::Commit));
+    assert!(cluster.hosts[OLD].is_engine_closed);
+}
+
+#[test]
+fn old_writer_resumes_a_transaction_that_ran_no_step_elsewhere() {
+    let mut cluster = fall_back_to_old_writer();
+    cluster.attach_sessions(OLD, &[build_attached_session(1, build_transaction(1, 0))]);
+    cluster.advance_time(LOCK_TIMEOUT / 2);
+    assert!(cluster.is_served(OLD, 1, Work::Commit));
+}
+
+/// Counterexample: the old writer commits its copy, which lacks an update made on the candidate.
+#[test]
+fn old_writer_refuses_a_transaction_that_ran_a_step_on_the_candidate() {
+    let mut cluster = fall_back_to_old_writer();
+    cluster.step_count = 1;
+    let response = cluster.execute_request(OLD, 1, Work::Commit);
+    let Some(SessionResponse::Reply(Reply {
+        error: Some(error), ..
+    })) = response
+    else {
+        panic!("unexpected {response:?}")
+    };
+    assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE);
+    assert_eq!(cluster.hosts[OLD].aborted_sessions, [build_session(1)]);
+}
+
+/// Counterexample: the copy keeps its locks, and its idle timeout ends a session without a transaction.
+#[test]
+fn old_writer_drops_a_transaction_that_ended_on_the_candidate() {
+    for is_attached in [true, false] {
+        let mut cluster = fall_back_to_old_writer();
+        match is_attached {
+            true => cluster.attach_sessions(OLD, &[build_attached_session(1, None)]),
+            false => cluster.advance_time(Duration::from_secs(5)),
+        }
+        assert!(
+            cluster.hosts[OLD]
+                .aborted_sessions
+                .contains(&build_session(1))
+        );
+        cluster.advance_time(LOCK_TIMEOUT);
+        assert!(!is_terminated(&cluster.hosts[OLD]));
+    }
+}
+
+#[test]
+fn transaction_that_ends_in_transit_is_rolled_back_on_the_successor() {
+    let endings: [fn(&mut Cluster); 4] = [
+        |cluster| cluster.attach_sessions(NEW, &[build_attached_session(2, None)]),
+        |cluster| cluster.attach_sessions(NEW, &[build_attached_session(1, None)]),
+        |cluster| cluster.advance_time(Duration::from_secs(5)),
+        |cluster| {
+            let session = AttachedSession {
+                is_awaiting_reply: true,
+                ..build_attached_session(1, None)
+            };
+            cluster.attach_sessions(NEW, &[session, build_attached_session(2, None)]);
+            assert_eq!(cluster.hosts[NEW].aborted_sessions, []);
+            cluster.send_command(NEW, 1, SessionCommand::ExpectTransaction(None));
+        },
+    ];
+    for end_transaction in endings {
+        let mut cluster = freeze_after(Work::BeginWrite);
+        cluster.deliver_final_state();
+        assert_eq!(cluster.hosts[NEW].aborted_sessions, []);
+        end_transaction(&mut cluster);
+        assert!(
+            cluster.hosts[NEW]
+                .aborted_sessions
+                .contains(&build_session(1))
+        );
+    }
+}
+
+#[test]
+fn idle_timeout_continues_on_the_successor_and_omits_the_freeze() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+    cluster.advance_time(LOCK_TIMEOUT - Duration::from_millis(100));
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    cluster.advance_time(Duration::from_millis(900));
+    cluster.deliver_final_state();
+    cluster.attach_sessions(NEW, &[build_attached_session(1, build_transaction(1, 0))]);
+    cluster.advance_time(Duration::from_millis(99));
+    assert!(!cluster.hosts.iter().any(is_terminated));
+    cluster.advance_time(Duration::from_millis(1));
+    assert!(is_terminated(&cluster.hosts[NEW]));
+}
+
+#[test]
+fn waiting_request_returns_to_the_gateway_with_its_step() {
+    let responses = freeze_after(Work::WaitForLock).hosts[OLD].take_responses();
+    let [SessionResponse::Suspended(suspension)] = &responses[..] else {
+        panic!("unexpected {responses:?}")
+    };
+    assert_eq!(
+        (suspension.resume_step, &suspension.transaction_image),
+        (Some(1), &None)
+    );
+}
+
+#[test]
+fn long_read_keeps_the_old_writer_and_its_transaction_follows() {
+    let mut cluster = freeze_after(Work::LongRead);
+    cluster.deliver_final_state();
+    cluster.attach_sessions(NEW, &[build_attached_session(1, None)]);
+    cluster.advance_time(Duration::from_secs(60));
+    assert_eq!(
+        cluster.run_command(OLD, WriterCommand::Remove),
+        ComputeResponse::Busy
+    );
+    assert!(!cluster.hosts[OLD].is_engine_closed);
+
+    let Some(SessionResponse::Suspended(suspension)) = cluster.finish_long_read(OLD) else {
+        panic!("the read has no result")
+    };
+    assert!(cluster.hosts[OLD].is_engine_closed);
+    cluster.transaction_image = suspension.transaction_image;
+    assert!(cluster.is_served(NEW, 1, Work::Update));
+    assert_eq!(cluster.hosts[NEW].installed_sessions, [build_session(1)]);
+    cluster.advance_time(Duration::from_secs(15));
+    assert_eq!(
+        cluster.run_command(OLD, WriterCommand::Remove),
+        ComputeResponse::Done
+    );
+}
+
+/// The read's result skips the gate, so a deposed writer must not get as far as the final LSN.
+#[test]
+fn final_lsn_waits_until_the_term_is_confirmed_for_a_long_read() {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    cluster.hosts[OLD].is_partitioned = true;
+    cluster.execute_request(OLD, 1, Work::LongRead);
+    cluster.grant_term(OLD);
+    assert_eq!(cluster.hosts[OLD].final_state, None);
+    assert_eq!(cluster.finish_long_read(OLD), None);
+    cluster.heal_partition(OLD);
+    assert_eq!(cluster.hosts[OLD].take_responses().len(), 1);
+    assert_eq!(
+        cluster.hosts[OLD].final_state.as_ref().unwrap().leases[0].transaction,
+        None
+    );
+}
+
+#[test]
+fn transaction_that_cannot_move_postpones_and_holds_nobody() {
+    let mut cluster = Cluster::start();
+    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+    cluster.begin_handoff(None);
+    set_blocker(&mut cluster, 1);
+    cluster.grant_term(OLD);
+    assert_eq!(get_progress(&mut cluster), Some(HandoffProgress::Preparing));
+    for _ in 0..200 {
+        assert!(cluster.is_served(OLD, 2, Work::Read));
+        cluster.advance_time(Duration::from_millis(100));
+    }
+    assert_eq!(cluster.hosts[OLD].count_notices(&Notice::Frozen), 0);
+    assert_eq!(
+        get_progress(&mut cluster),
+        build_postponement(1, PinReason::OpenTransaction)
+    );
+
+    cluster.hosts[OLD].blockers.clear();
+    assert!(cluster.is_served(OLD, 1, Work::Commit));
+    assert!(cluster.hosts[OLD].final_state.is_some());
+}
+
+#[test]
+fn sessions_that_block_in_turn_are_held_for_a_bounded_time() {
+    let mut cluster = Cluster::start();
+    set_blocker(&mut cluster, 1);
+    cluster.begin_handoff(None);
+    set_blocker(&mut cluster, 2);
+    cluster.advance_time(Duration::from_millis(100));
+    assert_eq!(cluster.execute_request(OLD, 1, Work::BeginWrite), None);
+    assert!(cluster.is_served(OLD, 3, Work::Write));
+
+    cluster.advance_time(Duration::from_secs(4));
+    assert_eq!(
+        cluster.hosts[OLD].take_responses(),
+        [SessionResponse::NotExecuted]
+    );
+    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+}
