@@ -120,7 +120,8 @@ impl Pacer {
             .samples
             .iter()
             .find(|sample| sample.commit_lsn > ingested_lsn);
-        let ingest_lag = oldest_missing.map_or(Duration::ZERO, |sample| now - sample.time);
+        let ingest_lag =
+            oldest_missing.map_or(Duration::ZERO, |sample| now.saturating_sub(sample.time));
         let pressure = ingest_lag
             .div_duration_f64(INGEST_LAG_ALLOWANCE)
             .max(self.get_upload_pressure());
