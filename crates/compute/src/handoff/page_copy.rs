@@ -4,6 +4,7 @@
 //! are deferred only if the load is not using them, which the old writer observes while the hottest
 //! are copied. See `journal/handoff-cache-copy.md`.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
@@ -16,27 +17,67 @@ use tenure_protocol::page::{PageImage, PageNumber};
 const PAGES_PER_MESSAGE: usize = 64;
 /// This many of the hottest pages always move before the switch.
 const MIN_EARLY_PAGE_COUNT: usize = 1024;
-const MAX_HOT_PAGE_COUNT: usize = 16_384;
-/// After this long, a slow candidate goes without the less recently used pages.
-const MAX_EARLY_COPY_TIME: Duration = Duration::from_secs(3);
+/// Listing pages in their order of use cannot yield, so any further ones go in order of number.
+const MAX_HOT_PAGE_COUNT: usize = 8192;
+const MAX_LOOKUPS_PER_MESSAGE: usize = 4096;
+/// After this long, and this much more for each page, a slow candidate goes without the remaining ones.
+const MIN_EARLY_COPY_TIME: Duration = Duration::from_secs(3);
+const EARLY_COPY_TIME_PER_PAGE: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub struct PageCopy {
     /// The cache at the start of the copy, from the most recently used page on.
     hot_pages: Vec<PageNumber>,
     sent_count: usize,
+    /// Present if the cache has more pages than those.
+    scan: Option<CacheScan>,
     initial_miss_count: u64,
     /// The pages that have not been sent by this time are deferred.
     early_deadline: Timestamp,
 }
 
+/// A pass over all page numbers, for the cached pages that are not among the hottest.
+struct CacheScan {
+    page_numbers: RangeInclusive<PageNumber>,
+    hot_pages: FxHashSet<PageNumber>,
+    /// What is left of the candidate's cache.
+    free_page_count: usize,
+}
+
+impl CacheScan {
+    fn copy_next_pages(&mut self, engine: &Database) -> Option<Vec<PageImage>> {
+        let max_count = PAGES_PER_MESSAGE.min(self.free_page_count);
+        (max_count > 0 && !self.page_numbers.is_empty()).then(|| {
+            let numbers = self.page_numbers.by_ref().take(MAX_LOOKUPS_PER_MESSAGE);
+            let pages: Vec<_> = (numbers.filter(|number| !self.hot_pages.contains(number)))
+                .flat_map(|number| engine.copy_cached_pages(&[number]))
+                .take(max_count)
+                .collect();
+            self.free_page_count -= pages.len();
+            pages
+        })
+    }
+}
+
 impl PageCopy {
     pub fn start(engine: &Database, cache_page_capacity: usize, now: Timestamp) -> Self {
+        let hot_pages = engine.list_hot_pages(cache_page_capacity.min(MAX_HOT_PAGE_COUNT));
+        let statistics = engine.get_statistics();
+        let page_count = statistics.cached_page_count.min(cache_page_capacity);
         Self {
-            hot_pages: engine.list_hot_pages(cache_page_capacity.min(MAX_HOT_PAGE_COUNT)),
+            scan: (hot_pages.len() == MAX_HOT_PAGE_COUNT && page_count > MAX_HOT_PAGE_COUNT).then(
+                || CacheScan {
+                    page_numbers: 1..=engine.get_page_count(),
+                    hot_pages: hot_pages.iter().copied().collect(),
+                    free_page_count: cache_page_capacity - hot_pages.len(),
+                },
+            ),
+            hot_pages,
             sent_count: 0,
-            initial_miss_count: engine.get_statistics().miss_count,
-            early_deadline: now + MAX_EARLY_COPY_TIME,
+            initial_miss_count: statistics.miss_count,
+            early_deadline: now
+                + MIN_EARLY_COPY_TIME
+                + EARLY_COPY_TIME_PER_PAGE * page_count as u32,
         }
     }
 
@@ -63,7 +104,9 @@ impl PageCopy {
 
     fn copy_next_pages(&mut self, engine: &Database) -> Option<Vec<PageImage>> {
         let mut chunks = self.hot_pages[self.sent_count..].chunks(PAGES_PER_MESSAGE);
-        let page_numbers = chunks.next()?;
+        let Some(page_numbers) = chunks.next() else {
+            return self.scan.as_mut()?.copy_next_pages(engine);
+        };
         self.sent_count += page_numbers.len();
         Some(engine.copy_cached_pages(page_numbers))
     }
