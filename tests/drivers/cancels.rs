@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use tokio_postgres::{Client, NoTls};
 
 use crate::ENDLESS_QUERY;
-use crate::support::{TIMEOUT, TestCluster, get_sqlstate};
+use crate::support::{TIMEOUT, TestCluster, get_sqlstate, wait_until};
 
 /// Like libpq, waits until the gateway closes the connection of the request.
 async fn send_cancel(client: &Client, gateway_address: &str) {
@@ -76,4 +76,23 @@ async fn cancel_through_another_gateway_ends_the_statement() {
         let state = run_until_canceled(&client, &sql, &cluster.manifest.gateways[1]).await;
         assert_eq!(state.as_deref(), Some("57014"));
     }
+}
+
+#[tokio::test]
+async fn cancel_and_timeout_end_a_statement_that_no_writer_answers() {
+    let (cluster, client) = start_session().await;
+    cluster.pause_node("compute-small-1");
+    let state = run_until_canceled(&client, "SELECT 1", &cluster.manifest.gateways[0]).await;
+    assert_eq!(state.as_deref(), Some("57014"));
+    (client.batch_execute("SET statement_timeout = 200").await).unwrap();
+    assert_eq!(
+        get_sqlstate(&client.batch_execute("SELECT 1").await),
+        Some("57014")
+    );
+    cluster.resume_node("compute-small-1");
+    (client.batch_execute("RESET statement_timeout").await).unwrap();
+    wait_until("the session is served", async || {
+        client.batch_execute("SELECT 1").await.is_ok()
+    })
+    .await;
 }

@@ -10,6 +10,7 @@ use tenure_protocol::statement::{PragmaSet, Reply, Request};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
+use super::interrupts::Interrupt;
 use super::timeouts::{HOLD_TIMEOUT, RESEND_DELAY, STALL_TIMEOUT, SUPERSEDED_TIMEOUT};
 use super::{Action, Delivery, Envelope, Recipient, Router};
 
@@ -35,7 +36,7 @@ pub(super) struct Command {
     pub is_answer_promised: bool,
     sent_at: Duration,
     pub may_commit: bool,
-    is_cancelled: bool,
+    pub interrupt: Option<Interrupt>,
     /// How much longer the command may be held. Time at a writer does not count for a request, or
     /// a handoff would fail one that had waited long for the write lock.
     hold_budget: Duration,
@@ -100,6 +101,7 @@ impl Router {
         now: Duration,
     ) {
         let transaction = TransactionVersion::from_state(&request.state);
+        let interrupt = Interrupt::from_timeout(&request, now);
         let execute = SessionCommand::Execute {
             id: RequestId(0),
             has_prepared_statement,
@@ -108,6 +110,7 @@ impl Router {
         };
         let command = Command {
             may_commit,
+            interrupt,
             ..self.create_command(id, execute, HOLD_TIMEOUT, now)
         };
         let Some(session) = self.sessions.get_mut(&id) else {
@@ -118,23 +121,13 @@ impl Router {
         session.transaction = transaction;
         session.command = Some(command);
         self.dispatch_command(id, now);
+        if interrupt.is_some() {
+            self.check_interrupt(id, now);
+        }
     }
 
     pub fn continue_request(&mut self, id: SessionId) {
         self.send_to_recipient(id, SessionCommand::Continue);
-    }
-
-    pub fn cancel_request(&mut self, id: SessionId) {
-        let session = self.sessions.get_mut(&id).filter(|it| it.has_lease);
-        let Some(command) = session.and_then(|session| session.command.as_mut()) else {
-            return;
-        };
-        command.is_cancelled = true;
-        if command.stage == Stage::Held {
-            self.cancel_held_command(id);
-        } else {
-            self.send_to_recipient(id, SessionCommand::Cancel);
-        }
     }
 
     /// Records whether the session has a named statement, after a change without a request.
@@ -232,29 +225,11 @@ impl Router {
     /// Takes back a command that `writer` has returned.
     fn resend_command(&mut self, id: SessionId, writer: WriterId, now: Duration) {
         self.hold_command(id, now);
-        if self.sessions[&id]
-            .command
-            .as_ref()
-            .is_some_and(|it| it.is_cancelled)
-        {
-            self.cancel_held_command(id);
-        }
+        self.check_interrupt(id, now);
         if self.get_writer() != Some(writer) {
             self.dispatch_command(id, now);
         } else if self.get_phase() == Phase::Serving {
             self.schedule_timeout(now + RESEND_DELAY);
-        }
-    }
-
-    /// The session's transaction stays open.
-    fn cancel_held_command(&mut self, id: SessionId) {
-        let error = create_cancel_error();
-        let command = self
-            .sessions
-            .get_mut(&id)
-            .and_then(|it| it.command.as_mut());
-        if command.is_some_and(|command| command.cancel_steps(&error)) {
-            self.deliver_failure(id, error);
         }
     }
 
@@ -298,7 +273,7 @@ impl Router {
             is_answer_promised: false,
             sent_at: now,
             may_commit: false,
-            is_cancelled: false,
+            interrupt: None,
             hold_budget,
             stage: Stage::Held,
             since: now,
@@ -372,7 +347,11 @@ impl Router {
         }
     }
 
-    fn send_to_recipient(&mut self, id: SessionId, create: fn(RequestId) -> SessionCommand) {
+    pub(super) fn send_to_recipient(
+        &mut self,
+        id: SessionId,
+        create: fn(RequestId) -> SessionCommand,
+    ) {
         if let Some(session) = self.sessions.get(&id)
             && let Some(recipient) = session.get_recipient()
         {
@@ -392,11 +371,4 @@ fn set_destination(envelope: &mut Envelope, writer: WriterId, request_id: Reques
     {
         *id = request_id;
     }
-}
-
-fn create_cancel_error() -> SqlError {
-    SqlError::new(
-        SqlState::QUERY_CANCELED,
-        "canceling statement due to user request",
-    )
 }

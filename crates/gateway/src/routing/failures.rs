@@ -102,13 +102,22 @@ impl Router {
             return self.terminate_session(id, create_no_writer_error(), now);
         }
         let error = match command.stage {
-            _ if command.may_have_committed() => create_unknown_outcome_error(),
             Stage::Held if session.transaction.is_none() => create_no_writer_error(),
             _ => SqlError::new(
                 SqlState::SERIALIZATION_FAILURE,
                 "the transaction was rolled back because its writer was lost",
             )
             .with_hint("Retry the transaction."),
+        };
+        self.abandon_command(id, error);
+    }
+
+    /// Ends a command and its transaction with `error`, unless the command may have committed.
+    pub(super) fn abandon_command(&mut self, id: SessionId, error: SqlError) {
+        let session = &self.sessions[&id];
+        let error = match (session.command.as_ref()).is_some_and(Command::may_have_committed) {
+            true => create_unknown_outcome_error(),
+            false => error,
         };
         let may_have_transaction =
             session.transaction.is_some() || session.get_recipient().is_some();

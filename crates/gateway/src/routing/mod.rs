@@ -17,6 +17,7 @@
 mod attachment;
 mod commands;
 mod failures;
+mod interrupts;
 mod resumption;
 mod timeouts;
 

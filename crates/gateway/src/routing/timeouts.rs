@@ -57,6 +57,11 @@ impl Router {
         for id in self.find_sessions(|it| it.command.as_ref().is_some_and(is_expired)) {
             self.fail_command(id, now);
         }
+        for id in
+            self.find_sessions(|it| it.command.as_ref().is_some_and(|it| it.interrupt.is_some()))
+        {
+            self.check_interrupt(id, now);
+        }
         if self.get_phase() != Phase::Frozen {
             self.release_held_commands(now);
         }

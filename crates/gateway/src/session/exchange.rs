@@ -59,7 +59,8 @@ impl Session {
                     };
                 }
                 Delivery::Failed(error) => {
-                    // Only a request that was cancelled while held leaves its transaction intact.
+                    // A request that was interrupted while held leaves its transaction intact. If the
+                    // writer has rolled it back instead, it refuses the next request.
                     if error.state != SqlState::QUERY_CANCELED {
                         self.state.transaction = None;
                     }

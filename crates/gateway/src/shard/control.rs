@@ -44,7 +44,7 @@ impl Shard {
                 let Some((database, session)) = target else {
                     return GatewayResponse::UnknownSession;
                 };
-                self.update_router(database, |router, _| router.cancel_request(session));
+                self.update_router(database, |router, now| router.cancel_request(session, now));
                 GatewayResponse::Done
             }
         }

@@ -226,6 +226,21 @@ fn cancelled_request_is_never_sent_afterwards() {
     assert_eq!(script.serve_term(1, 1), "");
 }
 
+#[test]
+fn cancel_ends_a_request_whose_writer_does_not_answer() {
+    let mut script = Script::with_sessions(2);
+    script.submit_read(1);
+    script.submit_write(2);
+    assert_eq!(script.cancel_request(1), "w1 cancel s1");
+    assert_eq!(script.cancel_request(2), "w1 cancel s2");
+    let actions = script.advance_ms(1000);
+    assert!(
+        actions.contains("s1 57014") && !actions.contains("s2"),
+        "{actions}"
+    );
+    assert!(script.advance_ms(9000).contains("s2 08007"));
+}
+
 /// The writer rolls back the transactions of a gateway that it lost contact with. Their next
 /// statement must not run outside them, although no writer was lost.
 #[test]

@@ -27,12 +27,12 @@ fn create_reply(row_count: u64) -> Reply {
 }
 
 /// Session 1 has sent `COMMIT; SELECT` to writer 1, which is frozen 400 ms later.
-fn start_request() -> Script {
+fn start_request(statement_ms: u32) -> Script {
     let mut script = Script::with_sessions(1);
     let request = Request {
         state: SessionState::default(),
         timeouts: Timeouts {
-            statement_ms: 1000,
+            statement_ms,
             ..Timeouts::default()
         },
         steps: vec![Step::Commit, Step::Execute(Execution::new("SELECT".into()))],
@@ -86,7 +86,7 @@ fn pop_reply(script: &mut Script) -> Reply {
 
 #[test]
 fn request_resumes_at_its_step_with_the_rest_of_its_timeout() {
-    let mut script = start_request();
+    let mut script = start_request(1000);
     assert_eq!(suspend_request(&mut script, Some(1), None), "");
     assert_eq!(script.serve_term(2, 2), "w2 attach [s1], w2 execute s1");
     let (request, _) = pop_request(&mut script);
@@ -106,7 +106,7 @@ fn request_resumes_at_its_step_with_the_rest_of_its_timeout() {
 
 #[test]
 fn partly_committed_request_never_gets_a_retryable_error() {
-    let mut script = start_request();
+    let mut script = start_request(0);
     suspend_request(&mut script, Some(1), None);
     script.advance_ms(14_000);
     assert_eq!(
@@ -117,7 +117,7 @@ fn partly_committed_request_never_gets_a_retryable_error() {
 
 #[test]
 fn cancel_keeps_the_results_of_the_steps_that_ran() {
-    let mut script = start_request();
+    let mut script = start_request(0);
     assert_eq!(script.cancel_request(1), "w1 cancel s1");
     assert_eq!(suspend_request(&mut script, Some(1), None), "s1 reply");
     let mut reply = pop_reply(&mut script);
@@ -128,7 +128,7 @@ fn cancel_keeps_the_results_of_the_steps_that_ran() {
 
 #[test]
 fn cancel_still_delivers_the_transaction_of_a_late_read() {
-    let mut script = start_request();
+    let mut script = start_request(0);
     suspend_request(&mut script, Some(1), Some(IMAGE));
     assert_eq!(script.cancel_request(1), "");
     script.serve_term(2, 2);
@@ -143,7 +143,7 @@ fn cancel_still_delivers_the_transaction_of_a_late_read() {
 
 #[test]
 fn late_read_outlasts_two_handoffs_and_its_transaction_goes_to_the_newest_writer() {
-    let mut script = start_request();
+    let mut script = start_request(0);
     script.serve_term(2, 2);
     script.send_notice(1, Moved(create_route(2, 2)));
     script.serve_term(3, 3);
@@ -158,7 +158,7 @@ fn late_read_outlasts_two_handoffs_and_its_transaction_goes_to_the_newest_writer
 
 #[test]
 fn late_read_fails_with_its_writer() {
-    let mut script = start_request();
+    let mut script = start_request(0);
     script.send_notice(1, Moved(create_route(2, 2)));
     assert_eq!(
         script.send_notice(1, Gone),

@@ -106,7 +106,8 @@ impl Script {
     }
 
     pub fn cancel_request(&mut self, session: u64) -> String {
-        self.router.cancel_request(create_session_id(session));
+        self.router
+            .cancel_request(create_session_id(session), self.now);
         self.drain_actions()
     }
 

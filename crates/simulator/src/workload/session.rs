@@ -115,7 +115,7 @@ impl Session {
                 let state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
                 return Err(SqlError::new(state, "the client disconnected"));
             } else if result.is_none() {
-                (self.handle).update_router(|router, _| router.cancel_request(id));
+                (self.handle).update_router(|router, now| router.cancel_request(id, now));
             }
         }
         let result = match result {

@@ -1,0 +1,96 @@
+//! Ends a request that its client has canceled, or whose `statement_timeout` has passed.
+//!
+//! The writer does that if it can. The router does it for a request that no writer has, or whose
+//! writer does not answer.
+
+use std::time::Duration;
+
+use tenure_protocol::messages::session::SessionCommand;
+use tenure_protocol::statement::Request;
+use tenure_protocol::{SessionId, SqlError, SqlState};
+
+use super::Router;
+use super::commands::{Command, Stage};
+use super::timeouts::RESOLUTION_TIMEOUT;
+
+/// How long a writer may take to report an interrupt. After that, the transaction is rolled back.
+const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Interrupt {
+    Cancel { requested_at: Duration },
+    StatementTimeout { expires_at: Duration },
+}
+
+impl Interrupt {
+    /// The timeout applies to each step separately.
+    pub fn from_timeout(request: &Request, now: Duration) -> Option<Self> {
+        let timeout_ms = u64::from(request.timeouts.statement_ms) * request.steps.len() as u64;
+        (timeout_ms > 0).then(|| Self::StatementTimeout {
+            expires_at: now + Duration::from_millis(timeout_ms),
+        })
+    }
+
+    fn get_time(self) -> Duration {
+        let (Self::Cancel { requested_at: time } | Self::StatementTimeout { expires_at: time }) =
+            self;
+        time
+    }
+
+    fn to_error(self) -> SqlError {
+        let message = match self {
+            Self::Cancel { .. } => "canceling statement due to user request",
+            Self::StatementTimeout { .. } => "canceling statement due to statement timeout",
+        };
+        SqlError::new(SqlState::QUERY_CANCELED, message)
+    }
+}
+
+impl Command {
+    pub(super) fn get_interrupt_deadline(&self) -> Option<Duration> {
+        let delay = match self.stage {
+            Stage::Held => Duration::ZERO,
+            _ if self.may_commit => RESOLUTION_TIMEOUT,
+            _ => INTERRUPT_TIMEOUT,
+        };
+        Some(self.interrupt?.get_time() + delay)
+    }
+}
+
+impl Router {
+    pub fn cancel_request(&mut self, id: SessionId, now: Duration) {
+        let session = self.sessions.get_mut(&id).filter(|it| it.has_lease);
+        let Some(command) = session.and_then(|session| session.command.as_mut()) else {
+            return;
+        };
+        if command
+            .interrupt
+            .is_none_or(|earlier| earlier.get_time() > now)
+        {
+            command.interrupt = Some(Interrupt::Cancel { requested_at: now });
+        }
+        self.send_to_recipient(id, SessionCommand::Cancel);
+        self.check_interrupt(id, now);
+    }
+
+    /// Ends the session's command if its interrupt is due, and otherwise schedules that.
+    pub(super) fn check_interrupt(&mut self, id: SessionId, now: Duration) {
+        let command = self
+            .sessions
+            .get_mut(&id)
+            .and_then(|it| it.command.as_mut());
+        let Some(command) = command else { return };
+        if let Some(deadline) = command.get_interrupt_deadline().filter(|at| *at > now) {
+            return self.schedule_timeout(deadline);
+        }
+        let Some(error) = command.interrupt.take().map(Interrupt::to_error) else {
+            return;
+        };
+        if command.stage != Stage::Held {
+            self.abandon_command(id, error);
+        } else if command.cancel_steps(&error) {
+            // The session's transaction stays open.
+            self.deliver_failure(id, error);
+        }
+    }
+}
