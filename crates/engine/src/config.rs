@@ -2,9 +2,13 @@
 
 use std::time::Duration;
 
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState, WriterId};
 
 use crate::NodeMemory;
+
+/// A transaction that changes more pages becomes exclusive.
+const MAX_PRIVATE_PAGE_COUNT: usize = 2048;
 
 static UNLIMITED_MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
 
@@ -68,6 +72,13 @@ impl Default for Limits {
             max_savepoint_count: 10_000,
             max_cursor_count: 100,
         }
+    }
+}
+
+impl Limits {
+    /// Applies both to a statement and to the statements before it.
+    pub(crate) fn get_max_private_page_count(&self) -> usize {
+        MAX_PRIVATE_PAGE_COUNT.min(self.max_transaction_size_bytes / PAGE_SIZE / 4)
     }
 }
 

@@ -133,6 +133,7 @@ pub async fn run<T>(
     while let Some(wait) = runner.resume() {
         match wait {
             Wait::Future(future) => {
+                task.progress.wait_count.update(|count| count + 1);
                 if let Err(error) = task.wait(future).await {
                     task.report_failure(error);
                 }

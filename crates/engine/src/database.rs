@@ -8,13 +8,15 @@ use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Request, StateId};
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
 
-use crate::concurrency::Concurrency;
 use crate::connection::ConnectionPool;
+use crate::locks::{LockMode, LockTable, LockTarget, Predictions, Tickets, WriteLock};
 use crate::pages::{PageCache, PageStore};
 use crate::request::execute_request;
+use crate::rowids::RowidSequences;
 use crate::session::{SessionSlot, SessionTable};
 use crate::task::{Interrupt, TaskContext};
-use crate::write_lock::WriteLock;
+use crate::trace::DigestKey;
+use crate::transfer::StagedTransactions;
 use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initialize_sqlite};
 
 /// One database on one thread. Clones share it.
@@ -29,13 +31,46 @@ pub(crate) struct Shared {
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,
     pub write_lock: Rc<WriteLock>,
-    pub concurrency: Rc<Concurrency>,
+    pub concurrency_control: Cell<ConcurrencyControl>,
+    pub tickets: RefCell<Tickets>,
+    pub predictions: RefCell<Predictions>,
+    pub rowid_sequences: RowidSequences,
+    /// For the transactions that begin here.
+    pub digest_key: DigestKey,
+    pub staged_transactions: RefCell<StagedTransactions>,
+    pub is_frozen: Cell<bool>,
+    /// The sessions that were in a long read at the freeze.
+    pub late_readers: RefCell<Vec<SessionId>>,
+    pub replay_count: Cell<u64>,
+    pub replayed_step_count: Cell<u64>,
     pub task_context: Rc<TaskContext>,
     pub is_closed: Cell<bool>,
     last_state_sequence: Cell<u64>,
 }
 
 impl Shared {
+    pub fn get_locks(&self) -> &LockTable {
+        &self.task_context.locks
+    }
+
+    pub fn release_all_locks(&self, session: SessionId) {
+        if !self.get_locks().is_empty() {
+            self.get_locks().release_all_locks(session);
+            self.end_unused_sequences();
+        }
+    }
+
+    pub fn release_schema_lock(&self, session: SessionId, mode: LockMode) {
+        (self.get_locks()).release_lock(session, &LockTarget::Schema, mode);
+        self.end_unused_sequences();
+    }
+
+    fn end_unused_sequences(&self) {
+        if !(self.get_locks()).is_requested(&LockTarget::Schema, LockMode::Shared) {
+            self.rowid_sequences.end_sequences();
+        }
+    }
+
     pub fn create_state_id(&self) -> StateId {
         self.last_state_sequence.update(|sequence| sequence + 1);
         StateId {
@@ -57,8 +92,9 @@ pub struct Statistics {
     pub temp_size_bytes: usize,
     /// What SQLite holds for connections, plans and transactions.
     pub memory_bytes: usize,
-    /// How often an optimistic transaction has run its steps again.
+    /// How often a transaction has run its log again, and the steps of all those replays.
     pub replay_count: u64,
+    pub replayed_step_count: u64,
 }
 
 impl Database {
@@ -77,22 +113,30 @@ impl Database {
                 sessions: RefCell::default(),
                 pool: ConnectionPool::new(store.clone(), config.limits),
                 store,
-                write_lock: Rc::new(WriteLock::new()),
-                concurrency: Rc::default(),
+                write_lock: Rc::default(),
+                concurrency_control: Cell::new(config.concurrency_control),
+                tickets: RefCell::default(),
+                predictions: RefCell::default(),
+                rowid_sequences: RowidSequences::default(),
+                digest_key: DigestKey::generate(),
+                staged_transactions: RefCell::default(),
+                is_frozen: Cell::new(false),
+                late_readers: RefCell::default(),
+                replay_count: Cell::new(0),
+                replayed_step_count: Cell::new(0),
                 task_context: Rc::new(TaskContext::new(&config)),
                 is_closed: Cell::new(false),
                 last_state_sequence: Cell::new(0),
             }),
         };
-        database.set_concurrency_control(config.concurrency_control);
         database.install_pages(image.pages)?;
         Ok(database)
     }
 
     /// Runs `request`. A session runs one request at a time; a second is refused with `55006`.
     ///
-    /// Dropping the future is like [`Self::abort_transaction`]. A statement timeout needs a Tokio
-    /// runtime with timers.
+    /// Dropping the future is like [`Self::abort_transaction`]. It needs a Tokio runtime with
+    /// timers.
     pub async fn execute(
         &self,
         session: SessionId,
@@ -116,6 +160,8 @@ impl Database {
     /// Aborts the session's transaction and drops its temp objects.
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
+        self.shared.tickets.borrow_mut().take_saved_ticket(session);
+        self.shared.predictions.borrow_mut().remove_session(session);
     }
 
     /// Closes every session. No request commits afterwards, and new ones are refused with `57P03`.
@@ -133,7 +179,7 @@ impl Database {
         match sessions.get_mut(&id) {
             Some(SessionSlot::Running(task)) => task.interrupt(interrupt),
             Some(SessionSlot::Idle(session)) if interrupt >= Interrupt::Abort => {
-                session.end_transaction(&self.shared);
+                session.end_transaction(&self.shared, id);
                 if interrupt == Interrupt::Close || !session.has_state() {
                     sessions.remove(&id);
                 }
@@ -153,14 +199,15 @@ impl Database {
     }
 
     /// Returns whether other sessions may have to wait for this one's transaction, because it holds
-    /// the write lock or has written optimistically.
+    /// the write lock or has written or locked rows. A predicted lock does not count.
     pub fn is_writing(&self, session: SessionId) -> bool {
-        self.holds_write_lock(session) || self.shared.concurrency.is_writer(session)
+        self.holds_write_lock(session)
+            || (self.shared.get_locks()).holds_lock(session, &LockTarget::Schema, LockMode::Shared)
     }
 
     /// Applies to the transactions that begin afterwards.
     pub fn set_concurrency_control(&self, mode: ConcurrencyControl) {
-        self.shared.concurrency.mode.set(mode);
+        self.shared.concurrency_control.set(mode);
     }
 
     /// Returns the LSN of the last local commit.
@@ -191,7 +238,8 @@ impl Database {
             miss_count: store.miss_count.get(),
             cached_page_count: store.cache.borrow().get_cached_page_count(),
             idle_connection_count: pool.get_idle_connection_count(),
-            replay_count: self.shared.concurrency.replay_count.get(),
+            replay_count: self.shared.replay_count.get(),
+            replayed_step_count: self.shared.replayed_step_count.get(),
             temp_size_bytes: task_context.temp_space.get_used_bytes(),
             memory_bytes: task_context.memory_account.get_sqlite_bytes(),
         }

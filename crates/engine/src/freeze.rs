@@ -1,8 +1,20 @@
 //! Stops a database between steps, so that its transactions can move to another writer.
+//!
+//! A freeze waits for no client. It undoes each step that waits for a lock or has barely started, and
+//! lets a long read finish. It is refused while any other long step runs.
+
+use std::cell::Cell;
+use std::time::Duration;
 
 use tenure_protocol::{Lsn, SessionId};
 
 use crate::Database;
+use crate::session::{Session, SessionSlot};
+use crate::task::{Interrupt, Task};
+
+/// A step that has passed either limit is too long to run again.
+const MAX_REPEATED_CPU_TIME: Duration = Duration::from_millis(20);
+const MAX_REPEATED_WAIT_COUNT: u32 = 256;
 
 /// A session that postpones a handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,28 +33,135 @@ pub enum BlockReason {
     TempWrites,
 }
 
-impl Database {
-    pub fn list_blockers(&self) -> Vec<Blocker> {
-        let create_blocker = |&session| Blocker {
-            session,
-            reason: BlockReason::LargeTransaction,
-        };
-        let sessions = self.shared.sessions.borrow();
-        let busy_sessions = sessions.iter().filter(|(_, slot)| !matches!(slot, crate::session::SessionSlot::Idle(it) if it.transaction.is_none()));
-        busy_sessions.map(|(id, _)| create_blocker(id)).collect()
-    }
+/// What a freeze must know of a session whose request has taken it out of the session table.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Mobility {
+    block_reason: Option<BlockReason>,
+    /// Temp objects and cursors move only at the freeze, and not after a late read.
+    is_tied_to_connection: bool,
+    /// An interrupted write would end the transaction.
+    lacks_log: bool,
+}
 
-    /// Returns the sessions whose long reads finish on this writer.
-    pub fn try_freeze(&self) -> Result<Vec<SessionId>, Vec<Blocker>> {
-        match self.list_blockers() {
-            blockers if blockers.is_empty() => Ok(Vec::new()),
-            blockers => Err(blockers),
+/// How far the current step of a request has come.
+#[derive(Default)]
+pub(crate) struct StepProgress {
+    pub mobility: Cell<Mobility>,
+    /// It has started to change anything but its outputs.
+    pub is_writing: Cell<bool>,
+    pub is_waiting_for_lock: Cell<bool>,
+    pub has_sent_partial: Cell<bool>,
+    /// Mostly for pages.
+    pub wait_count: Cell<u32>,
+    initial_cpu_time: Cell<Duration>,
+}
+
+enum FreezeAction {
+    Move,
+    FinishHere,
+    Postpone(BlockReason),
+}
+
+impl StepProgress {
+    pub fn restart(&self, cpu_time: Duration) {
+        self.is_writing.set(false);
+        self.has_sent_partial.set(false);
+        self.wait_count.set(0);
+        self.initial_cpu_time.set(cpu_time);
+    }
+}
+
+impl Session {
+    pub(crate) fn get_mobility(&self) -> Mobility {
+        let transaction = self.transaction.as_ref();
+        Mobility {
+            block_reason: match transaction {
+                Some(_) if self.has_uncommitted_temp_writes() => Some(BlockReason::TempWrites),
+                Some(transaction) if !transaction.can_move() => Some(BlockReason::LargeTransaction),
+                _ => None,
+            },
+            is_tied_to_connection: self.temp_objects.is_some()
+                || transaction.is_some_and(|it| it.needs_rebuild_after_move()),
+            lacks_log: transaction.is_some_and(|transaction| transaction.log.is_none()),
         }
     }
+}
 
-    pub fn thaw(&self) {}
+impl Mobility {
+    pub fn with_cursor(self, opens_cursor: bool) -> Self {
+        Self {
+            is_tied_to_connection: self.is_tied_to_connection || opens_cursor,
+            ..self
+        }
+    }
+}
 
+impl Database {
+    pub fn list_blockers(&self) -> Vec<Blocker> {
+        let find_blocker = |(&session, slot)| match self.choose_freeze_action(session, slot) {
+            FreezeAction::Postpone(reason) => Some(Blocker { session, reason }),
+            FreezeAction::Move | FreezeAction::FinishHere => None,
+        };
+        let sessions = self.shared.sessions.borrow();
+        sessions.iter().filter_map(find_blocker).collect()
+    }
+
+    /// Suspends every request, except those of the returned sessions, which first finish a long read.
+    /// Nothing commits afterwards, and new requests are suspended at once. An error changes nothing.
+    pub fn try_freeze(&self) -> Result<Vec<SessionId>, Vec<Blocker>> {
+        let blockers = self.list_blockers();
+        if !blockers.is_empty() {
+            return Err(blockers);
+        }
+        self.shared.is_frozen.set(true);
+        let mut late_readers = Vec::new();
+        for (&session, slot) in self.shared.sessions.borrow().iter() {
+            match (self.choose_freeze_action(session, slot), slot) {
+                (FreezeAction::FinishHere, _) => late_readers.push(session),
+                (_, SessionSlot::Running(task)) => task.interrupt(Interrupt::Suspend),
+                (_, SessionSlot::Idle(_)) => {}
+            }
+        }
+        self.shared.late_readers.replace(late_readers.clone());
+        Ok(late_readers)
+    }
+
+    /// Serves requests again, from this writer's copies of the transactions.
+    pub fn thaw(&self) {
+        self.shared.is_frozen.set(false);
+        self.shared.late_readers.take();
+    }
+
+    /// Returns the oldest LSN at which pages may still be fetched, unless that is the head.
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
-        None
+        self.shared.store.cache.borrow().get_oldest_snapshot_lsn()
+    }
+
+    fn choose_freeze_action(&self, session: SessionId, slot: &SessionSlot) -> FreezeAction {
+        match slot {
+            SessionSlot::Idle(state) => (state.get_mobility().block_reason)
+                .map_or(FreezeAction::Move, FreezeAction::Postpone),
+            SessionSlot::Running(task) => choose_request_action(task, self.is_writing(session)),
+        }
+    }
+}
+
+fn choose_request_action(task: &Task, has_locks: bool) -> FreezeAction {
+    let progress = &task.progress;
+    let (mobility, is_writing) = (progress.mobility.get(), progress.is_writing.get());
+    let is_long = task.cpu_time.get() - progress.initial_cpu_time.get() > MAX_REPEATED_CPU_TIME
+        || progress.wait_count.get() > MAX_REPEATED_WAIT_COUNT;
+    let can_repeat =
+        !progress.has_sent_partial.get() && (!is_long || progress.is_waiting_for_lock.get());
+    match mobility.block_reason {
+        Some(reason) => FreezeAction::Postpone(reason),
+        None if is_writing && mobility.lacks_log => {
+            FreezeAction::Postpone(BlockReason::LargeTransaction)
+        }
+        None if can_repeat => FreezeAction::Move,
+        None if has_locks || is_writing || mobility.is_tied_to_connection => {
+            FreezeAction::Postpone(BlockReason::LongStatement)
+        }
+        None => FreezeAction::FinishHere,
     }
 }

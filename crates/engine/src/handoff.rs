@@ -3,6 +3,8 @@
 //! A candidate runs no requests. It follows the log with [`Database::apply_record`] or
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
 
+use std::time::{Duration, Instant};
+
 use bytes::Bytes;
 use futures::FutureExt;
 use hashlink::LinkedHashSet;
@@ -15,6 +17,12 @@ use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use crate::session::{Session, SessionSlot};
 use crate::task::Task;
 use crate::{Database, EngineError, HotStatement, coroutine};
+
+/// The requests that the freeze held arrive together, and one that waits for a page needs a connection
+/// of its own. A large schema gets only the minimum, so that it does not delay the handoff.
+const MIN_WARM_CONNECTION_COUNT: usize = 2;
+const MAX_WARM_CONNECTION_COUNT: usize = 4;
+const MAX_WARMING_TIME: Duration = Duration::from_millis(20);
 
 /// A session's temp tables with their rows, and its temp indexes, views and triggers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -98,12 +106,19 @@ impl Database {
 
     /// Applies the record that follows the head to the cached pages.
     pub fn apply_record(&self, record: &[u8]) -> Result<(), EngineError> {
-        Ok(self
-            .shared
-            .store
-            .cache
-            .borrow_mut()
-            .apply_record(&Record::decode(record)?)?)
+        let record = Record::decode(record)?;
+        self.discard_exclusive_workspace();
+        Ok(self.shared.store.cache.borrow_mut().apply_record(&record)?)
+    }
+
+    /// The holder of the write lock runs at the head, so it must be validated at the next one.
+    fn discard_exclusive_workspace(&self) {
+        if let Some(holder) = self.shared.write_lock.get_holder()
+            && let Some(SessionSlot::Idle(session)) =
+                self.shared.sessions.borrow_mut().get_mut(&holder)
+        {
+            session.discard_workspace(&self.shared);
+        }
     }
 
     /// Moves the head to `lsn` and drops `changed_pages`: all that the skipped records changed.
@@ -117,44 +132,48 @@ impl Database {
         if lsn < head_lsn {
             return Err(EngineError::BackwardSkip { head_lsn, lsn });
         }
-        let changes = changed_pages.iter().map(|number| (*number, None));
-        self.shared
-            .store
-            .cache
-            .borrow_mut()
-            .advance(lsn, page_count, changes);
+        self.discard_exclusive_workspace();
+        (self.shared.store.cache.borrow_mut()).skip_to(lsn, page_count, changed_pages);
         Ok(())
     }
 
-    /// Compiles `statements` into a pooled connection. One that does not compile is skipped.
+    /// Parses the schema and compiles `statements` in the connections that the first requests will
+    /// use. A statement that does not compile is skipped.
     pub async fn prepare_statements(&self, statements: Vec<HotStatement>) {
-        let Ok(mut connection) = self.shared.pool.take_connection(PragmaSet::default()) else {
-            return;
-        };
-        let task = self.create_task();
-        for statement in statements
-            .iter()
-            .rev()
-            .take_while(|_| !self.shared.is_closed.get())
+        let (pool, task, start) = (&self.shared.pool, self.create_task(), Instant::now());
+        let mut connections = Vec::new();
+        while connections.len() < MAX_WARM_CONNECTION_COUNT
+            && (connections.len() < MIN_WARM_CONNECTION_COUNT || start.elapsed() < MAX_WARMING_TIME)
+            && let schema_lsn = self.shared.store.get_head().schema_lsn
+            && let Ok(Some(mut connection)) =
+                pool.try_take_connection(PragmaSet::default(), schema_lsn)
         {
             connection.view.open_snapshot();
-            let _ = connection
-                .prepare_plan(&task, &statement.sql, &statement.parameter_types)
-                .await;
+            let _ = (connection.run(&task, |it| it.synchronize(PragmaSet::default()))).await;
+            for statement in statements.iter().rev() {
+                if self.shared.is_closed.get() {
+                    return;
+                }
+                let _ = connection.prepare_hot_statement(&task, statement).await;
+            }
+            if connection.release_snapshot().is_err() {
+                break;
+            }
+            connections.push(connection);
         }
-        connection.view.close();
-        self.shared.pool.return_connection(connection, 0, false);
+        for connection in connections {
+            pool.return_connection(connection, true);
+        }
     }
 
     /// Copies the temp objects that the session's last reply named. It fails with `55006` while the
-    /// session has a request or a transaction.
+    /// session has a request, or uncommitted writes to them.
     pub fn export_temp_objects(&self, session: SessionId) -> Result<TempImage, SqlError> {
         match self.shared.sessions.borrow().get(&session) {
             Some(SessionSlot::Idle(Session {
-                transaction: None,
                 connection: Some(connection),
                 ..
-            })) => Ok(TempImage {
+            })) if !connection.has_uncommitted_temp_writes() => Ok(TempImage {
                 contents: connection.handle.export_temp_database()?.into(),
             }),
             Some(_) => Err(create_session_in_use_error(session)),

@@ -66,4 +66,6 @@ pub enum EngineError {
     SqliteConfiguration { option: &'static str, code: i32 },
     #[error("SQLite must be built without SQLITE_ENABLE_MEMORY_MANAGEMENT")]
     SharedPageCache,
+    #[error("cannot import the predecessor's transactions: {0}")]
+    InvalidTransfer(String),
 }

@@ -4,13 +4,14 @@
 //! miss becomes a fetch from [`Storage`], and a commit becomes one log record appended to it. Readers
 //! see a snapshot and wait for nobody. Writers queue for one lock, which they release at the local
 //! commit, so the caller must hold each reply until its [`Completion::gate_lsn`] is durable. An
-//! interactive transaction may write optimistically, and take that lock only to validate and commit.
+//! interactive transaction writes to private pages, and takes that lock only to validate and commit.
 //!
 //! From the top down:
 //!
-//! - `request` runs the steps of one request: transactions, the write lock, cursors and output.
-//! - `session` keeps what is left between requests.
-//! - `concurrency`, `row_locks`, `rowids` and `trace` support optimistic transactions.
+//! - `freeze`, `transfer` and `handoff` move a database's sessions and cache to another writer.
+//! - `request` runs the steps of one request.
+//! - `session` and `transaction` are what is left between requests.
+//! - `locks`, `rowids` and `trace` keep concurrent transactions from failing their validation.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `block_cache`, the process's allocator, use `unsafe`.
@@ -18,7 +19,6 @@
 //! - `cpu_share` and `memory` divide the thread and the node between databases.
 
 mod block_cache;
-mod concurrency;
 mod config;
 mod connection;
 mod coroutine;
@@ -28,19 +28,19 @@ mod database;
 mod freeze;
 mod handoff;
 mod interface;
+mod locks;
 mod memory;
 mod pages;
 mod prefetch;
 mod request;
-mod row_locks;
 mod rowids;
 mod session;
 mod sqlite;
 mod stall_budget;
 mod task;
 mod trace;
+mod transaction;
 mod transfer;
-mod write_lock;
 
 pub use block_cache::CachingAllocator;
 pub use config::{DatabaseConfig, Limits};

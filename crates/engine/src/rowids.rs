@@ -9,14 +9,16 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::{Lsn, SessionId, SqlError};
 
+use crate::locks::TableKey;
 use crate::request::create_conflict_error;
-use crate::row_locks::TableKey;
 
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RowidSequences(RefCell<FxHashMap<TableKey, Rc<Sequence>>>);
 
+#[derive(Serialize, Deserialize)]
 pub struct Sequence {
     /// An older snapshot can lack rowids that the sequence has not seen.
     pub start_lsn: Lsn,
@@ -43,22 +45,30 @@ impl RowidSequences {
         self.0.borrow().get(&table).cloned()
     }
 
-    /// The caller holds the write lock and has not written under it, so no insert bypasses the
-    /// sequence after `head_lsn`.
+    /// No session may hold the write lock, so that no insert bypasses the sequence after `head_lsn`.
     pub fn start_sequence(&self, table: TableKey, head_lsn: Lsn) -> Rc<Sequence> {
-        let create_sequence = || Sequence {
-            start_lsn: head_lsn,
-            last_rowid: Cell::new(i64::MIN),
-            last_session: Cell::new(None),
-            last_rowid_of_others: Cell::new(i64::MIN),
-        };
         let mut sequences = self.0.borrow_mut();
         let entry = sequences.entry(table);
-        entry.or_insert_with(|| Rc::new(create_sequence())).clone()
+        entry.or_insert_with(|| Sequence::start(head_lsn)).clone()
+    }
+
+    pub fn replace_sequences(&self, sequences: Self) {
+        self.0.swap(&sequences.0);
     }
 
     pub fn end_sequences(&self) {
         self.0.borrow_mut().clear();
+    }
+}
+
+impl Sequence {
+    pub fn start(start_lsn: Lsn) -> Rc<Self> {
+        Rc::new(Self {
+            start_lsn,
+            last_rowid: Cell::new(i64::MIN),
+            last_session: Cell::new(None),
+            last_rowid_of_others: Cell::new(i64::MIN),
+        })
     }
 }
 

@@ -6,16 +6,14 @@
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
-use tenure_protocol::statement::{CursorId, StateId};
-use tenure_protocol::{Lsn, SessionId};
+use tenure_protocol::SessionId;
+use tenure_protocol::statement::StateId;
 
-use crate::concurrency::{ExclusionGuard, WriterGuard};
 use crate::connection::Connection;
 use crate::database::Shared;
-use crate::request::{Cursor, StepLog};
-use crate::row_locks::RowGuard;
+use crate::locks::WriteGuard;
 use crate::task::Task;
-use crate::write_lock::WriteGuard;
+use crate::transaction::{Transaction, Workspace};
 
 pub type SessionTable = FxHashMap<SessionId, SessionSlot>;
 
@@ -30,30 +28,17 @@ pub struct Session {
     pub transaction: Option<Box<Transaction>>,
     pub connection: Option<Box<Connection>>,
     pub write_guard: Option<WriteGuard>,
-    pub exclusion_guard: Option<ExclusionGuard>,
     /// Names the committed contents of the connection's temp database.
     pub temp_objects: Option<StateId>,
 }
 
-/// SQLite's own transaction starts only with the first statement, so that a transaction that waits
-/// for the write lock needs no connection. It can also be started again, on a newer snapshot.
-pub struct Transaction {
-    pub id: StateId,
-    pub is_read_only: bool,
-    pub is_started: bool,
-    pub has_schema_change: bool,
-    /// The schema that a statement's outcome depended on. SQLite keeps a compiled schema, so an error
-    /// for a missing table, for example, reads no page and starts no snapshot.
-    pub observed_schema_lsn: Option<Lsn>,
-    pub defers_foreign_keys: bool,
-    /// SQLite knows each savepoint by its index here.
-    pub savepoints: Vec<String>,
-    pub cursors: Vec<(CursorId, Cursor)>,
-    /// Present until the transaction is exclusive without a savepoint, or reads too much to replay.
-    pub log: Option<StepLog>,
-    /// Present from the first write until the transaction becomes exclusive.
-    pub writer: Option<WriterGuard>,
-    pub row_guards: Vec<RowGuard>,
+impl SessionSlot {
+    pub fn get_idle_transaction(&self) -> Option<&Transaction> {
+        match self {
+            Self::Idle(session) => session.transaction.as_deref(),
+            Self::Running(_) => None,
+        }
+    }
 }
 
 impl Session {
@@ -61,33 +46,67 @@ impl Session {
         self.transaction.is_some() || self.temp_objects.is_some()
     }
 
-    /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
-    pub fn end_transaction(&mut self, shared: &Shared) {
-        let has_schema_change = self
-            .transaction
-            .take()
-            .is_some_and(|transaction| transaction.has_schema_change);
-        if let Some(connection) = self.connection.as_mut().filter(|_| has_schema_change) {
-            connection.clear_plans();
-        }
-        self.reset_connection(shared);
-        self.write_guard = None;
-        self.exclusion_guard = None;
+    pub fn has_uncommitted_temp_writes(&self) -> bool {
+        (self.connection.as_deref()).is_some_and(Connection::has_uncommitted_temp_writes)
     }
 
-    /// Releases the snapshot and the connection, unless a transaction or temp objects need them. No
-    /// autocommit statement may be running.
+    /// Returns whether SQLite holds pages of the snapshot, which therefore cannot move.
+    pub fn is_snapshot_in_use(&self) -> bool {
+        (self.connection.as_ref()).is_some_and(|connection| connection.view.is_locked())
+    }
+
+    /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
+    pub fn end_transaction(&mut self, shared: &Shared, id: SessionId) {
+        self.roll_back(shared);
+        shared.release_all_locks(id);
+    }
+
+    /// Like [`Self::end_transaction`], but keeps all locks except the write lock.
+    pub fn roll_back(&mut self, shared: &Shared) {
+        let transaction = self.transaction.take();
+        let has_schema_change = transaction.is_some_and(|it| it.workspace.has_schema_change);
+        self.reset_connection(shared, has_schema_change);
+        self.write_guard = None;
+    }
+
+    /// Gives the transaction `workspace`, and returns what is left of its previous one without the
+    /// connection.
+    pub fn replace_workspace(&mut self, shared: &Shared, workspace: Workspace) -> Workspace {
+        let Some(transaction) = &mut self.transaction else {
+            return workspace;
+        };
+        let mut previous = std::mem::replace(&mut transaction.workspace, workspace);
+        let has_schema_change = previous.has_schema_change;
+        if previous.needs_connection() {
+            previous = previous.to_unbuilt();
+        }
+        self.reset_connection(shared, has_schema_change);
+        previous
+    }
+
+    /// Leaves the effects of the transaction only in its log.
+    pub fn discard_workspace(&mut self, shared: &Shared) {
+        if let Some(transaction) = &self.transaction {
+            self.replace_workspace(shared, transaction.workspace.to_unbuilt());
+        }
+    }
+
+    /// Gives up the connection, unless the transaction or temp objects need it. No autocommit
+    /// statement may be running.
     pub fn release_connection(&mut self, shared: &Shared) {
-        if (self.connection.as_ref()).is_some_and(|connection| connection.handle.is_autocommit()) {
-            self.reset_connection(shared);
+        if (self.transaction.as_ref()).is_none_or(|it| !it.workspace.needs_connection()) {
+            self.reset_connection(shared, false);
         }
     }
 
     /// Rolls back SQLite's transaction, and gives up the connection unless temp objects need it.
-    fn reset_connection(&mut self, shared: &Shared) {
+    fn reset_connection(&mut self, shared: &Shared, has_schema_change: bool) {
         let Some(mut connection) = self.connection.take() else {
             return;
         };
+        if has_schema_change {
+            connection.clear_plans();
+        }
         // Closing the connection completes the rollback, and the session's next request is refused if
         // it had temp objects.
         if connection.release_snapshot().is_err() {
@@ -103,9 +122,8 @@ impl Session {
         if connection.temp.has_objects {
             self.connection = Some(connection);
         } else if !shared.is_closed.get() {
-            let writer_count = shared.concurrency.get_writer_count();
             let has_spare_memory = shared.task_context.memory_account.has_spare_memory();
-            (shared.pool).return_connection(connection, writer_count, has_spare_memory);
+            shared.pool.return_connection(connection, has_spare_memory);
         }
     }
 }

@@ -12,21 +12,25 @@ use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
 use tenure_protocol::statement::{SessionState, TimeZoneId};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{SessionId, SqlError, SqlState};
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
 use crate::cpu_share::{CpuShare, EXEMPT_TIME, MIN_LARGE_VALUE_SIZE};
+use crate::freeze::StepProgress;
+use crate::locks::{LockMode, LockTable, LockTarget, RowKey};
 use crate::memory::MemoryAccount;
 use crate::pages::PageMiss;
 use crate::rowids::RowidSource;
 use crate::sqlite::TempSpace;
 use crate::stall_budget::StallBudget;
-use crate::trace::Trace;
+use crate::trace::{Trace, create_stop_error};
 
 /// In ascending order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Interrupt {
+    /// Undoes the current step, which then runs again in another request.
+    Suspend,
     /// Fails the current step.
     Cancel,
     /// Also rolls back the transaction, whatever savepoints it has.
@@ -37,6 +41,7 @@ pub enum Interrupt {
 
 /// What the tasks of one database share.
 pub struct TaskContext {
+    pub locks: LockTable,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
@@ -54,6 +59,7 @@ impl TaskContext {
             limits.max_memory_bytes,
         ));
         Self {
+            locks: LockTable::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
@@ -71,6 +77,13 @@ pub struct Task {
     /// The request's. A replay resets `state` to that of an earlier request.
     pub time_zone: TimeZoneId,
     pub trace: Trace,
+    pub progress: StepProgress,
+    /// Set while `SKIP LOCKED` skips the rows that this session cannot lock in this mode.
+    pub skipping_locker: Cell<Option<(SessionId, LockMode)>>,
+    /// Set during this session's autocommit statement, which stops at a write that a lock covers.
+    pub autocommit_session: Cell<Option<SessionId>>,
+    /// The lock that ended the last execution, for its request to wait for.
+    pub blocking_target: RefCell<Option<LockTarget>>,
     /// Set for an insert that takes its rowids from a sequence.
     pub rowid_source: RefCell<Option<RowidSource>>,
     /// Bounds the size of the values that one instruction can process.
@@ -99,6 +112,10 @@ impl Task {
             state: Cell::new(state),
             time_zone: state.time_zone,
             trace: Trace::default(),
+            progress: StepProgress::default(),
+            skipping_locker: Cell::new(None),
+            autocommit_session: Cell::new(None),
+            blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
             step_time_us: Cell::new(None),
             interrupt: Cell::new(None),
@@ -122,6 +139,7 @@ impl Task {
         self.is_committing.set(false);
         self.step_time_us.set(None);
         self.failure.take();
+        self.progress.restart(self.cpu_time.get());
         self.check_interrupt()
     }
 
@@ -159,6 +177,7 @@ impl Task {
 
     pub fn check_interrupt(&self) -> Result<(), SqlError> {
         let (state, message) = match self.interrupt.get() {
+            Some(Interrupt::Suspend) => return Err(create_suspension_error()),
             Some(Interrupt::Cancel) => (
                 SqlState::QUERY_CANCELED,
                 "canceling statement due to user request",
@@ -174,6 +193,7 @@ impl Task {
             {
                 return Err(create_timeout_error());
             }
+            None if self.blocking_target.borrow().is_some() => return Err(create_stop_error()),
             None => return self.trace.check_stop(),
         };
         Err(SqlError::new(state, message))
@@ -222,6 +242,16 @@ impl Task {
         is_deferred
     }
 
+    /// Returns false if `SKIP LOCKED` skips `row`.
+    pub fn can_lock_row(&self, row: RowKey) -> bool {
+        self.trace.has_locked_row(row).unwrap_or_else(|| {
+            let autocommit_locker = self.autocommit_session.get().zip(Some(LockMode::Exclusive));
+            (self.skipping_locker.get().or(autocommit_locker)).is_none_or(|(session, mode)| {
+                (self.context.locks).make_available(session, &LockTarget::Row(row), mode)
+            })
+        })
+    }
+
     pub fn has_large_value(&self) -> bool {
         self.largest_allocation_size.get() >= MIN_LARGE_VALUE_SIZE
     }
@@ -248,7 +278,7 @@ impl Task {
 
     /// Awaits `future`, unless the task is interrupted or its deadline passes first.
     pub async fn wait<T>(&self, future: impl Future<Output = T>) -> Result<T, SqlError> {
-        let future = self.wait_until_interrupt(Interrupt::Cancel, future);
+        let future = self.wait_until_interrupt(Interrupt::Suspend, future);
         let output = match self.deadline.get() {
             // Boxed to keep the timer out of every request's future.
             Some(deadline) => Box::pin(tokio::time::timeout_at(deadline.into(), future))
@@ -283,6 +313,14 @@ impl Task {
         })
         .await
     }
+}
+
+/// No client sees this error. Its state makes SQLite treat it as an interrupt.
+pub fn create_suspension_error() -> SqlError {
+    SqlError::new(
+        SqlState::QUERY_CANCELED,
+        "a handoff suspended the statement",
+    )
 }
 
 fn create_timeout_error() -> SqlError {

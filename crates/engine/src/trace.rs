@@ -1,4 +1,4 @@
-//! What one step of an optimistic transaction consumed and touched.
+//! What one step of a transaction consumed and touched.
 //!
 //! Callbacks inside SQLite report to the [`Trace`] of the current task. A replay gives a step the
 //! [`Inputs`] of its first execution, so that only the database's contents can change its result.
@@ -6,148 +6,149 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
-use rand::rngs::StdRng;
+use chacha20::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::TimeZoneId;
-use tenure_protocol::{SessionId, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 
-use crate::row_locks::{RowKey, RowLocks, TableKey};
+use crate::locks::{RowKey, RowWrite, TableKey};
+use crate::sqlite::TableUse;
+use crate::transaction::GeneratedRowids;
 
-/// Past any of these limits, a step is too large to run twice.
-const MAX_PAGE_COUNT: usize = 256;
-const MAX_ROW_CHANGE_COUNT: usize = 1000;
+/// The columns of any further row are not recorded.
+const MAX_ROW_IMAGE_COUNT: usize = 1000;
+/// A step that writes more rows is too large for private pages.
+const MAX_ROW_WRITE_COUNT: usize = 50_000;
+
+/// Secret, so that no client can choose two results with one digest. It moves with a transaction.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct DigestKey(pub [u8; 16]);
+
+impl DigestKey {
+    pub fn generate() -> Self {
+        Self(rand::random())
+    }
+}
 
 /// The values that would differ in a second execution.
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inputs {
     pub time_us: Option<u64>,
     pub time_zone: Option<TimeZoneId>,
     pub random_seed: Option<[u8; 32]>,
     pub rowids: Vec<i64>,
+    /// Sorted. `SKIP LOCKED` skips all other rows.
+    pub locked_rows: Option<Vec<RowKey>>,
+}
+
+impl Inputs {
+    pub fn get_heap_size(&self) -> usize {
+        size_of_val(&*self.rowids) + self.locked_rows.as_deref().map_or(0, size_of_val)
+    }
 }
 
 /// What is known of a statement before it runs.
 #[derive(Default)]
 pub struct StatementTraits {
-    pub is_query: bool,
-    pub returns_rows: bool,
     pub reads_rowid: bool,
-    /// The table whose rowids it takes from a sequence.
-    pub reserving_table: Option<TableKey>,
-    /// The table in which its new rows get the same values in a replay, or else fail.
-    pub stable_table: Option<TableKey>,
+    /// Present for a write.
+    pub table_use: Option<Rc<TableUse>>,
+    /// The table of an insert, and what its rowids are like unless they come from a sequence.
+    pub insert_target: Option<(TableKey, Option<GeneratedRowids>)>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct TraceOptions {
+    pub records_writes: bool,
+    /// The step stops if it is too large for private pages, or before it sends any output.
+    pub is_discardable: bool,
 }
 
 #[derive(Default)]
 pub struct Footprint {
     pub inputs: Inputs,
-    generator: Option<Box<StdRng>>,
-    rowid_count: usize,
     pub traits: StatementTraits,
     /// Identifies all outputs of the step.
     pub digest: u64,
-    /// Updated or deleted rows. SQLite reports no row of a `WITHOUT ROWID` table.
-    pub changed_rows: Vec<RowKey>,
-    pub inserted_rows: Vec<RowKey>,
-    /// The number of written rows that the client is told.
-    pub change_count: u64,
-    /// The pages that the transaction had not read before.
-    pub page_count: usize,
+    pub writes: Vec<RowWrite>,
     pub is_too_large: bool,
-    /// A changed row that another session has locked.
-    pub blocking_row: Option<RowKey>,
-}
-
-/// When a traced step is stopped, with [`create_stop_error`].
-#[derive(Default)]
-pub enum StopCondition {
-    #[default]
-    Never,
-    TooLarge,
-    RowLocked(Rc<RowLocks>, SessionId),
+    pub has_large_result: bool,
+    options: TraceOptions,
+    /// A named algorithm, which gives the same values in every build.
+    generator: Option<Box<ChaCha12Rng>>,
+    rowid_count: usize,
 }
 
 #[derive(Default)]
-pub struct Trace(RefCell<Option<Box<(Footprint, StopCondition)>>>);
+pub struct Trace(RefCell<Option<Box<Footprint>>>);
 
 impl Trace {
-    pub fn start(&self, inputs: Inputs, condition: StopCondition) {
-        let footprint = Footprint {
+    pub fn start(&self, inputs: Inputs, options: TraceOptions) {
+        self.0.replace(Some(Box::new(Footprint {
             inputs,
+            options,
             ..Footprint::default()
-        };
-        self.0.replace(Some(Box::new((footprint, condition))));
+        })));
     }
 
-    pub fn finish(&self) -> Footprint {
-        self.0.take().map(|trace| trace.0).unwrap_or_default()
+    pub fn finish(&self) -> Box<Footprint> {
+        self.0.take().unwrap_or_default()
     }
 
     pub fn check_stop(&self) -> Result<(), SqlError> {
         match self.0.borrow().as_deref() {
-            Some((footprint, StopCondition::TooLarge)) if footprint.is_too_large => {}
-            Some((footprint, _)) if footprint.blocking_row.is_some() => {}
-            _ => return Ok(()),
+            Some(footprint) if footprint.is_too_large || footprint.has_large_result => {
+                Err(create_stop_error())
+            }
+            _ => Ok(()),
         }
-        Err(create_stop_error())
     }
 
-    fn update<T>(&self, function: impl FnOnce(&mut Footprint, &StopCondition) -> T) -> Option<T> {
-        let mut trace = self.0.borrow_mut();
-        let (footprint, condition) = trace.as_deref_mut()?;
-        Some(function(footprint, condition))
+    fn update<T>(&self, function: impl FnOnce(&mut Footprint) -> T) -> Option<T> {
+        self.0.borrow_mut().as_deref_mut().map(function)
     }
 
     pub fn mark_too_large(&self) {
-        self.update(|footprint, _| footprint.is_too_large = true);
+        self.update(|footprint| footprint.is_too_large = footprint.options.is_discardable);
     }
 
-    pub fn count_page(&self) {
-        self.update(|footprint, _| {
-            footprint.page_count += 1;
-            footprint.is_too_large |= footprint.page_count > MAX_PAGE_COUNT;
-        });
+    pub fn mark_large_result(&self) {
+        self.update(|footprint| footprint.has_large_result = footprint.options.is_discardable);
     }
 
     pub fn record_traits(&self, traits: StatementTraits) {
-        self.update(|footprint, _| footprint.traits = traits);
+        self.update(|footprint| footprint.traits = traits);
     }
 
-    pub fn record_insert(&self, create_key: impl FnOnce() -> RowKey) {
-        self.update(|footprint, _| match footprint.inserted_rows.len() {
-            MAX_ROW_CHANGE_COUNT => footprint.is_too_large = true,
-            _ => footprint.inserted_rows.push(create_key()),
-        });
-    }
-
-    pub fn record_change(&self, create_key: impl FnOnce() -> RowKey) {
-        self.update(|footprint, condition| {
-            let row = create_key();
-            if let StopCondition::RowLocked(locks, session) = condition {
-                if locks.is_locked_by_other(row, *session) {
-                    footprint.blocking_row.get_or_insert(row);
-                }
-            } else if footprint.changed_rows.len() == MAX_ROW_CHANGE_COUNT {
-                footprint.is_too_large = true;
-            } else {
-                footprint.changed_rows.push(row);
+    /// `describe_write` is told whether to read the row's columns, and may then wait for a page.
+    pub fn record_write(&self, describe_write: impl FnOnce(bool) -> RowWrite) {
+        match self.update(|footprint| (footprint.options.records_writes, footprint.writes.len())) {
+            Some((true, MAX_ROW_WRITE_COUNT)) => self.mark_too_large(),
+            Some((true, write_count)) => {
+                let write = describe_write(write_count < MAX_ROW_IMAGE_COUNT);
+                self.update(|footprint| footprint.writes.push(write));
             }
-        });
+            _ => {}
+        }
+    }
+
+    /// Returns `None` unless the step has a list of locked rows.
+    pub fn has_locked_row(&self, row: RowKey) -> Option<bool> {
+        self.update(|it| Some(it.inputs.locked_rows.as_ref()?.binary_search(&row).is_ok()))?
     }
 
     /// Returns the rowids that an earlier execution of the step generated.
     pub fn list_recorded_rowids(&self) -> Vec<i64> {
-        (self.update(|footprint, _| footprint.inputs.rowids.clone())).unwrap_or_default()
+        (self.update(|footprint| footprint.inputs.rowids.clone())).unwrap_or_default()
     }
 
     /// Returns the recorded rowid, or else records and returns `next_rowid`.
     pub fn exchange_rowid(&self, next_rowid: i64) -> i64 {
-        let recorded_rowid = self.update(|footprint, _| {
+        let recorded_rowid = self.update(|footprint| {
             let (rowids, index) = (&mut footprint.inputs.rowids, footprint.rowid_count);
             footprint.rowid_count += 1;
-            if index >= MAX_ROW_CHANGE_COUNT {
-                footprint.is_too_large = true;
-            } else if index == rowids.len() {
+            if index == rowids.len() {
                 rowids.push(next_rowid);
             }
             rowids.get(index).copied()
@@ -157,7 +158,7 @@ impl Trace {
 
     /// Returns the recorded time zone, or else records and returns `session_zone`.
     pub fn exchange_time_zone(&self, session_zone: TimeZoneId) -> TimeZoneId {
-        self.update(|footprint, _| *footprint.inputs.time_zone.get_or_insert(session_zone))
+        self.update(|footprint| *footprint.inputs.time_zone.get_or_insert(session_zone))
             .unwrap_or(session_zone)
     }
 
@@ -169,10 +170,10 @@ impl Trace {
             fill_fresh(&mut seed);
             seed
         };
-        let fill = |footprint: &mut Footprint, _: &StopCondition| {
+        let fill = |footprint: &mut Footprint| {
             let seed = *footprint.inputs.random_seed.get_or_insert_with(create_seed);
             (footprint.generator)
-                .get_or_insert_with(|| Box::new(StdRng::from_seed(seed)))
+                .get_or_insert_with(|| Box::new(ChaCha12Rng::from_seed(seed)))
                 .fill_bytes(target);
         };
         self.update(fill).is_some()

@@ -1,9 +1,10 @@
 //! A SQLite connection with its view of the pages and its cache of plans.
 //!
-//! A session borrows a connection from the [`ConnectionPool`] for one statement, and keeps it only
-//! while it has a transaction or temp objects in it. Before each statement, the connection catches up
-//! with the schema of its snapshot and with the session's PRAGMAs.
+//! A session borrows a connection from the [`ConnectionPool`] for one statement, also inside a
+//! transaction. It keeps one only for temp objects, a streaming cursor or the write lock. Before each
+//! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
+mod lock_targets;
 mod old_translation;
 mod plan;
 mod pool;
@@ -20,9 +21,11 @@ use tenure_protocol::statement::{PragmaSet, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{Template, Translation, is_schema_edit};
 
+pub use self::lock_targets::ScanTarget;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
+use self::pool::PoolSlot;
 pub use self::running_plan::{Progress, RunningPlan};
 pub use self::schema::RowidKind;
 use self::schema::{ConnectionSchema, RelationCache};
@@ -53,6 +56,8 @@ pub struct Connection {
     /// Cleared for good once the connection has held anything that another session must not see.
     is_shareable: bool,
     max_sql_size_bytes: usize,
+    /// Present while the connection counts against the pool's capacity.
+    pool_slot: Option<PoolSlot>,
 }
 
 impl Connection {
@@ -69,6 +74,7 @@ impl Connection {
             pragmas: PragmaSet::default(),
             is_shareable: true,
             max_sql_size_bytes: limits.max_sql_size_bytes,
+            pool_slot: None,
         })
     }
 
@@ -108,6 +114,23 @@ impl Connection {
         }
         self.view.close();
         Ok(())
+    }
+
+    /// Commits SQLite's transaction to the private pages of the view's snapshot. Returns false if it
+    /// violates a deferred foreign key. Runs on a coroutine.
+    pub fn commit_privately(&self) -> Result<bool, SqlError> {
+        match self.handle.execute_cached("COMMIT") {
+            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => {
+                self.handle.forget_foreign_key_violations()?;
+                self.handle.execute_cached("COMMIT").map(|()| false)
+            }
+            result => result.map(|()| true),
+        }
+    }
+
+    /// Lets the pool open another connection, because a session keeps this one between requests.
+    pub fn release_pool_slot(&mut self) {
+        self.pool_slot = None;
     }
 
     pub async fn prepare_plan(
@@ -152,16 +175,39 @@ impl Connection {
         Ok(plan)
     }
 
+    /// Also compiles the form in which a transaction runs an insert.
+    pub async fn prepare_hot_statement(
+        &mut self,
+        task: &Task,
+        statement: &HotStatement,
+    ) -> Result<(), SqlError> {
+        let plan = (self.prepare_plan(task, &statement.sql, &statement.parameter_types)).await?;
+        if plan.is_row_change()
+            && let Some(target) = self.find_insert_target(task, &plan).await?
+            && !plan.columns.is_empty()
+        {
+            self.find_reserving_plan(task, &plan, &target).await?;
+        }
+        Ok(())
+    }
+
     /// Catches up with the snapshot's schema and with `pragmas`.
     pub fn synchronize(&mut self, pragmas: PragmaSet) -> Result<(), SqlError> {
         let schema_lsn = Some(self.view.get_schema_lsn());
         if self.schema_lsn != schema_lsn {
             self.clear_plans();
+            let schema_load = self.pool_slot.as_ref().map(PoolSlot::start_schema_load);
+            if self.schema_lsn.is_none() {
+                self.handle.execute_trusted(INITIAL_PRAGMAS)?;
+            }
             // SQLite notices another connection's schema change only when it runs a statement.
-            self.handle.execute_trusted(match self.schema_lsn {
-                Some(_) => "SELECT 1 FROM main.sqlite_schema LIMIT 0",
-                None => INITIAL_PRAGMAS,
+            let object_count: u32 = self.handle.run_trusted(|connection| {
+                let sql = "SELECT count(*) FROM main.sqlite_schema";
+                connection.query_row(sql, [], |row| row.get(0))
             })?;
+            if let Some(schema_load) = schema_load {
+                schema_load.finish(object_count as usize);
+            }
             self.schema_lsn = schema_lsn;
         }
         if self.pragmas != pragmas {
@@ -212,7 +258,19 @@ impl Connection {
                 translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?
             }
             false => {
-                old_translation::translate_statement(sql, parameter_types, &self.get_schema())?
+                let (translation, reservation) =
+                    old_translation::translate_statement(sql, parameter_types, &self.get_schema())?;
+                let typed = (sql.len() < 1000).then(|| {
+                    translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)
+                        .ok()
+                });
+                (
+                    old_translation::add_typed_row_access(
+                        translation,
+                        typed.flatten().map(|it| it.0),
+                    ),
+                    reservation,
+                )
             }
         };
         self.compile_translation(translation).map(Rc::new)

@@ -106,3 +106,21 @@ fn reserve_translation(
     let size = token_count * TRANSLATION_BYTES_PER_TOKEN + sql.len() * TRANSLATION_BYTES_PER_BYTE;
     Reservation::try_new(account, size).map(Some)
 }
+
+/// Only the typed pipeline knows which rows a statement reads.
+pub(super) fn add_typed_row_access(
+    mut translation: Translation,
+    typed: Option<Translation>,
+) -> Translation {
+    let skips_rows = |typed: &&Translation| {
+        typed
+            .statements
+            .iter()
+            .any(|sql| sql.contains(tenure_sql::CAN_LOCK_ROW_FUNCTION))
+    };
+    if let Some(typed) = typed.as_ref().filter(skips_rows) {
+        return typed.clone();
+    }
+    translation.row_access = typed.map(|typed| typed.row_access).unwrap_or_default();
+    translation
+}

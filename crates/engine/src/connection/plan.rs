@@ -13,10 +13,10 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{Translation, oid};
 
 use super::row_access::RowAccess;
-use crate::sqlite::{Effects, Handle, Statement};
+use crate::sqlite::{Effects, Handle, Statement, TableUse};
 
-const MAX_CACHED_PLAN_COUNT: usize = 256;
-const MAX_CACHED_SQL_SIZE: usize = 256 << 10;
+const MAX_CACHED_PLAN_COUNT: usize = 1024;
+const MAX_CACHED_SQL_SIZE: usize = 1 << 20;
 
 /// A statement as its client sent it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +34,7 @@ pub struct Plan {
     pub(super) untyped_column_indexes: Vec<usize>,
     pub(super) name_checksum: u32,
     pub effects: Effects,
+    pub table_use: Rc<TableUse>,
     pub is_read_only: bool,
     pub needs_write_lock: bool,
     pub(super) is_running: Cell<bool>,
@@ -81,6 +82,7 @@ impl Plan {
             columns: columns.into(),
             untyped_column_indexes,
             effects,
+            table_use: Rc::new(handle.take_table_use()),
             is_read_only,
             is_running: Cell::new(false),
             row_access: RowAccess::default(),
@@ -137,7 +139,7 @@ impl<T> StatementCache<T> {
     }
 
     pub fn insert(&mut self, sql: &[u8], parameter_types: &[TypeOid], value: T) {
-        if sql.len() > MAX_CACHED_SQL_SIZE / 4 {
+        if sql.len() > MAX_CACHED_SQL_SIZE / 16 {
             return;
         }
         // The copy keeps the cache from holding on to a whole network buffer.

@@ -1,19 +1,32 @@
-//! The idle connections of one database.
+//! The connections that the sessions of one database share.
+//!
+//! A statement needs a second connection only while another is suspended on the first. Each one parses
+//! the whole schema, so opening them freely turns a backlog into a collapse. The pool's capacity
+//! therefore falls with the schema's size, and statements queue beyond it. It still grows, one
+//! connection at a time, while all are held by statements that do not end.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::PragmaSet;
+use tenure_protocol::{Lsn, SqlError};
+use tokio::sync::{Mutex, Notify};
+use tokio::time::timeout;
 
 use super::{Connection, HotStatement};
 use crate::Limits;
 use crate::pages::PageStore;
 
-/// The pool also keeps one for each optimistic writer, as those commit and begin in bursts.
-const MIN_IDLE_CAPACITY: usize = 16;
+const MIN_CAPACITY: usize = 4;
+const MAX_CAPACITY: usize = 256;
+/// Between those bounds, the pool's connections together parse this many tables and indexes.
+const MAX_SCHEMA_OBJECT_COUNT: usize = 4096;
+/// If no connection is released for this long, the pool exceeds its capacity.
+const STALL_TIMEOUT: Duration = Duration::from_millis(10);
+const MAX_IDLE_COUNT: usize = 16;
 /// Further connections stay until this many have been returned since their last use. Statements that
-/// wait for pages end in bursts too, and a new connection costs as much as 20 of them.
+/// wait for pages end in bursts, and a new connection costs as much as 20 of them.
 const MAX_IDLE_AGE: u64 = 4096;
 
 struct IdleConnection {
@@ -22,12 +35,27 @@ struct IdleConnection {
     returned_at: u64,
 }
 
+struct PoolUsage {
+    capacity: Cell<usize>,
+    slot_count: Cell<usize>,
+    schema_load_count: Cell<usize>,
+    changed: Notify,
+}
+
+/// Counts a connection that a request is using.
+pub(super) struct PoolSlot(Rc<PoolUsage>);
+
+/// Counts a connection that is parsing the schema.
+pub(super) struct SchemaLoad(Rc<PoolUsage>);
+
 pub struct ConnectionPool {
     store: Rc<PageStore>,
     limits: Limits,
     /// The last one was used most recently, so SQLite's cache is most likely to be current in it.
     idle_connections: RefCell<Vec<IdleConnection>>,
     return_count: Cell<u64>,
+    usage: Rc<PoolUsage>,
+    queue: Mutex<()>,
 }
 
 impl ConnectionPool {
@@ -37,38 +65,79 @@ impl ConnectionPool {
             limits,
             idle_connections: RefCell::default(),
             return_count: Cell::new(0),
+            usage: Rc::new(PoolUsage {
+                capacity: Cell::new(MIN_CAPACITY),
+                slot_count: Cell::new(0),
+                schema_load_count: Cell::new(0),
+                changed: Notify::new(),
+            }),
+            queue: Mutex::new(()),
         }
     }
 
+    /// Opens a connection that does not count against the capacity.
     pub fn open_connection(&self) -> Result<Box<Connection>, SqlError> {
         Connection::open(self.store.clone(), self.limits).map(Box::new)
     }
 
-    /// Prefers a new connection to changing the PRAGMAs of an idle one, which discards its plans.
-    pub fn take_connection(&self, pragmas: PragmaSet) -> Result<Box<Connection>, SqlError> {
+    /// Returns `None` if the caller must use [`Self::wait_for_connection`].
+    pub fn try_take_connection(
+        &self,
+        pragmas: PragmaSet,
+        schema_lsn: Lsn,
+    ) -> Result<Option<Box<Connection>>, SqlError> {
         let mut connections = self.idle_connections.borrow_mut();
-        match connections
-            .iter()
-            .rposition(|idle| idle.connection.pragmas == pragmas)
-        {
-            Some(index) => Ok(connections.remove(index).connection),
-            None => self.open_connection(),
+        let has_pragmas = |idle: &IdleConnection| idle.connection.pragmas == pragmas;
+        let can_open = connections.len() + self.usage.slot_count.get() < self.usage.capacity.get();
+        // Other PRAGMAs or another schema discard a connection's plans. A snapshot from before a schema
+        // change gets a connection of its own, so that the others stay at the new schema.
+        let find_last = |is_suitable: &dyn Fn(Option<Lsn>) -> bool| {
+            (connections.iter())
+                .rposition(|idle| has_pragmas(idle) && is_suitable(idle.connection.schema_lsn))
+        };
+        let index = find_last(&|lsn| lsn == Some(schema_lsn))
+            .or_else(|| find_last(&|lsn| lsn < Some(schema_lsn)))
+            .or((!can_open && !connections.is_empty()).then_some(0));
+        Ok(match index {
+            Some(index) => Some(self.assign_slot(connections.remove(index).connection)),
+            None if can_open => Some(self.assign_slot(self.open_connection()?)),
+            None => None,
+        })
+    }
+
+    pub async fn wait_for_connection(
+        &self,
+        pragmas: PragmaSet,
+        schema_lsn: Lsn,
+    ) -> Result<Box<Connection>, SqlError> {
+        let _first_in_queue = self.queue.lock().await;
+        let mut is_stalled = false;
+        loop {
+            if let Some(connection) = self.try_take_connection(pragmas, schema_lsn)? {
+                return Ok(connection);
+            } else if is_stalled && self.usage.schema_load_count.get() == 0 {
+                return Ok(self.assign_slot(self.open_connection()?));
+            }
+            is_stalled = (timeout(STALL_TIMEOUT, self.usage.changed.notified()).await).is_err();
         }
     }
 
+    fn assign_slot(&self, mut connection: Box<Connection>) -> Box<Connection> {
+        self.usage.slot_count.update(|count| count + 1);
+        connection.pool_slot = Some(PoolSlot(self.usage.clone()));
+        connection
+    }
+
     /// `connection` must have no transaction, snapshot or running statement.
-    pub fn return_connection(
-        &self,
-        connection: Box<Connection>,
-        writer_count: usize,
-        has_spare_memory: bool,
-    ) {
+    pub fn return_connection(&self, mut connection: Box<Connection>, has_spare_memory: bool) {
+        connection.release_pool_slot();
         // A temp file keeps its size after a failed write, and would count against the database.
         if !connection.is_shareable || connection.handle.get_temp_version().is_some() {
             return;
         }
         let mut connections = self.idle_connections.borrow_mut();
-        let excess_count = (connections.len() + 1).saturating_sub(MIN_IDLE_CAPACITY + writer_count);
+        let max_idle_count = MAX_IDLE_COUNT.min(self.usage.capacity.get());
+        let excess_count = (connections.len() + 1).saturating_sub(max_idle_count);
         let now = self.return_count.replace(self.return_count.get() + 1);
         let is_expired =
             |idle: &&IdleConnection| !has_spare_memory || now - idle.returned_at > MAX_IDLE_AGE;
@@ -93,5 +162,33 @@ impl ConnectionPool {
 
     pub fn close_idle_connections(&self) {
         self.idle_connections.take();
+    }
+}
+
+impl PoolSlot {
+    pub fn start_schema_load(&self) -> SchemaLoad {
+        self.0.schema_load_count.update(|count| count + 1);
+        SchemaLoad(self.0.clone())
+    }
+}
+
+impl Drop for PoolSlot {
+    fn drop(&mut self) {
+        self.0.slot_count.update(|count| count - 1);
+        self.0.changed.notify_one();
+    }
+}
+
+impl SchemaLoad {
+    pub fn finish(self, object_count: usize) {
+        let capacity = MAX_SCHEMA_OBJECT_COUNT / object_count.max(1);
+        (self.0.capacity).set(capacity.clamp(MIN_CAPACITY, MAX_CAPACITY));
+    }
+}
+
+impl Drop for SchemaLoad {
+    fn drop(&mut self) {
+        self.0.schema_load_count.update(|count| count - 1);
+        self.0.changed.notify_one();
     }
 }

@@ -5,44 +5,32 @@ use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
-use tenure_protocol::statement::Execution;
-use tenure_sql::{Insert, TableFilter, Value, has_subquery};
+use tenure_sql::{Insert, Value};
 
 use super::schema::RowidKind;
-use super::{Connection, Plan, RunningPlan};
-use crate::row_locks::{RowKey, TableKey};
+use super::{Connection, Plan};
+use crate::locks::TableKey;
 use crate::sqlite::{Statement, StepResult};
 use crate::task::Task;
 
-/// The instructions with which SQLite moves on to another row.
-const LOOP_OPCODES: [&str; 4] = ["Next", "Prev", "VNext", "Yield"];
-
 #[derive(Default)]
 pub(super) struct RowAccess {
-    has_subquery: OnceCell<bool>,
     insert_target: OnceCell<Option<InsertTarget>>,
     /// The same insert, with its rowids from a sequence.
     reserving_plan: OnceCell<Option<Rc<Plan>>>,
     /// A query for one rowid of the insert's table.
     rowid_probe: OnceCell<Option<Rc<RefCell<Statement>>>>,
-    /// For a query by a unique key: its table, and a query for the rowid that it finds.
-    lookup: OnceCell<Option<(TableKey, Rc<Plan>)>>,
+    /// For each locking clause, the query for the rowids that it locks.
+    pub rowid_plans: OnceCell<Rc<[Option<Rc<Plan>>]>>,
 }
 
 #[derive(Clone)]
 pub struct InsertTarget {
     pub table: TableKey,
     pub rowid_kind: RowidKind,
-    pub has_conflict_clause: bool,
 }
 
 impl Plan {
-    /// Returns whether a write can depend on rows that it neither changes nor refers to.
-    pub fn reads_other_rows(&self) -> bool {
-        let has_subquery = || self.get_sql().is_none_or(has_subquery);
-        self.effects.has_nested_query || *self.row_access.has_subquery.get_or_init(has_subquery)
-    }
-
     fn get_sql(&self) -> Option<&str> {
         match &*self.translation.statements {
             [sql] => Some(sql),
@@ -63,7 +51,6 @@ impl Connection {
             Some(InsertTarget {
                 table: TableKey::new(insert.table.as_bytes()),
                 rowid_kind: connection.get_schema().find_rowid_kind(&insert.table)?,
-                has_conflict_clause: insert.has_conflict_clause,
             })
         };
         (self.derive_once(task, &plan.row_access.insert_target, find_target)).await
@@ -119,29 +106,8 @@ impl Connection {
         self.run(task, find_row).await
     }
 
-    /// Returns the row that a query reads, if a unique key limits it to one and that row exists.
-    pub async fn find_looked_up_row(
-        &mut self,
-        task: &Task,
-        plan: &Plan,
-        execution: &Execution,
-    ) -> Result<Option<RowKey>, SqlError> {
-        let compile = |connection: &Self| {
-            let filter = TableFilter::parse(plan.get_sql()?)?;
-            let rowid_plan = connection.compile_variant(plan, &filter.rowid_query)?;
-            let table = TableKey::new(filter.table.as_bytes());
-            (!connection.has_loop(&filter.rowid_query).ok()?).then_some((table, rowid_plan))
-        };
-        let lookup = self.derive_once(task, &plan.row_access.lookup, compile);
-        let Some((table, rowid_plan)) = lookup.await? else {
-            return Ok(None);
-        };
-        let rowid = self.run(task, |_| RunningPlan::query_integer(rowid_plan, execution));
-        Ok(rowid.await?.map(|rowid| RowKey { table, rowid }))
-    }
-
     /// Keeps nothing if the task fails meanwhile, since a page may then have been unreadable.
-    async fn derive_once<T: Clone>(
+    pub(super) async fn derive_once<T: Clone>(
         &mut self,
         task: &Task,
         cell: &OnceCell<T>,
@@ -154,21 +120,8 @@ impl Connection {
         Ok(cell.get_or_init(|| value).clone())
     }
 
-    fn compile_variant(&self, plan: &Plan, sql: &str) -> Option<Rc<Plan>> {
+    pub(super) fn compile_variant(&self, plan: &Plan, sql: &str) -> Option<Rc<Plan>> {
         let variant = Plan::compile(&self.handle, plan.translation.clone(), Some(sql));
         variant.ok().map(Rc::new)
-    }
-
-    fn has_loop(&self, sql: &str) -> Result<bool, SqlError> {
-        self.handle.run_trusted(|connection| {
-            let mut statement = connection.prepare(&format!("EXPLAIN {sql}"))?;
-            let mut instructions = statement.raw_query();
-            while let Some(instruction) = instructions.next()? {
-                if LOOP_OPCODES.contains(&instruction.get_ref(1)?.as_str()?) {
-                    return Ok(true);
-                }
-            }
-            Ok(false)
-        })
     }
 }

@@ -43,6 +43,41 @@ pub struct RunningPlan {
 }
 
 impl Plan {
+    /// Passes the index and the value of each of the first `max_count` parameters to `consume`.
+    pub(super) fn decode_parameters(
+        &self,
+        execution: &Execution,
+        max_count: usize,
+        mut consume: impl FnMut(usize, &Value<'_>) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
+        let types = &self.translation.parameter_types;
+        let types = &types[..types.len().min(max_count)];
+        match self.translation.parameter_source {
+            ParameterSource::Client => {
+                for (index, (data, type_oid)) in execution.parameters.iter().zip(types).enumerate()
+                {
+                    let format = Format::select(&execution.parameter_formats, index);
+                    let value =
+                        decode_parameter(*type_oid, format, data.as_deref(), &SystemEnvironment)?;
+                    consume(index, &value)?;
+                }
+            }
+            ParameterSource::Literals => {
+                let template = (str::from_utf8(&execution.sql).ok())
+                    .and_then(Template::extract)
+                    .expect("the plan was found by this statement's template");
+                for (index, value) in template
+                    .convert_literals(types, &SystemEnvironment)
+                    .enumerate()
+                {
+                    consume(index, &value?)?;
+                }
+            }
+            ParameterSource::CopyRows => {}
+        }
+        Ok(())
+    }
+
     pub fn check_execution(&self, execution: &Execution) -> Result<(), SqlError> {
         let supplied_count = execution.parameters.len();
         let required_count = match self.translation.parameter_source {
@@ -92,25 +127,7 @@ impl RunningPlan {
         Ok(running_plan)
     }
 
-    /// Runs on a coroutine, and returns the first value of the result if that is an integer.
-    pub(super) fn query_integer(
-        plan: Rc<Plan>,
-        execution: &Execution,
-    ) -> Result<Option<i64>, SqlError> {
-        let running_plan = Self::bind_plan(plan, execution)?;
-        let Some(statement) = &running_plan.plan.statement else {
-            return Ok(None);
-        };
-        let mut statement = statement.borrow_mut();
-        if statement.step()? == StepResult::Row
-            && let Value::Integer(integer) = statement.get_value(0)?
-        {
-            return Ok(Some(integer));
-        }
-        Ok(None)
-    }
-
-    fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
+    pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         plan.is_running.set(true);
         let running_plan = Self {
             columns: plan.columns.clone(),
@@ -174,32 +191,10 @@ impl RunningPlan {
             return Ok(());
         };
         let mut statement = statement.borrow_mut();
-        let types = &self.plan.translation.parameter_types;
-        let types = &types[..types.len().min(statement.get_parameter_count())];
-        match self.plan.translation.parameter_source {
-            ParameterSource::Client => {
-                for (index, (data, type_oid)) in execution.parameters.iter().zip(types).enumerate()
-                {
-                    let format = Format::select(&execution.parameter_formats, index);
-                    let value =
-                        decode_parameter(*type_oid, format, data.as_deref(), &SystemEnvironment)?;
-                    statement.bind_parameter(index, &value)?;
-                }
-            }
-            ParameterSource::Literals => {
-                let template = (str::from_utf8(&execution.sql).ok())
-                    .and_then(Template::extract)
-                    .expect("the plan was found by this statement's template");
-                for (index, value) in template
-                    .convert_literals(types, &SystemEnvironment)
-                    .enumerate()
-                {
-                    statement.bind_parameter(index, &value?)?;
-                }
-            }
-            ParameterSource::CopyRows => {}
-        }
-        Ok(())
+        let parameter_count = statement.get_parameter_count();
+        (self.plan).decode_parameters(execution, parameter_count, |index, value| {
+            statement.bind_parameter(index, value)
+        })
     }
 
     fn choose_types(&mut self, execution: &Execution) -> Result<(), SqlError> {

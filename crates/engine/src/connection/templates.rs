@@ -62,7 +62,13 @@ impl Connection {
                 &*self.handle,
                 &self.relations.schema,
             ))?,
-            false => template.translate(&original.translation, &self.get_schema())?,
+            false => super::old_translation::add_typed_row_access(
+                template.translate(&original.translation, &self.get_schema())?,
+                template.translate_typed(tenure_sql::schema::Schema::new(
+                    &*self.handle,
+                    &self.relations.schema,
+                )),
+            ),
         };
         let plan = self.compile_translation(translation).ok()?;
         (plan.columns == original.columns

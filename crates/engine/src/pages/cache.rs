@@ -7,12 +7,13 @@
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use rustc_hash::FxBuildHasher;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record, RecordError};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::header::{HEADER_PAGE, has_schema_change};
-use super::history::History;
+use super::history::{History, PageVersion};
 use super::last_written::LastWrittenLsns;
 use crate::DatabaseConfig;
 use crate::memory::CacheShare;
@@ -20,7 +21,7 @@ use crate::memory::CacheShare;
 const MIN_CAPACITY: usize = 8;
 
 /// The state of the database after one record.
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Version {
     pub lsn: Lsn,
     pub page_count: u32,
@@ -58,7 +59,13 @@ pub struct PageCache {
     capacity: usize,
     share: CacheShare,
     history: History,
+    /// For the pages that are not cached.
     last_written_lsns: LastWrittenLsns,
+    /// For all pages, since there last was no open snapshot. A candidate extends it with that of its
+    /// predecessor, and so knows which of its pages an older snapshot can read.
+    recent_writes: LastWrittenLsns,
+    /// It applies another writer's records, and may yet get that writer's snapshots.
+    is_following: bool,
 }
 
 impl PageCache {
@@ -76,6 +83,8 @@ impl PageCache {
             share: CacheShare::new(config.node_memory),
             history: History::new(capacity / 4),
             last_written_lsns: LastWrittenLsns::new(lsn),
+            recent_writes: LastWrittenLsns::new(lsn),
+            is_following: false,
         }
     }
 
@@ -100,9 +109,12 @@ impl PageCache {
         (self.share.get_max_page_count()).clamp(MIN_CAPACITY, self.capacity)
     }
 
-    pub fn open_snapshot(&mut self) -> Version {
-        self.history.add_snapshot(self.head.lsn);
-        self.head
+    pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
+        self.history.get_oldest_snapshot_lsn()
+    }
+
+    pub fn open_snapshot(&mut self, lsn: Lsn) {
+        self.history.add_snapshot(lsn);
     }
 
     pub fn close_snapshot(&mut self, lsn: Lsn) {
@@ -112,7 +124,9 @@ impl PageCache {
     /// Returns the page as of `lsn`, and marks it as recently used.
     pub fn read_page(&mut self, number: PageNumber, lsn: Lsn) -> Option<&Page> {
         match self.pages.raw_entry_mut().from_key(&number) {
-            RawEntryMut::Occupied(mut entry) if entry.get().first_lsn <= lsn => {
+            RawEntryMut::Occupied(mut entry)
+                if entry.get().first_lsn <= lsn || self.recent_writes.get(number) <= lsn =>
+            {
                 entry.to_back();
                 Some(&entry.into_mut().data)
             }
@@ -130,6 +144,39 @@ impl PageCache {
         self.pages
             .get(&number)
             .map_or_else(|| self.last_written_lsns.get(number), |page| page.first_lsn)
+            .min(self.recent_writes.get(number))
+    }
+
+    /// Can also be true for a page that was last written long ago.
+    pub fn is_written_after(&self, number: PageNumber, lsn: Lsn) -> bool {
+        self.head.content_lsn > lsn
+            && self.recent_writes.get(number) > lsn
+            && self.get_last_written_lsn(number) > lsn
+    }
+
+    pub fn get_recent_writes(&self) -> &LastWrittenLsns {
+        &self.recent_writes
+    }
+
+    /// `writes` are the recent writes of the predecessor as of `lsn`.
+    pub fn add_older_writes(&mut self, writes: LastWrittenLsns, lsn: Lsn) {
+        self.recent_writes.add_older_writes(writes, lsn);
+    }
+
+    pub fn copy_superseded_page(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
+        self.history.copy_version(number, lsn)
+    }
+
+    pub fn install_superseded_page(&mut self, version: PageVersion) {
+        if let Ok(page) = <&Page>::try_from(&*version.data) {
+            (self.history).insert(version.number, version.lsns, Box::new(*page));
+        }
+    }
+
+    /// Drops the superseded versions that no open snapshot can read.
+    pub fn stop_following(&mut self) {
+        self.is_following = false;
+        self.history.limit_unclaimed_versions(0);
     }
 
     /// Returns the last-written LSN of every page that has not been written lately.
@@ -138,9 +185,7 @@ impl PageCache {
     }
 
     pub fn contains_page(&self, number: PageNumber, lsn: Lsn) -> bool {
-        self.pages
-            .get(&number)
-            .is_some_and(|page| page.first_lsn <= lsn)
+        self.pages.contains_key(&number) && self.get_last_written_lsn(number) <= lsn
             || self.history.get(number, lsn).is_some()
     }
 
@@ -185,6 +230,7 @@ impl PageCache {
         page_count: u32,
         changes: impl IntoIterator<Item = (PageNumber, Option<Box<Page>>)>,
     ) {
+        let has_snapshots = self.is_following || self.get_oldest_snapshot_lsn().is_some();
         for (number, data) in changes {
             self.head.content_lsn = lsn;
             if number == HEADER_PAGE {
@@ -206,9 +252,18 @@ impl PageCache {
                     self.pages.remove(&number)
                 }
             };
-            if let Some(CachedPage { first_lsn, data }) = previous {
-                self.history.insert(number, first_lsn..=self.head.lsn, data);
+            if !has_snapshots {
+                self.recent_writes.reset(lsn);
+                continue;
             }
+            if let Some(CachedPage { first_lsn, data }) = previous {
+                let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
+                match self.is_following {
+                    true => self.history.insert_unclaimed(number, lsns, data),
+                    false => self.history.insert(number, lsns, data),
+                }
+            }
+            self.recent_writes.insert(number, lsn);
         }
         self.head.lsn = lsn;
         self.head.page_count = page_count;
@@ -231,8 +286,16 @@ impl PageCache {
             }
             changes.push((delta.page_number, data));
         }
+        self.is_following = true;
         self.advance(self.head.lsn.next(), record.page_count, changes);
         Ok(())
+    }
+
+    /// Moves the head over records of another writer, which changed `changed_pages`.
+    pub fn skip_to(&mut self, lsn: Lsn, page_count: u32, changed_pages: &[PageNumber]) {
+        self.is_following = true;
+        let changes = changed_pages.iter().map(|number| (*number, None));
+        self.advance(lsn, page_count, changes);
     }
 
     /// Page 1 stays, since every transaction reads it and every commit compares it.

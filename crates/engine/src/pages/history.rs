@@ -6,11 +6,24 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::{Page, PageNumber};
 
 /// A page and the last LSN at which a version of it was current.
 type VersionKey = (PageNumber, Lsn);
+
+/// Enough for the snapshots that a candidate first learns of at the freeze.
+const MAX_UNCLAIMED_VERSION_COUNT: usize = 1024;
+
+/// A superseded page as it is sent to a candidate.
+#[derive(Serialize, Deserialize)]
+pub struct PageVersion {
+    pub number: PageNumber,
+    pub lsns: RangeInclusive<Lsn>,
+    pub data: Bytes,
+}
 
 pub(super) struct History {
     /// Each snapshot LSN with its number of readers, in ascending order.
@@ -19,6 +32,8 @@ pub(super) struct History {
     versions: BTreeMap<VersionKey, (Lsn, Box<Page>)>,
     insertion_order: VecDeque<VersionKey>,
     capacity: usize,
+    /// The newest versions that a candidate has superseded, whether or not it has a snapshot of them.
+    unclaimed_versions: VecDeque<(PageNumber, RangeInclusive<Lsn>, Box<Page>)>,
 }
 
 impl History {
@@ -28,6 +43,7 @@ impl History {
             versions: BTreeMap::new(),
             insertion_order: VecDeque::new(),
             capacity,
+            unclaimed_versions: VecDeque::new(),
         }
     }
 
@@ -35,11 +51,15 @@ impl History {
         self.versions.len()
     }
 
-    /// `head_lsn` never decreases between calls.
-    pub fn add_snapshot(&mut self, head_lsn: Lsn) {
-        match self.snapshots.back_mut() {
-            Some((lsn, reader_count)) if *lsn == head_lsn => *reader_count += 1,
-            _ => self.snapshots.push_back((head_lsn, 1)),
+    pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
+        self.snapshots.front().map(|(lsn, _)| *lsn)
+    }
+
+    pub fn add_snapshot(&mut self, lsn: Lsn) {
+        let index = self.snapshots.partition_point(|(other, _)| *other < lsn);
+        match self.snapshots.get_mut(index) {
+            Some((other, reader_count)) if *other == lsn => *reader_count += 1,
+            _ => self.snapshots.insert(index, (lsn, 1)),
         }
     }
 
@@ -63,9 +83,38 @@ impl History {
     }
 
     pub fn get(&self, number: PageNumber, lsn: Lsn) -> Option<&Page> {
+        self.find_version(number, lsn).map(|(_, page)| page)
+    }
+
+    pub fn copy_version(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
+        let (lsns, page) = self.find_version(number, lsn)?;
+        let data = Bytes::copy_from_slice(page);
+        Some(PageVersion { number, lsns, data })
+    }
+
+    fn find_version(&self, number: PageNumber, lsn: Lsn) -> Option<(RangeInclusive<Lsn>, &Page)> {
         let candidates = (number, lsn)..=(number, Lsn(u64::MAX));
-        let (_, (first_lsn, page)) = self.versions.range(candidates).next()?;
-        (*first_lsn <= lsn).then_some(page)
+        let ((_, last_lsn), (first_lsn, page)) = self.versions.range(candidates).next()?;
+        (*first_lsn <= lsn).then_some((*first_lsn..=*last_lsn, page))
+    }
+
+    /// Like [`Self::insert`], but decides only later whether a snapshot can read `page`.
+    pub fn insert_unclaimed(
+        &mut self,
+        number: PageNumber,
+        lsns: RangeInclusive<Lsn>,
+        page: Box<Page>,
+    ) {
+        self.unclaimed_versions.push_back((number, lsns, page));
+        self.limit_unclaimed_versions(self.capacity.min(MAX_UNCLAIMED_VERSION_COUNT));
+    }
+
+    pub fn limit_unclaimed_versions(&mut self, max_count: usize) {
+        while self.unclaimed_versions.len() > max_count
+            && let Some((number, lsns, page)) = self.unclaimed_versions.pop_front()
+        {
+            self.insert(number, lsns, page);
+        }
     }
 
     /// Returns whether an open snapshot has one of `lsns`.

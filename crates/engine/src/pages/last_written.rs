@@ -1,16 +1,18 @@
-//! Upper bounds on when uncached pages were last written.
+//! Upper bounds on when pages were last written.
 //!
 //! A miss tells the page server how far its ingest must be, and a conflict check asks whether a page
 //! changed after a snapshot. A bound that is too high is safe for both: it costs a wait or a retry.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 
 /// At this size the older half of the entries is folded into the floor.
 const MAX_ENTRY_COUNT: usize = 14_000;
 
-pub(super) struct LastWrittenLsns {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LastWrittenLsns {
     /// Only LSNs above `floor`.
     entries: FxHashMap<PageNumber, Lsn>,
     floor: Lsn,
@@ -30,6 +32,24 @@ impl LastWrittenLsns {
 
     pub fn get(&self, number: PageNumber) -> Lsn {
         self.entries.get(&number).copied().unwrap_or(self.floor)
+    }
+
+    /// Forgets all writes, none of which is after `floor`.
+    pub fn reset(&mut self, floor: Lsn) {
+        self.floor = floor;
+        if !self.entries.is_empty() {
+            self.entries = FxHashMap::default();
+        }
+    }
+
+    /// Lowers the floor to that of `older`, which has the writes through `older_lsn`.
+    pub fn add_older_writes(&mut self, mut older: Self, older_lsn: Lsn) {
+        if older.floor < self.floor && self.floor <= older_lsn {
+            for (&number, &lsn) in &self.entries {
+                older.insert(number, lsn);
+            }
+            *self = older;
+        }
     }
 
     pub fn insert(&mut self, number: PageNumber, lsn: Lsn) {

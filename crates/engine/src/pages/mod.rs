@@ -1,19 +1,26 @@
 //! Pages between SQLite and storage.
 //!
 //! Each connection has a [`PageView`] of the database's one [`PageStore`], which wraps the
-//! [`PageCache`].
+//! [`PageCache`]. A transaction owns a [`Snapshot`], which any view can open.
 
 mod cache;
 mod fetch;
 mod header;
 mod history;
 mod last_written;
+mod private_pages;
 mod read_ahead;
 mod read_set;
+mod snapshot;
 mod store;
 mod view;
 
-pub use cache::PageCache;
+pub use cache::{PageCache, Version};
 pub use fetch::PageMiss;
+pub use history::PageVersion;
+pub use last_written::LastWrittenLsns;
+pub use private_pages::UndoPosition;
+pub use read_set::ReadSet;
+pub use snapshot::{Snapshot, Staleness};
 pub use store::PageStore;
-pub use view::{PageView, Staleness};
+pub use view::PageView;

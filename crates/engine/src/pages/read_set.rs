@@ -1,21 +1,22 @@
 //! The pages that a transaction has read.
 
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::page::PageNumber;
 
 /// A sparse bitmap, so that a scan of a 10 GB database takes about 1 MB.
-#[derive(Default)]
-pub(super) struct ReadSet {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ReadSet {
     words: FxHashMap<u32, u64>,
 }
 
 impl ReadSet {
-    /// Returns whether the page is new to the set.
-    pub fn insert(&mut self, number: PageNumber) -> bool {
-        let word = self.words.entry(number / u64::BITS).or_default();
-        let previous = *word;
-        *word |= 1 << (number % u64::BITS);
-        *word != previous
+    pub fn is_empty(&self) -> bool {
+        self.words.is_empty()
+    }
+
+    pub fn insert(&mut self, number: PageNumber) {
+        *self.words.entry(number / u64::BITS).or_default() |= 1 << (number % u64::BITS);
     }
 
     pub fn iter_pages(&self) -> impl Iterator<Item = PageNumber> {

@@ -14,11 +14,11 @@ use super::cache::{PageCache, Version};
 use super::fetch::{FetchTable, PageMiss, PageRequest};
 use super::header::{HEADER_PAGE, is_equivalent, restore_change_counter};
 use crate::Storage;
-use crate::coroutine::record_work;
-use crate::task::get_unix_time_us;
+use crate::coroutine::{record_work, with_current_task};
+use crate::task::{Task, get_unix_time_us};
 
 /// The record of a smaller commit grows as needed, and is built without yielding.
-pub const MIN_LARGE_COMMIT_PAGE_COUNT: usize = 128;
+const MIN_LARGE_COMMIT_PAGE_COUNT: usize = 128;
 
 pub struct PreparedCommit {
     /// The version that the changed pages were derived from.
@@ -113,6 +113,24 @@ impl PageStore {
         Ok(pages[index.expect("the request has the page")].clone())
     }
 
+    /// Commits `pages`, which were derived from the version at `base_lsn`. Runs on a coroutine.
+    pub fn commit_pages(
+        &self,
+        base_lsn: Lsn,
+        pages: BTreeMap<PageNumber, Box<Page>>,
+        page_count: u32,
+    ) -> Result<(), SqlError> {
+        if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
+            with_current_task(Task::postpone_commit);
+        }
+        let commit = self.prepare_commit(base_lsn, pages, page_count)?;
+        with_current_task(Task::begin_commit).unwrap_or_else(|| {
+            let message = "SQLite attempted a commit outside a request";
+            Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
+        })?;
+        self.publish_commit(commit)
+    }
+
     /// Builds the record that turns the version at `base_lsn` into `pages` and `page_count`. It
     /// changes nothing, so it can yield and be interrupted. The caller holds the write lock.
     pub fn prepare_commit(
@@ -165,6 +183,7 @@ impl PageStore {
         if commit.changes.is_empty() && commit.page_count == head.page_count {
             return Ok(());
         }
+        self.cache.borrow_mut().stop_following();
         (self.cache.borrow_mut()).advance(head.lsn.next(), commit.page_count, commit.changes);
         self.storage.append_record(commit.builder.finish());
         Ok(())

@@ -4,7 +4,7 @@
 //! the overlay, which a commit hands to the [`PageStore`] and anything else discards. SQLite may
 //! start writing only after [`PageView::allow_writes`]; until then it gets `SQLITE_BUSY`, before the
 //! statement has had any effect, and the engine takes the write lock and runs the statement again.
-//! After [`PageView::allow_private_writes`] it may write to the snapshot, but not commit.
+//! A view that writes to a transaction's [`Snapshot`] commits to its private pages instead.
 //!
 //! SQLite keeps pages for as long as it holds its shared lock. The view records their version, and
 //! refuses every read, write and commit at another one.
@@ -20,8 +20,8 @@ use super::cache::Version;
 use super::fetch::PageMiss;
 use super::header::{COUNTERS, HEADER_PAGE};
 use super::read_ahead::ReadAhead;
-use super::read_set::ReadSet;
-use super::store::{MIN_LARGE_COMMIT_PAGE_COUNT, PageStore};
+use super::snapshot::{Snapshot, Staleness};
+use super::store::PageStore;
 use crate::Limits;
 use crate::config::create_limit_error;
 use crate::coroutine::{check_progress, suspend_until, with_current_task};
@@ -32,8 +32,6 @@ use crate::trace::create_stop_error;
 
 /// No real header has these counters, since their page count exceeds the size limit.
 const STALE_COUNTERS: [u8; 16] = [0xFE; 16];
-/// Many transactions can have a private overlay, besides the dirty pages in SQLite's own cache.
-const MAX_PRIVATE_PAGE_COUNT: usize = 64;
 const READS_PER_PROGRESS_CHECK: u64 = 64;
 /// A commit copies each page into its record, and that into a buffer for each of three acceptors.
 const COMMIT_BYTES_PER_PAGE: usize = 5 * PAGE_SIZE;
@@ -43,23 +41,14 @@ const MIN_RESERVED_PAGE_COUNT: usize = 16;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Access {
     Closed,
-    /// Reads a snapshot that is registered with the cache.
+    /// Reads a version that the view has registered with the cache.
     Read,
-    /// Also writes to the overlay. The snapshot itself has `page_count` pages.
-    Private {
-        page_count: u32,
+    /// Reads a transaction's snapshot.
+    Transaction {
+        can_write: bool,
     },
     /// Holds the write lock, so the head cannot change.
     Write,
-}
-
-/// How the head differs from a snapshot, in the pages that were read from it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Staleness {
-    Current,
-    /// Only the page count or the free list changed.
-    CountersChanged,
-    Conflict,
 }
 
 pub struct PageView {
@@ -70,8 +59,8 @@ pub struct PageView {
     version: Cell<Version>,
     overlay: RefCell<BTreeMap<PageNumber, Box<Page>>>,
     overlay_reservation: RefCell<Option<Reservation>>,
-    /// Present in a transaction that may write later.
-    read_set: RefCell<Option<ReadSet>>,
+    /// Present with [`Access::Transaction`].
+    snapshot: RefCell<Option<Rc<Snapshot>>>,
     /// The version of the pages that SQLite uses, while it holds its shared lock.
     base_lsn: Cell<Option<Lsn>>,
     /// The LSN at which the pages in SQLite's own cache are current.
@@ -90,7 +79,7 @@ impl PageView {
             version: Cell::default(),
             overlay: RefCell::default(),
             overlay_reservation: RefCell::default(),
-            read_set: RefCell::default(),
+            snapshot: RefCell::default(),
             base_lsn: Cell::new(None),
             sqlite_cache_lsn: Cell::new(None),
             sqlite_counters: Cell::new(STALE_COUNTERS),
@@ -119,73 +108,48 @@ impl PageView {
     /// Moves to a snapshot of the head. SQLite must not be in a transaction on this file.
     pub fn open_snapshot(&self) {
         self.close();
-        self.version
-            .set(self.store.cache.borrow_mut().open_snapshot());
+        self.version.set(self.store.get_head());
+        self.store.cache.borrow_mut().open_snapshot(self.get_lsn());
         self.access.set(Access::Read);
     }
 
-    /// Records every page that the next transaction reads, for [`Self::check_reads`].
-    pub fn track_reads(&self) {
-        // A page in SQLite's cache would be read without reaching this file.
-        self.sqlite_cache_lsn.set(None);
-        self.read_set.replace(Some(ReadSet::default()));
-    }
-
-    pub fn check_reads(&self) -> Staleness {
-        let (cache, lsn) = (self.store.cache.borrow(), self.version.get().lsn);
-        let is_changed = |number| cache.get_last_written_lsn(number) > lsn;
-        let has_changed_page = self.read_set.borrow().as_ref().is_none_or(|read_set| {
-            read_set
-                .iter_pages()
-                .any(|number| number != HEADER_PAGE && is_changed(number))
-        });
-        if has_changed_page || cache.get_head().schema_lsn > lsn {
-            Staleness::Conflict
-        } else if is_changed(HEADER_PAGE) {
-            Staleness::CountersChanged
-        } else {
-            Staleness::Current
+    /// Moves to a transaction's snapshot. SQLite must not be in a transaction on any other.
+    pub fn open_transaction_snapshot(&self, snapshot: &Rc<Snapshot>, can_write: bool) {
+        let is_open = (self.snapshot.borrow().as_ref()).is_some_and(|it| Rc::ptr_eq(it, snapshot));
+        if !is_open || !self.is_locked() {
+            self.close();
+            self.version.set(snapshot.get_version());
+            self.set_page_count(snapshot.get_page_count());
+            self.snapshot.replace(Some(snapshot.clone()));
         }
-    }
-
-    /// Lets SQLite write to the open snapshot, until the view is closed.
-    pub fn allow_private_writes(&self) {
-        if self.access.get() == Access::Read {
-            let page_count = self.version.get().page_count;
-            self.access.set(Access::Private { page_count });
-        }
+        self.access.set(Access::Transaction { can_write });
     }
 
     /// Moves to the head, under the write lock. SQLite must not be in a transaction on this file,
-    /// unless its reads are [`Staleness::Current`].
+    /// unless it has only read a snapshot that is [`Staleness::Current`].
     pub fn allow_writes(&self) {
-        if self.access.get() != Access::Write {
-            let (page_count, has_overlay) = (
-                self.version.get().page_count,
-                !self.overlay.borrow().is_empty(),
-            );
-            if self.base_lsn.get() == Some(self.get_lsn())
-                && self.check_reads() == Staleness::Current
-            {
-                self.base_lsn.set(Some(self.store.get_head().lsn));
-            }
-            self.close();
-            self.version.set(self.store.get_head());
-            if has_overlay {
-                self.set_page_count(page_count);
-            }
-            self.access.set(Access::Write);
+        if self.access.get() == Access::Write {
+            return;
         }
+        let is_current = |snapshot: &Rc<Snapshot>| {
+            snapshot.get_private_page_count() == 0 && snapshot.check_reads() == Staleness::Current
+        };
+        if self.base_lsn.get() == Some(self.get_lsn())
+            && self.snapshot.borrow().as_ref().is_some_and(is_current)
+        {
+            self.base_lsn.set(Some(self.store.get_head().lsn));
+        }
+        self.close();
+        self.version.set(self.store.get_head());
+        self.access.set(Access::Write);
     }
 
     /// Releases the snapshot. SQLite must not be in a transaction on this file.
     pub fn close(&self) {
-        if let Access::Read | Access::Private { .. } = self.access.replace(Access::Closed) {
-            self.store
-                .cache
-                .borrow_mut()
-                .close_snapshot(self.version.get().lsn);
-            self.read_set.take();
+        match self.access.replace(Access::Closed) {
+            Access::Read => self.store.cache.borrow_mut().close_snapshot(self.get_lsn()),
+            Access::Transaction { .. } => drop(self.snapshot.take()),
+            Access::Closed | Access::Write => {}
         }
     }
 
@@ -200,16 +164,17 @@ impl PageView {
             target.copy_from_slice(&page[range]);
             return Ok(());
         }
+        if let Some(snapshot) = self.snapshot.borrow().as_ref()
+            && snapshot
+                .read_private_page(number, |page| target.copy_from_slice(&page[range.clone()]))
+        {
+            return Ok(());
+        }
         let mut version = self.version.get();
         version.page_count = version.page_count.min(self.get_base_page_count());
         if number > version.page_count {
             target.fill(0);
             return Ok(());
-        }
-        if let Some(read_set) = self.read_set.borrow_mut().as_mut()
-            && read_set.insert(number)
-        {
-            with_current_task(|task| task.trace.count_page());
         }
         // One instruction, as for `count(*)`, can read a whole table.
         if self
@@ -235,13 +200,20 @@ impl PageView {
         Ok(())
     }
 
-    /// Returns the page count without the overlay.
+    /// Returns the page count without the overlay and any private pages.
     fn get_base_page_count(&self) -> u32 {
-        match self.access.get() {
-            Access::Closed | Access::Read => self.version.get().page_count,
-            Access::Private { page_count } => page_count,
-            Access::Write => self.store.get_head().page_count,
+        match (self.snapshot.borrow().as_ref(), self.access.get()) {
+            (Some(snapshot), _) => snapshot.get_version().page_count,
+            (None, Access::Write) => self.store.get_head().page_count,
+            (None, _) => self.version.get().page_count,
         }
+    }
+
+    fn can_write(&self) -> bool {
+        matches!(
+            self.access.get(),
+            Access::Write | Access::Transaction { can_write: true }
+        )
     }
 
     fn set_page_count(&self, page_count: u32) {
@@ -309,14 +281,16 @@ impl File for PageView {
         }
         self.check_base()?;
         if number == HEADER_PAGE && (offset..offset + target.len()) == COUNTERS {
-            let is_current = self.sqlite_cache_lsn.get() == Some(self.version.get().lsn);
+            // A transaction must record each page that it reads, and must leave no private page behind.
+            let cache_lsn = self.snapshot.borrow().is_none().then(|| self.get_lsn());
+            let is_current =
+                self.sqlite_cache_lsn.replace(cache_lsn) == cache_lsn && cache_lsn.is_some();
             let counters = if is_current {
                 self.sqlite_counters.get()
             } else {
                 STALE_COUNTERS
             };
             target.copy_from_slice(&counters);
-            self.sqlite_cache_lsn.set(Some(self.version.get().lsn));
             return Ok(());
         }
         self.read_page(number, offset, target)?;
@@ -328,17 +302,14 @@ impl File for PageView {
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), SqlError> {
         let (number, offset) = locate_page(offset);
-        let (Access::Write | Access::Private { .. }, 0, Ok(page)) = (
-            self.access.get(),
-            offset,
-            Box::<[u8]>::from(data).try_into(),
-        ) else {
+        let (true, 0, Ok(page)) = (self.can_write(), offset, Box::<[u8]>::from(data).try_into())
+        else {
             return Err(create_access_error("write", number));
         };
         self.check_base()?;
         self.check_write(number)?;
         if self.access.get() != Access::Write
-            && self.overlay.borrow().len() >= MAX_PRIVATE_PAGE_COUNT
+            && self.overlay.borrow().len() >= self.limits.get_max_private_page_count()
         {
             with_current_task(|task| task.trace.mark_too_large());
         }
@@ -369,7 +340,7 @@ impl File for PageView {
     }
 
     fn try_begin_write(&self) -> bool {
-        let is_allowed = matches!(self.access.get(), Access::Write | Access::Private { .. });
+        let is_allowed = self.can_write();
         if is_allowed {
             // A rollback does not restore the bytes of free pages in SQLite's cache.
             self.sqlite_cache_lsn.set(None);
@@ -378,17 +349,16 @@ impl File for PageView {
     }
 
     fn commit(&self) -> Result<(), SqlError> {
-        let (Access::Write, Some(base_lsn)) = (self.access.get(), self.base_lsn.get()) else {
+        let (true, Some(base_lsn)) = (self.can_write(), self.base_lsn.get()) else {
             return Err(create_access_error("commit", HEADER_PAGE));
         };
-        let pages = self.overlay.take();
-        if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
-            with_current_task(Task::postpone_commit);
+        let (pages, page_count) = (self.overlay.take(), self.version.get().page_count);
+        if let Some(snapshot) = self.snapshot.borrow().as_ref() {
+            snapshot.get_version().check_base(base_lsn)?;
+            snapshot.add_private_pages(pages, page_count);
+            return Ok(());
         }
-        let commit = (self.store).prepare_commit(base_lsn, pages, self.version.get().page_count)?;
-        with_current_task(Task::begin_commit)
-            .unwrap_or_else(|| Err(create_access_error("commit", HEADER_PAGE)))?;
-        self.store.publish_commit(commit)?;
+        self.store.commit_pages(base_lsn, pages, page_count)?;
         self.version.set(self.store.get_head());
         self.base_lsn.set(Some(self.get_lsn()));
         self.sqlite_cache_lsn.set(Some(self.version.get().lsn));
@@ -398,10 +368,10 @@ impl File for PageView {
     fn end_write(&self) {
         self.overlay_reservation.take();
         self.overlay.take();
-        match self.access.get() {
-            Access::Closed | Access::Read => {}
-            Access::Private { page_count } => self.set_page_count(page_count),
-            Access::Write => self.version.set(self.store.get_head()),
+        if let Some(snapshot) = self.snapshot.borrow().as_ref() {
+            self.set_page_count(snapshot.get_page_count());
+        } else if self.access.get() == Access::Write {
+            self.version.set(self.store.get_head());
         }
     }
 }

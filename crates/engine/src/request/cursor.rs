@@ -4,43 +4,22 @@
 //! client while it is half done. A suspended read is also run to its end before its transaction
 //! writes: SQLite leaves undefined whether it would see the write, and in PostgreSQL it does not.
 
+use std::time::Duration;
+
 use bytes::{Buf, Bytes};
-use tenure_protocol::statement::{CursorId, Output, RowLimit};
+use tenure_protocol::statement::{CursorId, Output, RowLimit, Step};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::RunningRequest;
 use crate::config::create_limit_error;
-use crate::connection::{Progress, RunningPlan};
+use crate::connection::Progress;
+use crate::transaction::{Cursor, Phase};
 use crate::{Limits, OutputSink, coroutine, memory};
 
 /// Holds a typical row without growing.
 const INITIAL_BUFFER_SIZE: usize = 256;
-
-pub enum Cursor {
-    Streaming(RunningPlan),
-    Buffered {
-        /// Whole `DataRow` messages.
-        rows: Bytes,
-        /// What a write reports instead of the number of rows returned.
-        change_count: Option<u64>,
-    },
-}
-
-impl Cursor {
-    pub(super) fn create_empty() -> Self {
-        Self::Buffered {
-            rows: Bytes::new(),
-            change_count: None,
-        }
-    }
-
-    fn get_buffered_size(&self) -> usize {
-        match self {
-            Self::Streaming(_) => 0,
-            Self::Buffered { rows, .. } => rows.len(),
-        }
-    }
-}
+/// A cursor that took longer to open keeps its connection.
+const MAX_EVICTED_CURSOR_TIME: Duration = Duration::from_millis(5);
 
 impl RunningRequest<'_> {
     /// Outputs rows up to `limit` and ends the step. Keeps the cursor if the transaction can fetch more.
@@ -65,6 +44,10 @@ impl RunningRequest<'_> {
                     self.outputs.push_rows(self.reserve_rows(buffer));
                     check_read_progress(progress)?.then_some(row_count)
                 }
+                Cursor::Evicted(_) => {
+                    let message = "an evicted cursor was not reopened";
+                    return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
+                }
                 Cursor::Buffered { rows, change_count } => {
                     self.outputs.push_rows(split_rows(
                         rows,
@@ -82,11 +65,12 @@ impl RunningRequest<'_> {
         }
         if let (Some(transaction), Some(limit)) = (&mut self.session.transaction, limit) {
             let max_count = self.shared.config.limits.max_cursor_count;
-            if transaction.cursors.len() >= max_count {
+            if transaction.workspace.cursors.len() >= max_count {
                 let message = format!("a transaction may have at most {max_count} open cursors");
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
             }
-            transaction.cursors.push((limit.cursor, cursor));
+            transaction.workspace.has_had_cursor = true;
+            transaction.workspace.cursors.push((limit.cursor, cursor));
         }
         self.outputs.push(Output::Suspended);
         Ok(())
@@ -107,7 +91,7 @@ impl RunningRequest<'_> {
     }
 
     pub(super) fn remove_cursor(&mut self, id: CursorId) -> Option<Cursor> {
-        let cursors = &mut self.session.transaction.as_mut()?.cursors;
+        let cursors = &mut self.session.transaction.as_mut()?.workspace.cursors;
         let index = cursors.iter().position(|(other, _)| *other == id)?;
         Some(cursors.swap_remove(index).1)
     }
@@ -122,7 +106,7 @@ impl RunningRequest<'_> {
             .session
             .transaction
             .iter()
-            .flat_map(|transaction| &transaction.cursors);
+            .flat_map(|transaction| &transaction.workspace.cursors);
         let used_size = cursors.map(|(_, cursor)| cursor.get_buffered_size()).sum();
         self.shared
             .config
@@ -131,12 +115,58 @@ impl RunningRequest<'_> {
             .saturating_sub(used_size)
     }
 
-    /// Runs every suspended read to its end. One that fails is closed.
+    /// Frees the connection of the cursor that the last logged step has opened. Some drivers open one
+    /// for every query of a single row, and never fetch from it.
+    pub(super) fn evict_new_cursor(&mut self, step: &Step, cpu_time: Duration) {
+        if let (Step::Execute(execution), Some(transaction)) = (step, &mut self.session.transaction)
+            && let (Some(limit), Some(log)) = (execution.row_limit, &transaction.log)
+            && let Some((id, cursor @ Cursor::Streaming(_))) =
+                transaction.workspace.cursors.last_mut()
+            && *id == limit.cursor
+            && cpu_time <= MAX_EVICTED_CURSOR_TIME
+            && transaction.phase != Phase::Exclusive
+            && let Some(logged) = log.steps.last()
+        {
+            *cursor = Cursor::Evicted(Box::new(logged.clone()));
+        }
+    }
+
+    /// Must precede a fetch, and any step that could change what the cursors read.
+    pub(super) async fn reopen_evicted_cursors(
+        &mut self,
+        replaced_cursor: Option<CursorId>,
+    ) -> Result<(), SqlError> {
+        let find_step = |(id, cursor): &(CursorId, Cursor)| match cursor {
+            Cursor::Evicted(logged) if Some(*id) != replaced_cursor => Some(logged.clone()),
+            _ => None,
+        };
+        while let Some(mut logged) = self.get_workspace()?.cursors.iter().find_map(find_step) {
+            match Box::pin(self.replay_step(&mut logged)).await {
+                Ok(true) => {}
+                Ok(false) => return Err(self.abort_for_conflict()),
+                Err(error) => {
+                    self.session.discard_workspace(self.shared);
+                    return Err(error);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Precedes every change, and runs each suspended read to its end. One that fails is closed.
     pub(super) async fn buffer_cursors(&mut self) -> Result<(), SqlError> {
+        self.suspend_if_frozen()?;
+        self.task.progress.is_writing.set(true);
         let is_streaming =
             |(_, cursor): &mut (CursorId, Cursor)| matches!(cursor, Cursor::Streaming(_));
         while let Some((id, Cursor::Streaming(mut plan))) = (self.session.transaction.as_mut())
-            .and_then(|transaction| transaction.cursors.extract_if(.., is_streaming).next())
+            .and_then(|transaction| {
+                transaction
+                    .workspace
+                    .cursors
+                    .extract_if(.., is_streaming)
+                    .next()
+            })
         {
             let (mut buffer, max_size) = (Vec::new(), self.get_free_buffer_size());
             let progress = coroutine::run(&self.task, || {
@@ -154,7 +184,7 @@ impl RunningRequest<'_> {
                 rows: self.reserve_rows(buffer),
                 change_count: None,
             };
-            self.get_transaction()?.cursors.push((id, cursor));
+            self.get_workspace()?.cursors.push((id, cursor));
         }
         Ok(())
     }
@@ -180,7 +210,7 @@ fn check_read_progress(progress: Progress) -> Result<bool, SqlError> {
     }
 }
 
-/// Splits messages off `rows`, under the same limits as [`RunningPlan::write_rows`].
+/// Splits messages off `rows`, under the same limits as `RunningPlan::write_rows`.
 fn split_rows(rows: &mut Bytes, max_size: usize, row_count: &mut u64, max_row_count: u64) -> Bytes {
     let mut size = 0;
     while size < rows.len() && size <= max_size && *row_count < max_row_count {

@@ -2,20 +2,22 @@
 //!
 //! A [`RunningRequest`] owns its session until it is dropped. It awaits the write lock and the sink as
 //! an ordinary future, and enters a coroutine only for each call into SQLite, so a waiting request
-//! holds no stack.
+//! holds no stack. To follow one step of a transaction, start in `transaction`.
 
+mod admission;
 mod autocommit;
+mod commit;
 mod cursor;
-mod escalation;
-mod optimistic;
 mod output;
+mod prediction;
+mod read_locks;
+mod replay;
 mod reservation;
+mod savepoint;
 mod statement;
-mod step_log;
 mod transaction;
-mod validation;
 mod verdict;
-mod write_set;
+mod waits;
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
@@ -24,15 +26,16 @@ use bytes::Bytes;
 use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
-pub use self::cursor::Cursor;
-use self::optimistic::Lookahead;
+use self::admission::Lookahead;
 use self::output::OutputBuffer;
-pub use self::step_log::StepLog;
 pub use self::transaction::create_conflict_error;
+use crate::connection::Plan;
 use crate::database::Shared;
+use crate::locks::Ticket;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
-use crate::task::{Interrupt, Task};
+use crate::task::{Interrupt, Task, create_suspension_error};
+use crate::transaction::Phase;
 use crate::{Completion, OutputSink};
 
 pub async fn execute_request(
@@ -41,27 +44,28 @@ pub async fn execute_request(
     request: Request,
     sink: &mut impl OutputSink,
 ) -> Completion {
-    match RunningRequest::start(shared, id, &request) {
-        Ok(mut running_request) => {
+    let (error, state) = match RunningRequest::start(shared, id, &request) {
+        Ok(Some(mut running_request)) => {
             let result = running_request.run_steps(&request, sink).await;
-            running_request.finish(result)
+            return running_request.finish(result);
         }
+        Ok(None) => (None, request.state),
         Err(error) => {
             let state = SessionState {
                 transaction: None,
                 ..request.state
             };
-            let reply = Reply {
-                outputs: Vec::new(),
-                error: Some(error),
-                state,
-            };
-            Completion {
-                reply,
-                gate_lsn: Some(shared.store.get_head().lsn),
-                resume_step: None,
-            }
+            (Some(error), state)
         }
+    };
+    Completion {
+        resume_step: error.is_none().then_some(0),
+        reply: Reply {
+            outputs: Vec::new(),
+            error,
+            state,
+        },
+        gate_lsn: Some(shared.store.get_head().lsn),
     }
 }
 
@@ -90,16 +94,29 @@ struct RunningRequest<'a> {
     has_committed: bool,
     /// The current autocommit statement runs again if it ends with a deferred miss.
     can_defer_misses: bool,
+    /// The current statement was stopped, because it needs a lock that only its caller can take.
+    is_lock_missing: bool,
+    /// The plan of the statement that is about to run, if admission has looked it up.
+    prepared_plan: Option<Rc<Plan>>,
+    /// Present once the current step has waited for a lock.
+    ticket: Option<Ticket>,
     is_finished: bool,
 }
 
 impl<'a> RunningRequest<'a> {
-    fn start(shared: &'a Shared, id: SessionId, request: &Request) -> Result<Self, SqlError> {
+    /// Returns `None` if the database is frozen.
+    fn start(
+        shared: &'a Shared,
+        id: SessionId,
+        request: &Request,
+    ) -> Result<Option<Self>, SqlError> {
         if shared.is_closed.get() {
             return Err(SqlError::new(
                 SqlState::CANNOT_CONNECT_NOW,
                 "the writer has closed the database",
             ));
+        } else if shared.is_frozen.get() {
+            return Ok(None);
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
         let session = match shared.sessions.borrow_mut().entry(id) {
@@ -119,7 +136,7 @@ impl<'a> RunningRequest<'a> {
                 }
             },
         };
-        Ok(Self {
+        Ok(Some(Self {
             shared,
             id,
             task,
@@ -129,24 +146,25 @@ impl<'a> RunningRequest<'a> {
             has_ended_transaction: false,
             has_committed: false,
             can_defer_misses: false,
+            is_lock_missing: false,
+            prepared_plan: None,
+            ticket: shared.tickets.borrow_mut().take_saved_ticket(id),
             is_finished: false,
-        })
+        }))
     }
 
     /// Refuses state that the writer lacks, and discards state that the gateway does not know of.
     fn check_state(&mut self, state: &SessionState) -> Result<(), SqlError> {
-        let transaction = self
-            .session
-            .transaction
-            .as_ref()
-            .map(|transaction| transaction.id);
+        let transaction = self.session.transaction.as_ref();
+        let is_expected_transaction = transaction.map(|it| (it.id, it.step_count))
+            == state.transaction.map(|id| (id, state.step_count));
         if state.temp_objects != self.session.temp_objects {
             self.session = Session::default();
             if state.temp_objects.is_some() {
                 let message = "the writer that held this session's temp objects was lost";
                 return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
             }
-        } else if state.transaction == transaction {
+        } else if is_expected_transaction {
             return Ok(());
         }
         self.end_transaction();
@@ -159,11 +177,12 @@ impl<'a> RunningRequest<'a> {
         }
     }
 
+    /// Returns the index of the step at which a freeze suspended the request, if one did.
     async fn run_steps(
         &mut self,
         request: &Request,
         sink: &mut impl OutputSink,
-    ) -> Result<(), SqlError> {
+    ) -> Result<Option<usize>, SqlError> {
         self.check_state(&request.state)?;
         let size = request.steps.iter().map(measure_step).sum();
         let account = &self.task.context.memory_account;
@@ -179,36 +198,99 @@ impl<'a> RunningRequest<'a> {
             {
                 return Err(error.clone());
             }
-            self.flush_outputs(sink).await?;
-            if let Err(error) = self.task.start_step(request.timeouts.statement_ms) {
-                if matches!(step, Step::Commit | Step::Rollback) {
-                    self.end_transaction();
-                }
-                return Err(error);
-            }
-            if self.session.transaction.is_none() {
-                self.task
-                    .set_transaction_time(matches!(step, Step::Begin(_)));
-            }
-            // The box keeps the future of an ordinary request small.
-            match (&self.session.transaction, step) {
-                (Some(transaction), _) if transaction.log.is_some() => {
-                    let lookahead = Lookahead {
-                        steps: &request.steps[index + 1..],
-                        has_commit: commit_index > Some(index),
-                    };
-                    Box::pin(self.run_logged_step(step, lookahead, sink)).await?
-                }
-                (None, Step::Execute(_)) => self.run_autocommit_statement(step, sink).await?,
-                _ => self.run_step(step, sink).await?,
-            }
-            if self.session.transaction.is_some() {
-                self.session.release_connection(self.shared);
-            } else {
-                self.end_transaction();
+            let lookahead = Lookahead {
+                steps: &request.steps[index + 1..],
+                has_commit: commit_index > Some(index),
+            };
+            if !(self.try_run_step(step, lookahead, request.timeouts.statement_ms, sink)).await? {
+                return Ok(Some(index));
             }
         }
-        Ok(())
+        Ok(None)
+    }
+
+    /// Returns false if a freeze suspended the step, which then has had no effect.
+    async fn try_run_step(
+        &mut self,
+        step: &Step,
+        lookahead: Lookahead<'_>,
+        timeout_ms: u32,
+        sink: &mut impl OutputSink,
+    ) -> Result<bool, SqlError> {
+        let opens_cursor =
+            matches!(step, Step::Execute(it) if it.row_limit.is_some_and(|it| it.row_count > 0));
+        let was_in_transaction = self.session.transaction.is_some();
+        let mobility =
+            (self.session.get_mobility()).with_cursor(opens_cursor && was_in_transaction);
+        self.task.progress.mobility.set(mobility);
+        let flush_result = self.flush_outputs(sink).await;
+        let (output_position, state) = (self.outputs.get_position(), self.task.state.get());
+        let start_result = flush_result
+            .and_then(|()| self.task.start_step(timeout_ms))
+            .and_then(|()| self.suspend_if_frozen());
+        if !was_in_transaction {
+            self.task
+                .set_transaction_time(matches!(step, Step::Begin(_)));
+        }
+        let result = match step {
+            _ if start_result.is_err() => start_result,
+            // The box keeps the future of an autocommit request small.
+            _ if was_in_transaction => {
+                Box::pin(self.run_transaction_step(step, lookahead, sink)).await
+            }
+            Step::Execute(_) => self.run_autocommit_statement(step, sink).await,
+            _ => self.run_step(step, sink).await,
+        };
+        let ticket = self.ticket.take();
+        if (result.as_ref()).is_err_and(|error| *error == create_suspension_error())
+            && self.task.get_interrupt().is_some()
+        {
+            if let Some(ticket) = ticket {
+                self.shared
+                    .tickets
+                    .borrow_mut()
+                    .save_ticket(self.id, ticket);
+            }
+            self.outputs.truncate(output_position);
+            if !was_in_transaction {
+                self.task.state.set(state);
+                self.end_transaction();
+            } else if self.get_phase() != Some(Phase::Exclusive) {
+                self.session.write_guard = None;
+            }
+            // A cancel or an abort that followed the freeze takes precedence.
+            if self.task.get_interrupt() == Some(Interrupt::Suspend) {
+                return Ok(false);
+            }
+            return self
+                .finish_step(step, self.task.check_interrupt())
+                .map(|()| true);
+        }
+        self.finish_step(step, result).map(|()| true)
+    }
+
+    fn finish_step(&mut self, step: &Step, result: Result<(), SqlError>) -> Result<(), SqlError> {
+        match &mut self.session.transaction {
+            Some(transaction) if !matches!(step, Step::Commit | Step::Rollback) => {
+                transaction.step_count = transaction.step_count.wrapping_add(1);
+                self.session.release_connection(self.shared);
+            }
+            _ => self.end_transaction(),
+        }
+        result
+    }
+
+    /// A long read that the freeze let finish may not go on to another step, or to a lock.
+    fn suspend_if_frozen(&self) -> Result<(), SqlError> {
+        if !self.shared.is_frozen.get() {
+            return Ok(());
+        }
+        self.task.interrupt(Interrupt::Suspend);
+        self.task.check_interrupt()
+    }
+
+    fn publish_mobility(&self) {
+        self.task.progress.mobility.set(self.session.get_mobility());
     }
 
     async fn run_step(&mut self, step: &Step, sink: &mut impl OutputSink) -> Result<(), SqlError> {
@@ -237,8 +319,12 @@ impl<'a> RunningRequest<'a> {
         if !self.outputs.is_full() {
             return Ok(());
         }
-        self.task.trace.mark_too_large();
+        self.task.trace.mark_large_result();
         self.task.trace.check_stop()?;
+        if self.task.get_interrupt() == Some(Interrupt::Suspend) {
+            return Err(create_suspension_error());
+        }
+        self.task.progress.has_sent_partial.set(true);
         // A cancel must not lose these outputs, which may report a commit.
         let future = sink.send_partial(
             self.outputs.take_outputs(),
@@ -259,54 +345,43 @@ impl<'a> RunningRequest<'a> {
 
     /// Returns whether the client can recover from an error by rolling back to a savepoint.
     fn can_recover(&self) -> bool {
-        let Some(transaction) = &self.session.transaction else {
-            return false;
-        };
-        // SQLite rolls back by itself after `OR ROLLBACK`, an interrupted write or a failed page read.
-        let is_open = self
-            .session
-            .connection
-            .as_ref()
-            .is_some_and(|connection| !connection.handle.is_autocommit());
-        !transaction.savepoints.is_empty()
-            && is_open == transaction.is_started
+        let transaction = self.session.transaction.as_ref();
+        transaction.is_some_and(|transaction| !transaction.workspace.savepoints.is_empty())
+            && !self.is_rolled_back()
             && self.task.get_interrupt() < Some(Interrupt::Abort)
     }
 
-    fn finish(&mut self, result: Result<(), SqlError>) -> Completion {
-        match result {
-            Ok(()) => {}
-            Err(_) if self.can_recover() => self.session.release_connection(self.shared),
-            Err(_) => self.end_transaction(),
+    fn finish(&mut self, result: Result<Option<usize>, SqlError>) -> Completion {
+        if result.is_err() && !self.can_recover() {
+            self.end_transaction();
         }
-        if self.session.write_guard.is_none() {
-            self.session.exclusion_guard = None;
+        self.session.release_connection(self.shared);
+        if let Some(connection) = &mut self.session.connection {
+            connection.release_pool_slot();
         }
         if self.session.transaction.is_none() {
             self.task.set_transaction_time(false);
         }
         self.is_finished = true;
+        let transaction = self.session.transaction.as_ref();
         let state = SessionState {
-            transaction: self
-                .session
-                .transaction
-                .as_ref()
-                .map(|transaction| transaction.id),
+            transaction: transaction.map(|transaction| transaction.id),
+            step_count: transaction.map_or(0, |transaction| transaction.step_count),
             temp_objects: self.session.temp_objects,
             ..self.task.state.get()
         };
-        let can_skip_gate = (self.session.write_guard.is_some() || self.has_private_writes())
+        let can_skip_gate = transaction.is_some_and(|transaction| transaction.has_locks())
             && result.is_ok()
             && !self.has_ended_transaction
             && !self.outputs.has_had_rows();
         Completion {
+            resume_step: *result.as_ref().unwrap_or(&None),
             reply: Reply {
                 outputs: self.outputs.take_outputs(),
                 error: result.err(),
                 state,
             },
             gate_lsn: (!can_skip_gate).then(|| self.shared.store.get_head().lsn),
-            resume_step: None,
         }
     }
 }
@@ -315,7 +390,7 @@ impl Drop for RunningRequest<'_> {
     fn drop(&mut self) {
         let interrupt = self.task.get_interrupt();
         if !self.is_finished || interrupt >= Some(Interrupt::Abort) {
-            self.session.end_transaction(self.shared);
+            self.session.end_transaction(self.shared, self.id);
         }
         let mut sessions = self.shared.sessions.borrow_mut();
         if self.session.has_state() && interrupt != Some(Interrupt::Close) {

@@ -1,32 +1,28 @@
 //! The outputs of a request that have not been sent yet.
 
-use std::hash::{BuildHasher, DefaultHasher, Hash, Hasher, RandomState};
-use std::sync::LazyLock;
+use std::hash::Hasher;
 
 use bytes::Bytes;
+use siphasher::sip::SipHasher13;
 use tenure_protocol::statement::{Description, Output};
+
+use crate::trace::DigestKey;
 
 /// Outputs are sent as a partial once they pass this size.
 pub const PARTIAL_SIZE: usize = 256 << 10;
-
-/// Secret, so that no client can choose two results with one digest.
-static DIGEST_KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
 
 #[derive(Default)]
 pub struct OutputBuffer {
     outputs: Vec<Output>,
     size: usize,
     has_had_rows: bool,
-    hasher: Option<Box<DefaultHasher>>,
+    hasher: Option<Box<SipHasher13>>,
 }
 
 impl OutputBuffer {
     pub fn push(&mut self, output: Output) {
-        match (&mut self.hasher, &output) {
-            // The digest does not depend on how the rows are divided among outputs.
-            (Some(hasher), Output::Rows(rows)) => hasher.write(rows),
-            (Some(hasher), output) => output.hash(hasher),
-            (None, _) => {}
+        if let Some(hasher) = &mut self.hasher {
+            hash_output(hasher, &output);
         }
         self.size += get_size(&output);
         self.outputs.push(output);
@@ -51,8 +47,8 @@ impl OutputBuffer {
         PARTIAL_SIZE.saturating_sub(self.size)
     }
 
-    pub fn start_digest(&mut self) {
-        self.hasher = Some(Box::new(DIGEST_KEY.build_hasher()));
+    pub fn start_digest(&mut self, key: DigestKey) {
+        self.hasher = Some(Box::new(SipHasher13::new_with_key(&key.0)));
     }
 
     /// Returns the digest of the outputs since [`Self::start_digest`], including those taken.
@@ -77,6 +73,19 @@ impl OutputBuffer {
     pub fn take_outputs(&mut self) -> Vec<Output> {
         self.size = 0;
         std::mem::take(&mut self.outputs)
+    }
+}
+
+/// Unlike a derived `Hash`, this is the same in every build that a transaction can move to.
+fn hash_output(hasher: &mut SipHasher13, output: &Output) {
+    match output {
+        // The digest does not depend on how the rows are divided among outputs.
+        Output::Rows(rows) => hasher.write(rows),
+        Output::Done { row_count } => {
+            hasher.write_u8(b'C');
+            hasher.write(&row_count.to_le_bytes());
+        }
+        output => hasher.write(&postcard::to_vec(output).expect("an output has an encoding")),
     }
 }
 

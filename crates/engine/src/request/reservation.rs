@@ -2,23 +2,25 @@
 
 use std::rc::Rc;
 
-use tenure_protocol::{ConcurrencyControl, SqlError};
+use tenure_protocol::{ConcurrencyControl, Lsn, SqlError};
 
 use super::RunningRequest;
+use super::admission::{Admission, Readiness};
 use super::transaction::create_conflict_error;
 use crate::connection::{Plan, RowidKind};
-use crate::row_locks::TableKey;
-use crate::rowids::RowidSource;
+use crate::locks::TableKey;
+use crate::rowids::{RowidSource, Sequence};
 use crate::trace::StatementTraits;
+use crate::transaction::GeneratedRowids;
 
 impl RunningRequest<'_> {
-    /// Returns the table for which an optimistic execution of `plan` needs a sequence. Under `hybrid`
-    /// that is so only for `RETURNING`, which keeps the rowids of other tables in commit order.
+    /// Returns the table for which a private execution of `plan` needs a sequence. Under `hybrid` that
+    /// is so only for `RETURNING`, which keeps the rowids of other tables in commit order.
     pub(super) async fn find_sequence_table(
         &mut self,
         plan: &Plan,
     ) -> Result<Option<TableKey>, SqlError> {
-        let is_hybrid = self.shared.concurrency.mode.get() != ConcurrencyControl::Optimistic;
+        let is_hybrid = self.get_transaction()?.mode == ConcurrencyControl::Hybrid;
         if !plan.is_row_change() || is_hybrid && plan.columns.is_empty() {
             return Ok(None);
         }
@@ -29,71 +31,77 @@ impl RunningRequest<'_> {
             .map(|target| target.table))
     }
 
-    /// The transaction must be a writer. It may have another connection, or none, afterwards.
-    pub(super) async fn start_sequence(&mut self, table: TableKey) -> Result<(), SqlError> {
-        let sequences = &self.shared.concurrency.rowid_sequences;
-        let sequence = match sequences.find_sequence(table) {
-            Some(sequence) => sequence,
-            None => {
-                let _guard = self.wait_for_write_lock().await?;
-                sequences.start_sequence(table, self.shared.store.get_head().lsn)
+    /// Also gives the transaction's earlier inserts their rowids from the sequences.
+    pub(super) async fn start_sequences(
+        &mut self,
+        admission: &mut Admission,
+    ) -> Result<Readiness, SqlError> {
+        let (sequences, mut readiness) = (&self.shared.rowid_sequences, Readiness::Ready);
+        while let Some(table) = admission.missing_sequences.pop() {
+            if sequences.find_sequence(table).is_none()
+                && self.shared.write_lock.get_holder().is_some()
+            {
+                readiness = Readiness::Restart;
+                // The next holder starts its statement only after this task has yielded.
+                drop(self.acquire_write_lock().await?);
             }
-        };
-        if (self.session.connection.as_ref()).is_some_and(|connection| {
-            connection.has_main_transaction() && connection.view.get_lsn() < sequence.start_lsn
-        }) {
-            self.request_replay();
+            let sequence = sequences.start_sequence(table, self.shared.store.get_head().lsn);
+            if self.get_snapshot_version().lsn < sequence.start_lsn || self.has_bypassed_sequence()
+            {
+                readiness = Readiness::Restart;
+                self.refresh_snapshot().await?;
+            }
         }
-        Ok(())
+        Ok(readiness)
     }
 
     /// Returns the plan to run for `plan`, which is another one for an insert into a table that has
     /// a sequence, and describes the statement to the trace.
     pub(super) async fn choose_plan(&mut self, plan: Rc<Plan>) -> Result<Rc<Plan>, SqlError> {
-        let (sequences, id) = (&self.shared.concurrency.rowid_sequences, self.id);
+        let (sequences, id) = (&self.shared.rowid_sequences, self.id);
         let mut traits = StatementTraits {
-            is_query: plan.is_read_only,
-            returns_rows: !plan.columns.is_empty(),
             reads_rowid: plan.effects.reads_rowid,
-            ..StatementTraits::default()
+            table_use: Some(plan.table_use.clone()),
+            insert_target: None,
         };
         let mut chosen_plan = None;
         let (connection, task) = self.get_connection();
-        if plan.is_row_change()
-            && let Some(target) = connection.find_insert_target(task, &plan).await?
-        {
-            if let Some(sequence) = sequences.find_sequence(target.table)
-                && connection.view.get_lsn() >= sequence.start_lsn
-            {
+        if let Some(target) = connection.find_insert_target(task, &plan).await? {
+            let rowids = task.trace.list_recorded_rowids();
+            // A replay repeats the recorded rowids, also after their sequence has ended.
+            let sequence = (sequences.find_sequence(target.table))
+                .filter(|sequence| connection.view.get_lsn() >= sequence.start_lsn)
+                .or_else(|| (!rowids.is_empty()).then(|| Sequence::start(Lsn::ZERO)));
+            if let Some(sequence) = &sequence {
                 chosen_plan = (connection.find_reserving_plan(task, &plan, &target)).await?;
                 // SQLite takes a reserved rowid for the client's own key, so a conflict clause would
                 // replace or update the row that has it now.
-                let rowids = task.trace.list_recorded_rowids();
                 if (connection.contains_any_rowid(task, &plan, &target, &rowids)).await? {
                     return Err(create_conflict_error());
                 }
-                traits.reserving_table = chosen_plan.is_some().then_some(target.table);
-                let source = chosen_plan
-                    .is_some()
-                    .then(|| RowidSource::new(sequence, id));
+                let source =
+                    (chosen_plan.is_some()).then(|| RowidSource::new(sequence.clone(), id));
                 task.rowid_source.replace(source);
             }
-            let has_stable_rowids =
-                chosen_plan.is_some() || matches!(target.rowid_kind, RowidKind::Hidden);
-            traits.stable_table =
-                (has_stable_rowids && !target.has_conflict_clause).then_some(target.table);
+            let generated_rowids = match target.rowid_kind {
+                _ if chosen_plan.is_some() => None,
+                RowidKind::Hidden => Some(GeneratedRowids::Hidden),
+                RowidKind::Reservable(_) if sequence.is_none() => Some(GeneratedRowids::Reservable),
+                _ => Some(GeneratedRowids::Unreservable),
+            };
+            traits.insert_target = Some((target.table, generated_rowids));
         }
         task.trace.record_traits(traits);
         Ok(chosen_plan.unwrap_or(plan))
     }
 
     /// Returns whether the transaction's private rows can have rowids that others have reserved.
-    pub(super) fn has_bypassed_sequence(&mut self) -> bool {
-        let concurrency = &self.shared.concurrency;
-        let has_sequence =
-            |table: &TableKey| concurrency.rowid_sequences.find_sequence(*table).is_some();
-        concurrency.get_writer_count() > 1
-            && (self.get_log())
-                .is_some_and(|log| log.write_set.unreserved_tables.iter().any(has_sequence))
+    pub(super) fn has_bypassed_sequence(&self) -> bool {
+        let transaction = self.session.transaction.iter();
+        let mut tables = transaction.flat_map(|it| it.workspace.write_set.get_unreserved_tables());
+        tables.any(|(table, rowids)| {
+            *rowids == GeneratedRowids::Reservable
+                && self.shared.rowid_sequences.find_sequence(*table).is_some()
+        })
     }
 }

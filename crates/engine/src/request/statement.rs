@@ -8,13 +8,23 @@ use tenure_protocol::statement::{
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::ParameterSource;
 
+use super::RunningRequest;
 use super::cursor::create_buffer_error;
-use super::{Cursor, RunningRequest};
 use crate::OutputSink;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::coroutine::report_failure;
+use crate::pages::Snapshot;
 use crate::sqlite::PragmaAssignment;
 use crate::task::Task;
+use crate::trace::create_stop_error;
+use crate::transaction::Cursor;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Effect {
+    Read,
+    Write,
+    SchemaChange,
+}
 
 impl RunningRequest<'_> {
     pub(super) async fn describe_statement(
@@ -37,11 +47,12 @@ impl RunningRequest<'_> {
         }
         // The schema may change during the wait for the lock, so the plan is looked up again after it.
         let (plan, (cursor, columns)) = loop {
-            let plan = self
-                .prepare_plan(&execution.sql, &execution.parameter_types)
-                .await?;
+            let plan = match self.prepared_plan.take() {
+                Some(plan) => plan,
+                None => (self.prepare_plan(&execution.sql, &execution.parameter_types)).await?,
+            };
             plan.check_execution(execution)?;
-            let can_write = self.session.write_guard.is_some() || self.has_private_writes();
+            let can_write = self.session.write_guard.is_some() || self.writes_privately();
             let result = if (plan.needs_write_lock || plan.is_script()) && !can_write {
                 None
             } else if let Some(assignment) = plan.effects.assignment {
@@ -54,7 +65,9 @@ impl RunningRequest<'_> {
                     Box::pin(self.run_script(&plan, execution)).await?,
                     Rc::default(),
                 ))
-            } else if self.is_writer() || !self.shared.concurrency.rowid_sequences.is_empty() {
+            } else if plan.is_row_change()
+                && (self.session.transaction.is_some() || !self.shared.rowid_sequences.is_empty())
+            {
                 let chosen_plan = self.choose_plan(plan.clone()).await?;
                 let result = self.start_plan(chosen_plan, execution).await;
                 self.task.rowid_source.take();
@@ -64,18 +77,16 @@ impl RunningRequest<'_> {
             };
             match result {
                 Some(result) => break (plan, result),
-                None if can_write => return Err(create_busy_error()),
-                None => {
-                    if self.session.transaction.is_none() && self.needs_exclusion(&plan) {
-                        self.exclude_writers().await?;
-                    }
-                    self.acquire_write_lock().await?
+                None if self.session.write_guard.is_some() => return Err(create_busy_error()),
+                None if self.session.transaction.is_some()
+                    || self.needs_implicit_transaction(&plan) =>
+                {
+                    self.is_lock_missing = true;
+                    return Err(create_stop_error());
                 }
+                None => self.lock_for_autocommit(&plan).await?,
             }
         };
-        if plan.effects.reads_main_database {
-            self.observe_schema();
-        }
         if self.session.transaction.is_none() && matches!(cursor, Cursor::Buffered { .. }) {
             self.end_transaction();
         }
@@ -90,43 +101,43 @@ impl RunningRequest<'_> {
         sql: &[u8],
         parameter_types: &[TypeOid],
     ) -> Result<Rc<Plan>, SqlError> {
-        let (connection, task) = self.open_view()?;
-        let result = connection.prepare_plan(task, sql, parameter_types).await;
-        result.inspect_err(|_| self.observe_schema())
+        let (connection, task) = self.open_view().await?;
+        connection.prepare_plan(task, sql, parameter_types).await
     }
 
     /// Gives the session a connection, at the head unless its transaction has a snapshot already.
-    fn open_view(&mut self) -> Result<(&mut Connection, &Task), SqlError> {
-        let has_private_writes = self.has_private_writes();
+    async fn open_view(&mut self) -> Result<(&mut Connection, &Task), SqlError> {
+        let (store, can_write) = (&self.shared.store, self.writes_privately());
         let connection = match self.session.connection.take() {
             Some(connection) => connection,
-            None => self
-                .shared
-                .pool
-                .take_connection(self.task.state.get().pragmas)?,
+            None => self.take_connection().await?,
         };
         let connection = self.session.connection.insert(connection);
         if self.session.write_guard.is_some() {
             connection.view.allow_writes();
+        } else if let Some(transaction) = &mut self.session.transaction {
+            let snapshot = &mut transaction.workspace.snapshot;
+            let snapshot = snapshot.get_or_insert_with(|| Snapshot::open_at_head(store));
+            (connection.view).open_transaction_snapshot(snapshot, can_write);
         } else if !connection.has_main_transaction() {
             connection.view.open_snapshot();
-            let transaction = self.session.transaction.as_ref();
-            if transaction
-                .is_some_and(|transaction| transaction.is_started && !transaction.is_read_only)
-            {
-                connection.view.track_reads();
+        }
+        Ok((connection, &self.task))
+    }
+
+    async fn take_connection(&self) -> Result<Box<Connection>, SqlError> {
+        let (pool, pragmas) = (&self.shared.pool, self.task.state.get().pragmas);
+        let schema_lsn = self.get_snapshot_version().schema_lsn;
+        match pool.try_take_connection(pragmas, schema_lsn)? {
+            Some(connection) => Ok(connection),
+            None => {
+                Box::pin(
+                    self.task
+                        .wait(pool.wait_for_connection(pragmas, schema_lsn)),
+                )
+                .await?
             }
         }
-        if has_private_writes {
-            connection.view.allow_private_writes();
-        }
-        self.validate_schema()?;
-        let connection = self
-            .session
-            .connection
-            .as_mut()
-            .expect("a valid transaction keeps its connection");
-        Ok((connection, &self.task))
     }
 
     pub(super) fn get_connection(&mut self) -> (&mut Connection, &Task) {
@@ -134,21 +145,25 @@ impl RunningRequest<'_> {
         (connection.expect("the step has opened a view"), &self.task)
     }
 
-    /// Runs `function` on a coroutine, in the session's transaction if it has one.
+    /// Runs `function` on a coroutine, in the session's transaction if it has one. A transaction that
+    /// only reads, and lacks the write lock, needs none in SQLite.
     async fn run_in_transaction<T>(
         &mut self,
-        changes_schema: bool,
+        effect: Effect,
         function: impl FnOnce(&mut Connection, &Task) -> Result<T, SqlError>,
     ) -> Result<T, SqlError> {
+        let is_private = self.writes_privately();
         let (session, task) = (&mut self.session, &*self.task);
+        let must_attach = effect != Effect::Read || session.write_guard.is_some();
+        let changes_schema = effect == Effect::SchemaChange;
         let connection = session
             .connection
             .as_mut()
             .expect("the step has opened a view");
         let run_statement = |connection: &mut Connection| {
-            if let Some(transaction) = &mut session.transaction {
-                transaction.start(connection, session.write_guard.is_some())?;
-                transaction.has_schema_change |= changes_schema;
+            if let Some(transaction) = session.transaction.as_mut().filter(|_| must_attach) {
+                transaction.workspace.attach(connection, is_private)?;
+                transaction.workspace.has_schema_change |= changes_schema;
             }
             if changes_schema {
                 connection.clear_plans();
@@ -172,7 +187,7 @@ impl RunningRequest<'_> {
                     .set_last_insert_rowid(task.state.get().last_insert_rowid);
                 RunningPlan::start(plan, execution)
             };
-            let running_plan = self.run_in_transaction(false, bind_plan).await?;
+            let running_plan = self.run_in_transaction(Effect::Read, bind_plan).await?;
             let columns = running_plan.get_columns();
             return Ok(Some((Cursor::Streaming(running_plan), columns)));
         }
@@ -198,8 +213,13 @@ impl RunningRequest<'_> {
                 result.inspect_err(|error| report_failure(error.clone()))
             })
         };
+        let effect = match plan.effects.changes_schema {
+            true => Effect::SchemaChange,
+            false => Effect::Write,
+        };
+        self.check_table_locks(&plan)?;
         self.task.set_miss_deferral(self.should_defer_misses(&plan));
-        let result = (self.run_in_transaction(plan.effects.changes_schema, run_plan)).await;
+        let result = (self.run_in_transaction(effect, run_plan)).await;
         self.task.set_miss_deferral(false);
         if result? == Progress::NeedsWriteLock {
             return Ok(None);
@@ -229,7 +249,7 @@ impl RunningRequest<'_> {
             let compile = |connection: &mut Connection, _: &Task| {
                 connection.compile_script_statement(&script.translation, index)
             };
-            let plan = self.run_in_transaction(false, compile).await?;
+            let plan = self.run_in_transaction(Effect::Read, compile).await?;
             (cursor, _) = self
                 .start_plan(plan, execution)
                 .await?
@@ -237,11 +257,12 @@ impl RunningRequest<'_> {
             // A script returns no rows.
             match &mut cursor {
                 Cursor::Buffered { rows, .. } => rows.clear(),
+                Cursor::Evicted(_) => {}
                 Cursor::Streaming(plan) => {
                     let drain = |_: &mut Connection, _: &Task| {
                         plan.write_rows(&mut Vec::new(), usize::MAX, &mut 0, u64::MAX)
                     };
-                    self.run_in_transaction(false, drain).await?;
+                    self.run_in_transaction(Effect::Read, drain).await?;
                     cursor = Cursor::create_empty();
                 }
             }
@@ -256,7 +277,11 @@ impl RunningRequest<'_> {
         // SQLite does not apply some settings while a statement is running.
         self.buffer_cursors().await?;
         if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
-            self.defer_foreign_keys(is_deferred).await?;
+            if let Some(transaction) = &mut self.session.transaction {
+                transaction.workspace.defers_foreign_keys = is_deferred;
+            }
+            let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
+            self.execute_if_attached(&sql).await?;
         }
         let state = self.task.state.get();
         let pragmas = assignment.apply(state.pragmas, self.session.transaction.is_some())?;
@@ -267,16 +292,19 @@ impl RunningRequest<'_> {
     pub(super) async fn discard_temp_objects(&mut self) -> Result<(), SqlError> {
         if self.session.transaction.is_none() {
             self.session = Default::default();
-        } else if self.session.connection.is_some() {
+        } else if self.session.temp_objects.is_some() || self.session.has_uncommitted_temp_writes()
+        {
             self.buffer_cursors().await?;
-            let (connection, task) = self.open_view()?;
+            let (connection, task) = self.open_view().await?;
             connection
                 .run(task, |connection| {
                     connection.synchronize(task.state.get().pragmas)
                 })
                 .await?;
-            self.run_in_transaction(true, |connection, _| connection.drop_temp_objects())
-                .await?;
+            self.run_in_transaction(Effect::SchemaChange, |connection, _| {
+                connection.drop_temp_objects()
+            })
+            .await?;
         }
         Ok(())
     }

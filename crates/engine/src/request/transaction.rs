@@ -1,51 +1,60 @@
-//! Transactions, savepoints and the write lock.
+//! The path of one step through a transaction.
 //!
-//! A transaction that only reads is serialized at its snapshot. One that writes is serialized at its
-//! commit: it takes the write lock at its first write, or later if it is `optimistic`, and whatever it
-//! read before that must be unchanged when it gets the lock.
+//! `admission` gives the step the phase and the locks that it is known to need. The step then runs, and
+//! `verdict` decides whether its outputs can be sent. Until they are, the step can be undone, which is
+//! also how a freeze suspends it. A step that is kept is committed to the private pages and logged.
 
-use std::future::poll_fn;
 use std::time::Duration;
 
-use tenure_protocol::statement::TransactionMode;
-use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
+use tenure_protocol::statement::{SessionState, Step, TransactionMode};
+use tenure_protocol::{SqlError, SqlState};
 
-use super::{RunningRequest, StepLog};
+use super::RunningRequest;
+use super::admission::{Admission, Lookahead};
+use super::verdict::Verdict;
+use crate::OutputSink;
 use crate::connection::Connection;
-use crate::pages::Staleness;
-use crate::session::Transaction;
-use crate::write_lock::WriteGuard;
+use crate::trace::{Footprint, Inputs, TraceOptions};
+use crate::transaction::{LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet};
 
-impl Transaction {
+/// One execution of a step.
+pub(super) struct Attempt {
+    pub result: Result<(), SqlError>,
+    pub footprint: Box<Footprint>,
+    pub writes: WriteSet,
+    /// Where its outputs start.
+    pub output_position: usize,
+    initial_state: SessionState,
+    /// It may have advanced or closed a cursor.
+    has_used_cursor: bool,
+    cpu_time: Duration,
+}
+
+impl Workspace {
     /// Starts SQLite's transaction, if that has not happened yet. Runs on a coroutine.
-    pub(super) fn start(
+    pub(super) fn attach(
         &mut self,
         connection: &Connection,
-        holds_write_lock: bool,
+        is_private: bool,
     ) -> Result<(), SqlError> {
-        if self.is_started {
+        if self.residence == Residence::Attached {
             return Ok(());
         }
-        self.is_started = true;
-        if !self.is_read_only && !holds_write_lock {
-            connection.view.track_reads();
-        }
-        let replay_steps = || {
-            connection.handle.execute_cached("BEGIN")?;
-            for index in 0..self.savepoints.len() {
-                connection
-                    .handle
-                    .execute_cached(&format!("SAVEPOINT s{index}"))?;
+        self.residence = Residence::Attached;
+        let handle = &connection.handle;
+        let savepoint_count = if is_private { 0 } else { self.savepoints.len() };
+        let begin = || {
+            handle.execute_cached("BEGIN")?;
+            for index in 0..savepoint_count {
+                handle.execute_cached(&format!("SAVEPOINT s{index}"))?;
             }
             match self.defers_foreign_keys {
-                true => connection
-                    .handle
-                    .execute_trusted("PRAGMA defer_foreign_keys = ON"),
+                true => handle.execute_trusted("PRAGMA defer_foreign_keys = ON"),
                 false => Ok(()),
             }
         };
-        // Without its savepoints, the transaction is rolled back by the error.
-        replay_steps().inspect_err(|_| self.savepoints.clear())
+        // SQLite must not go on with only some of the savepoints.
+        begin().inspect_err(|_| drop(handle.execute_cached("ROLLBACK")))
     }
 }
 
@@ -59,6 +68,22 @@ impl RunningRequest<'_> {
         })
     }
 
+    pub(super) fn get_workspace(&mut self) -> Result<&mut Workspace, SqlError> {
+        Ok(&mut self.get_transaction()?.workspace)
+    }
+
+    pub(super) fn get_log(&mut self) -> Option<&mut StepLog> {
+        self.session.transaction.as_mut()?.log.as_mut()
+    }
+
+    pub(super) fn get_phase(&self) -> Option<Phase> {
+        Some(self.session.transaction.as_ref()?.phase)
+    }
+
+    pub(super) fn writes_privately(&self) -> bool {
+        self.get_phase() == Some(Phase::Locking) && self.session.write_guard.is_none()
+    }
+
     pub(super) async fn begin_transaction(
         &mut self,
         mode: TransactionMode,
@@ -66,233 +91,192 @@ impl RunningRequest<'_> {
         if self.session.transaction.is_some() {
             return Ok(());
         }
-        // A replay would have to undo and repeat the writes to temp tables, and a script has the lock.
-        let is_optimistic = mode == TransactionMode::Deferred
-            && self.shared.concurrency.mode.get() != ConcurrencyControl::Lock
-            && self.session.temp_objects.is_none()
-            && self.session.write_guard.is_none();
+        // An autocommit script has taken the write lock.
+        let phase = match (mode, &self.session.write_guard) {
+            (_, Some(_)) => Phase::Exclusive,
+            (TransactionMode::ReadOnly, None) => Phase::ReadOnly,
+            (_, None) => Phase::Reading,
+        };
         self.session.transaction = Some(Box::new(Transaction {
             id: self.shared.create_state_id(),
-            is_read_only: mode == TransactionMode::ReadOnly,
-            is_started: false,
-            has_schema_change: false,
-            observed_schema_lsn: None,
-            defers_foreign_keys: false,
-            savepoints: Vec::new(),
-            cursors: Vec::new(),
-            log: is_optimistic.then(|| StepLog::new(self.task.state.get())),
-            writer: None,
-            row_guards: Vec::new(),
+            mode: self.shared.concurrency_control.get(),
+            phase,
+            step_count: 0,
+            log: Some(StepLog::new(self.task.state.get(), self.shared.digest_key)),
+            workspace: Workspace::default(),
+            observed_reads: Vec::new(),
+            first_prediction_time: None,
         }));
         match mode {
-            TransactionMode::Immediate => self.acquire_write_lock().await,
+            TransactionMode::Immediate => Box::pin(self.become_exclusive()).await,
             TransactionMode::Deferred | TransactionMode::ReadOnly => Ok(()),
         }
-    }
-
-    pub(super) async fn commit_transaction(&mut self) -> Result<(), SqlError> {
-        if let Some(transaction) = &mut self.session.transaction {
-            transaction.cursors.clear();
-        }
-        let result = self.execute_in_transaction("COMMIT").await;
-        self.end_transaction();
-        result
     }
 
     pub(super) fn end_transaction(&mut self) {
         self.has_ended_transaction = true;
         self.has_committed |= self.task.is_committing();
-        self.session.end_transaction(self.shared);
+        self.session.end_transaction(self.shared, self.id);
+        self.task.progress.is_writing.set(false);
     }
 
-    pub(super) async fn create_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
-        let max_count = self.shared.config.limits.max_savepoint_count;
-        let index = self.get_transaction()?.savepoints.len();
-        if index >= max_count {
-            let message = format!("a transaction may have at most {max_count} savepoints");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    pub(super) async fn run_transaction_step(
+        &mut self,
+        step: &Step,
+        lookahead: Lookahead<'_>,
+        sink: &mut impl OutputSink,
+    ) -> Result<(), SqlError> {
+        if matches!(step, Step::Commit) {
+            self.validate_for_commit().await?;
         }
-        self.control_savepoint("SAVEPOINT", index).await?;
-        self.get_transaction()?.savepoints.push(name.to_owned());
+        if matches!(step, Step::Commit | Step::Rollback) {
+            self.record_observed_reads();
+        }
+        if matches!(step, Step::Begin(_) | Step::Commit | Step::Rollback) {
+            return self.run_step(step, sink).await;
+        }
+        let mut admission = self.create_admission();
+        loop {
+            self.admit_step(step, lookahead, &mut admission).await?;
+            let attempt = self.run_attempt(step, &mut admission, sink).await?;
+            let verdict = match self.evaluate_attempt(step, &attempt, &mut admission) {
+                Ok(Verdict::Keep) => self.commit_privately().await.map(|()| Verdict::Keep),
+                verdict => verdict,
+            };
+            if !matches!(verdict, Ok(Verdict::Keep)) {
+                self.undo_attempt(step, &attempt);
+            }
+            match verdict? {
+                Verdict::Keep => return self.keep_attempt(step, attempt),
+                Verdict::Retry => {}
+                Verdict::RefreshAndRetry => self.refresh_snapshot().await?,
+                Verdict::RetryExclusively => self.become_exclusive().await?,
+            }
+        }
+    }
+
+    async fn run_attempt(
+        &mut self,
+        step: &Step,
+        admission: &mut Admission,
+        sink: &mut impl OutputSink,
+    ) -> Result<Attempt, SqlError> {
+        let workspace = self.get_workspace()?;
+        let had_streaming_cursor = workspace.has_streaming_cursor();
+        workspace.take_stale_read_flag();
+        let (output_position, initial_state) = (self.outputs.get_position(), self.task.state.get());
+        let initial_cpu_time = self.task.cpu_time.get();
+        let is_private = self.writes_privately() && matches!(step, Step::Execute(_));
+        let inputs = Inputs {
+            locked_rows: admission.locked_rows.take(),
+            ..Inputs::default()
+        };
+        let options = TraceOptions {
+            records_writes: is_private,
+            is_discardable: is_private && !admission.has_large_result,
+        };
+        self.task.progress.is_writing.set(false);
+        let (result, mut footprint) = self.trace_step(step, inputs, options, sink).await;
+        Ok(Attempt {
+            result,
+            writes: WriteSet::from_step(&mut footprint),
+            footprint,
+            output_position,
+            initial_state,
+            has_used_cursor: matches!(step, Step::Fetch(_))
+                || had_streaming_cursor && self.task.progress.is_writing.get(),
+            cpu_time: self.task.cpu_time.get() - initial_cpu_time,
+        })
+    }
+
+    fn undo_attempt(&mut self, step: &Step, attempt: &Attempt) {
+        if !self.task.progress.has_sent_partial.get() {
+            self.outputs.truncate(attempt.output_position);
+        }
+        self.task.state.set(attempt.initial_state);
+        if let Step::Execute(execution) = step {
+            drop((execution.row_limit).map(|limit| self.remove_cursor(limit.cursor)));
+        }
+        let is_private = self.writes_privately();
+        let has_effects = self.task.progress.is_writing.get() || self.is_rolled_back();
+        let Some(transaction) = &mut self.session.transaction else {
+            return;
+        };
+        let is_attached = transaction.workspace.residence == Residence::Attached;
+        if (attempt.has_used_cursor || is_attached && !is_private && has_effects)
+            && transaction.log.is_some()
+        {
+            self.session.discard_workspace(self.shared);
+        } else if is_attached && is_private {
+            transaction.workspace.residence = Residence::Detached;
+            self.session.release_connection(self.shared);
+        }
+    }
+
+    fn keep_attempt(&mut self, step: &Step, attempt: Attempt) -> Result<(), SqlError> {
+        self.confirm_predictions(&attempt.writes);
+        let account = &self.task.context.memory_account;
+        let Some(transaction) = &mut self.session.transaction else {
+            return attempt.result;
+        };
+        transaction.workspace.add_writes(attempt.writes, account);
+        transaction.log.take_if(|log| !log.has_space_for(step));
+        let Some(log) = &mut transaction.log else {
+            return attempt.result;
+        };
+        let is_query = match step {
+            Step::Execute(execution) => {
+                !self.task.progress.is_writing.get()
+                    && (execution.row_limit).is_none_or(|limit| {
+                        limit.row_count == 0 && !transaction.workspace.has_had_cursor
+                    })
+            }
+            step => matches!(step, Step::Describe { .. }),
+        };
+        log.cpu_time += attempt.cpu_time;
+        log.query_cpu_time += attempt.cpu_time * u32::from(is_query);
+        let logged = LoggedStep {
+            step: StepLog::copy_step(step),
+            inputs: attempt.footprint.inputs,
+            digest: attempt.footprint.digest,
+            result: attempt.result.clone(),
+            is_query,
+        };
+        log.append_step(logged, account);
+        self.evict_new_cursor(step, attempt.cpu_time);
+        attempt.result
+    }
+
+    /// Moves the writes in SQLite's transaction, if there is one, to the private pages.
+    pub(super) async fn commit_privately(&mut self) -> Result<(), SqlError> {
+        if !self.writes_privately() || self.get_workspace()?.residence != Residence::Attached {
+            return Ok(());
+        }
+        let (connection, task) = self.get_connection();
+        let result = (connection.run(task, |connection| connection.commit_privately())).await;
+        self.task.postpone_commit();
+        let workspace = self.get_workspace()?;
+        workspace.has_unchecked_foreign_key |= !result?;
+        workspace.residence = Residence::Detached;
         Ok(())
     }
 
-    pub(super) async fn release_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
-        let index = self.find_savepoint(name)?;
-        self.control_savepoint("RELEASE", index).await?;
-        self.get_transaction()?.savepoints.truncate(index);
-        Ok(())
-    }
-
-    pub(super) async fn roll_back_to_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
-        let index = self.find_savepoint(name)?;
-        // A suspended read would see the rollback, or be aborted by that of a schema change.
-        if (self.session.connection.as_deref()).is_some_and(Connection::has_uncommitted_writes) {
-            self.buffer_cursors().await?;
-        }
-        if self.get_transaction()?.has_schema_change {
-            self.session
-                .connection
-                .iter_mut()
-                .for_each(|connection| connection.clear_plans());
-        }
-        self.control_savepoint("ROLLBACK TO", index).await?;
-        self.get_transaction()?.savepoints.truncate(index + 1);
-        Ok(())
-    }
-
-    fn find_savepoint(&mut self, name: &str) -> Result<usize, SqlError> {
-        self.get_transaction()?
-            .savepoints
-            .iter()
-            .rposition(|other| other == name)
-            .ok_or_else(|| {
-                SqlError::new(
-                    SqlState::INVALID_SAVEPOINT_SPECIFICATION,
-                    format!("savepoint \"{name}\" does not exist"),
-                )
-            })
-    }
-
-    /// A failure leaves it unknown which savepoints SQLite has, so it ends the transaction.
-    async fn control_savepoint(&mut self, command: &str, index: usize) -> Result<(), SqlError> {
-        let result = self
-            .execute_in_transaction(&format!("{command} s{index}"))
-            .await;
-        result.inspect_err(|_| self.end_transaction())
-    }
-
-    pub(super) async fn defer_foreign_keys(&mut self, is_deferred: bool) -> Result<(), SqlError> {
-        if let Some(transaction) = &mut self.session.transaction {
-            transaction.defers_foreign_keys = is_deferred;
-        }
-        self.execute_in_transaction(&format!("PRAGMA defer_foreign_keys = {is_deferred}"))
-            .await
+    /// SQLite rolls back by itself after `OR ROLLBACK`, an interrupted write or a failed page read.
+    pub(super) fn is_rolled_back(&self) -> bool {
+        let (transaction, connection) = (&self.session.transaction, &self.session.connection);
+        (transaction.as_ref()).is_some_and(|it| it.workspace.residence == Residence::Attached)
+            && (connection.as_ref()).is_none_or(|connection| connection.handle.is_autocommit())
     }
 
     /// Does nothing unless SQLite's transaction has started.
-    async fn execute_in_transaction(&mut self, sql: &str) -> Result<(), SqlError> {
+    pub(super) async fn execute_if_attached(&mut self, sql: &str) -> Result<(), SqlError> {
         match &mut self.session.connection {
             Some(connection) if !connection.handle.is_autocommit() => {
-                connection
-                    .run(&self.task, |connection| {
-                        connection.handle.execute_cached(sql)
-                    })
-                    .await
+                let execute = |connection: &mut Connection| connection.handle.execute_cached(sql);
+                connection.run(&self.task, execute).await
             }
             _ => Ok(()),
         }
-    }
-
-    /// Takes the write lock for a statement or a transaction that has no log. The session may have a
-    /// different connection, or none, afterwards.
-    pub(super) async fn acquire_write_lock(&mut self) -> Result<(), SqlError> {
-        if let Some(transaction) = &mut self.session.transaction {
-            if transaction.is_read_only {
-                let message = "cannot write in a read-only transaction";
-                return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
-            }
-            transaction.log = None;
-            self.buffer_cursors().await?;
-            self.exclude_writers().await?;
-        }
-        let guard = self.wait_for_write_lock().await?;
-        self.accept_write_lock(guard)
-    }
-
-    pub(super) async fn wait_for_write_lock(&mut self) -> Result<WriteGuard, SqlError> {
-        let guard = match self.shared.write_lock.try_acquire(self.id) {
-            Some(guard) => guard,
-            None => {
-                self.session.release_connection(self.shared);
-                self.wait_for_lock(self.shared.write_lock.acquire(self.id))
-                    .await?
-            }
-        };
-        let storage = &self.shared.store.storage;
-        self.task
-            .wait(poll_fn(|context| storage.poll_write_capacity(context)))
-            .await?;
-        Ok(guard)
-    }
-
-    /// The transaction must have no streaming cursor, unless its reads are current.
-    pub(super) fn accept_write_lock(&mut self, guard: WriteGuard) -> Result<(), SqlError> {
-        self.validate_reads()
-            .inspect_err(|_| self.end_transaction())?;
-        self.session.write_guard = Some(guard);
-        Ok(())
-    }
-
-    /// Awaits any lock, within the session's `lock_timeout`.
-    pub(super) async fn wait_for_lock<T>(
-        &self,
-        acquisition: impl Future<Output = T>,
-    ) -> Result<T, SqlError> {
-        let acquire = self.task.wait(acquisition);
-        if self.lock_timeout_ms == 0 {
-            return acquire.await;
-        }
-        let timeout = Duration::from_millis(self.lock_timeout_ms.into());
-        // Boxed to keep the timer out of every request's future.
-        let result = Box::pin(tokio::time::timeout(timeout, acquire)).await;
-        result.map_err(|_| {
-            SqlError::new(
-                SqlState::LOCK_NOT_AVAILABLE,
-                "canceling statement due to lock timeout",
-            )
-        })?
-    }
-
-    /// Makes a transaction that has read a snapshot ready to continue at the head.
-    fn validate_reads(&mut self) -> Result<(), SqlError> {
-        let (Some(transaction), Some(connection)) =
-            (&mut self.session.transaction, &self.session.connection)
-        else {
-            return Ok(());
-        };
-        let staleness = match connection.has_main_transaction() {
-            true => connection.view.check_reads(),
-            false => Staleness::Current,
-        };
-        match staleness {
-            Staleness::Current => connection.view.allow_writes(),
-            // SQLite reads the page count and the free list only when it starts a transaction. There
-            // is nothing to lose by starting again, unless the transaction has written a temp table.
-            Staleness::CountersChanged if !connection.has_uncommitted_temp_writes() => {
-                connection.handle.execute_cached("ROLLBACK")?;
-                transaction.is_started = false;
-            }
-            Staleness::CountersChanged | Staleness::Conflict => {
-                return Err(create_conflict_error());
-            }
-        }
-        Ok(())
-    }
-
-    /// Records that the client has learned something about the schema of the open view.
-    pub(super) fn observe_schema(&mut self) {
-        if let (Some(transaction), Some(connection)) =
-            (&mut self.session.transaction, &self.session.connection)
-        {
-            transaction
-                .observed_schema_lsn
-                .get_or_insert(connection.view.get_schema_lsn());
-        }
-    }
-
-    /// Ends a transaction whose view has moved to another schema than the one that it observed.
-    pub(super) fn validate_schema(&mut self) -> Result<(), SqlError> {
-        if let (Some(transaction), Some(connection)) =
-            (&self.session.transaction, &self.session.connection)
-            && transaction
-                .observed_schema_lsn
-                .is_some_and(|lsn| lsn != connection.view.get_schema_lsn())
-        {
-            self.end_transaction();
-            return Err(create_conflict_error());
-        }
-        Ok(())
     }
 }
 

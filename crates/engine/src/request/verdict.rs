@@ -1,124 +1,175 @@
-//! Judges a step that has run on private writes, before its outputs are sent.
+//! Decides whether the outputs of a step that has run can be sent.
 //!
-//! Under `hybrid`, the client of a transaction that has written sees only what depends on the rows
-//! that it has written or tried to. So validation can fail only for a conflict on one of those rows.
+//! Under `hybrid`, a transaction that has written shows its client only values that it has locked, and
+//! that were current when it got the lock. The exceptions are the row count and the error of a write to
+//! a single row, so that such a write needs no lock until its commit.
 
-use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Step};
 use tenure_protocol::{ConcurrencyControl, SqlError};
 
 use super::RunningRequest;
-use super::write_set::WriteSet;
-use crate::pages::Staleness;
-use crate::row_locks::RowKey;
-use crate::session::SessionSlot;
-use crate::trace::Footprint;
+use super::admission::Admission;
+use super::replay::is_transient;
+use super::transaction::Attempt;
+use crate::connection::Plan;
+use crate::locks::{LockRequest, LockTarget, RowWrite, TableKey};
+use crate::task::{Interrupt, create_suspension_error};
+use crate::transaction::GeneratedRowids;
 
 pub(super) enum Verdict {
     Keep,
-    /// Lock these rows, and run the step again at the head.
-    Retry(Vec<RowKey>),
-    /// Lock these rows, and run the step again under the write lock.
-    Lock(Vec<RowKey>),
-}
-
-/// One execution of a step.
-pub(super) struct Attempt<'a> {
-    pub step: &'a Step,
-    pub footprint: &'a Footprint,
-    pub result: &'a Result<(), SqlError>,
-    /// Where its outputs start.
-    pub position: usize,
-    pub is_first: bool,
+    /// Undo the step, and admit it again.
+    Retry,
+    RefreshAndRetry,
+    RetryExclusively,
 }
 
 impl RunningRequest<'_> {
-    pub(super) async fn judge_step(&mut self, attempt: Attempt<'_>) -> Result<Verdict, SqlError> {
-        let (Step::Execute(execution), Some(log)) = (attempt.step, self.get_log()) else {
-            return Ok(Verdict::Keep);
-        };
-        let footprint = attempt.footprint;
-        // A replay would give the earlier rows larger rowids than this one.
-        let breaks_rowid_order = (footprint.traits.reserving_table)
-            .is_some_and(|table| log.write_set.unreserved_tables.contains(&table));
-        let mut write_set = log.write_set.clone();
-        write_set.add_step(footprint);
-        let row_count = get_row_count(self.outputs.get_since(attempt.position));
-        let is_stale = || attempt.is_first && self.get_staleness() == Staleness::Conflict;
-        // A row that was committed after the snapshot may be what the statement lacks.
-        if (attempt.result.is_err() || row_count == 0 && !footprint.traits.is_query) && is_stale() {
-            return Ok(Verdict::Retry(Vec::new()));
-        }
-        // Rows that the statement skips would leave gaps even without concurrency.
-        let may_skip_rowids =
-            footprint.inputs.rowids.len() > 1 && footprint.traits.stable_table.is_none();
-        let is_hybrid = self.shared.concurrency.mode.get() != ConcurrencyControl::Optimistic;
-        let shows_values = footprint.traits.returns_rows;
-        if breaks_rowid_order
-            || may_skip_rowids
-            || is_hybrid && row_count > footprint.inserted_rows.len().max(1) as u64
-            || is_hybrid && shows_values && write_set.has_unstable_rows
-            || is_hybrid
-                && footprint.traits.is_query
-                && !self.reads_own_row(execution, &write_set).await?
-        {
-            return Ok(Verdict::Lock(write_set.changed_rows));
-        }
-        if shows_values && !self.try_lock_rows(&write_set.changed_rows, attempt.is_first) {
-            return Ok(Verdict::Retry(write_set.changed_rows));
-        }
-        Ok(Verdict::Keep)
-    }
-
-    /// Returns whether a query reads no table, or one row of `write_set` by a unique key.
-    async fn reads_own_row(
+    /// After an error, the attempt is undone and not logged.
+    pub(super) fn evaluate_attempt(
         &mut self,
-        execution: &Execution,
-        write_set: &WriteSet,
-    ) -> Result<bool, SqlError> {
-        let plan = (self.prepare_plan(&execution.sql, &execution.parameter_types)).await?;
-        if !plan.effects.reads_main_database {
-            return Ok(true);
+        step: &Step,
+        attempt: &Attempt,
+        admission: &mut Admission,
+    ) -> Result<Verdict, SqlError> {
+        let footprint = &attempt.footprint;
+        let is_lock_missing = std::mem::take(&mut self.is_lock_missing);
+        match &attempt.result {
+            Err(error) if self.session.transaction.is_none() => return Err(error.clone()),
+            // The freeze was allowed for the transaction as it was before this step.
+            _ if self.task.get_interrupt() == Some(Interrupt::Suspend) => {
+                return Err(create_suspension_error());
+            }
+            _ if is_lock_missing || footprint.is_too_large => return Ok(Verdict::RetryExclusively),
+            Err(error) if is_transient(error) && !footprint.has_large_result => {
+                return Err(error.clone());
+            }
+            _ => {}
         }
-        let (connection, task) = self.get_connection();
-        let row = connection
-            .find_looked_up_row(task, &plan, execution)
-            .await?;
-        Ok(row.is_some_and(|row| write_set.contains_row(row)))
+        let verdict = match (step, admission.plan.take()) {
+            (Step::Execute(execution), Some(plan)) if !admission.has_large_result => {
+                self.evaluate_private_statement((&plan, execution), attempt, admission)?
+            }
+            _ => Verdict::Keep,
+        };
+        match (&verdict, &attempt.result) {
+            (Verdict::Keep, Err(error)) if !self.can_recover() => {
+                self.end_transaction();
+                Err(error.clone())
+            }
+            _ => Ok(verdict),
+        }
     }
 
-    /// Fails if that would wait, or if the snapshot may have outdated versions of `rows`.
-    fn try_lock_rows(&mut self, rows: &[RowKey], is_first_attempt: bool) -> bool {
-        let (row_locks, id) = (&self.shared.concurrency.row_locks, self.id);
-        if rows.iter().all(|row| row_locks.is_held_by(*row, id)) {
-            return true;
+    fn evaluate_private_statement(
+        &mut self,
+        (plan, execution): (&Plan, &Execution),
+        attempt: &Attempt,
+        admission: &mut Admission,
+    ) -> Result<Verdict, SqlError> {
+        admission.has_large_result = attempt.footprint.has_large_result;
+        let mut targets = match plan.is_read_only {
+            true => Vec::new(),
+            false => self.choose_write_targets((plan, execution), attempt, admission)?,
+        };
+        for (table, rowids) in self.list_shown_rowids(plan, attempt, admission)? {
+            match rowids {
+                GeneratedRowids::Reservable => admission.missing_sequences.push(table),
+                _ => targets.push(LockTarget::Inserts(table)),
+            }
         }
-        if (rows.iter()).any(|row| row_locks.is_locked_by_other(*row, id))
-            || is_first_attempt
-                && (self.may_have_unlocked_changes() || self.get_staleness() == Staleness::Conflict)
-        {
-            return false;
+        let mut requests: Vec<_> = targets
+            .into_iter()
+            .map(LockRequest::for_own_write)
+            .collect();
+        if !self.try_acquire_step_locks(&mut requests, admission) {
+            admission.missing_locks = requests;
+            return Ok(Verdict::Retry);
+        } else if admission.has_large_result || !admission.missing_sequences.is_empty() {
+            return Ok(Verdict::Retry);
         }
-        let guards = (rows.iter()).filter_map(|row| row_locks.acquire(*row, id).now_or_never()?);
-        if let Some(transaction) = &mut self.session.transaction {
-            transaction.row_guards.extend(guards);
-        }
-        true
+        let outputs = self.outputs.get_since(attempt.output_position);
+        // A row that was committed after the snapshot may be what the statement lacks.
+        let may_lack_row = attempt.result.is_err()
+            || !plan.is_read_only && outputs.last() == Some(&Output::Done { row_count: 0 });
+        let has_unread_rows = plan.is_read_only && outputs.last() == Some(&Output::Suspended);
+        let is_outdated = (admission.has_locks || may_lack_row)
+            && self.get_snapshot_version().lsn < admission.required_lsn
+            && (has_unread_rows || self.get_workspace()?.take_stale_read_flag());
+        // A replay would give the earlier rows larger rowids than this one.
+        let breaks_rowid_order = matches!(attempt.footprint.traits.insert_target, Some((_, None)))
+            && self.has_bypassed_sequence();
+        Ok(match is_outdated || breaks_rowid_order {
+            true => Verdict::RefreshAndRetry,
+            false => Verdict::Keep,
+        })
     }
 
-    /// Returns whether a holder of the write lock may change rows without regard to their locks. An
-    /// interactive one does, and so does an autocommit statement that started while none was locked.
-    pub(super) fn may_have_unlocked_changes(&self) -> bool {
-        let (lock, sessions) = (&self.shared.write_lock, self.shared.sessions.borrow());
-        let holder = lock.get_holder().and_then(|id| sessions.get(&id));
-        matches!(holder, Some(SessionSlot::Idle(_)))
-            || lock.is_held() && self.shared.concurrency.row_locks.is_empty()
+    /// Returns what must not change for a write to give the same outputs in a replay.
+    fn choose_write_targets(
+        &mut self,
+        (plan, execution): (&Plan, &Execution),
+        attempt: &Attempt,
+        admission: &Admission,
+    ) -> Result<Vec<LockTarget>, SqlError> {
+        let is_hybrid = self.get_transaction()?.mode == ConcurrencyControl::Hybrid;
+        let is_penalized = admission.is_penalized == Some(true);
+        let is_insert = plan.table_use.is_insert();
+        let changes_several_rows =
+            !is_insert && attempt.result.is_ok() && self.task.state.get().change_count > 1;
+        let Some(&table) = plan.table_use.written_tables.first() else {
+            return Ok(Vec::new());
+        };
+        if plan.columns.is_empty() && !is_penalized && !(is_hybrid && changes_several_rows) {
+            return Ok(Vec::new());
+        }
+        let rows = (attempt.writes).list_changed_rows(|write| write.row.table == table);
+        let needs_scan_lock = is_penalized
+            || is_hybrid && (is_insert || rows.as_ref().is_none_or(|rows| rows.len() != 1));
+        let mut targets: Vec<_> = rows.into_iter().flatten().map(LockTarget::Row).collect();
+        // `SKIP LOCKED` has fixed the rows that the statement can find.
+        if needs_scan_lock && attempt.footprint.inputs.locked_rows.is_none() {
+            let scans = plan.list_scan_targets(execution).into_iter();
+            targets.extend(scans.filter(|it| it.is_written).map(|it| it.target));
+        }
+        if is_penalized && is_insert && targets.is_empty() {
+            targets.push(LockTarget::Inserts(table));
+        }
+        Ok(targets)
     }
-}
 
-fn get_row_count(outputs: &[Output]) -> u64 {
-    match outputs.last() {
-        Some(Output::Done { row_count }) => *row_count,
-        _ => 0,
+    /// Returns the tables in which SQLite chose rowids that the statement may show or copy.
+    fn list_shown_rowids(
+        &mut self,
+        plan: &Plan,
+        attempt: &Attempt,
+        admission: &Admission,
+    ) -> Result<Vec<(TableKey, GeneratedRowids)>, SqlError> {
+        let (earlier, current) = (&self.get_workspace()?.write_set, &attempt.writes);
+        let returns_rows = !plan.columns.is_empty();
+        let shows_any_rowid =
+            returns_rows && (earlier.has_exposed_rowid() || plan.effects.reads_rowid);
+        let is_shown = |insert: &RowWrite| {
+            (admission.read_targets.iter()).any(|target| target.covers_write(insert))
+                || returns_rows && (current.get_rows().iter()).any(|write| write.row == insert.row)
+        };
+        let earlier_tables = earlier
+            .get_unreserved_tables()
+            .iter()
+            .filter(|(table, rowids)| {
+                let mut writes = earlier.get_rows().iter();
+                shows_any_rowid
+                    || *rowids != GeneratedRowids::Hidden
+                        && (returns_rows || !admission.read_targets.is_empty())
+                        && writes.any(|it| it.is_insert && it.row.table == *table && is_shown(it))
+            });
+        let current_tables = current
+            .get_unreserved_tables()
+            .iter()
+            .filter(|(table, rowids)| {
+                let is_target = plan.table_use.written_tables.first() == Some(table);
+                returns_rows && is_target && (shows_any_rowid || *rowids != GeneratedRowids::Hidden)
+            });
+        Ok(earlier_tables.chain(current_tables).copied().collect())
     }
 }

@@ -1,11 +1,12 @@
 //! Decides what a client's SQL may do, and learns what a statement does while it is compiled.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::pragma::{PragmaAssignment, check_pragma};
+use crate::locks::TableKey;
 
 const ALLOWED_MODULES: &[&str] = &["fts5", "fts5vocab", "rtree", "rtree_i32"];
 const INTEGRITY_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
@@ -47,8 +48,52 @@ pub struct Effects {
     pub assignment: Option<PragmaAssignment>,
 }
 
+/// The tables that a statement names, itself or through a view, a trigger or a foreign key.
+#[derive(Debug, Default)]
+pub struct TableUse {
+    pub read_tables: Vec<TableKey>,
+    /// Read by a view or a trigger.
+    pub nested_read_tables: Vec<TableKey>,
+    /// The first is the statement's own target.
+    pub written_tables: Vec<TableKey>,
+    /// The authorizer's code for the write to that target.
+    target_action: Option<i32>,
+}
+
+impl TableUse {
+    /// Returns the table that SQLite may empty without visiting its rows.
+    pub fn get_cleared_table(&self) -> Option<TableKey> {
+        let is_delete = self.target_action == Some(ffi::SQLITE_DELETE);
+        (self.written_tables.first().copied())
+            .filter(|it| is_delete && !self.read_tables.contains(it))
+    }
+
+    pub fn is_insert(&self) -> bool {
+        self.target_action == Some(ffi::SQLITE_INSERT)
+    }
+
+    fn record_action(&mut self, action: i32, table: &str, is_nested: bool) {
+        let table = TableKey::new(table.as_bytes());
+        let add_table = |tables: &mut Vec<TableKey>| {
+            if !tables.contains(&table) {
+                tables.push(table);
+            }
+        };
+        match action {
+            ffi::SQLITE_READ if is_nested => add_table(&mut self.nested_read_tables),
+            ffi::SQLITE_READ => add_table(&mut self.read_tables),
+            ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
+                self.target_action.get_or_insert(action);
+                add_table(&mut self.written_tables)
+            }
+            _ => {}
+        }
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Authorizer {
+    pub table_use: RefCell<TableUse>,
     pub origin: Cell<Origin>,
     pub effects: Cell<Effects>,
 }
@@ -72,6 +117,9 @@ impl Authorizer {
             return Ok(Decision::Allow);
         }
         let [first, second] = arguments.map(Option::unwrap_or_default);
+        if origin == Origin::Client {
+            (self.table_use.borrow_mut()).record_action(action, first, is_nested);
+        }
         let is_listed = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(second));
         let deny = |message: String| Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         let mut effects = self.effects.get();

@@ -66,6 +66,13 @@ pub(super) fn register_functions(
     // another meaning, which these cannot reproduce, so SQLite refuses them there.
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
     connection.create_scalar_function(CHOOSE_ROWID_FUNCTION, 2, flags, choose_rowid)?;
+    connection.create_scalar_function(tenure_sql::CAN_LOCK_ROW_FUNCTION, 2, flags, |context| {
+        let row = crate::locks::RowKey {
+            table: crate::locks::TableKey::new(context.get_raw(0).as_bytes().unwrap_or_default()),
+            rowid: context.get::<Option<i64>>(1)?.unwrap_or_default(),
+        };
+        Ok(with_current_task(|task| task.can_lock_row(row)))
+    })?;
     connection.create_scalar_function("changes", 0, flags, |_| {
         Ok(with_current_task(|task| {
             task.state.get().change_count as i64

@@ -11,15 +11,15 @@ use rusqlite::{Connection, OpenFlags, ffi};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::map_error;
 
-use super::authorizer::{Authorizer, Decision, Effects, Origin};
+use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
+use super::row_hook::set_row_hook;
 use super::statement::{Statement, convert_string};
 use super::temp_file::TempFile;
 use super::text_functions::register_text_functions;
 use super::vfs::{File, VFS_NAME, attach_main_file};
 use crate::Limits;
 use crate::coroutine::{record_instructions, report_failure, with_current_task};
-use crate::row_locks::{RowKey, TableKey};
 
 const INSTRUCTIONS_PER_PROGRESS_CHECK: c_int = 32;
 const MAX_LIKE_PATTERN_SIZE: usize = 4096;
@@ -64,9 +64,9 @@ impl Handle {
                 Some(handle_progress),
                 ptr::null_mut(),
             );
-            ffi::sqlite3_update_hook(raw, Some(handle_row_change), ptr::null_mut());
             ffi::sqlite3_commit_hook(raw, Some(handle_commit), ptr::null_mut());
         }
+        set_row_hook(&handle, true);
         handle.check_result(register_text_functions(raw))?;
         Ok(Rc::new(handle))
     }
@@ -76,8 +76,27 @@ impl Handle {
         sql: &str,
     ) -> Result<(Option<Statement>, Effects), SqlError> {
         self.authorizer.effects.take();
-        let statement = self.run_as(Origin::Client, || Statement::prepare(self, sql))?;
-        Ok((statement, self.authorizer.effects.take()))
+        self.authorizer.table_use.take();
+        // With the hook, SQLite would compile `DELETE FROM t` to visit and rewrite every page.
+        set_row_hook(self, false);
+        let result = self.run_as(Origin::Client, || Statement::prepare(self, sql));
+        set_row_hook(self, true);
+        Ok((result?, self.authorizer.effects.take()))
+    }
+
+    /// Returns the tables of the client statement that was prepared last.
+    pub fn take_table_use(&self) -> TableUse {
+        self.authorizer.table_use.take()
+    }
+
+    /// Lets the open transaction commit although it violates a deferred foreign key.
+    pub fn forget_foreign_key_violations(&self) -> Result<(), SqlError> {
+        // Compiling the PRAGMA has that effect. Running it would also expire every plan.
+        self.run_trusted(|connection| {
+            connection
+                .prepare("PRAGMA defer_foreign_keys = OFF")
+                .map(drop)
+        })
     }
 
     /// Runs the engine's own SQL, which the authorizer does not restrict.
@@ -324,23 +343,6 @@ unsafe extern "C" fn authorize_action(
 extern "C" fn handle_progress(_: *mut c_void) -> c_int {
     let result = record_instructions(INSTRUCTIONS_PER_PROGRESS_CHECK as usize);
     result.map_err(report_failure).is_err().into()
-}
-
-unsafe extern "C" fn handle_row_change(
-    _: *mut c_void,
-    operation: c_int,
-    _schema: *const c_char,
-    table: *const c_char,
-    rowid: i64,
-) {
-    let create_key = || RowKey {
-        table: TableKey::new(unsafe { CStr::from_ptr(table) }.to_bytes()),
-        rowid,
-    };
-    with_current_task(|task| match operation {
-        ffi::SQLITE_INSERT => task.trace.record_insert(create_key),
-        _ => task.trace.record_change(create_key),
-    });
 }
 
 /// Turns the commit into a rollback if the task has failed or been interrupted, or if there is none.

@@ -12,6 +12,7 @@ mod handle;
 mod imported;
 mod pattern;
 mod pragma;
+mod row_hook;
 mod rows;
 mod slow_functions;
 mod statement;
@@ -23,7 +24,7 @@ mod vfs;
 
 use std::sync::LazyLock;
 
-pub use authorizer::Effects;
+pub use authorizer::{Effects, TableUse};
 pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};

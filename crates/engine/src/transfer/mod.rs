@@ -1,43 +1,69 @@
-//! Exports transactions from a writer and imports them into its successor.
+//! Moves open transactions from a writer to its successor.
+//!
+//! A transaction travels as its log, its snapshot's version and its locks, without its private pages.
+//! The successor rebuilds those at the transaction's next step, so the freeze only copies bytes. Long
+//! logs are sent ahead. The candidate merely stages them: they count only with the final part.
+
+mod export;
+mod image;
+mod import;
 
 use bytes::Bytes;
-use tenure_protocol::SessionId;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::StateId;
 
-use crate::{Database, EngineError};
+pub use self::export::TransactionExporter;
+use self::image::{LogSuffix, TransactionImage};
+pub(crate) use self::import::StagedTransactions;
+use crate::EngineError;
+use crate::locks::{Predictions, Tickets};
+use crate::pages::{LastWrittenLsns, PageVersion, Version};
+use crate::rowids::RowidSequences;
 
-/// Tracks what one candidate has been sent.
-pub struct TransactionExporter(());
-
-impl TransactionExporter {
-    pub fn export_ahead(&mut self, _max_size: usize) -> Option<Bytes> {
-        None
-    }
-
-    pub fn export_final(&mut self) -> Bytes {
-        Bytes::new()
-    }
+/// What the candidate lacked at one moment before the freeze.
+#[derive(Serialize, Deserialize)]
+struct AheadBatch<'a> {
+    head: Version,
+    recent_writes: Option<LastWrittenLsns>,
+    ended_transactions: Vec<StateId>,
+    transactions: Vec<(StateId, Option<Version>, LogSuffix<'a>)>,
+    superseded_pages: Vec<PageVersion>,
 }
 
-impl Database {
-    pub fn create_exporter(&self) -> TransactionExporter {
-        TransactionExporter(())
-    }
+/// A piece of an encoded [`AheadBatch`].
+#[derive(Serialize, Deserialize)]
+struct AheadPart {
+    data: Bytes,
+    is_last: bool,
+}
 
-    pub fn export_late_transaction(&self, _session: SessionId) -> Option<Bytes> {
-        None
-    }
+#[derive(Serialize, Deserialize)]
+struct FinalPart<'a> {
+    /// Completes a batch that the freeze interrupted.
+    remainder: Option<AheadPart>,
+    head: Version,
+    recent_writes: Option<LastWrittenLsns>,
+    /// In the order of their first locks.
+    transactions: Vec<TransactionImage<'a>>,
+    tickets: Tickets,
+    rowid_sequences: RowidSequences,
+    predictions: Predictions,
+}
 
-    pub fn stage_transactions(&self, _part: &[u8]) -> Result<(), EngineError> {
-        Ok(())
-    }
+/// A transaction whose read outlasted the freeze.
+#[derive(Serialize, Deserialize)]
+struct LatePart<'a> {
+    head: Version,
+    transaction: TransactionImage<'a>,
+}
 
-    pub fn install_transactions(&self, _part: &[u8]) -> Result<(), EngineError> {
-        Ok(())
-    }
+fn encode(value: &impl Serialize) -> Bytes {
+    let bytes = postcard::to_vec(value);
+    bytes.expect("every part has a postcard encoding").into()
+}
 
-    pub fn discard_staged_transactions(&self) {}
-
-    pub fn install_late_transaction(&self, _part: &[u8]) -> Result<(), EngineError> {
-        Ok(())
-    }
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EngineError> {
+    postcard::from_bytes_exact(bytes)
+        .map_err(|error| EngineError::InvalidTransfer(error.to_string()))
 }

@@ -42,6 +42,8 @@ async fn concurrent_misses_share_one_fetch() {
         .await
         .reopen(100);
     let mut clients: [Client; 30] = fixture.connect();
+    // The pool grows only once it knows the schema's size.
+    clients[0].query("SELECT 1").await;
     fixture.storage.are_fetches_paused.send_replace(true);
     let mut reads = std::pin::pin!(join_all(
         clients

@@ -26,9 +26,7 @@ async fn schema_change_lets_earlier_writes_commit() {
             "BEGIN;; {INCREMENT};; SELECT i, random() FROM {}",
             format_series(50_000)
         ),
-        format!(
-            "BEGIN;; {INCREMENT};; {bulk_insert};; SAVEPOINT s;; CREATE TEMP TABLE t AS SELECT 1"
-        ),
+        format!("BEGIN;; {INCREMENT};; {bulk_insert};; SAVEPOINT s"),
     ] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut migration] = fixture.connect();
@@ -57,7 +55,13 @@ async fn exclusive_transaction_waits_at_its_start_and_cannot_fail() {
         "BEGIN IMMEDIATE".to_owned(),
         format!("CREATE TEMP TABLE t(x);; BEGIN;; {INCREMENT}"),
         format!("BEGIN;; {INCREMENT};; SELECT count(*) FROM event;; CREATE TABLE t(x)"),
-        "BEGIN;; UPDATE account SET value = zeroblob(900000)".to_owned(),
+        format!("BEGIN;; {INCREMENT};; CREATE TEMP TABLE t AS SELECT 1"),
+        format!("BEGIN;; {INCREMENT};; PRAGMA defer_foreign_keys = ON"),
+        format!(
+            "BEGIN;; INSERT INTO account SELECT i + 3, 0 FROM {}",
+            format_series(60_000)
+        ),
+        "BEGIN;; INSERT INTO file VALUES (1, zeroblob(9000000))".to_owned(),
     ] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut migration] = fixture.connect();
@@ -96,9 +100,8 @@ async fn idle_writer_delays_an_exclusive_transaction_but_no_other_writer() {
 }
 
 #[tokio::test]
-async fn canceled_schema_change_releases_everything() {
-    for (prefix, keeps_transaction) in [("SELECT 1", true), ("SELECT count(*) FROM account", false)]
-    {
+async fn canceled_schema_change_keeps_its_transaction_and_admits_others() {
+    for prefix in ["SELECT 1", "SELECT count(*) FROM account"] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut migration] = fixture.connect();
         let id = migration.id;
@@ -112,21 +115,22 @@ async fn canceled_schema_change_releases_everything() {
             fixture.database.cancel(id);
             change.await;
         }
-        assert_eq!(migration.state.transaction.is_some(), keeps_transaction);
+        client
+            .query("COMMIT;; BEGIN;; INSERT INTO event VALUES (2, 'b')")
+            .await;
         client.query("COMMIT").await;
         migration.query("COMMIT").await;
-        let expected = if keeps_transaction { "11" } else { "10" };
         assert_eq!(
             client
                 .query(&format!("{ADD_COLUMN};; {SELECT_FIRST}"))
                 .await,
-            [expected]
+            ["11"]
         );
     }
 }
 
 #[tokio::test]
-async fn holder_of_the_write_lock_becomes_exclusive_when_its_log_is_full() {
+async fn transaction_becomes_exclusive_when_its_log_is_full() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut loader] = fixture.connect();
     client.query(INSERT).await;

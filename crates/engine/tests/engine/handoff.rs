@@ -10,11 +10,7 @@ use crate::support::*;
 const SUM: &str = "SELECT sum(value) FROM t";
 
 fn open_candidate(old_writer: &Fixture) -> Fixture {
-    let config = DatabaseConfig {
-        writer: WriterId(2),
-        ..DatabaseConfig::default()
-    };
-    Fixture::open(old_writer.storage.clone(), config)
+    Fixture::open(old_writer.storage.clone(), DatabaseConfig::default())
 }
 
 #[tokio::test]

@@ -10,7 +10,8 @@ use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE account(id INTEGER PRIMARY KEY, value INTEGER CHECK (value >= 0));;\
                       INSERT INTO account VALUES (1, 10), (2, 20), (3, 30);;\
-                      CREATE TABLE event(id INTEGER PRIMARY KEY, body TEXT UNIQUE)";
+                      CREATE TABLE event(id INTEGER PRIMARY KEY, body TEXT UNIQUE);;\
+                      CREATE TABLE file(id INTEGER PRIMARY KEY, data BLOB)";
 pub const INCREMENT: &str = "UPDATE account SET value = value + 1 WHERE id = 1";
 pub const SELECT_FIRST: &str = "SELECT value FROM account WHERE id = 1";
 const CONFLICT: SqlState = SqlState::SERIALIZATION_FAILURE;
@@ -52,14 +53,14 @@ async fn unchanged_pages_commit_without_a_replay() {
     let [mut client, mut other] = fixture.connect();
     // The row is larger than SQLite's cache, so the overlay extends the file before the commit.
     client
-        .query("BEGIN;; INSERT INTO account VALUES (4, zeroblob(400000))")
+        .query("BEGIN;; INSERT INTO file VALUES (4, zeroblob(400000))")
         .await;
     assert!(!fixture.database.holds_write_lock(client.id));
     other.query("INSERT INTO event VALUES (1, 'a')").await;
     client.query("COMMIT").await;
     assert_eq!(fixture.database.get_statistics().replay_count, 0);
     let [mut reader] = fixture.reopen(1000).connect();
-    let sql = "SELECT length(value) FROM account WHERE id = 4;; SELECT body FROM event;; PRAGMA integrity_check";
+    let sql = "SELECT length(data) FROM file WHERE id = 4;; SELECT body FROM event;; PRAGMA integrity_check";
     assert_eq!(reader.query(sql).await, ["400000", "a", "ok"]);
 }
 
@@ -177,75 +178,6 @@ async fn replay_restores_cursors_and_validates_their_rows() {
 }
 
 #[tokio::test]
-async fn hybrid_takes_the_lock_before_a_result_that_others_could_change() {
-    let large_insert = format!(
-        "INSERT INTO event SELECT i, i FROM {} WHERE i > 1",
-        format_series(2000)
-    );
-    let large_text = format!("INSERT INTO event(body) VALUES ('{}')", "x".repeat(300_000));
-    for (sql, expected_rows) in [
-        (
-            "INSERT INTO event(body) VALUES ('b') ON CONFLICT DO NOTHING RETURNING id",
-            &["2"][..],
-        ),
-        (
-            "UPDATE account SET value = (SELECT count(*) FROM event) WHERE id = 2",
-            &[],
-        ),
-        ("SELECT sum(value) FROM account", &["61"]),
-        ("SELECT value FROM account WHERE id = 2", &["20"]),
-        ("SELECT value FROM account WHERE value = 11", &["11"]),
-        (
-            "INSERT INTO event(body) VALUES ('b');; SELECT last_insert_rowid()",
-            &["2"],
-        ),
-        ("SELECT count(*) FROM event", &["1"]),
-        ("SELECT value FROM account WHERE id < 3", &["11", "20"]),
-        ("UPDATE account SET value = value WHERE id > 1", &[]),
-        ("SELECT value FROM account WHERE id = 1 FOR UPDATE", &["11"]),
-        ("CREATE TABLE other(x)", &[]),
-        ("CREATE TEMP TABLE other(x)", &[]),
-        ("PRAGMA defer_foreign_keys = ON", &[]),
-        (&large_insert, &[]),
-        (&large_text, &[]),
-        ("INSERT INTO event(body) VALUES (zeroblob(900000))", &[]),
-    ] {
-        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
-        let [mut client, mut other] = fixture.connect();
-        client.query(&format!("BEGIN;; {INCREMENT}")).await;
-        other.query("INSERT INTO event(body) VALUES ('a')").await;
-        assert_eq!(client.query(sql).await, expected_rows, "{sql:.80}");
-        assert!(fixture.database.holds_write_lock(client.id), "{sql:.80}");
-        assert_eq!(
-            client.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
-            ["11"]
-        );
-    }
-}
-
-#[tokio::test]
-async fn long_transaction_and_large_result_take_the_lock() {
-    let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
-    let [mut client, mut other] = fixture.connect();
-    client.query("BEGIN").await;
-    for _ in 0..5000 {
-        client.query(INCREMENT).await;
-    }
-    assert!(fixture.database.holds_write_lock(client.id));
-    client.query(&format!("COMMIT;; BEGIN;; {INCREMENT}")).await;
-    other.query(INCREMENT).await;
-    let rows = client
-        .query(&format!("SELECT i FROM {}", format_series(50_000)))
-        .await;
-    assert_eq!(rows.len(), 50_000);
-    assert!(fixture.database.holds_write_lock(client.id));
-    assert_eq!(
-        client.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
-        ["5012"]
-    );
-}
-
-#[tokio::test]
 async fn writers_of_a_row_wait_for_the_transaction_that_has_returned_it() {
     let returning = format!("{INCREMENT} RETURNING value");
     for (sql, expected_rows) in [
@@ -318,26 +250,6 @@ async fn canceled_wait_for_a_row_leaves_no_effect() {
 }
 
 #[tokio::test]
-async fn statement_that_has_conflicted_takes_the_lock_for_a_while() {
-    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
-    let [mut client, mut other] = fixture.connect();
-    client
-        .query("BEGIN;; INSERT INTO event VALUES (1, 'a')")
-        .await;
-    other.query("INSERT INTO event VALUES (1, 'b')").await;
-    client.expect_error("COMMIT", CONFLICT).await;
-    let mut locked_count = 0;
-    for id in 2..300 {
-        client
-            .query(&format!("BEGIN;; INSERT INTO event VALUES ({id}, 'x{id}')"))
-            .await;
-        locked_count += u32::from(fixture.database.holds_write_lock(client.id));
-        client.query("COMMIT").await;
-    }
-    assert_eq!(locked_count, 100);
-}
-
-#[tokio::test]
 async fn statement_sees_a_row_that_was_committed_after_the_first_write() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();
@@ -385,7 +297,7 @@ async fn concurrent_writes_to_virtual_tables_are_all_kept() {
 }
 
 #[tokio::test]
-async fn writers_queue_for_the_lock_instead_of_exhausting_memory() {
+async fn many_transactions_fit_in_little_memory() {
     let limits = tenure_engine::Limits {
         max_memory_bytes: 4 << 20,
         ..Default::default()

@@ -108,7 +108,7 @@ async fn inserts_without_concurrency_get_the_rowids_of_sqlite() {
         "INSERT INTO event(body) VALUES ('b'), ('c') RETURNING id",
         "DELETE FROM event WHERE id = 2;; INSERT INTO event(body) VALUES ('d') RETURNING id",
         "INSERT INTO event(body) VALUES ('b') ON CONFLICT DO NOTHING RETURNING id",
-        "INSERT OR IGNORE INTO event(body) VALUES ('e'), ('b'), ('f')",
+        "INSERT OR IGNORE INTO event(body) VALUES ('e'), ('f'), ('b')",
         "INSERT OR REPLACE INTO event AS e(body) VALUES ('b'), ('g') RETURNING id",
         "INSERT INTO event(body, ID) VALUES ('h', 29), ('i', NULL) RETURNING id",
         "INSERT INTO event(body, oid) VALUES ('j', '39') RETURNING id",

@@ -139,10 +139,16 @@ async fn temp_writes_before_the_first_main_write_are_never_lost() {
         .query("BEGIN;; INSERT INTO t SELECT value FROM a")
         .await;
     other.query(GROW_DATABASE).await;
+    let sql = "UPDATE a SET value = 2;; COMMIT;; SELECT * FROM t";
+    assert_eq!(client.query(sql).await, ["0", "1"]);
     client
-        .expect_error("UPDATE a SET value = 2", SqlState::SERIALIZATION_FAILURE)
+        .query("BEGIN;; INSERT INTO t SELECT value FROM a RETURNING value")
         .await;
-    assert_eq!(client.query("SELECT * FROM t").await, ["0"]);
+    other.query("UPDATE a SET value = 5").await;
+    client
+        .expect_error("UPDATE a SET value = 3", SqlState::SERIALIZATION_FAILURE)
+        .await;
+    assert_eq!(client.query("SELECT * FROM t").await, ["0", "1"]);
 }
 
 #[tokio::test]
@@ -163,22 +169,15 @@ async fn schema_change_conflicts_with_a_reader_but_not_with_a_waiting_writer() {
 }
 
 #[tokio::test]
-async fn schema_change_of_another_table_conflicts_only_under_the_lock() {
+async fn schema_change_of_another_table_is_no_conflict() {
     for mode in [ConcurrencyControl::Lock, ConcurrencyControl::Hybrid] {
         let fixture = Fixture::create(TWO_TABLES).await;
         fixture.database.set_concurrency_control(mode);
         let [mut reader, mut migration] = fixture.connect();
         reader.query("BEGIN;; SELECT * FROM a").await;
         migration.query("ALTER TABLE b ADD COLUMN extra").await;
-        let write = "UPDATE a SET value = 1;; COMMIT";
-        if mode == ConcurrencyControl::Lock {
-            reader
-                .expect_error(write, SqlState::SERIALIZATION_FAILURE)
-                .await;
-        } else {
-            reader.query(write).await;
-            assert_eq!(migration.query("SELECT value FROM a").await, ["1"]);
-        }
+        reader.query("UPDATE a SET value = 1;; COMMIT").await;
+        assert_eq!(migration.query("SELECT value FROM a").await, ["1"]);
     }
 }
 
@@ -211,8 +210,11 @@ async fn outcome_that_depends_only_on_the_schema_is_a_read() {
 }
 
 #[tokio::test]
-async fn select_for_update_takes_the_lock() {
+async fn select_for_update_takes_the_write_lock_in_lock_mode() {
     let fixture = Fixture::create(TWO_TABLES).await;
+    fixture
+        .database
+        .set_concurrency_control(ConcurrencyControl::Lock);
     let [mut client] = fixture.connect();
     assert_eq!(client.query("SELECT value FROM a FOR UPDATE").await, ["0"]);
     assert!(!fixture.database.holds_write_lock(client.id));

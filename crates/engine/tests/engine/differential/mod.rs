@@ -1,9 +1,9 @@
 //! Seeded concurrent workloads, compared with plain SQLite.
 //!
 //! Sessions interleave at every miss and between statements, on caches small enough to evict
-//! constantly. Requests are canceled and aborted, and fetches fail, at random. Between rounds the
-//! database moves to a writer that starts from the log alone, or to a candidate that followed the
-//! round. Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other runs.
+//! constantly. Requests are canceled and aborted, and fetches fail, at random. The database
+//! moves to a candidate at random points, with its open transactions, and between rounds to a writer that
+//! starts from the log alone. Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other runs.
 
 pub mod oracle;
 mod workload;
@@ -40,6 +40,7 @@ struct Run {
     history: RefCell<Vec<RecordedTransaction>>,
     conflict_count: Cell<u32>,
     interrupt_count: Cell<u32>,
+    suspension_count: Cell<u32>,
 }
 
 impl Run {
@@ -99,6 +100,7 @@ impl Run {
                     self.interrupt_count.update(|count| count + 1);
                     is_failed = true;
                 }
+                Some(error) if error.state.as_str().starts_with("XX") => panic!("{sql}: {error}"),
                 _ if sql.starts_with("BEGIN") || sql == "COMMIT" || sql == "ROLLBACK" => {
                     assert_eq!(reply.error, None)
                 }
@@ -119,13 +121,14 @@ impl Run {
         });
     }
 
-    async fn run_session(&self, database: &Database, index: usize) {
-        let mut client = Client::new(database, index as u64);
+    async fn run_session(&self, router: &Rc<Router>, index: usize) {
+        let mut client = Client::with_router(router, index as u64);
         for _ in 0..TRANSACTIONS_PER_SESSION {
             let statements = workload::create_transaction(&mut self.random.borrow_mut());
             self.run_transaction(&mut client, statements).await;
             self.storage.do_fetches_fail.set(self.draw_number(30) == 0);
-            let other_id = Client::new(database, self.draw_number(SESSION_COUNT) as u64).id;
+            let database = router.get_writer();
+            let other_id = Client::new(&database, self.draw_number(SESSION_COUNT) as u64).id;
             match self.draw_number(30) {
                 0 | 1 => database.cancel(other_id),
                 2 => database.abort_transaction(other_id),
@@ -167,6 +170,26 @@ impl Run {
             .await;
     }
 
+    async fn hand_off_repeatedly(&self, router: &Router) {
+        loop {
+            let (writer, candidate) = (router.get_writer(), self.open_database());
+            let mut exporter = writer.create_exporter();
+            loop {
+                self.yield_randomly(100).await;
+                self.follow_log(&candidate, &writer).await;
+                send_ahead(&mut exporter, &candidate, self.draw_number(4));
+                match self.draw_number(8) {
+                    0 if router.try_freeze().await => router.thaw(),
+                    1 | 2 if router.try_freeze().await => break,
+                    _ => {}
+                }
+            }
+            self.follow_log(&candidate, &writer).await;
+            router.switch_to(candidate, &mut exporter);
+            (self.replay_count).update(|count| count + writer.get_statistics().replay_count);
+        }
+    }
+
     async fn run_workload(seed: u64, mode: ConcurrencyControl) -> Self {
         let run = Self {
             mode,
@@ -176,33 +199,24 @@ impl Run {
             history: RefCell::default(),
             conflict_count: Cell::new(0),
             interrupt_count: Cell::new(0),
+            suspension_count: Cell::new(0),
         };
-        let mut writer = run.open_database();
+        let writer = run.open_database();
         for statement in workload::create_schema() {
             run.run_transaction(&mut Client::new(&writer, 0), vec![statement])
                 .await;
         }
-        for round in 0..ROUND_COUNT {
-            let candidate = run.open_database();
-            let follow_writer = async {
-                for _ in 0..20 {
-                    run.follow_log(&candidate, &writer).await;
-                    run.yield_randomly(200).await;
-                }
-            };
-            tokio::join!(
-                join_all((0..SESSION_COUNT).map(|index| run.run_session(&writer, index))),
-                follow_writer
-            );
-            run.follow_log(&candidate, &writer).await;
-            run.replay_count
-                .update(|count| count + writer.get_statistics().replay_count);
+        for _ in 0..ROUND_COUNT {
+            let router = Rc::new(Router::new(run.open_database()));
+            tokio::select! {
+                biased;
+                _ = join_all((0..SESSION_COUNT).map(|index| run.run_session(&router, index))) => {}
+                () = run.hand_off_repeatedly(&router) => {}
+            }
+            let writer = router.get_writer();
+            (run.replay_count).update(|count| count + writer.get_statistics().replay_count);
+            (run.suspension_count).update(|count| count + router.suspension_count.get());
             writer.close();
-            writer = if round == 1 {
-                run.open_database()
-            } else {
-                candidate
-            };
         }
         run
     }
@@ -234,22 +248,21 @@ pub fn list_seeds(default_count: u64) -> std::ops::Range<u64> {
 
 #[tokio::test]
 async fn lock_histories_match_plain_sqlite() {
-    assert_eq!(check_histories(ConcurrencyControl::Lock).await, 0);
+    check_histories(ConcurrencyControl::Lock).await;
 }
 
 #[tokio::test]
 async fn hybrid_histories_match_plain_sqlite() {
-    assert!(check_histories(ConcurrencyControl::Hybrid).await > 500);
+    check_histories(ConcurrencyControl::Hybrid).await;
 }
 
 #[tokio::test]
 async fn optimistic_histories_match_plain_sqlite() {
-    assert!(check_histories(ConcurrencyControl::Optimistic).await > 500);
+    check_histories(ConcurrencyControl::Optimistic).await;
 }
 
-/// Returns the number of replays.
-async fn check_histories(mode: ConcurrencyControl) -> u64 {
-    let mut replay_count = 0;
+async fn check_histories(mode: ConcurrencyControl) {
+    let (mut replay_count, mut suspension_count) = (0, 0);
     let (mut commit_count, mut conflict_count, mut interrupt_count, mut fetch_count) = (0, 0, 0, 0);
     for seed in list_seeds(12) {
         let run = Run::run_workload(seed, mode).await;
@@ -266,17 +279,18 @@ async fn check_histories(mode: ConcurrencyControl) -> u64 {
         );
         commit_count += run.storage.records.borrow().len();
         replay_count += run.replay_count.get();
+        suspension_count += run.suspension_count.get();
         conflict_count += run.conflict_count.get();
         interrupt_count += run.interrupt_count.get();
         fetch_count += run.storage.fetches.borrow().len();
     }
     println!(
-        "{mode:?}: {commit_count} commits, {replay_count} replays, {conflict_count} conflicts, {interrupt_count} interrupts, {fetch_count} fetches"
+        "{mode:?}: {commit_count} commits, {replay_count} replays, {conflict_count} conflicts, {interrupt_count} interrupts, {fetch_count} fetches, {suspension_count} suspensions"
     );
     assert!(
         commit_count > 1000 && conflict_count > 50 && interrupt_count > 50 && fetch_count > 1000
     );
-    replay_count
+    assert!(replay_count > 500 && suspension_count > 100);
 }
 
 #[test]

@@ -1,11 +1,13 @@
 //! Seeded interleavings of interactive transactions, checked for two things: the outcome equals a
-//! serial execution on plain SQLite, and only a conflict on a row aborts a transaction that starts
-//! with a write. Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other runs.
+//! serial execution on plain SQLite, and only a conflict on a row or a deadlock aborts a transaction
+//! that starts with a write. The database moves to another writer, and loses its connections, at random
+//! points. Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other runs.
 
 mod workload;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -33,10 +35,14 @@ struct Attempt {
     /// Its statements are filled in after the run.
     record: RecordedTransaction,
     is_aborted: bool,
+    is_deadlocked: bool,
 }
 
 struct Run {
     fixture: Fixture,
+    router: Rc<Router>,
+    replay_count: Cell<u64>,
+    handoff_mutex: tokio::sync::Mutex<()>,
     random: RefCell<SmallRng>,
     attempts: RefCell<Vec<Attempt>>,
 }
@@ -50,8 +56,12 @@ impl Run {
             time_slice: Duration::MAX,
             ..DatabaseConfig::default()
         };
+        let fixture = Fixture::open(Default::default(), config);
         let run = Self {
-            fixture: Fixture::open(Default::default(), config),
+            router: Rc::new(Router::new(fixture.database.clone())),
+            fixture,
+            replay_count: Cell::new(0),
+            handoff_mutex: Default::default(),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             attempts: RefCell::default(),
         };
@@ -61,15 +71,40 @@ impl Run {
             run.run_transaction(&mut Client::new(&run.fixture.database, 0), transaction)
                 .await;
         }
-        let sessions = join_all((0..SESSION_COUNT).map(|index| run.run_session(index, seed)));
+        let sessions =
+            join_all((0..SESSION_COUNT).map(|index| run.run_session(index, seed, config)));
         // Time is paused, and advances only if every session waits.
-        let result = tokio::time::timeout(Duration::from_secs(1), sessions).await;
+        let result = tokio::time::timeout(Duration::from_secs(60), sessions).await;
         result.unwrap_or_else(|_| panic!("seed {seed}: deadlock"));
         run
     }
 
-    async fn run_session(&self, session: u32, seed: u64) {
-        let mut client = Client::new(&self.fixture.database, session.into());
+    async fn hand_off(&self, config: DatabaseConfig) {
+        let Ok(_only_handoff) = self.handoff_mutex.try_lock() else {
+            return;
+        };
+        let (writer, storage) = (self.router.get_writer(), &self.fixture.storage);
+        let candidate = Fixture::open(storage.clone(), config).database;
+        let mut exporter = writer.create_exporter();
+        (candidate.install_pages(writer.copy_cached_pages(&writer.list_hot_pages(20)))).unwrap();
+        send_ahead(&mut exporter, &candidate, usize::MAX);
+        self.yield_randomly().await;
+        if self.router.try_freeze().await {
+            storage.apply_new_records(&candidate);
+            self.router.switch_to(candidate, &mut exporter);
+            (self.replay_count).update(|count| count + writer.get_statistics().replay_count);
+        }
+    }
+
+    async fn yield_randomly(&self) {
+        let yield_count = self.random.borrow_mut().random_range(0..12);
+        for _ in 0..yield_count {
+            tokio::task::yield_now().await;
+        }
+    }
+
+    async fn run_session(&self, session: u32, seed: u64, config: DatabaseConfig) {
+        let mut client = Client::with_router(&self.router, session.into());
         if session == 0 && seed.is_multiple_of(3) {
             client.query("CREATE TEMP TABLE scratch(x)").await;
         }
@@ -81,6 +116,12 @@ impl Run {
             }
             .create_transaction();
             self.run_transaction(&mut client, transaction).await;
+            let event = self.random.borrow_mut().random_range(0..16);
+            match event {
+                0 | 1 => self.hand_off(config).await,
+                2 => self.router.get_writer().release_memory(),
+                _ => {}
+            }
         }
     }
 
@@ -88,21 +129,19 @@ impl Run {
         let storage = &self.fixture.storage;
         let first_lsn = storage.get_head_lsn();
         let (mut outcomes, mut commit_lsn, mut is_aborted) = (Vec::new(), None, false);
-        let mut open_cursor = None;
+        let (mut open_cursor, mut is_deadlocked) = (None, false);
         if let Some(begin) = transaction.begin {
             client.query(begin).await;
         }
         for action in &transaction.actions {
-            let yield_count = self.random.borrow_mut().random_range(0..12);
-            for _ in 0..yield_count {
-                tokio::task::yield_now().await;
-            }
+            self.yield_randomly().await;
             let request = client.send_steps(create_steps(action));
             let reply = watch_commit(storage, &mut commit_lsn, request).await.reply;
             let rows = decode_rows(&reply.outputs);
             match (action, reply.error) {
                 (_, Some(error)) if error.state == SqlState::SERIALIZATION_FAILURE => {
-                    is_aborted = true
+                    is_aborted = true;
+                    is_deadlocked = error.message.contains("deadlock");
                 }
                 (Action::Execute(sql), error) if sql == "COMMIT" || sql == "ROLLBACK" => {
                     assert_eq!(error, None)
@@ -127,6 +166,7 @@ impl Run {
                 commit_lsn,
             },
             is_aborted,
+            is_deadlocked,
         });
     }
 
@@ -196,6 +236,7 @@ impl Run {
             };
             attempts.iter().filter(is_concurrent).any(|other| {
                 transaction.starts_with_read
+                    || aborted.is_deadlocked
                     || transaction.changes_schema_after_read
                     || transaction.changes_schema && other.transaction.changes_schema
                     || transaction
@@ -292,6 +333,7 @@ fn create_steps(action: &Action) -> Vec<Step> {
 /// Checks serializability, and returns the unjustified aborts.
 async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
     let (mut commit_count, mut abort_count, mut replay_count) = (0, 0, 0);
+    let (mut handoff_count, mut deadlock_count) = (0, 0);
     let mut unjustified_aborts = Vec::new();
     for seed in list_seeds(30) {
         let run = Run::run_workload(seed, mode).await;
@@ -305,13 +347,18 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
             .iter()
             .filter(|attempt| attempt.is_aborted)
             .count();
-        replay_count += run.fixture.database.get_statistics().replay_count;
+        replay_count += run.replay_count.get();
+        handoff_count += run.router.handoff_count.get();
+        deadlock_count += (run.attempts.borrow().iter())
+            .filter(|attempt| attempt.is_deadlocked)
+            .count();
     }
     let unjustified_count = unjustified_aborts.len();
     println!(
-        "{mode:?}: {commit_count} commits, {replay_count} replays, {abort_count} aborts, {unjustified_count} without a conflict"
+        "{mode:?}: {commit_count} commits, {replay_count} replays, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
     );
     assert!(commit_count > 3000 && abort_count > 20);
+    assert!(handoff_count > 300 && deadlock_count < commit_count / 20);
     assert_eq!(replay_count > 2000, mode != ConcurrencyControl::Lock);
     unjustified_aborts
 }

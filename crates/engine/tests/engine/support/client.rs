@@ -1,14 +1,21 @@
 //! A session as a gateway would drive it.
 
+use std::rc::Rc;
+
 use bytes::{Buf, Bytes};
 use tenure_engine::{Completion, Database, OutputSink};
 use tenure_protocol::statement::{
     Execution, Output, Request, SessionState, Step, Timeouts, TransactionMode,
 };
 use tenure_protocol::{Lsn, Revision, SessionId, SqlError, SqlState};
+use tokio::sync::watch;
+
+use super::Router;
 
 pub struct Client {
     pub database: Database,
+    /// If present, it chooses the writer instead.
+    router: Option<Rc<Router>>,
     pub id: SessionId,
     pub state: SessionState,
     pub timeouts: Timeouts,
@@ -35,16 +42,40 @@ impl OutputSink for BlockedSink {
     }
 }
 
+/// A client that reads only once its sender holds `true`.
+pub struct GatedSink(watch::Receiver<bool>);
+
+impl GatedSink {
+    pub fn create() -> (watch::Sender<bool>, Self) {
+        let (sender, receiver) = watch::channel(false);
+        (sender, Self(receiver))
+    }
+}
+
+impl OutputSink for GatedSink {
+    async fn send_partial(&mut self, _: Vec<Output>, _: Lsn) {
+        self.0.wait_for(|is_reading| *is_reading).await.unwrap();
+    }
+}
+
 impl Client {
     pub fn new(database: &Database, sequence: u64) -> Self {
         Self {
             database: database.clone(),
+            router: None,
             id: SessionId {
                 gateway: Revision(1),
                 sequence,
             },
             state: SessionState::default(),
             timeouts: Timeouts::default(),
+        }
+    }
+
+    pub fn with_router(router: &Rc<Router>, sequence: u64) -> Self {
+        Self {
+            router: Some(router.clone()),
+            ..Self::new(&router.get_writer(), sequence)
         }
     }
 
@@ -58,7 +89,10 @@ impl Client {
             timeouts: self.timeouts,
             steps,
         };
-        let completion = self.database.execute(self.id, request, sink).await;
+        let completion = match &self.router {
+            Some(router) => router.execute(self.id, request, sink).await,
+            None => self.database.execute(self.id, request, sink).await,
+        };
         self.state = completion.reply.state;
         completion
     }

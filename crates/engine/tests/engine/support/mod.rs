@@ -1,15 +1,18 @@
 mod client;
+mod router;
 mod storage;
 
 use std::pin::Pin;
 use std::rc::Rc;
 
 pub use client::{
-    BlockedSink, Client, CollectingSink, create_describe_step, create_execution, decode_rows,
-    parse_steps,
+    BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
+    decode_rows, parse_steps,
 };
+pub use router::{Router, send_ahead};
 pub use storage::MemoryStorage;
 use tenure_engine::{Database, DatabaseConfig, Limits};
+use tenure_protocol::WriterId;
 use tenure_protocol::page::PAGE_SIZE;
 
 pub struct Fixture {
@@ -18,7 +21,9 @@ pub struct Fixture {
 }
 
 impl Fixture {
-    pub fn open(storage: Rc<MemoryStorage>, config: DatabaseConfig) -> Self {
+    pub fn open(storage: Rc<MemoryStorage>, mut config: DatabaseConfig) -> Self {
+        storage.writer_count.update(|count| count + 1);
+        config.writer = WriterId(storage.writer_count.get());
         let database = Database::open(config, storage.get_empty_image(), storage.clone()).unwrap();
         Self { storage, database }
     }

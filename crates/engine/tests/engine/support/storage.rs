@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
-use tenure_engine::Storage;
+use tenure_engine::{Database, Storage};
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::{Page, PageNumber, StartupImage, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record};
@@ -27,6 +27,7 @@ pub struct MemoryStorage {
     pub fetch_delay: Cell<Option<Duration>>,
     pub do_fetches_fail: Cell<bool>,
     pub is_log_full: Cell<bool>,
+    pub writer_count: Cell<u64>,
 }
 
 impl MemoryStorage {
@@ -57,6 +58,12 @@ impl MemoryStorage {
         (1..=self.page_count.get())
             .flat_map(|number| self.get_version(number, self.get_head_lsn()).1)
             .collect()
+    }
+
+    pub fn apply_new_records(&self, candidate: &Database) {
+        for record in &self.records.borrow()[candidate.get_head_lsn().0 as usize..] {
+            candidate.apply_record(record).unwrap();
+        }
     }
 
     pub fn replay(&self) -> Rc<Self> {

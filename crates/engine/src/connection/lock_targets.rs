@@ -1,0 +1,168 @@
+//! The rows and key ranges that one execution of a plan reads or locks.
+
+use std::rc::Rc;
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::Execution;
+use tenure_sql::{Comparison, KeyCondition, LockingClause, Operand, TableScan, Value};
+
+use super::{Connection, Plan, RunningPlan};
+use crate::locks::{ColumnFilter, Key, KeyFilter, LockTarget, RowKey, TableKey};
+use crate::sqlite::StepResult;
+use crate::task::Task;
+
+/// A longer list of values is left out of a lock's target, which every write is compared with.
+const MAX_LIST_LENGTH: usize = 1000;
+
+pub struct ScanTarget {
+    pub target: LockTarget,
+    /// The statement writes the rows that it finds.
+    pub is_written: bool,
+    pub is_unique: bool,
+}
+
+/// The value of an operand.
+#[derive(Clone, Copy)]
+struct Argument {
+    key: Key,
+    integer: Option<i64>,
+}
+
+impl Argument {
+    fn new(value: &Value<'_>) -> Self {
+        Self {
+            key: Key::from_value(value),
+            integer: match value {
+                Value::Integer(integer) => Some(*integer),
+                _ => None,
+            },
+        }
+    }
+}
+
+impl Plan {
+    /// Returns whether a write depends on rows that it neither changes nor refers to by a foreign key.
+    pub fn reads_other_rows(&self) -> bool {
+        self.effects.has_nested_query
+            || (self.translation.row_access.scans.iter()).any(|scan| !scan.is_target)
+    }
+
+    pub fn has_unique_scan(&self) -> bool {
+        (self.translation.row_access.scans.iter()).any(|scan| scan.is_unique)
+    }
+
+    pub fn list_scan_targets(&self, execution: &Execution) -> Vec<ScanTarget> {
+        let (mut arguments, mut targets) = (Vec::new(), Vec::new());
+        // The execution itself reports an invalid parameter.
+        let _ = self.decode_parameters(execution, usize::MAX, |_, value| {
+            arguments.push(Argument::new(value));
+            Ok(())
+        });
+        let scans = &self.translation.row_access.scans;
+        for scan in scans {
+            add_scan_targets(scan, &arguments, &mut targets);
+        }
+        // The translation does not cover the queries of views and triggers, nor SQLite's own tables.
+        let nested_tables = (self.table_use.nested_read_tables.iter())
+            .filter(|_| self.is_read_only || self.effects.has_nested_query);
+        let other_tables = self.table_use.read_tables.iter();
+        for &table in nested_tables.chain(other_tables.filter(|_| self.is_read_only)) {
+            if (targets.iter()).all(|other| other.target.get_table() != Some(table)) {
+                targets.push(ScanTarget {
+                    target: LockTarget::Table(table),
+                    is_written: false,
+                    is_unique: false,
+                });
+            }
+        }
+        targets
+    }
+}
+
+fn add_scan_targets(scan: &TableScan, arguments: &[Argument], targets: &mut Vec<ScanTarget>) {
+    let table = TableKey::new(scan.table.as_bytes());
+    let mut add_target = |target| {
+        targets.push(ScanTarget {
+            target,
+            is_written: scan.is_target,
+            is_unique: scan.is_unique,
+        })
+    };
+    let evaluate = |operand: &Operand| match operand {
+        Operand::Constant(value) => Some(Argument::new(value)),
+        Operand::Parameter(index) => arguments.get(*index).copied(),
+        Operand::ArrayParameter(_) => None,
+    };
+    let list_rowids = |condition: &KeyCondition| match &condition.comparison {
+        Comparison::OneOf(operands) if condition.is_rowid && operands.len() <= MAX_LIST_LENGTH => {
+            (operands.iter().map(|it| evaluate(it)?.integer)).collect::<Option<Vec<_>>>()
+        }
+        _ => None,
+    };
+    if let Some(mut rowids) = scan.conditions.iter().find_map(list_rowids) {
+        rowids.sort_unstable();
+        let rows = rowids.into_iter().map(|rowid| RowKey { table, rowid });
+        return rows.map(LockTarget::Row).for_each(add_target);
+    }
+    let create_filter = |condition: &KeyCondition| {
+        let get_key = |operand| Some(evaluate(operand)?.key);
+        Some(ColumnFilter {
+            column_index: (!condition.is_rowid).then_some(condition.column_index),
+            keys: match &condition.comparison {
+                Comparison::OneOf(operands) if operands.len() > MAX_LIST_LENGTH => return None,
+                Comparison::OneOf(operands) => {
+                    KeyFilter::OneOf(operands.iter().map(get_key).collect::<Option<_>>()?)
+                }
+                Comparison::AtLeast(operand) => KeyFilter::AtLeast(get_key(operand)?),
+                Comparison::AtMost(operand) => KeyFilter::AtMost(get_key(operand)?),
+            },
+        })
+    };
+    let filters: Rc<[_]> = scan.conditions.iter().filter_map(create_filter).collect();
+    add_target(match filters.is_empty() {
+        true => LockTarget::Table(table),
+        false => LockTarget::Range(table, filters),
+    });
+}
+
+impl Connection {
+    /// Returns the rows that the locking clause at `clause_index` of `plan` selects, or `None` if they
+    /// cannot be listed or are more than `max_row_count`. The view must be open.
+    pub async fn query_clause_rows(
+        &mut self,
+        task: &Task,
+        (plan, execution): (&Plan, &Execution),
+        clause_index: usize,
+        max_row_count: usize,
+    ) -> Result<Option<Vec<RowKey>>, SqlError> {
+        let clauses = &plan.translation.row_access.locking_clauses;
+        let compile = |connection: &Self| {
+            let compile_clause = |clause: &LockingClause| {
+                connection.compile_variant(plan, clause.rowid_query.as_ref()?)
+            };
+            clauses.iter().map(compile_clause).collect()
+        };
+        let plans = (self.derive_once(task, &plan.row_access.rowid_plans, compile)).await?;
+        let Some((rowid_plan, Some(statement))) =
+            (plans[clause_index].as_ref()).map(|plan| (plan, &plan.statement))
+        else {
+            return Ok(None);
+        };
+        let tables = clauses[clause_index].tables.iter().rev();
+        let tables = tables.map(|table| TableKey::new(table.as_bytes()));
+        let rowid_columns: Vec<_> = tables.zip((0..rowid_plan.columns.len()).rev()).collect();
+        let list_rows = |_: &mut Self| {
+            let _running_plan = RunningPlan::bind_plan(rowid_plan.clone(), execution)?;
+            let (mut statement, mut rows) = (statement.borrow_mut(), Vec::new());
+            while rows.len() <= max_row_count && statement.step()? == StepResult::Row {
+                for &(table, column_index) in &rowid_columns {
+                    if let Value::Integer(rowid) = statement.get_value(column_index)? {
+                        rows.push(RowKey { table, rowid });
+                    }
+                }
+            }
+            Ok((rows.len() <= max_row_count).then_some(rows))
+        };
+        self.run(task, list_rows).await
+    }
+}

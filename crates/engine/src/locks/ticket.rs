@@ -1,0 +1,31 @@
+//! The order in which waiting steps get locks, which outlasts a handoff.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tenure_protocol::SessionId;
+
+/// A step's position in every queue that it joins.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Ticket(u64);
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Tickets {
+    last_ticket: Ticket,
+    /// Each is for its session's next request. It reserves nothing, in case that never comes.
+    suspended_tickets: FxHashMap<SessionId, Ticket>,
+}
+
+impl Tickets {
+    pub fn create_ticket(&mut self) -> Ticket {
+        self.last_ticket.0 += 1;
+        self.last_ticket
+    }
+
+    pub fn save_ticket(&mut self, session: SessionId, ticket: Ticket) {
+        self.suspended_tickets.insert(session, ticket);
+    }
+
+    pub fn take_saved_ticket(&mut self, session: SessionId) -> Option<Ticket> {
+        self.suspended_tickets.remove(&session)
+    }
+}

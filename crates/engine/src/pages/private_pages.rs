@@ -1,0 +1,90 @@
+//! The pages that an open transaction has changed, with an undo log for its savepoints.
+
+use std::collections::BTreeMap;
+
+use tenure_protocol::page::{Page, PageNumber};
+
+/// The state of the private pages at a savepoint. The default precedes every write.
+#[derive(Clone, Copy, Default)]
+pub struct UndoPosition {
+    undo_length: usize,
+    page_count: Option<u32>,
+}
+
+struct PrivatePage {
+    data: Box<Page>,
+    /// The `epoch` in which it was written.
+    epoch: u32,
+}
+
+#[derive(Default)]
+pub(super) struct PrivatePages {
+    pages: BTreeMap<PageNumber, PrivatePage>,
+    /// The size of the database with `pages`. `None` while there are none.
+    page_count: Option<u32>,
+    /// What the first write of a page in each epoch replaced.
+    undo_log: Vec<(PageNumber, Option<PrivatePage>)>,
+    /// Changes at each savepoint and each rollback to one.
+    epoch: u32,
+    has_savepoint: bool,
+}
+
+impl PrivatePages {
+    pub fn get_page(&self, number: PageNumber) -> Option<&Page> {
+        Some(&self.pages.get(&number)?.data)
+    }
+
+    pub fn get_page_count(&self) -> Option<u32> {
+        self.page_count
+    }
+
+    pub fn get_version_count(&self) -> usize {
+        self.pages.len() + self.undo_log.len()
+    }
+
+    pub fn add_pages(&mut self, pages: BTreeMap<PageNumber, Box<Page>>, page_count: u32) {
+        let epoch = self.epoch;
+        for (number, data) in pages {
+            let previous = self.pages.insert(number, PrivatePage { data, epoch });
+            if self.has_savepoint && previous.as_ref().is_none_or(|page| page.epoch != epoch) {
+                self.undo_log.push((number, previous));
+            }
+        }
+        // Without pages, the snapshot can still move to a version of another size.
+        self.page_count = (!self.pages.is_empty()).then_some(page_count);
+    }
+
+    pub fn create_savepoint(&mut self) -> UndoPosition {
+        self.epoch += 1;
+        self.has_savepoint = self.page_count.is_some();
+        UndoPosition {
+            undo_length: self.undo_log.len(),
+            page_count: self.page_count,
+        }
+    }
+
+    pub fn roll_back_to(&mut self, position: UndoPosition) {
+        if position.page_count.is_none() {
+            *self = Self::default();
+            return;
+        }
+        for (number, previous) in self.undo_log.drain(position.undo_length..).rev() {
+            match previous {
+                Some(page) => self.pages.insert(number, page),
+                None => self.pages.remove(&number),
+            };
+        }
+        self.page_count = position.page_count;
+        self.epoch += 1;
+    }
+
+    pub fn release_savepoints(&mut self) {
+        self.undo_log = Vec::new();
+        self.has_savepoint = false;
+    }
+
+    pub fn into_pages(self) -> BTreeMap<PageNumber, Box<Page>> {
+        let pages = self.pages.into_iter();
+        pages.map(|(number, page)| (number, page.data)).collect()
+    }
+}

@@ -1,0 +1,181 @@
+//! The database as one transaction sees it: a version under the transaction's private pages.
+//!
+//! Each statement commits into the private pages, so the next one can run on any connection.
+
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::rc::Rc;
+
+use tenure_protocol::SqlError;
+use tenure_protocol::page::{Page, PageNumber};
+
+use super::cache::Version;
+use super::header::{HEADER_PAGE, is_equivalent, restore_change_counter};
+use super::history::PageVersion;
+use super::private_pages::{PrivatePages, UndoPosition};
+use super::read_set::ReadSet;
+use super::store::PageStore;
+
+/// How the head differs from a snapshot, in the pages that were read from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Staleness {
+    Current,
+    /// Only the page count or the free list changed.
+    CountersChanged,
+    Conflict,
+}
+
+/// It is registered with the cache, which keeps the page versions that it may read.
+pub struct Snapshot {
+    store: Rc<PageStore>,
+    version: Cell<Version>,
+    read_set: RefCell<ReadSet>,
+    private_pages: RefCell<PrivatePages>,
+    /// A page that was read since this was last cleared has another version at the head.
+    has_stale_read: Cell<bool>,
+}
+
+impl Snapshot {
+    pub fn open(store: &Rc<PageStore>, version: Version, read_set: ReadSet) -> Rc<Self> {
+        store.cache.borrow_mut().open_snapshot(version.lsn);
+        Rc::new(Self {
+            store: store.clone(),
+            version: Cell::new(version),
+            read_set: RefCell::new(read_set),
+            private_pages: RefCell::default(),
+            has_stale_read: Cell::new(false),
+        })
+    }
+
+    pub fn open_at_head(store: &Rc<PageStore>) -> Rc<Self> {
+        Self::open(store, store.get_head(), ReadSet::default())
+    }
+
+    pub fn get_version(&self) -> Version {
+        self.version.get()
+    }
+
+    pub fn copy_read_set(&self) -> ReadSet {
+        self.read_set.borrow().clone()
+    }
+
+    /// Returns cached pages that it has read, and of which the head has another version.
+    pub fn copy_superseded_pages(&self, max_count: usize) -> Vec<PageVersion> {
+        let (cache, read_set) = (self.store.cache.borrow(), self.read_set.borrow());
+        let copy_page = |number| cache.copy_superseded_page(number, self.version.get().lsn);
+        (read_set.iter_pages().filter_map(copy_page).take(max_count)).collect()
+    }
+
+    pub fn has_reads(&self) -> bool {
+        !self.read_set.borrow().is_empty()
+    }
+
+    pub fn take_stale_read_flag(&self) -> bool {
+        self.has_stale_read.take()
+            || self.store.get_head().schema_lsn != self.version.get().schema_lsn
+    }
+
+    /// Includes the versions that are kept for savepoints.
+    pub fn get_private_page_count(&self) -> usize {
+        self.private_pages.borrow().get_version_count()
+    }
+
+    pub fn check_reads(&self) -> Staleness {
+        let (cache, version) = (self.store.cache.borrow(), self.version.get());
+        if cache.get_head().content_lsn <= version.lsn {
+            return Staleness::Current;
+        }
+        let is_changed = |number| cache.is_written_after(number, version.lsn);
+        let read_set = self.read_set.borrow();
+        if cache.get_head().schema_lsn != version.schema_lsn
+            || (read_set.iter_pages()).any(|number| number != HEADER_PAGE && is_changed(number))
+        {
+            Staleness::Conflict
+        } else if is_changed(HEADER_PAGE) {
+            Staleness::CountersChanged
+        } else {
+            Staleness::Current
+        }
+    }
+
+    /// Moves to the head, unless that changes a page that was read. No view may have it open.
+    pub fn try_advance(&self) -> bool {
+        let can_advance = match self.check_reads() {
+            Staleness::Current => true,
+            Staleness::CountersChanged => self.get_private_page_count() == 0,
+            Staleness::Conflict => false,
+        };
+        if can_advance {
+            let head = self.store.get_head();
+            let mut cache = self.store.cache.borrow_mut();
+            cache.open_snapshot(head.lsn);
+            cache.close_snapshot(self.version.replace(head).lsn);
+        }
+        can_advance
+    }
+
+    pub fn create_savepoint(&self) -> UndoPosition {
+        self.private_pages.borrow_mut().create_savepoint()
+    }
+
+    pub fn roll_back_to(&self, position: UndoPosition) {
+        self.private_pages.borrow_mut().roll_back_to(position);
+    }
+
+    pub fn release_savepoints(&self) {
+        self.private_pages.borrow_mut().release_savepoints();
+    }
+
+    /// Makes the private pages the new head, which must still be this snapshot's version. They are
+    /// gone afterwards, also if that fails. Runs on a coroutine, under the write lock.
+    pub fn commit(&self) -> Result<(), SqlError> {
+        let page_count = self.get_page_count();
+        let pages = self.private_pages.take().into_pages();
+        (self.store).commit_pages(self.version.get().lsn, pages, page_count)
+    }
+
+    pub(super) fn get_page_count(&self) -> u32 {
+        let private_count = self.private_pages.borrow().get_page_count();
+        private_count.unwrap_or(self.version.get().page_count)
+    }
+
+    /// Records a read of the page, and passes its private version to `copy` if it has one.
+    pub(super) fn read_private_page(&self, number: PageNumber, copy: impl FnOnce(&Page)) -> bool {
+        let version = self.version.get();
+        if number <= version.page_count {
+            self.read_set.borrow_mut().insert(number);
+        }
+        if number != HEADER_PAGE && !self.has_stale_read.get() {
+            let cache = self.store.cache.borrow();
+            (self.has_stale_read).set(cache.is_written_after(number, version.lsn));
+        }
+        let private_pages = self.private_pages.borrow();
+        private_pages.get_page(number).map(copy).is_some()
+    }
+
+    /// Takes the pages that a statement has changed.
+    pub(super) fn add_private_pages(
+        &self,
+        mut pages: BTreeMap<PageNumber, Box<Page>>,
+        page_count: u32,
+    ) {
+        let mut private_pages = self.private_pages.borrow_mut();
+        let (mut cache, lsn) = (self.store.cache.borrow_mut(), self.version.get().lsn);
+        if let Some(header) = pages.get_mut(&HEADER_PAGE)
+            && let Some(previous) =
+                (private_pages.get_page(HEADER_PAGE)).or_else(|| cache.read_page(HEADER_PAGE, lsn))
+        {
+            restore_change_counter(previous, header);
+            if is_equivalent(previous, header) {
+                pages.remove(&HEADER_PAGE);
+            }
+        }
+        private_pages.add_pages(pages, page_count);
+    }
+}
+
+impl Drop for Snapshot {
+    fn drop(&mut self) {
+        (self.store.cache.borrow_mut()).close_snapshot(self.version.get().lsn);
+    }
+}

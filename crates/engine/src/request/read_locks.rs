@@ -1,0 +1,186 @@
+//! The locks on what a statement reads, once its transaction has written or has asked for a lock.
+
+use tenure_protocol::statement::Execution;
+use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
+use tenure_sql::{LockingClause, WaitPolicy};
+
+use super::RunningRequest;
+use super::admission::{Admission, Readiness};
+use super::replay::is_transient;
+use crate::connection::{Plan, ScanTarget};
+use crate::locks::{Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, RowKey, TableKey};
+
+/// A locking clause that selects more rows locks their key range instead.
+const MAX_CLAUSE_ROW_COUNT: usize = 10_000;
+
+impl RunningRequest<'_> {
+    pub(super) async fn lock_reads(
+        &mut self,
+        plan: &Plan,
+        execution: &Execution,
+        admission: &mut Admission,
+    ) -> Result<Readiness, SqlError> {
+        let consume_penalty =
+            || (self.shared.predictions.borrow_mut()).consume_penalty(&execution.sql);
+        let is_penalized = *admission.is_penalized.get_or_insert_with(consume_penalty);
+        if !plan.is_read_only && !plan.reads_other_rows() {
+            return Ok(Readiness::Ready);
+        }
+        let clauses = &plan.translation.row_access.locking_clauses;
+        if !clauses.is_empty()
+            && Box::pin(self.lock_clause_rows(plan, execution, admission)).await?
+                == Readiness::Restart
+        {
+            return Ok(Readiness::Restart);
+        }
+        let is_hybrid = self.get_transaction()?.mode == ConcurrencyControl::Hybrid;
+        let mut requests = Vec::new();
+        admission.read_targets.clear();
+        for scan in plan.list_scan_targets(execution) {
+            if scan.is_written {
+                continue;
+            }
+            admission.read_targets.push(scan.target.clone());
+            match clauses.iter().find(|it| locks_table_of(it, &scan)) {
+                Some(clause) => requests.extend(self.choose_clause_lock(clause, scan, admission)?),
+                None if plan.translation.needs_write_lock
+                    && clauses.iter().all(|it| it.tables.is_empty()) =>
+                {
+                    let purpose = LockPurpose::LockingClause;
+                    requests.push(LockRequest::new(scan.target, LockMode::Exclusive, purpose))
+                }
+                None => {
+                    let statement = (is_hybrid || is_penalized)
+                        .then(|| Fingerprint::new(&execution.sql, false));
+                    self.choose_read_locks(scan, statement, &mut requests)?
+                }
+            }
+        }
+        self.acquire_step_locks(requests, admission).await
+    }
+
+    /// Without `statement`, it locks only the rows that the transaction has written.
+    fn choose_read_locks(
+        &mut self,
+        scan: ScanTarget,
+        statement: Option<Fingerprint>,
+        requests: &mut Vec<LockRequest>,
+    ) -> Result<(), SqlError> {
+        let (target, write_set) = (scan.target, &self.get_workspace()?.write_set);
+        // Two transactions that shared this lock would each wait for the other at their commits.
+        if write_set.has_write_in(&target) {
+            let rows = write_set.list_changed_rows(|write| target.covers_write(write));
+            let targets = rows.into_iter().flatten().map(LockTarget::Row);
+            requests.extend(
+                targets
+                    .chain(statement.map(|_| target))
+                    .map(LockRequest::for_own_write),
+            );
+        } else if let Some(statement) = statement {
+            // A deadlock may have made it settle for sharing the lock.
+            let is_shared =
+                (self.shared.get_locks()).holds_lock(self.id, &target, LockMode::Shared);
+            let mode = match self.observe_read(statement, &target) && !is_shared {
+                true => LockMode::Exclusive,
+                false => LockMode::Shared,
+            };
+            requests.push(LockRequest::new(target, mode, LockPurpose::Read));
+        }
+        Ok(())
+    }
+
+    /// Returns the lock that keeps other rows from entering the clause's result.
+    fn choose_clause_lock(
+        &self,
+        clause: &LockingClause,
+        scan: ScanTarget,
+        admission: &Admission,
+    ) -> Result<Option<LockRequest>, SqlError> {
+        let (locks, mode) = (self.shared.get_locks(), get_clause_mode(clause));
+        let is_needed = match clause.wait_policy {
+            WaitPolicy::Wait => true,
+            WaitPolicy::SkipLocked => admission.locked_rows.is_none(),
+            WaitPolicy::NoWait if locks.make_available(self.id, &scan.target, mode) => true,
+            WaitPolicy::NoWait if scan.is_unique => return Err(create_unavailable_error(clause)),
+            WaitPolicy::NoWait => false,
+        };
+        Ok(is_needed.then(|| LockRequest::new(scan.target, mode, LockPurpose::LockingClause)))
+    }
+
+    /// Locks the rows that the statement's locking clauses select.
+    async fn lock_clause_rows(
+        &mut self,
+        plan: &Plan,
+        execution: &Execution,
+        admission: &mut Admission,
+    ) -> Result<Readiness, SqlError> {
+        let (locks, id) = (self.shared.get_locks(), self.id);
+        let clauses = &plan.translation.row_access.locking_clauses;
+        let mut locked_rows = Some(Vec::<RowKey>::new());
+        admission.has_locks = true;
+        for (index, clause) in clauses.iter().enumerate() {
+            let mode = get_clause_mode(clause);
+            let (connection, task) = self.get_connection();
+            task.skipping_locker.set(Some((id, mode)));
+            let query =
+                connection.query_clause_rows(task, (plan, execution), index, MAX_CLAUSE_ROW_COUNT);
+            let result = query.await;
+            task.skipping_locker.set(None);
+            let rows = match result {
+                Ok(Some(rows)) => rows,
+                Err(error) if is_transient(&error) => return Err(error),
+                // The statement itself reports any other error.
+                Ok(None) | Err(_) => {
+                    locked_rows = None;
+                    continue;
+                }
+            };
+            if self.get_workspace()?.take_stale_read_flag()
+                && self.get_snapshot_version().lsn < admission.required_lsn
+            {
+                return self.refresh_snapshot().await.map(|()| Readiness::Restart);
+            }
+            let targets = rows.iter().copied().map(LockTarget::Row);
+            if clause.wait_policy != WaitPolicy::Wait
+                && !(targets.clone()).all(|target| locks.make_available(id, &target, mode))
+            {
+                return match clause.wait_policy {
+                    WaitPolicy::NoWait => Err(create_unavailable_error(clause)),
+                    // Another session locked one of the rows while the query was suspended.
+                    _ => Ok(Readiness::Restart),
+                };
+            }
+            let requests = targets.map(|it| LockRequest::new(it, mode, LockPurpose::LockingClause));
+            if self
+                .acquire_step_locks(requests.collect(), admission)
+                .await?
+                == Readiness::Restart
+            {
+                return Ok(Readiness::Restart);
+            }
+            locked_rows.iter_mut().for_each(|all| all.extend(&rows));
+        }
+        let skips_rows = (clauses.iter()).any(|it| it.wait_policy == WaitPolicy::SkipLocked);
+        admission.locked_rows = locked_rows.filter(|_| skips_rows);
+        (admission.locked_rows.iter_mut()).for_each(|rows| rows.sort_unstable());
+        Ok(Readiness::Ready)
+    }
+}
+
+fn locks_table_of(clause: &LockingClause, scan: &ScanTarget) -> bool {
+    let mut tables = clause.tables.iter();
+    tables.any(|name| Some(TableKey::new(name.as_bytes())) == scan.target.get_table())
+}
+
+fn get_clause_mode(clause: &LockingClause) -> LockMode {
+    match clause.is_exclusive {
+        true => LockMode::Exclusive,
+        false => LockMode::Shared,
+    }
+}
+
+fn create_unavailable_error(clause: &LockingClause) -> SqlError {
+    let tables = clause.tables.join("\" or \"");
+    let message = format!("could not obtain lock on row in relation \"{tables}\"");
+    SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message)
+}

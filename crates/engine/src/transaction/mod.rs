@@ -1,0 +1,90 @@
+//! An open transaction, as a value that needs no connection between its statements.
+//!
+//! Its [`StepLog`] determines everything else about it. Running the log at a snapshot builds a
+//! [`Workspace`], which is how a transaction is validated, moves to a newer snapshot, and moves to
+//! another writer. Its locks are in the database's lock table, under its session's id.
+
+mod step_log;
+mod workspace;
+mod write_set;
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::ConcurrencyControl;
+use tenure_protocol::statement::{StateId, Step};
+use tokio::time::Instant;
+
+pub use self::step_log::{LoggedStep, StepLog};
+pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
+pub use self::write_set::{GeneratedRowids, WriteSet};
+use crate::locks::{Fingerprint, LockTarget};
+
+/// A transaction that would take longer to rebuild postpones a handoff.
+const MAX_REBUILD_TIME: Duration = Duration::from_secs(1);
+
+/// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Phase {
+    /// Declared `READ ONLY`. It reads a snapshot and takes no lock.
+    ReadOnly,
+    /// It has only read its snapshot, and holds at most predicted locks.
+    Reading,
+    /// It writes to private pages and locks rows. It takes the write lock only to commit.
+    Locking,
+    /// It holds the write lock, and runs at the head.
+    Exclusive,
+}
+
+/// A read whose outcome, whether the transaction goes on to write what it read, will be learned.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ObservedRead {
+    pub statement: Fingerprint,
+    pub target: LockTarget,
+    pub is_followed_by_write: bool,
+}
+
+pub struct Transaction {
+    pub id: StateId,
+    pub mode: ConcurrencyControl,
+    pub phase: Phase,
+    pub step_count: u32,
+    /// `None` once it has outgrown its limit, which a `Locking` transaction avoids.
+    pub log: Option<StepLog>,
+    pub workspace: Workspace,
+    pub observed_reads: Vec<ObservedRead>,
+    /// When it took its first predicted lock on this writer.
+    pub first_prediction_time: Option<Instant>,
+}
+
+impl Transaction {
+    pub fn has_locks(&self) -> bool {
+        matches!(self.phase, Phase::Locking | Phase::Exclusive)
+    }
+
+    pub fn may_have_private_writes(&self) -> bool {
+        let mut steps = self.log.iter().flat_map(|log| &log.steps);
+        match self.workspace.residence {
+            Residence::Unbuilt => {
+                steps.any(|it| !it.is_query && matches!(it.step, Step::Execute(_)))
+            }
+            _ => self.workspace.get_private_page_count() > 0,
+        }
+    }
+
+    /// Returns whether another writer must run the log to continue the transaction.
+    pub fn needs_rebuild_after_move(&self) -> bool {
+        self.has_locks()
+            || !self.workspace.cursors.is_empty()
+            || self.workspace.residence == Residence::Unbuilt
+    }
+
+    pub fn can_move(&self) -> bool {
+        let get_rebuild_time = |log: &StepLog| match self.phase {
+            Phase::Exclusive => log.cpu_time,
+            _ => log.cpu_time - log.query_cpu_time,
+        };
+        !self.needs_rebuild_after_move()
+            || (self.log.as_ref()).is_some_and(|log| get_rebuild_time(log) <= MAX_REBUILD_TIME)
+    }
+}

@@ -1,0 +1,117 @@
+//! The state that the steps of a transaction have built up.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::statement::CursorId;
+
+use super::{LoggedStep, WriteSet};
+use crate::connection::RunningPlan;
+use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
+use crate::pages::{Snapshot, UndoPosition};
+
+/// Where the effects of a transaction's steps are.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Residence {
+    /// In the workspace, so any connection can run the next statement.
+    #[default]
+    Detached,
+    /// Partly in an open transaction of the session's connection. Between steps, that is so only for
+    /// the holder of the write lock and after a write to a temp object.
+    Attached,
+    /// Only in the step log, after a move or a rollback by SQLite. The next step first runs the log.
+    Unbuilt,
+}
+
+#[derive(Clone)]
+pub struct Savepoint {
+    pub name: String,
+    pub undo_position: UndoPosition,
+}
+
+pub enum Cursor {
+    /// It needs the session's connection.
+    Streaming(RunningPlan),
+    /// A read that was cheap and has not been fetched from. Running this step reopens it.
+    Evicted(Box<LoggedStep>),
+    Buffered {
+        /// Whole `DataRow` messages.
+        rows: Bytes,
+        /// What a write reports instead of the number of rows returned.
+        change_count: Option<u64>,
+    },
+}
+
+#[derive(Default)]
+pub struct Workspace {
+    pub residence: Residence,
+    /// `None` before the first statement, and for the holder of the write lock.
+    pub snapshot: Option<Rc<Snapshot>>,
+    /// An attached connection knows each savepoint by its index here.
+    pub savepoints: Vec<Savepoint>,
+    pub cursors: Vec<(CursorId, Cursor)>,
+    /// From then on, a query that names a cursor may replace one, so a rebuild must repeat it.
+    pub has_had_cursor: bool,
+    pub write_set: WriteSet,
+    pub defers_foreign_keys: bool,
+    /// Private pages were committed while a deferred foreign key was violated. Only a replay in a
+    /// single SQLite transaction shows whether it still is.
+    pub has_unchecked_foreign_key: bool,
+    pub has_schema_change: bool,
+    /// For the private pages and the write set.
+    pub(crate) reservation: Option<Reservation>,
+}
+
+impl Workspace {
+    /// Returns what is left if the effects of all steps are dropped. The savepoints stay, since they
+    /// decide whether an error ends the transaction.
+    pub fn to_unbuilt(&self) -> Self {
+        Self {
+            residence: Residence::Unbuilt,
+            snapshot: self.snapshot.clone(),
+            savepoints: self.savepoints.clone(),
+            ..Self::default()
+        }
+    }
+
+    pub(crate) fn add_writes(&mut self, writes: WriteSet, account: &Arc<MemoryAccount>) {
+        self.write_set.append(writes);
+        let size = self.write_set.get_size() + self.get_private_page_count() * PAGE_SIZE;
+        self.reservation = (size >= MIN_RESERVED_SIZE).then(|| Reservation::new(account, size));
+    }
+
+    /// Returns whether a page that was read since the last call has another version at the head.
+    pub fn take_stale_read_flag(&self) -> bool {
+        (self.snapshot.as_ref()).is_some_and(|snapshot| snapshot.take_stale_read_flag())
+    }
+
+    pub fn has_streaming_cursor(&self) -> bool {
+        (self.cursors.iter()).any(|(_, cursor)| matches!(cursor, Cursor::Streaming(_)))
+    }
+
+    pub fn needs_connection(&self) -> bool {
+        self.residence == Residence::Attached || self.has_streaming_cursor()
+    }
+
+    pub fn get_private_page_count(&self) -> usize {
+        (self.snapshot.as_ref()).map_or(0, |snapshot| snapshot.get_private_page_count())
+    }
+}
+
+impl Cursor {
+    pub fn create_empty() -> Self {
+        Self::Buffered {
+            rows: Bytes::new(),
+            change_count: None,
+        }
+    }
+
+    pub fn get_buffered_size(&self) -> usize {
+        match self {
+            Self::Streaming(_) | Self::Evicted(_) => 0,
+            Self::Buffered { rows, .. } => rows.len(),
+        }
+    }
+}

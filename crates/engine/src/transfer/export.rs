@@ -1,0 +1,190 @@
+//! The old writer's side of a transfer.
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use tenure_protocol::statement::StateId;
+use tenure_protocol::{Lsn, SessionId};
+
+use super::image::{LogSuffix, TransactionImage};
+use super::{AheadBatch, AheadPart, FinalPart, LatePart, encode};
+use crate::Database;
+use crate::pages::LastWrittenLsns;
+use crate::session::SessionSlot;
+use crate::transaction::{LoggedStep, Transaction};
+
+/// Less of a log is left for the final part, since most transactions end before the freeze.
+const MIN_AHEAD_LOG_SIZE: usize = 4 << 10;
+/// The candidate keeps the page versions of a younger snapshot without being told of it.
+const MIN_AHEAD_SNAPSHOT_AGE: u64 = 128;
+/// For each transaction. The successor fetches any others from a page server.
+const MAX_SUPERSEDED_PAGE_COUNT: usize = 32;
+
+/// What the candidate has of a session's transaction.
+#[derive(Clone, Copy)]
+struct SentTransaction {
+    id: StateId,
+    log_revision: u32,
+    step_count: usize,
+    snapshot_lsn: Option<Lsn>,
+}
+
+/// Tracks what one candidate has been sent. The candidate must get all parts, in order.
+pub struct TransactionExporter {
+    database: Database,
+    sent_transactions: FxHashMap<SessionId, SentTransaction>,
+    has_sent_recent_writes: bool,
+    /// The rest of the encoded batch that is being sent.
+    unsent_data: Bytes,
+}
+
+impl Database {
+    pub fn create_exporter(&self) -> TransactionExporter {
+        TransactionExporter {
+            database: self.clone(),
+            sent_transactions: FxHashMap::default(),
+            has_sent_recent_writes: false,
+            unsent_data: Bytes::new(),
+        }
+    }
+
+    /// Returns the transaction of a session that has finished a read after the freeze, if it has one.
+    pub fn export_late_transaction(&self, session: SessionId) -> Option<Bytes> {
+        let sessions = self.shared.sessions.borrow();
+        let transaction = sessions.get(&session)?.get_idle_transaction()?;
+        Some(encode(&LatePart {
+            head: self.shared.store.get_head(),
+            transaction: TransactionImage::new(session, transaction, 0),
+        }))
+    }
+}
+
+impl TransactionExporter {
+    /// Returns about `max_size` bytes of what the candidate lacks, or `None` if that is little enough
+    /// for the final part.
+    pub fn export_ahead(&mut self, max_size: usize) -> Option<Bytes> {
+        if self.unsent_data.is_empty() {
+            self.unsent_data = self.encode_batch()?;
+        }
+        Some(encode(&self.take_ahead_part(max_size)))
+    }
+
+    /// Returns all that the candidate still lacks. The database must be frozen, and only its late
+    /// readers may have a request.
+    pub fn export_final(&mut self) -> Bytes {
+        let shared = self.database.shared.clone();
+        let (sessions, locks) = (shared.sessions.borrow(), shared.get_locks());
+        let mut transactions = Vec::new();
+        for (&session, slot) in sessions.iter() {
+            if let Some(transaction) = slot.get_idle_transaction()
+                && !shared.late_readers.borrow().contains(&session)
+            {
+                let sent_step_count = self.count_sent_steps(session, transaction);
+                let mut image = TransactionImage::new(session, transaction, sent_step_count);
+                image.locks = locks.export_locks(session);
+                image.was_deadlocked = locks.was_deadlocked(session);
+                transactions.push(image);
+            }
+        }
+        transactions.sort_by_cached_key(|image| locks.get_owner_number(image.session));
+        encode(&FinalPart {
+            remainder: (!self.unsent_data.is_empty()).then(|| self.take_ahead_part(usize::MAX)),
+            head: shared.store.get_head(),
+            recent_writes: self.take_recent_writes(),
+            transactions,
+            tickets: shared.tickets.borrow().clone(),
+            rowid_sequences: shared.rowid_sequences.clone(),
+            predictions: shared.predictions.borrow().clone(),
+        })
+    }
+
+    fn encode_batch(&mut self) -> Option<Bytes> {
+        let shared = self.database.shared.clone();
+        let (sessions, head) = (shared.sessions.borrow(), shared.store.get_head());
+        let has_ended = |session: &_, sent: &mut SentTransaction| match sessions.get(session) {
+            Some(SessionSlot::Running(_)) => false,
+            slot => {
+                (slot.and_then(SessionSlot::get_idle_transaction)).is_none_or(|it| it.id != sent.id)
+            }
+        };
+        let ended_transactions = self.sent_transactions.extract_if(has_ended);
+        let mut batch = AheadBatch {
+            head,
+            ended_transactions: ended_transactions.map(|(_, sent)| sent.id).collect(),
+            recent_writes: self.take_recent_writes(),
+            transactions: Vec::new(),
+            superseded_pages: Vec::new(),
+        };
+        for (&session, slot) in sessions.iter() {
+            if let Some(transaction) = slot.get_idle_transaction() {
+                self.add_transaction(&mut batch, session, transaction);
+            }
+        }
+        let is_empty = batch.recent_writes.is_none()
+            && batch.ended_transactions.is_empty()
+            && batch.transactions.is_empty();
+        (!is_empty).then(|| encode(&batch))
+    }
+
+    fn add_transaction<'a>(
+        &mut self,
+        batch: &mut AheadBatch<'a>,
+        session: SessionId,
+        transaction: &'a Transaction,
+    ) {
+        let (log, snapshot) = (
+            transaction.log.as_ref(),
+            transaction.workspace.snapshot.as_ref(),
+        );
+        let sent_step_count = self.count_sent_steps(session, transaction);
+        let suffix = (log.map(|log| LogSuffix::new(log, sent_step_count))).unwrap_or_default();
+        let version = snapshot.map(|snapshot| snapshot.get_version());
+        let snapshot_lsn = version.map(|version| version.lsn);
+        let sent = self.sent_transactions.get(&session);
+        let is_new_snapshot = snapshot_lsn != sent.and_then(|sent| sent.snapshot_lsn);
+        let is_old = |lsn: Lsn| lsn.0 + MIN_AHEAD_SNAPSHOT_AGE <= batch.head.lsn.0;
+        // The first batch also has the snapshots that precede the candidate's start.
+        let needs_snapshot =
+            is_new_snapshot && (batch.recent_writes.is_some() || snapshot_lsn.is_some_and(is_old));
+        let unsent_size: usize = suffix.steps.iter().map(LoggedStep::get_size).sum();
+        if !needs_snapshot && unsent_size < MIN_AHEAD_LOG_SIZE {
+            return;
+        }
+        if let Some(snapshot) =
+            snapshot.filter(|_| is_new_snapshot && batch.recent_writes.is_some())
+            && transaction.needs_rebuild_after_move()
+        {
+            (batch.superseded_pages)
+                .extend(snapshot.copy_superseded_pages(MAX_SUPERSEDED_PAGE_COUNT));
+        }
+        let sent = SentTransaction {
+            id: transaction.id,
+            log_revision: log.map_or(0, |log| log.revision),
+            step_count: log.map_or(0, |log| log.steps.len()),
+            snapshot_lsn,
+        };
+        self.sent_transactions.insert(session, sent);
+        batch.transactions.push((transaction.id, version, suffix));
+    }
+
+    fn count_sent_steps(&self, session: SessionId, transaction: &Transaction) -> usize {
+        let revision = transaction.log.as_ref().map(|log| log.revision);
+        (self.sent_transactions.get(&session))
+            .filter(|sent| sent.id == transaction.id && Some(sent.log_revision) == revision)
+            .map_or(0, |sent| sent.step_count)
+    }
+
+    /// The candidate records the later writes itself.
+    fn take_recent_writes(&mut self) -> Option<LastWrittenLsns> {
+        let cache = self.database.shared.store.cache.borrow();
+        let was_sent = std::mem::replace(&mut self.has_sent_recent_writes, true);
+        (!was_sent).then(|| cache.get_recent_writes().clone())
+    }
+
+    fn take_ahead_part(&mut self, max_size: usize) -> AheadPart {
+        let size = self.unsent_data.len().min(max_size.max(1));
+        AheadPart {
+            data: self.unsent_data.split_to(size),
+            is_last: self.unsent_data.is_empty(),
+        }
+    }
+}

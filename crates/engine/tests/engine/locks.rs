@@ -1,0 +1,351 @@
+//! Locks on rows and key ranges: whom they delay, whom they do not, and how deadlocks end.
+
+use std::pin::pin;
+
+use tenure_protocol::{ConcurrencyControl, SqlState};
+
+use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT, priority INTEGER, name TEXT UNIQUE);;\
+    INSERT INTO job VALUES (1, 'new', 10, 'a'), (2, 'new', 20, 'b'), (3, 'new', 30, 'c'), (4, 'done', 40, 'd');;\
+    CREATE TABLE log(id INTEGER PRIMARY KEY, body TEXT);;\
+    CREATE TABLE counter(name TEXT PRIMARY KEY, value INTEGER) WITHOUT ROWID;;\
+    INSERT INTO counter VALUES ('a', 0), ('b', 0);;\
+    CREATE VIEW open_job AS SELECT id FROM job WHERE state = 'new';;\
+    CREATE VIRTUAL TABLE document USING fts5(body)";
+const BEGIN_WRITING: &str = "BEGIN;; INSERT INTO log(body) VALUES ('first')";
+const UNRELATED_WRITE: &str = "UPDATE counter SET value = 5 WHERE name = 'b'";
+const NEXT_JOB: &str = "SELECT id FROM job WHERE state = 'new' ORDER BY priority LIMIT 1";
+
+/// Each case is a statement, a write that could change its result, and one that could not.
+const CASES: [(&str, &str, &str); 19] = [
+    (
+        "SELECT state FROM job WHERE id = 2",
+        "DELETE FROM job WHERE name = 'b'",
+        "DELETE FROM job WHERE id = 3",
+    ),
+    (
+        "SELECT state FROM job WHERE id = 2",
+        "DELETE FROM job",
+        UNRELATED_WRITE,
+    ),
+    (
+        "SELECT state FROM job WHERE id = 2",
+        "REPLACE INTO job VALUES (9, '', 0, 'b')",
+        UNRELATED_WRITE,
+    ),
+    (
+        "SELECT state FROM job WHERE id = 7",
+        "INSERT INTO job(id) VALUES (7)",
+        "INSERT INTO job(id) VALUES (8)",
+    ),
+    (
+        "SELECT state FROM job WHERE id = 7",
+        "UPDATE job SET id = 7 WHERE id = 1",
+        UNRELATED_WRITE,
+    ),
+    (
+        "SELECT id FROM job WHERE id IN (1, 3)",
+        "DELETE FROM job WHERE id = 3",
+        "DELETE FROM job WHERE id = 2",
+    ),
+    (
+        "SELECT id FROM job WHERE id >= 3",
+        "INSERT INTO job(state) VALUES ('')",
+        "DELETE FROM job WHERE id = 1",
+    ),
+    (
+        "SELECT id FROM job WHERE state = 'done'",
+        "UPDATE job SET state = 'done' WHERE id = 1",
+        "UPDATE job SET state = 'failed' WHERE id = 2",
+    ),
+    (
+        "SELECT id FROM job WHERE state = 'done'",
+        "UPDATE job SET state = 'new' WHERE id = 4",
+        "INSERT INTO job(state) VALUES ('new')",
+    ),
+    (
+        "SELECT count(*) FROM job WHERE priority BETWEEN 15 AND 25",
+        "INSERT INTO job(priority) VALUES (21)",
+        "INSERT INTO job(priority) VALUES (26)",
+    ),
+    (
+        "SELECT count(*) FROM job",
+        "INSERT INTO job(id) VALUES (7)",
+        UNRELATED_WRITE,
+    ),
+    (
+        "SELECT count(*) FROM open_job",
+        "DELETE FROM job WHERE id = 1",
+        UNRELATED_WRITE,
+    ),
+    (
+        "SELECT count(*) FROM document WHERE body MATCH 'word'",
+        "INSERT INTO document VALUES ('word')",
+        UNRELATED_WRITE,
+    ),
+    (
+        "SELECT state FROM job WHERE name = 'b' FOR UPDATE",
+        "DELETE FROM job WHERE id = 2",
+        "DELETE FROM job WHERE id = 3",
+    ),
+    (
+        "UPDATE job SET priority = 0 WHERE state = 'new'",
+        "INSERT INTO job(state) VALUES ('new')",
+        "DELETE FROM job WHERE id = 4",
+    ),
+    (
+        "UPDATE job SET priority = (SELECT value FROM counter WHERE name = 'a') WHERE id = 1 RETURNING priority",
+        "UPDATE counter SET value = 1 WHERE name = 'a'",
+        UNRELATED_WRITE,
+    ),
+    (
+        "UPDATE counter SET value = value + 1 WHERE name = 'a' RETURNING value",
+        "UPDATE counter SET value = 7 WHERE name = 'a'",
+        UNRELATED_WRITE,
+    ),
+    (
+        "INSERT INTO job(name) VALUES ('e') ON CONFLICT DO NOTHING RETURNING id",
+        "INSERT INTO job(name) VALUES ('e') ON CONFLICT (name) DO UPDATE SET priority = 1",
+        "INSERT INTO job(name) VALUES ('f')",
+    ),
+    (
+        "SELECT id, zeroblob(200000) FROM job WHERE state = 'new'",
+        "DELETE FROM job WHERE id = 3",
+        "DELETE FROM job WHERE id = 4",
+    ),
+];
+
+#[tokio::test(start_paused = true)]
+async fn result_after_a_write_delays_only_the_writes_that_could_change_it() {
+    for (sql, conflicting_write, unrelated_write) in CASES {
+        for (prefix, suffix) in [("", ""), ("BEGIN;;", ";; COMMIT")] {
+            let fixture = Fixture::create(SCHEMA).await;
+            let [mut holder, mut other] = fixture.connect();
+            holder.query(BEGIN_WRITING).await;
+            // The statement must see this, although its snapshot is older.
+            other.query("UPDATE job SET priority = priority + 1").await;
+            holder.query(sql).await;
+            assert!(!fixture.database.holds_write_lock(holder.id), "{sql}");
+            other.timeouts.lock_ms = 1000;
+            other
+                .query(&format!("{prefix}{unrelated_write}{suffix}"))
+                .await;
+            let write = format!("{prefix}{conflicting_write}{suffix}");
+            other
+                .expect_error(&write, SqlState::LOCK_NOT_AVAILABLE)
+                .await;
+            let mut write = pin!(other.query(&write));
+            assert_blocked(write.as_mut()).await;
+            holder.query("COMMIT").await;
+            write.await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn read_after_a_write_sees_the_newest_value() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client, mut other] = fixture.connect();
+    client.query(BEGIN_WRITING).await;
+    other
+        .query("UPDATE job SET state = 'done' WHERE id = 1")
+        .await;
+    let sql = "SELECT state FROM job WHERE id = 1;; COMMIT";
+    assert_eq!(client.query(sql).await, ["done"]);
+}
+
+#[tokio::test]
+async fn generated_id_is_reserved_when_it_is_first_shown() {
+    for sql in [
+        "SELECT last_insert_rowid()",
+        "SELECT id FROM log WHERE body = 'first'",
+    ] {
+        let fixture = Fixture::create(SCHEMA).await;
+        let [mut client, mut other] = fixture.connect();
+        client.query(BEGIN_WRITING).await;
+        other
+            .query("INSERT INTO log(body) VALUES ('earlier')")
+            .await;
+        assert_eq!(client.query(sql).await, ["2"]);
+        other.query("INSERT INTO log(body) VALUES ('later')").await;
+        let rows = client.query("COMMIT;; SELECT * FROM log").await;
+        assert_eq!(rows, ["1|earlier", "2|first", "3|later"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn locking_clauses_conflict_as_in_postgres() {
+    for (held_mode, requested_mode, is_conflict) in [
+        ("UPDATE", "UPDATE", true),
+        ("UPDATE", "SHARE", true),
+        ("SHARE", "UPDATE", true),
+        ("SHARE", "SHARE", false),
+    ] {
+        for prefix in ["", "BEGIN;;"] {
+            let fixture = Fixture::create(SCHEMA).await;
+            let [mut holder, mut other] = fixture.connect();
+            holder
+                .query(&format!(
+                    "BEGIN;; SELECT state FROM job WHERE id = 1 FOR {held_mode}"
+                ))
+                .await;
+            assert!(fixture.database.is_writing(holder.id));
+            let select =
+                format!("{prefix}SELECT id FROM job WHERE name = 'a' FOR {requested_mode}");
+            other.timeouts.lock_ms = 1000;
+            for (suffix, message) in [("", "lock timeout"), (" NOWAIT", "could not obtain lock")] {
+                let result = other
+                    .try_query(&format!("{select}{suffix};; ROLLBACK"))
+                    .await;
+                let is_refused = result
+                    .as_ref()
+                    .is_err_and(|error| error.message.contains(message));
+                assert_eq!(
+                    (is_refused, result.is_ok()),
+                    (is_conflict, !is_conflict),
+                    "{select}: {result:?}"
+                );
+            }
+            let rows = other.query(&format!("{select} SKIP LOCKED")).await;
+            assert_eq!(rows.is_empty(), is_conflict, "{select}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn for_update_waits_and_then_sees_the_holders_write() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut holder, mut waiter] = fixture.connect();
+    let select = format!("BEGIN;; {NEXT_JOB} FOR UPDATE");
+    assert_eq!(holder.query(&select).await, ["1"]);
+    let mut read = pin!(waiter.query(&select));
+    assert_blocked(read.as_mut()).await;
+    holder
+        .query("UPDATE job SET state = 'done' WHERE id = 1;; COMMIT")
+        .await;
+    assert_eq!(read.await, ["2"]);
+}
+
+#[tokio::test]
+async fn workers_that_skip_locked_rows_commit_in_any_order() {
+    let claim = format!(
+        "UPDATE job SET state = 'taken' WHERE id = ({NEXT_JOB} FOR UPDATE SKIP LOCKED) RETURNING id"
+    );
+    for sql in [format!("{NEXT_JOB} FOR UPDATE SKIP LOCKED"), claim.clone()] {
+        let fixture = Fixture::create(SCHEMA).await;
+        let [mut first, mut second, mut other] = fixture.connect();
+        assert_eq!(first.query(&format!("BEGIN;; {sql}")).await, ["1"]);
+        assert_eq!(second.query(&format!("BEGIN;; {sql}")).await, ["2"]);
+        assert_eq!(other.query(&claim).await, ["3"]);
+        assert!(other.query(&claim).await.is_empty());
+        // Neither the unlocked row nor the new one may enter the second worker's result in its replay.
+        other
+            .query("INSERT INTO job VALUES (5, 'new', 0, 'urgent')")
+            .await;
+        first.query("ROLLBACK").await;
+        second.query("DELETE FROM job WHERE id = 2;; COMMIT").await;
+        let sql = "SELECT id FROM job WHERE state = 'new' ORDER BY id";
+        assert_eq!(other.query(sql).await, ["1", "5"]);
+    }
+}
+
+#[tokio::test]
+async fn deadlock_of_locking_clauses_fails_the_statement_that_closes_it() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut first, mut second] = fixture.connect();
+    let [lock_1, lock_2] =
+        [1, 2].map(|id| format!("SELECT id FROM job WHERE id = {id} FOR UPDATE"));
+    first.query(&format!("BEGIN;; {lock_1}")).await;
+    second.query(&format!("BEGIN;; {lock_2}")).await;
+    let mut read = pin!(first.query(&lock_2));
+    assert_blocked(read.as_mut()).await;
+    second
+        .expect_error(&lock_1, SqlState::DEADLOCK_DETECTED)
+        .await;
+    assert_eq!(read.await, ["2"]);
+}
+
+#[tokio::test]
+async fn write_skew_ends_in_a_deadlock_that_fails_one_transaction() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut first, mut second] = fixture.connect();
+    for (client, written_id, read_id) in [(&mut first, 1, 2), (&mut second, 2, 1)] {
+        client.query(&format!("BEGIN;; UPDATE job SET state = 'done' WHERE id = {written_id};; SELECT state FROM job WHERE id = {read_id}")).await;
+    }
+    let mut commit = pin!(first.expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE));
+    assert_blocked(commit.as_mut()).await;
+    second.query("COMMIT").await;
+    assert!(commit.await.message.contains("deadlock"));
+}
+
+#[tokio::test]
+async fn deadlock_with_a_read_ends_without_an_abort() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut first, mut second] = fixture.connect();
+    second
+        .query(&format!(
+            "{BEGIN_WRITING};; SELECT state FROM job WHERE id = 2"
+        ))
+        .await;
+    first
+        .query("BEGIN;; DELETE FROM job WHERE id = 1 RETURNING id;; DELETE FROM job WHERE id = 2")
+        .await;
+    let mut commit = pin!(first.query("COMMIT"));
+    assert_blocked(commit.as_mut()).await;
+    let sql = "SELECT state FROM job WHERE id = 1;; COMMIT";
+    assert_eq!(second.query(sql).await, ["new"]);
+    commit.await;
+}
+
+#[tokio::test]
+async fn schema_change_keeps_its_row_lock_and_precedes_those_who_wait_for_it() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut migration, mut waiter] = fixture.connect();
+    let select = "BEGIN;; SELECT * FROM job WHERE id = 1 FOR UPDATE";
+    migration.query(select).await;
+    let mut read = pin!(waiter.query(select));
+    assert_blocked(read.as_mut()).await;
+    migration
+        .query("ALTER TABLE job ADD COLUMN extra INTEGER DEFAULT 7")
+        .await;
+    assert_blocked(read.as_mut()).await;
+    migration.query("COMMIT").await;
+    assert_eq!(read.await, ["1|new|10|a|7"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn statement_that_has_conflicted_locks_its_rows_for_a_while() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let update = format!("BEGIN;; {INCREMENT} AND value > 5");
+    client.query(&update).await;
+    other.query("UPDATE account SET value = 0").await;
+    client
+        .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
+        .await;
+    other.timeouts.lock_ms = 1;
+    let mut locked_count = 0;
+    for _ in 0..300 {
+        client.query(&update).await;
+        locked_count += u32::from(other.try_query(INCREMENT).await.is_err());
+        client.query("ROLLBACK").await;
+    }
+    assert_eq!(locked_count, 100);
+}
+
+#[tokio::test]
+async fn optimistic_mode_locks_no_row_that_it_only_reads() {
+    let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
+    let [mut client, mut other] = fixture.connect();
+    client
+        .query(&format!(
+            "BEGIN;; DELETE FROM account WHERE id = 2;; {SELECT_FIRST}"
+        ))
+        .await;
+    other.query(INCREMENT).await;
+    client
+        .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
+        .await;
+}

@@ -1,0 +1,410 @@
+//! Open transactions and running requests in a handoff, also one that fails.
+
+use std::pin::pin;
+
+use futures::stream::{FuturesUnordered, StreamExt};
+use tenure_engine::{BlockReason, Blocker, Database, DatabaseConfig, EngineError};
+use tenure_protocol::{ConcurrencyControl, SqlState};
+
+use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
+use crate::predictions::measure_wait;
+use crate::private_pages::{fetch_row, open_cursor};
+use crate::support::*;
+
+const CONFLICT: SqlState = SqlState::SERIALIZATION_FAILURE;
+const LOCK_FIRST: &str =
+    "BEGIN;; UPDATE account SET value = value + 1 WHERE id = 1 RETURNING value";
+const LARGE_RESULT: &str = "SELECT value, zeroblob(200000) FROM account";
+const ENDLESS_QUERY: &str =
+    "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i FROM s) SELECT count(*) FROM s";
+
+/// Its cache is empty.
+fn open_candidate(fixture: &Fixture) -> Database {
+    Fixture::open(fixture.storage.clone(), DatabaseConfig::default()).database
+}
+
+/// Freezes the clients' writer, and points them at its successor.
+fn hand_off<const COUNT: usize>(fixture: &Fixture, clients: [&mut Client; COUNT]) -> Database {
+    let (writer, successor) = (clients[0].database.clone(), open_candidate(fixture));
+    assert_eq!(writer.try_freeze(), Ok(Vec::new()));
+    (successor.install_transactions(&writer.create_exporter().export_final())).unwrap();
+    for client in clients {
+        client.database = successor.clone();
+    }
+    successor
+}
+
+#[tokio::test]
+async fn transaction_continues_after_each_of_several_moves() {
+    let insert = "INSERT INTO event(body) VALUES (random() || ' ' || now()) RETURNING *";
+    for (mode, begin) in [
+        (ConcurrencyControl::Hybrid, "BEGIN"),
+        (ConcurrencyControl::Hybrid, "BEGIN IMMEDIATE"),
+        (ConcurrencyControl::Hybrid, "BEGIN;; CREATE TABLE other(x)"),
+        (ConcurrencyControl::Lock, "BEGIN"),
+    ] {
+        let fixture = create_fixture(mode).await;
+        let [mut client] = fixture.connect();
+        let mut rows = Vec::new();
+        for sql in [
+            begin,
+            insert,
+            INCREMENT,
+            "SAVEPOINT s",
+            INCREMENT,
+            "ROLLBACK TO s",
+            "COMMIT",
+        ] {
+            rows.extend(client.query(sql).await);
+            hand_off(&fixture, [&mut client]);
+        }
+        assert_eq!(client.query("SELECT * FROM event").await, rows);
+        assert_eq!(client.query(SELECT_FIRST).await, ["11"]);
+    }
+}
+
+#[tokio::test]
+async fn moved_transaction_stays_at_its_snapshot() {
+    for begin in [
+        "BEGIN READ ONLY",
+        "BEGIN",
+        "BEGIN;; DELETE FROM account WHERE id = 3",
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
+        let [mut client, mut other] = fixture.connect();
+        client.query(begin).await;
+        assert_eq!(
+            open_cursor(&mut client, "SELECT value FROM account").await,
+            ["10"]
+        );
+        let snapshot_lsn = fixture.storage.get_head_lsn();
+        for write in [
+            "UPDATE account SET value = 0 WHERE id < 3",
+            "DELETE FROM account WHERE id < 3",
+        ] {
+            other.query(write).await;
+            let successor = hand_off(&fixture, [&mut client, &mut other]);
+            assert_eq!(successor.get_oldest_snapshot_lsn(), Some(snapshot_lsn));
+        }
+        assert_eq!(fetch_row(&mut client).await, ["20"]);
+        assert_eq!(
+            client.query(&format!("{SELECT_FIRST};; ROLLBACK")).await,
+            ["10"]
+        );
+        assert_eq!(client.database.get_oldest_snapshot_lsn(), None);
+    }
+}
+
+#[tokio::test]
+async fn reader_keeps_the_schema_of_its_snapshot() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    client.query("BEGIN;; SELECT * FROM account").await;
+    other.query("DROP TABLE account").await;
+    hand_off(&fixture, [&mut client, &mut other]);
+    other
+        .expect_error(SELECT_FIRST, SqlState::UNDEFINED_TABLE)
+        .await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
+    client.expect_error("DELETE FROM event", CONFLICT).await;
+}
+
+#[tokio::test]
+async fn reader_without_a_log_conflicts_only_with_a_write_to_its_pages() {
+    for (write, expected_error) in [
+        ("INSERT INTO event DEFAULT VALUES", None),
+        (INCREMENT, Some(CONFLICT)),
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client, mut other] = fixture.connect();
+        client.query("BEGIN;; SELECT * FROM account").await;
+        fill_log(&mut client).await;
+        other.query(write).await;
+        hand_off(&fixture, [&mut client]);
+        let result = client.try_query(&format!("{INCREMENT};; COMMIT")).await;
+        assert_eq!(result.err().map(|error| error.state), expected_error);
+    }
+}
+
+async fn fill_log(client: &mut Client) {
+    let sql = format!("SELECT 1 -- {}", "x".repeat(1 << 20));
+    for _ in 0..17 {
+        client.query(&sql).await;
+    }
+}
+
+#[tokio::test]
+async fn warm_successor_serves_older_snapshots_without_a_fetch() {
+    let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
+    let [mut early, mut late, mut other] = fixture.connect();
+    let (writer, begin) = (
+        &fixture.database,
+        "BEGIN;; DELETE FROM account WHERE id = 3",
+    );
+    early.query(begin).await;
+    other.query(INCREMENT).await;
+    let (candidate, mut exporter) = (open_candidate(&fixture), writer.create_exporter());
+    (candidate.install_pages(writer.copy_cached_pages(&writer.list_hot_pages(100)))).unwrap();
+    send_ahead(&mut exporter, &candidate, usize::MAX);
+    late.query(begin).await;
+    other.query(INCREMENT).await;
+    writer.try_freeze().unwrap();
+    fixture.storage.apply_new_records(&candidate);
+    candidate
+        .install_transactions(&exporter.export_final())
+        .unwrap();
+    for (client, expected) in [(&mut early, "10"), (&mut late, "11")] {
+        client.database = candidate.clone();
+        let sql = format!("{SELECT_FIRST};; SELECT * FROM event");
+        assert_eq!(client.query(&sql).await, [expected]);
+    }
+    assert!(fixture.storage.fetches.borrow().is_empty());
+}
+
+#[tokio::test]
+async fn long_log_is_sent_ahead_and_counts_only_with_the_final_part() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client
+        .query(&format!("BEGIN;; {}", [INCREMENT; 500].join(";;")))
+        .await;
+    let [(successor, mut exporter), (failover_target, _)] = [(); 2].map(|()| {
+        let (candidate, mut exporter) =
+            (open_candidate(&fixture), fixture.database.create_exporter());
+        assert!(send_ahead(&mut exporter, &candidate, usize::MAX) > 500 * INCREMENT.len());
+        (candidate, exporter)
+    });
+    let mut duplicate = Client::new(&failover_target, client.id.sequence);
+    duplicate.state = client.state;
+    duplicate.expect_error("COMMIT", CONFLICT).await;
+
+    client.query(INCREMENT).await;
+    fixture.database.try_freeze().unwrap();
+    let final_part = exporter.export_final();
+    assert!(final_part.len() < 500);
+    let result = open_candidate(&fixture).install_transactions(&final_part);
+    assert!(matches!(result, Err(EngineError::InvalidTransfer(_))));
+    assert!(successor.install_transactions(&final_part[..50]).is_err());
+    successor.install_transactions(&final_part).unwrap();
+    client.database = successor;
+    assert_eq!(
+        client.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
+        ["511"]
+    );
+}
+
+#[tokio::test]
+async fn thawed_writer_refuses_only_the_copies_that_went_on_elsewhere() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut active, mut idle, mut other] = fixture.connect();
+    active.query(LOCK_FIRST).await;
+    idle.query("BEGIN;; DELETE FROM account WHERE id = 3").await;
+    hand_off(&fixture, [&mut active, &mut other]);
+    active.query(INCREMENT).await;
+    other
+        .query("UPDATE account SET value = 0 WHERE id = 2")
+        .await;
+    fixture.storage.apply_new_records(&fixture.database);
+    fixture.database.thaw();
+    active.database = fixture.database.clone();
+    active.expect_error("COMMIT", CONFLICT).await;
+    let sql = format!("COMMIT;; {INCREMENT};; SELECT value FROM account");
+    assert_eq!(idle.query(&sql).await, ["11", "0"]);
+}
+
+#[tokio::test]
+async fn frozen_writer_runs_no_step() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client.query(LOCK_FIRST).await;
+    let state = client.state;
+    fixture.database.try_freeze().unwrap();
+    for sql in [INCREMENT, "COMMIT", "ROLLBACK"] {
+        let completion = client.send_sql(sql).await;
+        assert_eq!((completion.resume_step, client.state), (Some(0), state));
+    }
+    fixture.database.thaw();
+    assert_eq!(
+        client.query(&format!("COMMIT;; {SELECT_FIRST}")).await,
+        ["11"]
+    );
+}
+
+#[tokio::test]
+async fn suspended_request_resumes_at_the_step_that_waited() {
+    for (sql, expected_step) in [
+        (
+            format!("INSERT INTO event DEFAULT VALUES;; {INCREMENT};; {SELECT_FIRST}"),
+            1,
+        ),
+        (
+            format!(
+                "BEGIN;; INSERT INTO event DEFAULT VALUES;; {INCREMENT};; COMMIT;; {SELECT_FIRST}"
+            ),
+            3,
+        ),
+        (
+            format!(
+                "INSERT INTO event DEFAULT VALUES;; BEGIN IMMEDIATE;; {INCREMENT} RETURNING value;; COMMIT"
+            ),
+            1,
+        ),
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut holder, mut client] = fixture.connect();
+        holder.query(LOCK_FIRST).await;
+        {
+            let mut request = pin!(client.send_sql(&sql));
+            assert_blocked(request.as_mut()).await;
+            fixture.database.try_freeze().unwrap();
+            let completion = request.await;
+            assert_eq!(
+                (completion.resume_step, completion.reply.error),
+                (Some(expected_step), None)
+            );
+        }
+        hand_off(&fixture, [&mut holder, &mut client]);
+        let mut request = pin!(client.send_steps(parse_steps(&sql).split_off(expected_step)));
+        assert_blocked(request.as_mut()).await;
+        holder.query("COMMIT").await;
+        assert_eq!(decode_rows(&request.await.reply.outputs), ["12"]);
+        assert_eq!(holder.query("SELECT count(*) FROM event").await, ["1"]);
+    }
+}
+
+#[tokio::test]
+async fn waiters_keep_their_order_whichever_resumes_first() {
+    for holder_sql in [LOCK_FIRST, "BEGIN IMMEDIATE"] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut holder, mut first, mut second] = fixture.connect();
+        let sql = format!("{INCREMENT} RETURNING value");
+        holder.query(holder_sql).await;
+        {
+            let mut requests = [
+                Box::pin(first.send_sql(&sql)),
+                Box::pin(second.send_sql(&sql)),
+            ];
+            for request in &mut requests {
+                assert_blocked(request.as_mut()).await;
+            }
+            fixture.database.try_freeze().unwrap();
+            futures::future::join_all(requests).await;
+        }
+        hand_off(&fixture, [&mut holder, &mut first, &mut second]);
+        holder.query(SELECT_FIRST).await;
+        let resume = async |client: &mut Client| (client.id, client.query(&sql).await.concat());
+        let expected = [(first.id, "11".to_owned()), (second.id, "12".to_owned())];
+        let requests = FuturesUnordered::from_iter([resume(&mut second), resume(&mut first)]);
+        let mut results = pin!(requests.collect::<Vec<_>>());
+        assert_blocked(results.as_mut()).await;
+        holder.query("ROLLBACK").await;
+        assert_eq!(results.await, expected);
+    }
+}
+
+#[tokio::test]
+async fn cancel_after_the_freeze_takes_precedence() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut waiter] = fixture.connect();
+    let id = waiter.id;
+    holder.query(LOCK_FIRST).await;
+    let mut request = pin!(waiter.expect_error(LOCK_FIRST, SqlState::QUERY_CANCELED));
+    assert_blocked(request.as_mut()).await;
+    fixture.database.try_freeze().unwrap();
+    fixture.database.cancel(id);
+    assert!(request.await.message.contains("user request"));
+    assert!(!hand_off(&fixture, [&mut holder]).is_writing(id));
+}
+
+#[tokio::test(start_paused = true)]
+async fn successor_has_the_locks_reserved_ids_and_predictions_before_any_request() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut reader, mut other] = fixture.connect();
+    let (insert, read) = (
+        "INSERT INTO event DEFAULT VALUES RETURNING id",
+        format!("COMMIT;; BEGIN;; {SELECT_FIRST}"),
+    );
+    for _ in 0..10 {
+        reader.query(&read).await;
+    }
+    assert_eq!(
+        holder.query(&format!("{LOCK_FIRST};; {insert}")).await,
+        ["11", "1"]
+    );
+    let successor = hand_off(&fixture, [&mut holder, &mut reader, &mut other]);
+    assert!(successor.is_writing(holder.id));
+    assert_eq!(other.query(insert).await, ["2"]);
+    assert_blocked(pin!(other.query(INCREMENT))).await;
+    successor.close_session(holder.id);
+    reader.query(&read).await;
+    assert!(measure_wait(&mut other, INCREMENT).await.is_zero());
+}
+
+#[tokio::test]
+async fn streaming_read_finishes_on_the_old_writer_and_its_transaction_moves_afterwards() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    let (id, writer, successor) = (client.id, &fixture.database, open_candidate(&fixture));
+    let mut other = Client::new(&successor, 2);
+    {
+        let (sender, mut sink) = GatedSink::create();
+        let steps = parse_steps(&format!("BEGIN;; {LARGE_RESULT};; {INCREMENT}"));
+        let mut request = pin!(client.send_with_sink(steps, &mut sink));
+        assert_blocked(request.as_mut()).await;
+        assert_eq!(writer.try_freeze(), Ok(vec![id]));
+        (successor.install_transactions(&writer.create_exporter().export_final())).unwrap();
+        other.query("INSERT INTO event DEFAULT VALUES").await;
+        sender.send_replace(true);
+        assert_eq!(request.await.resume_step, Some(2));
+    }
+    (successor.install_late_transaction(&writer.export_late_transaction(id).unwrap())).unwrap();
+    client.database = successor;
+    let sql = format!("{INCREMENT};; COMMIT;; {SELECT_FIRST};; SELECT count(*) FROM event");
+    assert_eq!(client.query(&sql).await, ["11", "1"]);
+}
+
+#[tokio::test]
+async fn long_aggregate_is_not_restarted() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    let (id, initial_time) = (client.id, fixture.database.get_statistics().cpu_time);
+    let mut request = pin!(client.expect_error(ENDLESS_QUERY, SqlState::QUERY_CANCELED));
+    while (fixture.database.get_statistics().cpu_time - initial_time).as_millis() < 50 {
+        assert!(futures::poll!(&mut request).is_pending());
+        tokio::task::yield_now().await;
+    }
+    assert_eq!(fixture.database.try_freeze(), Ok(vec![id]));
+    assert_blocked(request.as_mut()).await;
+    fixture.database.cancel(id);
+    request.await;
+}
+
+#[tokio::test]
+async fn what_cannot_move_postpones_the_freeze_and_stops_nobody() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let session = client.id;
+    let mut assert_postponed = async |reason| {
+        assert_eq!(
+            fixture.database.try_freeze(),
+            Err(vec![Blocker { session, reason }])
+        );
+        assert_eq!(other.query(SELECT_FIRST).await, ["10"]);
+    };
+    {
+        let (steps, mut sink) = (
+            parse_steps(&format!("{LOCK_FIRST};; {LARGE_RESULT}")),
+            BlockedSink,
+        );
+        let mut request = pin!(client.send_with_sink(steps, &mut sink));
+        assert_blocked(request.as_mut()).await;
+        assert_postponed(BlockReason::LongStatement).await;
+    }
+    client.query("BEGIN;; CREATE TEMP TABLE t(x)").await;
+    assert_postponed(BlockReason::TempWrites).await;
+    client.query(&format!("ROLLBACK;; {LOCK_FIRST}")).await;
+    fill_log(&mut client).await;
+    assert_postponed(BlockReason::LargeTransaction).await;
+    client.query("COMMIT").await;
+    assert_eq!(fixture.database.try_freeze(), Ok(Vec::new()));
+}

@@ -1,0 +1,107 @@
+//! Locks on reads that a write will probably follow. Time is paused, so it passes only in a wait.
+
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::future::join_all;
+use tenure_protocol::{ConcurrencyControl, SqlState};
+use tokio::time::Instant;
+
+use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
+use crate::support::*;
+
+const BEGIN_READING: &str = "BEGIN;; SELECT value FROM account WHERE id = 1";
+
+pub async fn measure_wait(client: &mut Client, sql: &str) -> Duration {
+    let start = Instant::now();
+    client.query(sql).await;
+    start.elapsed()
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_row_that_is_read_and_then_updated_causes_no_abort() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let mut clients: [_; 20] = fixture.connect();
+    let sessions = clients.iter_mut().map(async |client| {
+        for _ in 0..10 {
+            let value: u32 = client.query(BEGIN_READING).await[0].parse().unwrap();
+            let update = format!("UPDATE account SET value = {} WHERE id = 1", value + 1);
+            for sql in [&update, "COMMIT"] {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+                client.query(sql).await;
+            }
+        }
+    });
+    join_all(sessions).await;
+    assert_eq!(clients[0].query(SELECT_FIRST).await, ["210"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn predicted_lock_expires_and_its_reader_goes_on() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut reader, mut other] = fixture.connect();
+    reader.query(BEGIN_READING).await;
+    assert!(!fixture.database.is_writing(reader.id));
+    assert_eq!(measure_wait(&mut other, INCREMENT).await.as_millis(), 50);
+    assert_eq!(
+        reader.query(&format!("{SELECT_FIRST};; COMMIT")).await,
+        ["10"]
+    );
+    // This session has shown that it only reads.
+    reader.query(BEGIN_READING).await;
+    assert!(measure_wait(&mut other, INCREMENT).await.is_zero());
+    reader
+        .expect_error(INCREMENT, SqlState::SERIALIZATION_FAILURE)
+        .await;
+    reader.query(BEGIN_READING).await;
+    assert_blocked(pin!(other.query(INCREMENT))).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_on_a_written_row_does_not_expire_and_delays_a_reader_only_briefly() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut other] = fixture.connect();
+    holder
+        .query(&format!("{BEGIN_READING};; {INCREMENT}"))
+        .await;
+    assert!(measure_wait(&mut other, BEGIN_READING).await < Duration::from_millis(150));
+    other.timeouts.lock_ms = 10_000;
+    let write = format!("COMMIT;; {INCREMENT}");
+    other
+        .expect_error(&write, SqlState::LOCK_NOT_AVAILABLE)
+        .await;
+    other.timeouts.lock_ms = 1;
+    assert_eq!(other.query(BEGIN_READING).await, ["10"]);
+    holder.query("COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn reader_whose_earlier_result_has_changed_keeps_its_snapshot() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut reader, mut other] = fixture.connect();
+    reader.query("BEGIN;; SELECT sum(value) FROM account").await;
+    other.query(INCREMENT).await;
+    assert_eq!(reader.query(SELECT_FIRST).await, ["10"]);
+    assert!(measure_wait(&mut other, INCREMENT).await.is_zero());
+    reader.query("COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn read_that_no_write_follows_takes_no_lock() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut reader, mut other] = fixture.connect();
+    reader
+        .query(&format!("BEGIN READ ONLY;; {SELECT_FIRST}"))
+        .await;
+    assert!(measure_wait(&mut other, INCREMENT).await.is_zero());
+    for _ in 0..10 {
+        reader.query(&format!("COMMIT;; {BEGIN_READING}")).await;
+    }
+    assert!(measure_wait(&mut other, INCREMENT).await.is_zero());
+    // One conflict is enough to learn otherwise.
+    reader
+        .expect_error(INCREMENT, SqlState::SERIALIZATION_FAILURE)
+        .await;
+    reader.query(BEGIN_READING).await;
+    assert_blocked(pin!(other.query(INCREMENT))).await;
+}

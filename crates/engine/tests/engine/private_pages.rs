@@ -1,0 +1,141 @@
+//! A transaction needs no connection between its statements, and does no work that grows with them.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tenure_engine::DatabaseConfig;
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
+use tenure_protocol::{ConcurrencyControl, SqlState};
+
+use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
+use crate::support::*;
+
+pub const FIRST_ROW: RowLimit = RowLimit {
+    cursor: CursorId(1),
+    row_count: 1,
+};
+
+pub async fn open_cursor(client: &mut Client, sql: &str) -> Vec<String> {
+    let open = Step::Execute(Execution {
+        row_limit: Some(FIRST_ROW),
+        ..create_execution(sql)
+    });
+    decode_rows(&client.send_steps(vec![open]).await.reply.outputs)
+}
+
+pub async fn fetch_row(client: &mut Client) -> Vec<String> {
+    let reply = client.send_steps(vec![Step::Fetch(FIRST_ROW)]).await.reply;
+    assert_eq!(reply.error, None);
+    decode_rows(&reply.outputs)
+}
+
+#[tokio::test(start_paused = true)]
+async fn burst_of_transactions_on_a_large_schema_shares_a_few_connections() {
+    let create_table =
+        |index| format!("CREATE TABLE t{index}(id INTEGER PRIMARY KEY, a INTEGER UNIQUE)");
+    let schema = Vec::from_iter((0..500).map(create_table)).join(";;");
+    // Every statement yields, so each would find all connections in use.
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::open(Fixture::create(&schema).await.storage, config);
+    let mut clients: [_; 900] = fixture.connect();
+    let transactions = clients.iter_mut().map(async |client| {
+        let value = client.id.sequence;
+        client
+            .query(&format!(
+                "BEGIN;; INSERT INTO t7(a) VALUES ({value});; SAVEPOINT s"
+            ))
+            .await;
+        let rows = open_cursor(client, &format!("SELECT a FROM t7 WHERE a = {value}")).await;
+        assert_eq!(rows, [value.to_string()]);
+    });
+    join_all(transactions).await;
+    let statistics = fixture.database.get_statistics();
+    assert!(statistics.memory_bytes < 16 << 20, "{statistics:?}");
+    join_all(clients.iter_mut().map(|client| client.query("COMMIT"))).await;
+    assert_eq!(clients[0].query("SELECT count(*) FROM t7").await, ["900"]);
+    assert!(fixture.database.get_statistics().idle_connection_count <= 4);
+}
+
+#[tokio::test(start_paused = true)]
+async fn long_transaction_on_changing_pages_replays_a_linear_number_of_steps() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    other.timeouts.lock_ms = 1;
+    for (read_sql, max_step_count) in [("SELECT 1", 1000), (SELECT_FIRST, 6000)] {
+        let initial_count = fixture.database.get_statistics().replayed_step_count;
+        client.query("BEGIN").await;
+        for _ in 0..500 {
+            client.query(&format!("{INCREMENT};; {read_sql}")).await;
+            // The transaction that reads ends up locking the table.
+            let _ = other
+                .try_query("UPDATE account SET value = value + 1 WHERE id = 2")
+                .await;
+            other.query("INSERT INTO event DEFAULT VALUES").await;
+        }
+        client.query("COMMIT").await;
+        let step_count = fixture.database.get_statistics().replayed_step_count - initial_count;
+        assert!(step_count <= max_step_count, "{step_count}");
+    }
+    assert_eq!(client.query(SELECT_FIRST).await, ["1010"]);
+}
+
+#[tokio::test]
+async fn deferred_foreign_key_is_checked_at_the_commit() {
+    let schema = "CREATE TABLE parent(id INTEGER PRIMARY KEY);;\
+        CREATE TABLE child(id INTEGER REFERENCES parent DEFERRABLE INITIALLY DEFERRED)";
+    for (repair, expected_error) in [
+        ("INSERT INTO parent VALUES (1), (2)", None),
+        ("ROLLBACK TO s", None),
+        (
+            "INSERT INTO parent VALUES (1)",
+            Some(SqlState::FOREIGN_KEY_VIOLATION),
+        ),
+        ("SELECT 1", Some(SqlState::FOREIGN_KEY_VIOLATION)),
+    ] {
+        let fixture = Fixture::create(schema).await;
+        let [mut client] = fixture.connect();
+        client.query("BEGIN;; INSERT INTO parent VALUES (3);; SAVEPOINT s;; INSERT INTO child VALUES (1), (2)").await;
+        assert!(!fixture.database.holds_write_lock(client.id));
+        fixture.database.release_memory();
+        client.query(repair).await;
+        let error = client.try_query("COMMIT").await.err();
+        assert_eq!(error.map(|error| error.state), expected_error, "{repair}");
+        assert!(client.query("PRAGMA foreign_key_check").await.is_empty());
+    }
+}
+
+#[tokio::test]
+async fn write_without_effect_does_not_fix_the_size_of_the_database() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    client
+        .query("BEGIN;; DELETE FROM account WHERE id = 9")
+        .await;
+    other
+        .query("INSERT INTO file VALUES (1, zeroblob(20000))")
+        .await;
+    let sql = "SELECT length(data) FROM file;; COMMIT;; PRAGMA integrity_check";
+    assert_eq!(client.query(sql).await, ["20000", "ok"]);
+}
+
+#[tokio::test]
+async fn cursor_without_a_connection_does_not_see_later_writes() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client
+        .query("BEGIN;; SAVEPOINT s;; UPDATE account SET value = 0 WHERE id = 2")
+        .await;
+    assert_eq!(
+        open_cursor(&mut client, "SELECT value FROM account").await,
+        ["10"]
+    );
+    fixture.database.release_memory();
+    client
+        .expect_error("SELECT * FROM missing", SqlState::UNDEFINED_TABLE)
+        .await;
+    client.query("ROLLBACK TO s;; DELETE FROM account").await;
+    assert_eq!(fetch_row(&mut client).await, ["0"]);
+}
