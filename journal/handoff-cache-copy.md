@@ -56,3 +56,10 @@ With one session that updates a few rows, the rest is deferred. Medians of three
 | Longest wait until then | 2.4 / 2.2 / 2.0 | 2.8 / 2.6 / 2.7 | 2.7 / 2.7 / 2.7 |
 
 A load that does use a full cache still waits for all of it, and takes 2.3 to 2.9 times as long as a small one.
+
+## Caches above 64 MiB
+
+The copy ended after 16,384 pages. With 25,000 reads a second over a warm cache of 1 GB, nearly every read missed after the
+switch, and waits reached 1.5-6.1 s. Listing 262,144 pages in their order of use walks a linked list without yielding, so only the
+first 8,192 are listed. A pass over the page numbers finds the rest, at most 4,096 lookups for each message. The old
+writer frees a cache above 16 MiB on another thread.

@@ -6,6 +6,7 @@ mod support;
 mod admission;
 mod autoscaling;
 mod drain;
+mod large_state;
 mod prefetch;
 mod scenarios;
 mod slow_candidate;

@@ -14,7 +14,8 @@ use serde_json::{Value, json};
 use tenure_protocol::Size;
 use tokio::time::{Instant, sleep};
 
-use crate::{AdminClient, Error, Load, LoadResult, Percentiles, Waits};
+use crate::connection::Connection;
+use crate::{AdminClient, Database, Error, Load, LoadResult, Percentiles, Statements, Waits};
 
 const PERIOD_AFTER_SWITCH: Duration = Duration::from_secs(1);
 const POLL_INTERVAL: Duration = Duration::from_millis(5);
@@ -28,6 +29,8 @@ pub struct HandoffOptions {
     /// A handoff that has not ended by then is cancelled.
     pub timeout: Duration,
     pub has_control_windows: bool,
+    /// A further session of the busiest database holds a temp table of this size, unless it is zero.
+    pub temp_table_mib: u32,
 }
 
 pub struct HandoffMeasurement {
@@ -68,6 +71,10 @@ pub async fn measure_handoffs(
     admin: &AdminClient,
     options: &HandoffOptions,
 ) -> Result<Vec<HandoffMeasurement>, Error> {
+    let _temp_session = match options.temp_table_mib {
+        0 => None,
+        size_mib => Some(create_temp_table(&load.get_databases()[0], size_mib).await?),
+    };
     let databases = load
         .get_databases()
         .into_iter()
@@ -102,6 +109,26 @@ pub async fn measure_handoffs(
         }
     }
     Ok(measurements)
+}
+
+async fn create_temp_table(database: &Database, size_mib: u32) -> Result<Connection, Error> {
+    let create = async {
+        let connection = Connection::open(&database.endpoints[0], Statements::Unnamed).await?;
+        connection
+            .execute_script("CREATE TEMP TABLE scratch (body bytea)")
+            .await?;
+        for _ in 0..size_mib {
+            connection
+                .execute_script("INSERT INTO scratch VALUES (zeroblob(1040000))")
+                .await?;
+        }
+        Ok(connection)
+    };
+    create.await.map_err(|failure| Error::Sql {
+        action: "create a temp table in",
+        database: database.name.clone(),
+        failure,
+    })
 }
 
 struct MovedDatabase {

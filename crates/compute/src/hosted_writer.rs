@@ -117,12 +117,18 @@ impl HostedWriter {
             }),
             Action::CloseEngine => self.handle.close_engine(),
             Action::ListBlockers => self.with_engine(|engine| {
-                let blockers = convert_blockers(engine.list_blockers());
+                let mut blockers = convert_blockers(engine.list_blockers());
+                blockers.extend(self.list_feed_blockers());
                 self.handle
                     .update(|machine, now| machine.handle_blockers(blockers, now));
             }),
             Action::FreezeEngine => self.with_engine(|engine| {
-                let result = engine.try_freeze().map_err(convert_blockers);
+                let result = match self.list_feed_blockers() {
+                    blockers if blockers.is_empty() => {
+                        engine.try_freeze().map_err(convert_blockers)
+                    }
+                    blockers => Err(blockers),
+                };
                 self.handle
                     .update(|machine, now| machine.handle_freeze_result(result, now));
             }),
@@ -156,6 +162,17 @@ impl HostedWriter {
                 self.has_exited.set(true);
             }
         }
+    }
+
+    fn list_feed_blockers(&self) -> Vec<Blocker> {
+        let feed = self.feed.borrow();
+        let sessions = feed.iter().flat_map(|feed| feed.list_blockers());
+        sessions
+            .map(|session| Blocker {
+                session,
+                reason: PinReason::TempObject,
+            })
+            .collect()
     }
 
     fn with_engine(&self, operation: impl FnOnce(Database)) {

@@ -1,4 +1,4 @@
-//! Warming a candidate from the old writer, and moving temp objects to it.
+//! Warming a candidate from the old writer.
 //!
 //! A candidate runs no requests. It follows the log with [`Database::apply_record`] or
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
@@ -6,30 +6,21 @@
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use futures::FutureExt;
 use hashlink::LinkedHashSet;
-use serde::{Deserialize, Serialize};
+use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageImage, PageNumber};
 use tenure_protocol::record::Record;
-use tenure_protocol::statement::{PragmaSet, SessionState, StateId};
-use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
+use tenure_protocol::statement::{PragmaSet, SessionState};
 
 use crate::session::{Session, SessionSlot};
 use crate::task::Task;
-use crate::{Database, EngineError, HotStatement, coroutine};
+use crate::{Database, EngineError, HotStatement};
 
 /// The requests that the freeze held arrive together, and one that waits for a page needs a connection
 /// of its own. A large schema gets only the minimum, so that it does not delay the handoff.
 const MIN_WARM_CONNECTION_COUNT: usize = 2;
 const MAX_WARM_CONNECTION_COUNT: usize = 4;
 const MAX_WARMING_TIME: Duration = Duration::from_millis(20);
-
-/// A session's temp tables with their rows, and its temp indexes, views and triggers.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TempImage {
-    /// A SQLite database file.
-    pub contents: Bytes,
-}
 
 impl Database {
     /// Returns cached pages, most recently used first.
@@ -166,68 +157,7 @@ impl Database {
         }
     }
 
-    /// Copies the temp objects that the session's last reply named. It fails with `55006` while the
-    /// session has a request, or uncommitted writes to them.
-    pub fn export_temp_objects(&self, session: SessionId) -> Result<TempImage, SqlError> {
-        match self.shared.sessions.borrow().get(&session) {
-            Some(SessionSlot::Idle(Session {
-                connection: Some(connection),
-                ..
-            })) if !connection.has_uncommitted_temp_writes() => Ok(TempImage {
-                contents: connection.handle.export_temp_database()?.into(),
-            }),
-            Some(_) => Err(create_session_in_use_error(session)),
-            None => Err(SqlError::new(
-                SqlState::UNDEFINED_OBJECT,
-                format!("session {session} has no temp objects"),
-            )),
-        }
-    }
-
-    /// Gives the session the temp objects that `id` names, in place of any earlier copy.
-    pub fn import_temp_objects(
-        &self,
-        session: SessionId,
-        id: StateId,
-        image: TempImage,
-    ) -> Result<(), SqlError> {
-        let mut sessions = self.shared.sessions.borrow_mut();
-        if !matches!(
-            sessions.get(&session),
-            None | Some(SessionSlot::Idle(Session {
-                transaction: None,
-                ..
-            }))
-        ) {
-            return Err(create_session_in_use_error(session));
-        }
-        sessions.remove(&session);
-        let mut connection = self.shared.pool.open_connection()?;
-        // The task charges the copy to this database's temp space.
-        let mut task = self.create_task();
-        task.can_yield = false;
-        coroutine::run(&task, || {
-            connection.import_temp_database(image.contents.into())
-        })
-        .now_or_never()
-        .expect("a copy between temp files reads no page and runs no statement")?;
-        let state = Session {
-            connection: Some(connection),
-            temp_objects: Some(id),
-            ..Session::default()
-        };
-        sessions.insert(session, SessionSlot::Idle(state));
-        Ok(())
-    }
-
-    fn create_task(&self) -> Task {
+    pub(crate) fn create_task(&self) -> Task {
         Task::new(self.shared.task_context.clone(), SessionState::default())
     }
-}
-
-fn create_session_in_use_error(session: SessionId) -> SqlError {
-    SqlError::new(
-        SqlState::OBJECT_IN_USE,
-        format!("session {session} has a request or a transaction in progress"),
-    )
 }

@@ -219,3 +219,12 @@ pub(crate) fn reserve_rows(account: &Arc<MemoryAccount>, rows: Vec<u8>) -> Bytes
     let _reservation = Reservation::new(account, rows.capacity());
     Bytes::from_owner(ReservedRows { rows, _reservation })
 }
+
+/// Drops `value`, which owns `size` bytes, on another thread if that would stall this one.
+pub fn free_memory(value: impl Send + 'static, size: usize) {
+    const MAX_INLINE_SIZE: usize = 16 << 20;
+    if size > MAX_INLINE_SIZE {
+        // If no thread starts, the closure drops it here.
+        let _ = std::thread::Builder::new().spawn(move || drop(value));
+    }
+}

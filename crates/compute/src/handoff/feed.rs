@@ -11,7 +11,7 @@ use tenure_consensus::writer::Timestamp;
 use tenure_engine::Database;
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::handoff::{CandidateMessage, FinalState};
-use tenure_protocol::{WriterId, WriterLocation};
+use tenure_protocol::{SessionId, WriterId, WriterLocation};
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 
@@ -49,6 +49,13 @@ impl HostedFeed {
     pub fn send_final_state(&self, state: Box<FinalState>) {
         self.update_feed(|feed, _| feed.send_final_state(state));
         self.changed.notify_one();
+    }
+
+    pub fn list_blockers(&self) -> Vec<SessionId> {
+        let list = |(feed, _): &(RefCell<Feed<EngineSource>>, _)| {
+            feed.borrow_mut().get_source_mut().list_blockers()
+        };
+        self.connected.get().map(list).unwrap_or_default()
     }
 
     pub fn stop(&self) {

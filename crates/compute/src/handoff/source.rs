@@ -2,12 +2,10 @@
 
 use std::rc::Rc;
 
-use rustc_hash::FxHashMap;
 use tenure_consensus::feed::FeedSource;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, TransactionExporter};
+use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter};
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
-use tenure_protocol::statement::StateId;
 use tenure_protocol::{Lsn, SessionId, SqlError};
 
 use super::page_copy::PageCopy;
@@ -23,9 +21,7 @@ pub struct EngineSource {
     pages: PageCopy,
     transactions: TransactionExporter,
     are_statements_sent: bool,
-    /// The temp objects to send ahead.
-    pending_temp_objects: Vec<(SessionId, StateId)>,
-    sent_temp_objects: FxHashMap<SessionId, StateId>,
+    temp_objects: TempExporter,
 }
 
 impl EngineSource {
@@ -33,11 +29,10 @@ impl EngineSource {
         Self {
             storage: Rc::clone(storage),
             transactions: engine.create_exporter(),
+            temp_objects: TempExporter::new(engine.clone()),
             engine,
             pages: PageCopy::default(),
             are_statements_sent: false,
-            pending_temp_objects: Vec::new(),
-            sent_temp_objects: FxHashMap::default(),
         }
     }
 
@@ -51,24 +46,28 @@ impl EngineSource {
         })
     }
 
-    /// The freeze repeats any copy that fails or is out of date, as its `id` will show.
     fn take_temp_objects(&mut self) -> Option<StatePart> {
-        loop {
-            let (session, id) = self.pending_temp_objects.pop()?;
-            if let Ok(part) = self.export_temp_objects(session, id) {
-                return Some(part);
-            }
-        }
+        let sessions = (self.storage.writer.get_machine()).list_movable_temp_objects();
+        self.temp_objects
+            .export_ahead(&sessions)
+            .map(convert_temp_part)
     }
 
-    fn export_temp_objects(
-        &mut self,
-        session: SessionId,
-        id: StateId,
-    ) -> Result<StatePart, SqlError> {
-        let image = self.engine.export_temp_objects(session)?.contents;
-        self.sent_temp_objects.insert(session, id);
-        Ok(StatePart::TempObjects { session, id, image })
+    /// Returns the sessions whose state the candidate lacks, if that is too much for a freeze.
+    pub fn list_blockers(&mut self) -> Vec<SessionId> {
+        let sessions = (self.storage.writer.get_machine()).list_movable_temp_objects();
+        self.temp_objects.list_blockers(&sessions)
+    }
+}
+
+fn convert_temp_part(part: TempPart) -> StatePart {
+    match part.completed_copy {
+        Some((session, id)) => StatePart::TempObjects {
+            session,
+            id,
+            image: part.contents,
+        },
+        None => StatePart::StagedTempObjects(part.contents),
     }
 }
 
@@ -79,7 +78,6 @@ impl FeedSource for EngineSource {
 
     fn start_copy(&mut self, cache_page_capacity: usize, now: Timestamp) {
         self.pages = PageCopy::start(&self.engine, cache_page_capacity, now);
-        self.pending_temp_objects = (self.storage.writer.get_machine()).list_movable_temp_objects();
     }
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {
@@ -94,14 +92,11 @@ impl FeedSource for EngineSource {
     }
 
     fn take_final_parts(&mut self, state: &FinalState) -> Result<Vec<StatePart>, SqlError> {
-        let mut parts = Vec::new();
-        for lease in &state.leases {
-            if let Some(id) = lease.temp_objects
-                && self.sent_temp_objects.get(&lease.session) != Some(&id)
-            {
-                parts.push(self.export_temp_objects(lease.session, id)?);
-            }
-        }
+        let sessions: Vec<_> = (state.leases.iter())
+            .filter_map(|lease| Some((lease.session, lease.temp_objects?)))
+            .collect();
+        let temp_parts = self.temp_objects.export_final(&sessions)?;
+        let mut parts: Vec<_> = temp_parts.into_iter().map(convert_temp_part).collect();
         parts.push(StatePart::Transactions(self.transactions.export_final()));
         Ok(parts)
     }

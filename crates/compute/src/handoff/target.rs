@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tenure_consensus::feed::FeedTarget;
-use tenure_engine::{Database, EngineError, HotStatement, TempImage};
+use tenure_engine::{Database, EngineError, HotStatement, TempImporter, TempPart};
 use tenure_protocol::messages::handoff::StatePart;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
 use tenure_protocol::{Lsn, SessionId, SqlError};
@@ -23,12 +23,14 @@ pub enum TargetError {
 
 pub struct EngineTarget {
     storage: Rc<WriterStorage>,
+    temp_objects: TempImporter,
 }
 
 impl EngineTarget {
     pub fn new(storage: &Rc<WriterStorage>) -> Self {
         Self {
             storage: Rc::clone(storage),
+            temp_objects: TempImporter::default(),
         }
     }
 
@@ -81,8 +83,19 @@ impl FeedTarget for EngineTarget {
                 let statements = statements.into_iter().map(convert).collect();
                 engine.prepare_statements(statements).await;
             }
+            StatePart::StagedTempObjects(contents) => {
+                let part = TempPart {
+                    contents,
+                    completed_copy: None,
+                };
+                self.temp_objects.import_part(&engine, part).await?
+            }
             StatePart::TempObjects { session, id, image } => {
-                engine.import_temp_objects(session, id, TempImage { contents: image })?
+                let part = TempPart {
+                    contents: image,
+                    completed_copy: Some((session, id)),
+                };
+                self.temp_objects.import_part(&engine, part).await?
             }
             StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
             StatePart::Transactions(part) => engine.install_transactions(&part)?,

@@ -164,6 +164,10 @@ impl<S: FeedSource> Feed<S> {
         feed
     }
 
+    pub fn get_source_mut(&mut self) -> &mut S {
+        &mut self.source
+    }
+
     /// Returns whether the deadline may have become earlier.
     pub fn push_record(&mut self, record: &Bytes) -> bool {
         let is_first = self.backlog.is_empty();

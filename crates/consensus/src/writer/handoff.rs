@@ -114,14 +114,10 @@ impl Writer {
         }
     }
 
-    /// Returns the temp objects that the handoff will move and that no request is using now.
+    /// Returns the temp objects that the handoff will move.
     pub fn list_movable_temp_objects(&self) -> Vec<(SessionId, StateId)> {
         let is_moving = self.get_policy() == SessionStatePolicy::Migrate;
-        let sessions = self
-            .sessions
-            .table
-            .iter()
-            .filter(|(_, session)| is_moving && session.request.is_none());
+        let sessions = self.sessions.table.iter().filter(|_| is_moving);
         sessions
             .filter_map(|(id, session)| Some((*id, session.temp_objects?)))
             .collect()

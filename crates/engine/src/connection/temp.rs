@@ -4,8 +4,10 @@
 //! looks in `sqlite_temp_schema` after each commit that changed the temp database.
 
 use tenure_protocol::SqlError;
+use tenure_protocol::page::PageImage;
 
 use super::Connection;
+use crate::sqlite::TempCopy;
 
 /// The tables that SQLite creates for itself outlive the client's objects.
 const IS_CLIENT_OBJECT: &str = "substr(name, 1, 7) <> 'sqlite_'";
@@ -15,6 +17,10 @@ const IS_CLIENT_OBJECT: &str = "substr(name, 1, 7) <> 'sqlite_'";
 pub struct TempState {
     version: Option<u32>,
     pub has_objects: bool,
+    pub page_count: u32,
+    /// An unfinished copy of this state. SQLite updates it during writes, so only the connection's
+    /// user may drop it.
+    export: Option<TempCopy>,
     /// Cleared when the session gives the new state an id.
     pub is_changed: bool,
 }
@@ -28,16 +34,21 @@ impl Connection {
         let sql =
             format!("SELECT count(*) > 0, total({IS_CLIENT_OBJECT}) > 0 FROM sqlite_temp_schema");
         let result = self.handle.run_trusted(|connection| {
+            let page_count =
+                connection.query_row("PRAGMA temp.page_count", [], |row| row.get(0))?;
             connection
                 .prepare_cached(&sql)?
-                .query_row([], |row| Ok((row.get(0)?, row.get(1)?)))
+                .query_row([], |row| Ok((row.get(0)?, row.get(1)?, page_count)))
         });
         // The commit has happened and cannot fail now. An unneeded pin is safe.
-        let (has_any_object, has_objects) = result.unwrap_or((true, true));
+        let (has_any_object, has_objects, page_count) =
+            result.unwrap_or((true, true, self.temp.page_count));
         self.is_shareable &= !has_any_object;
         self.temp = TempState {
             version,
             has_objects,
+            page_count,
+            export: None,
             is_changed: true,
         };
     }
@@ -61,15 +72,29 @@ impl Connection {
         })
     }
 
-    pub fn import_temp_database(&mut self, contents: Vec<u8>) -> Result<(), SqlError> {
-        self.handle.import_temp_database(contents)?;
-        let version = self.handle.get_temp_version();
+    /// Returns the next pages of a copy of the temp database, and whether they are the last.
+    pub fn export_temp_pages(
+        &mut self,
+        is_first: bool,
+        max_page_count: u32,
+    ) -> Result<(Vec<PageImage>, bool), SqlError> {
+        let mut copy = match self.temp.export.take() {
+            Some(copy) if !is_first => copy,
+            _ => TempCopy::start_export(&self.handle)?,
+        };
+        let is_complete = copy.copy_pages(max_page_count)?;
+        let pages = copy.take_pages();
+        self.temp.export = (!is_complete).then_some(copy);
+        Ok((pages, is_complete))
+    }
+
+    pub fn finish_temp_import(&mut self, copy: TempCopy) {
         self.temp = TempState {
-            version,
+            version: self.handle.get_temp_version(),
             has_objects: true,
-            is_changed: false,
+            page_count: copy.get_page_count(),
+            ..TempState::default()
         };
         self.is_shareable = false;
-        Ok(())
     }
 }

@@ -16,7 +16,7 @@ use super::header::{HEADER_PAGE, has_schema_change};
 use super::history::{History, PageVersion};
 use super::last_written::LastWrittenLsns;
 use crate::DatabaseConfig;
-use crate::memory::CacheShare;
+use crate::memory::{CacheShare, free_memory};
 
 const MIN_CAPACITY: usize = 8;
 
@@ -312,5 +312,12 @@ impl PageCache {
             }
         }
         self.share.set_page_count(self.get_cached_page_count());
+    }
+}
+
+impl Drop for PageCache {
+    fn drop(&mut self) {
+        let size = self.pages.len() * PAGE_SIZE;
+        free_memory(std::mem::take(&mut self.pages), size);
     }
 }

@@ -15,7 +15,6 @@ use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
 use super::row_hook::set_row_hook;
 use super::statement::{Statement, convert_string};
-use super::temp_file::TempFile;
 use super::text_functions::register_text_functions;
 use super::vfs::{File, VFS_NAME, attach_main_file};
 use crate::Limits;
@@ -179,23 +178,6 @@ impl Handle {
         (code == ffi::SQLITE_OK).then_some(version)
     }
 
-    /// Returns the temp database as the contents of a SQLite file.
-    pub fn export_temp_database(&self) -> Result<Vec<u8>, SqlError> {
-        let file = Rc::new(TempFile::from_contents(Vec::new()));
-        let target = open_connection(file.clone()).map_err(convert_error)?;
-        target
-            .execute_batch("PRAGMA journal_mode = MEMORY")
-            .map_err(convert_error)?;
-        copy_database((&self.connection, c"temp"), (&target, c"main"))?;
-        Ok(file.take_contents())
-    }
-
-    pub fn import_temp_database(&self, contents: Vec<u8>) -> Result<(), SqlError> {
-        let source =
-            open_connection(Rc::new(TempFile::from_contents(contents))).map_err(convert_error)?;
-        copy_database((&source, c"main"), (&self.connection, c"temp"))
-    }
-
     pub fn release_memory(&self) {
         unsafe { ffi::sqlite3_db_release_memory(self.get_raw()) };
     }
@@ -231,7 +213,7 @@ impl Handle {
     }
 }
 
-fn open_connection(main_file: Rc<dyn File>) -> rusqlite::Result<Connection> {
+pub(super) fn open_connection(main_file: Rc<dyn File>) -> rusqlite::Result<Connection> {
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
         | OpenFlags::SQLITE_OPEN_NO_MUTEX
         | OpenFlags::SQLITE_OPEN_PRIVATE_CACHE;
@@ -273,33 +255,6 @@ fn restrict_connection(connection: &Connection, limits: &Limits) -> rusqlite::Re
         connection.set_limit(limit, value.try_into().unwrap_or(i32::MAX))?;
     }
     connection.execute_batch("PRAGMA temp_store = FILE")
-}
-
-fn copy_database(
-    source: (&Connection, &CStr),
-    target: (&Connection, &CStr),
-) -> Result<(), SqlError> {
-    let code = unsafe {
-        let backup = ffi::sqlite3_backup_init(
-            target.0.handle(),
-            target.1.as_ptr(),
-            source.0.handle(),
-            source.1.as_ptr(),
-        );
-        if backup.is_null() {
-            return Err(get_last_error(target.0));
-        }
-        let code = ffi::sqlite3_backup_step(backup, -1);
-        ffi::sqlite3_backup_finish(backup);
-        code
-    };
-    match code {
-        ffi::SQLITE_DONE => Ok(()),
-        _ => Err(map_error(
-            code,
-            &format!("cannot copy the temp database: {}", ffi::code_to_str(code)),
-        )),
-    }
 }
 
 fn get_last_error(connection: &Connection) -> SqlError {

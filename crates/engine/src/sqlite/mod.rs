@@ -16,6 +16,7 @@ mod row_hook;
 mod rows;
 mod slow_functions;
 mod statement;
+mod temp_copy;
 mod temp_file;
 #[cfg(test)]
 mod tests;
@@ -32,6 +33,7 @@ pub use imported::confine_definition;
 pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use rows::read_rows;
 pub use statement::{Statement, StepResult};
+pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
 pub use vfs::File;
 

@@ -3,6 +3,7 @@
 //! SQLite is told to keep these in files, because it puts no limit on the ones it keeps in memory.
 
 use std::cell::{Cell, RefCell};
+use std::ops::Range;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -11,7 +12,10 @@ use tenure_protocol::{SqlError, SqlState};
 use super::File;
 use crate::config::create_limit_error;
 use crate::coroutine::{record_allocation, with_current_task};
-use crate::memory::{MemoryAccount, Reservation};
+use crate::memory::{MemoryAccount, Reservation, free_memory};
+
+/// A file grows by blocks, since moving a large one to a new allocation would stall the thread.
+const BLOCK_SIZE: usize = 16 << 10;
 
 /// The total size of one database's temp files.
 pub struct TempSpace {
@@ -47,7 +51,9 @@ impl TempSpace {
 }
 
 pub(super) struct TempFile {
-    data: RefCell<Vec<u8>>,
+    /// The bytes past `size` are zero.
+    blocks: RefCell<Vec<Box<[u8]>>>,
+    size: Cell<usize>,
     space: Option<Rc<TempSpace>>,
 }
 
@@ -55,45 +61,59 @@ impl TempFile {
     /// Creates a file that counts against the database of the current task.
     pub fn new() -> Self {
         Self {
-            data: RefCell::default(),
+            blocks: RefCell::default(),
+            size: Cell::new(0),
             space: with_current_task(|task| task.context.temp_space.clone()),
         }
     }
 
-    /// Creates a file that counts against no limit.
-    pub fn from_contents(contents: Vec<u8>) -> Self {
-        Self {
-            data: RefCell::new(contents),
-            space: None,
-        }
-    }
-
-    pub fn take_contents(&self) -> Vec<u8> {
-        self.data.take()
-    }
-
     fn resize(&self, size: usize) {
-        let mut data = self.data.borrow_mut();
+        let (mut blocks, previous_size) = (self.blocks.borrow_mut(), self.size.replace(size));
         if let Some(space) = &self.space {
             space
                 .used_bytes
-                .update(|used_bytes| used_bytes - data.len() + size);
+                .update(|used_bytes| used_bytes - previous_size + size);
             space
                 .reservation
                 .borrow_mut()
                 .resize(space.used_bytes.get());
         }
-        data.resize(size, 0);
+        let block_count = size.div_ceil(BLOCK_SIZE);
+        if size >= previous_size {
+            return blocks.resize_with(block_count, || vec![0; BLOCK_SIZE].into());
+        }
+        free_memory(blocks.split_off(block_count), previous_size - size);
+        if let Some(block) = blocks.get_mut(size / BLOCK_SIZE) {
+            block[size % BLOCK_SIZE..].fill(0);
+        }
     }
+}
+
+/// Splits `size` bytes at `offset` into pieces: the index of a block, the range in it, and the range
+/// in those bytes.
+fn split_into_blocks(
+    offset: usize,
+    size: usize,
+) -> impl Iterator<Item = (usize, Range<usize>, Range<usize>)> {
+    (offset / BLOCK_SIZE..(offset + size).div_ceil(BLOCK_SIZE)).map(move |index| {
+        let base = index * BLOCK_SIZE;
+        let (start, end) = (offset.max(base), (offset + size).min(base + BLOCK_SIZE));
+        (
+            index,
+            start - base..end - base,
+            start - offset..end - offset,
+        )
+    })
 }
 
 impl File for TempFile {
     fn read(&self, offset: u64, target: &mut [u8]) -> Result<(), SqlError> {
-        let data = self.data.borrow();
-        let source = data.get(offset as usize..).unwrap_or_default();
-        let length = source.len().min(target.len());
-        target[..length].copy_from_slice(&source[..length]);
-        target[length..].fill(0);
+        for (index, block_range, range) in split_into_blocks(offset as usize, target.len()) {
+            match self.blocks.borrow().get(index) {
+                Some(block) => target[range].copy_from_slice(&block[block_range]),
+                None => target[range].fill(0),
+            }
+        }
         Ok(())
     }
 
@@ -101,7 +121,7 @@ impl File for TempFile {
         // One instruction of a sort writes many megabytes.
         record_allocation(source.len());
         let range = offset as usize..offset as usize + source.len();
-        let growth = range.end.saturating_sub(self.data.borrow().len());
+        let growth = range.end.saturating_sub(self.size.get());
         if growth > 0 {
             // A rollback, which follows a failure or runs outside a task, must be able to finish.
             if let Some(space) = &self.space
@@ -111,17 +131,18 @@ impl File for TempFile {
             }
             self.resize(range.end);
         }
-        self.data.borrow_mut()[range].copy_from_slice(source);
+        for (index, block_range, range) in split_into_blocks(range.start, source.len()) {
+            self.blocks.borrow_mut()[index][block_range].copy_from_slice(&source[range]);
+        }
         Ok(())
     }
 
     fn truncate(&self, size: u64) {
         self.resize(size.min(self.get_size()) as usize);
-        self.data.borrow_mut().shrink_to_fit();
     }
 
     fn get_size(&self) -> u64 {
-        self.data.borrow().len() as u64
+        self.size.get() as u64
     }
 }
 

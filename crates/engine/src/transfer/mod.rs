@@ -7,6 +7,7 @@
 mod export;
 mod image;
 mod import;
+mod temp_objects;
 
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
@@ -16,6 +17,7 @@ use tenure_protocol::statement::StateId;
 pub use self::export::TransactionExporter;
 use self::image::{LogSuffix, TransactionImage};
 pub(crate) use self::import::StagedTransactions;
+pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 use crate::EngineError;
 use crate::locks::{Predictions, Tickets};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};

@@ -1,6 +1,6 @@
 //! Warming a candidate and moving temp objects to it.
 
-use tenure_engine::{DatabaseConfig, EngineError, TempImage};
+use tenure_engine::{DatabaseConfig, EngineError, TempExporter, TempImporter, TempPart};
 use tenure_protocol::page::PageImage;
 use tenure_protocol::record::RecordError;
 use tenure_protocol::{Lsn, SqlState, WriterId};
@@ -114,15 +114,20 @@ async fn temp_objects_move_with_their_session() {
              INSERT INTO t VALUES (1), (2);; DELETE FROM audit WHERE id = 2",
         )
         .await;
-    let (id, image) = (
-        client.state.temp_objects.unwrap(),
-        old.database.export_temp_objects(client.id).unwrap(),
-    );
-    client.database = open_candidate(&old).database;
-    client
-        .database
-        .import_temp_objects(client.id, id, image)
-        .unwrap();
+    let id = client.state.temp_objects.unwrap();
+    let (sessions, mut exporter) = ([(client.id, id)], TempExporter::new(old.database.clone()));
+    assert_eq!(exporter.list_blockers(&sessions), [client.id]);
+    let (candidate, mut importer) = (open_candidate(&old).database, TempImporter::default());
+    while let Some(part) = exporter.export_ahead(&sessions) {
+        importer.import_part(&candidate, part).await.unwrap();
+        // Neither a read nor a write that is rolled back disturbs the copy.
+        client
+            .query("SELECT count(*) FROM large;; BEGIN;; DELETE FROM audit;; ROLLBACK")
+            .await;
+    }
+    assert!(exporter.list_blockers(&sessions).is_empty());
+    assert!(exporter.export_final(&sessions).unwrap().is_empty());
+    client.database = candidate;
     assert!(client.database.get_statistics().temp_size_bytes > 0);
     assert_eq!(client.query("SELECT count(*) FROM large").await, ["5000"]);
     assert_eq!(client.state.temp_objects, Some(id));
@@ -144,33 +149,60 @@ async fn stale_or_corrupt_copy_of_temp_objects_is_refused() {
     let candidate = open_candidate(&old).database;
     let [mut client] = old.connect();
     client.query("CREATE TEMP TABLE u(x)").await;
-    let (id, image) = (
-        client.state.temp_objects.unwrap(),
-        old.database.export_temp_objects(client.id).unwrap(),
-    );
+    let sessions = [(client.id, client.state.temp_objects.unwrap())];
+    let export = || TempExporter::new(old.database.clone()).export_final(&sessions);
+    let (part, mut importer) = (export().unwrap().remove(0), TempImporter::default());
+    let truncated_part = TempPart {
+        contents: part.contents.slice(..5000),
+        ..part
+    };
     assert!(
-        candidate
-            .import_temp_objects(
-                client.id,
-                id,
-                TempImage {
-                    contents: vec![7; 8192].into()
-                }
-            )
+        importer
+            .import_part(&candidate, truncated_part)
+            .await
             .is_err()
     );
-    candidate.import_temp_objects(client.id, id, image).unwrap();
+    importer.import_part(&candidate, part).await.unwrap();
     client.query("BEGIN;; INSERT INTO u VALUES (1)").await;
-    assert_eq!(
-        old.database
-            .export_temp_objects(client.id)
-            .unwrap_err()
-            .state,
-        SqlState::OBJECT_IN_USE
-    );
+    assert_eq!(export().err().unwrap().state, SqlState::OBJECT_IN_USE);
     client.query("COMMIT").await;
     client.database = candidate;
     client
         .expect_error("SELECT * FROM u", SqlState::CRASH_SHUTDOWN)
         .await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn temp_table_that_keeps_changing_postpones_the_freeze_for_a_limited_time() {
+    let old = Fixture::create("SELECT 1").await;
+    let [mut client] = old.connect();
+    client
+        .query(&format_filled_table("temp.large", 20_000))
+        .await;
+    let (candidate, mut importer) = (open_candidate(&old).database, TempImporter::default());
+    let (mut exporter, mut update_count) = (TempExporter::new(old.database.clone()), 0);
+    let sessions = loop {
+        let sessions = [(client.id, client.state.temp_objects.unwrap())];
+        if let Some(part) = exporter.export_ahead(&sessions) {
+            assert!(part.contents.len() < 300 << 10);
+            importer.import_part(&candidate, part).await.unwrap();
+        }
+        if exporter.list_blockers(&sessions).is_empty() {
+            break sessions;
+        }
+        client
+            .query("UPDATE large SET value = value + 1 WHERE id = 1")
+            .await;
+        update_count += 1;
+        tokio::time::advance(std::time::Duration::from_millis(100)).await;
+    };
+    assert!((10..40).contains(&update_count), "{update_count}");
+    for part in exporter.export_final(&sessions).unwrap() {
+        importer.import_part(&candidate, part).await.unwrap();
+    }
+    client.database = candidate;
+    let rows = client
+        .query("SELECT sum(value) FROM large;; PRAGMA integrity_check")
+        .await;
+    assert_eq!(rows, [&*update_count.to_string(), "ok"]);
 }

@@ -50,7 +50,9 @@ pub enum StatePart {
     Pages(Vec<PageImage>),
     /// The text and parameter types of statements to prepare.
     Statements(Vec<(Bytes, Vec<TypeOid>)>),
-    /// A session's temp database, as a SQLite file.
+    /// A part of the copy that the next [`Self::TempObjects`] completes.
+    StagedTempObjects(Bytes),
+    /// The last or only part of a session's temp database.
     TempObjects {
         session: SessionId,
         id: StateId,

@@ -61,6 +61,9 @@ pub enum Command {
         /// Skip the windows without a handoff, which halves the run time
         #[arg(long)]
         no_control: bool,
+        /// Add a session that holds a temp table of this size; needs --statements named
+        #[arg(long, value_name = "MIB", default_value_t = 0)]
+        temp_table_mib: u32,
         #[command(flatten)]
         run: RunArguments,
     },

@@ -123,6 +123,7 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             to_size,
             handoff_timeout,
             no_control,
+            temp_table_mib,
             run,
         } => {
             let target = run.target.resolve_target()?;
@@ -133,6 +134,7 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
                 sizes: [run.load.size, to_size],
                 timeout: handoff_timeout,
                 has_control_windows: !no_control,
+                temp_table_mib,
             };
             let measure = async |load: &Load| {
                 let measurements = handoff::measure_handoffs(load, admin, &options).await?;

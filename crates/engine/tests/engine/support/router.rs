@@ -3,7 +3,10 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
-use tenure_engine::{Completion, Database, OutputSink, TransactionExporter};
+use futures::FutureExt;
+use tenure_engine::{
+    Completion, Database, OutputSink, TempExporter, TempImporter, TransactionExporter,
+};
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::{Request, StateId};
 use tokio::sync::Notify;
@@ -95,11 +98,16 @@ impl Router {
     /// Gives the frozen writer's sessions to `candidate`, which must have reached its head.
     pub fn copy_sessions(&self, candidate: &Database, exporter: &mut TransactionExporter) {
         let writer = self.get_writer();
-        for (&session, id) in self.temp_objects.borrow().iter() {
-            if let Some(id) = *id {
-                let image = writer.export_temp_objects(session).unwrap();
-                candidate.import_temp_objects(session, id, image).unwrap();
-            }
+        let sessions: Vec<_> = (self.temp_objects.borrow().iter())
+            .filter_map(|(session, id)| Some((*session, (*id)?)))
+            .collect();
+        for part in TempExporter::new(writer).export_final(&sessions).unwrap() {
+            let mut importer = TempImporter::default();
+            importer
+                .import_part(candidate, part)
+                .now_or_never()
+                .unwrap()
+                .unwrap();
         }
         candidate
             .install_transactions(&exporter.export_final())
