@@ -1,12 +1,12 @@
 //! `tenure catalog`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use serde_json::{Value, json};
 
-use super::output::{Column, format_fields};
-use super::{Cluster, Invocation};
+use super::output::{Column, Output, format_fields};
+use super::{AdminClient, Cluster, Invocation};
 use crate::cluster_directory::{read_json, write_json};
 
 const RESTORE_FIELDS: &[Column] = &[
@@ -15,6 +15,7 @@ const RESTORE_FIELDS: &[Column] = &[
     ("Databases from the backup", "/database_count"),
     ("Created after the backup", "/recovered_databases"),
     ("Deleted after the backup", "/deleted_databases"),
+    ("Damaged and skipped", "/skipped_databases"),
 ];
 
 #[derive(Debug, clap::Subcommand)]
@@ -27,10 +28,23 @@ Commits made after the backup survive, provided that every acceptor that still e
 First restart the nodes that were added after the backup.")]
     Restore {
         file: PathBuf,
-        /// Every acceptor that still exists. Without it, the command lists those in the backup
-        #[arg(long, value_name = "ID,...", value_delimiter = ',')]
-        acceptors: Vec<String>,
+        #[command(flatten)]
+        options: RestoreOptions,
     },
+}
+
+#[derive(Debug, clap::Args, serde::Serialize)]
+pub struct RestoreOptions {
+    /// Every acceptor that still exists. Without it, the command lists those in the backup
+    #[arg(long, value_name = "ID,...", value_delimiter = ',')]
+    pub acceptors: Vec<String>,
+    /// Leave out the databases whose objects are missing or corrupt. Their remaining objects stay
+    /// in the store, but the acceptors drop their logs
+    #[arg(long)]
+    pub skip_damaged: bool,
+    /// Neither add nor contact the nodes that the backup names, because every node is new
+    #[arg(long)]
+    pub ignore_backup_nodes: bool,
 }
 
 pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyhow::Result<()> {
@@ -46,12 +60,21 @@ pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyh
             );
             output.print_result(&json!({"database_count": count}), &text)
         }
-        CatalogCommand::Restore { file, acceptors } => {
-            let backup: Value =
-                read_json(&file)?.with_context(|| format!("{} does not exist", file.display()))?;
-            let body = json!({"backup": backup, "acceptors": acceptors});
-            let response = client.post(&["catalog", "restore"], &body).await?;
-            output.print_result(&response, &format_fields(&response, RESTORE_FIELDS))
+        CatalogCommand::Restore { file, options } => {
+            restore_catalog(&client, &file, &options, output).await
         }
     }
+}
+
+pub async fn restore_catalog(
+    client: &AdminClient,
+    file: &Path,
+    options: &RestoreOptions,
+    output: Output,
+) -> anyhow::Result<()> {
+    let mut body = json!(options);
+    let backup: Option<Value> = read_json(file)?;
+    body["backup"] = backup.with_context(|| format!("{} does not exist", file.display()))?;
+    let response = client.post(&["catalog", "restore"], &body).await?;
+    output.print_result(&response, &format_fields(&response, RESTORE_FIELDS))
 }

@@ -20,14 +20,14 @@ use anyhow::{Context, anyhow};
 use reqwest::Url;
 use serde_json::Value;
 
-pub use self::catalog::{CatalogCommand, run_catalog_command};
+pub use self::catalog::{CatalogCommand, RestoreOptions, restore_catalog, run_catalog_command};
 pub use self::client::AdminClient;
 pub use self::cluster::{ClusterCommand, run_cluster_command};
 pub use self::database::run_database_command;
 pub use self::database_command::DatabaseCommand;
 pub use self::diagnostics::print_diagnostics;
 pub use self::node::{NodeCommand, list_nodes, run_node_command};
-use self::output::Output;
+pub use self::output::Output;
 use crate::cluster_directory::{self, ClusterDirectory, ClusterManifest};
 
 #[derive(Debug, clap::Args)]

@@ -9,7 +9,7 @@ use std::io::Write;
 use std::path::PathBuf;
 use std::time::Instant;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use clap::value_parser;
 use tokio::signal::unix::{Signal, SignalKind, signal};
 
@@ -52,6 +52,16 @@ pub struct Options {
     /// credentials from the AWS_* variables [default: object-store in the data directory]
     #[arg(long, value_name = "DIR|URL")]
     object_store: Option<String>,
+    /// How long the objects of a deleted database stay in the object store [default: 86400]
+    #[arg(long, value_name = "SECONDS")]
+    deletion_grace_seconds: Option<u32>,
+    /// Start with this catalog backup, on controllers that have no database. To rehearse a restore,
+    /// pass a copy of the cluster's object store
+    #[arg(long, value_name = "FILE")]
+    restore: Option<PathBuf>,
+    /// With --restore, leave out the databases whose objects are missing or corrupt
+    #[arg(long, requires = "restore")]
+    skip_damaged: bool,
     /// Leave a node that exits down, for fault tests. The other nodes keep running
     #[arg(long)]
     no_restart: bool,
@@ -99,10 +109,16 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
         options.base_port,
         &counts,
         &object_store,
+        options.deletion_grace_seconds,
     )?;
     startup::check_ports(&plan).await?;
     // A mistyped location must not become the one that later starts insist on.
-    tenure_page_server::check_object_store(&object_store).await?;
+    let is_store_used = tenure_page_server::is_object_store_used(&object_store).await?;
+    ensure!(
+        !is_store_used || options.restore.is_some() || directory.get_settings_path().exists(),
+        "the object store {object_store} belongs to another cluster. Pass an empty \
+         --object-store, or --restore with a catalog backup of that cluster"
+    );
     settings.save(directory)?;
     startup::ensure_secret(&directory.get_secret_path())?;
     let admin_token = startup::ensure_secret(&directory.get_admin_token_path())?;
@@ -111,7 +127,12 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
     let mut supervisor = Supervisor::start(directory, &plan.nodes)?;
     let client = AdminClient::new(&plan.admin_urls, &admin_token, None)?;
     let prepare_cluster = async {
-        startup::wait_until_up(&client, &plan, directory).await;
+        if let Some(file) = &options.restore {
+            startup::restore_backup(&client, &plan, directory, file, options.skip_damaged).await?;
+            settings.is_demo_created = true;
+            settings.save(directory)?;
+        }
+        startup::wait_until_up(&client, &plan.nodes, directory).await;
         let size = counts.compute.get_smallest_size();
         startup::ensure_demo(&client, directory, &mut settings, size).await
     };

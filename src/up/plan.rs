@@ -108,6 +108,7 @@ pub fn plan_cluster(
     base_port: u16,
     counts: &NodeCounts,
     object_store: &str,
+    deletion_grace_seconds: Option<u32>,
 ) -> anyhow::Result<ClusterPlan> {
     let get_address = |offset| SocketAddr::from((Ipv4Addr::LOCALHOST, base_port + offset));
     let list_addresses = |offsets: Range<u16>, count| offsets.take(count).map(get_address);
@@ -154,6 +155,9 @@ pub fn plan_cluster(
         node.add_address("--admin-listen", address)
             .add_flag("--admin-token-file", token_path.display())
             .add_flag("--acceptors-per-database", counts.acceptors.min(3));
+        if let Some(seconds) = deletion_grace_seconds {
+            node.add_flag("--deletion-grace-seconds", seconds);
+        }
         plan.admin_urls.push(format!("http://{address}"));
         plan.nodes.push(node);
     }

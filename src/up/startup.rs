@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
-use tenure_protocol::Size;
+use tenure_protocol::{Role, Size};
 
-use super::plan::ClusterPlan;
-use crate::admin::{self, AdminClient};
+use super::plan::{ClusterPlan, NodePlan};
+use crate::admin::{self, AdminClient, Output, RestoreOptions};
 use crate::cluster_directory::{self, ClusterDirectory};
 
 const SETTINGS_VERSION: u32 = 1;
@@ -31,7 +31,7 @@ pub struct Settings {
     pub acceptor_count: u16,
     /// `None` for the default, which moves with the data directory.
     pub object_store: Option<String>,
-    is_demo_created: bool,
+    pub is_demo_created: bool,
 }
 
 impl Settings {
@@ -136,9 +136,13 @@ pub fn ensure_secret(path: &Path) -> anyhow::Result<String> {
     Ok(secret)
 }
 
-/// Waits until the controller reports every node as `up`. It has no deadline, because recovery
+/// Waits until the controller reports `planned_nodes` as `up`. It has no deadline, because recovery
 /// takes longer the more databases there are, and giving up would only restart it.
-pub async fn wait_until_up(client: &AdminClient, plan: &ClusterPlan, directory: &ClusterDirectory) {
+pub async fn wait_until_up(
+    client: &AdminClient,
+    planned_nodes: &[NodePlan],
+    directory: &ClusterDirectory,
+) {
     let mut next_report_time = Instant::now() + PROGRESS_INTERVAL;
     loop {
         let wait_reason = match admin::list_nodes(client).await {
@@ -146,11 +150,12 @@ pub async fn wait_until_up(client: &AdminClient, plan: &ClusterPlan, directory: 
                 let describe_pending = |id: &str| {
                     let node = nodes.iter().find(|node| node["id"] == id);
                     let state = node.and_then(|node| node["state"].as_str());
+                    let notice = node.and_then(|node| node["notices"][0].as_str());
+                    let notice = notice.map_or_else(String::new, |text| format!(" ({text})"));
                     (!matches!(state, Some("up" | "draining")))
-                        .then(|| format!("{id} is {}", state.unwrap_or("not registered")))
+                        .then(|| format!("{id} is {}{notice}", state.unwrap_or("not registered")))
                 };
-                let pending = plan
-                    .nodes
+                let pending = planned_nodes
                     .iter()
                     .filter_map(|node| describe_pending(&node.id));
                 pending.collect::<Vec<_>>().join(", ")
@@ -170,6 +175,28 @@ pub async fn wait_until_up(client: &AdminClient, plan: &ClusterPlan, directory: 
         }
         tokio::time::sleep(POLL_INTERVAL).await;
     }
+}
+
+pub async fn restore_backup(
+    client: &AdminClient,
+    plan: &ClusterPlan,
+    directory: &ClusterDirectory,
+    file: &Path,
+    skip_damaged: bool,
+) -> anyhow::Result<()> {
+    // Nodes that have data join only the restored catalog.
+    let (storage_nodes, other_nodes): (Vec<_>, Vec<_>) = (plan.nodes.iter().cloned())
+        .partition(|node| matches!(node.role, Role::Acceptor | Role::PageServer));
+    wait_until_up(client, &other_nodes, directory).await;
+    let acceptors = storage_nodes
+        .into_iter()
+        .filter(|node| node.role == Role::Acceptor);
+    let options = RestoreOptions {
+        acceptors: acceptors.map(|node| node.id).collect(),
+        skip_damaged,
+        ignore_backup_nodes: true,
+    };
+    admin::restore_catalog(client, file, &options, Output::new(false)).await
 }
 
 /// Creates `demo` on the first start, and returns its URL unless the user has deleted it.

@@ -90,7 +90,6 @@ async fn second_restore_of_one_backup_reuses_no_id() {
         }
         (cluster.list_node_ids("controller").iter()).for_each(|id| cluster.wipe_node(id));
         nodes.iter().for_each(|node| cluster.start_node(&node.id));
-        cluster.wait_for_node_state("page-server-1", "up").await;
         let report = restore_backup(&cluster, ACCEPTORS).await;
         assert_eq!(report["epoch"], epoch);
         if let Some(created) = ledgers.get_mut(1) {
@@ -164,7 +163,7 @@ async fn restore_finds_a_log_that_has_left_every_acceptor_in_the_backup() {
 
 #[tokio::test]
 async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
-    let cluster = start_cluster(&[]).await;
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0"]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
     ledger.assert_complete(&cluster).await;
@@ -175,7 +174,6 @@ async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
     for role in ["controller", "acceptor", "page-server"] {
         wipe_nodes(&cluster, role).await;
     }
-    cluster.wait_for_node_state("page-server-1", "up").await;
 
     let path = get_backup_path(&cluster);
     let text = fs::read_to_string(&path).unwrap();
@@ -197,17 +195,13 @@ async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
     // The backup has no pin for the branch, which must keep its ancestor's layers nevertheless.
     adopt_recovered_database(&cluster, &mut branch, &report["recovered_databases"][0]).await;
     ledger.stop(&cluster).await;
+    let directory = get_object_directory(&cluster, "ledger").await;
     cluster
         .delete("/v1/databases/ledger")
         .await
         .expect_status(204);
-    let ancestor_id = list_stored_ids(&get_store_path(&cluster))
-        .pop_first()
-        .unwrap();
-    let store = get_flag(&cluster, "page-server-1", "--object-store");
     wait_until("the ancestor's indexes are deleted", async || {
-        let indexes = fs::read_dir(format!("{store}/{ancestor_id}/indexes"));
-        indexes.into_iter().flatten().count() == 0
+        count_files(&directory.join("indexes")) == 0
     })
     .await;
     wipe_nodes(&cluster, "page-server").await;

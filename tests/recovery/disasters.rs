@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 
 use serde_json::Value;
 
@@ -30,6 +31,12 @@ pub async fn restore_with_flags(cluster: &TestCluster, flags: &[&str]) -> Value 
     serde_json::from_str(&expect_success(cluster, &command).await).unwrap()
 }
 
+pub async fn expect_restore_failure(cluster: &TestCluster, expected: &str) {
+    let path = get_backup_path(cluster);
+    let command = ["catalog", "restore", &path, "--acceptors", ACCEPTORS];
+    expect_failure(cluster, &command, expected).await;
+}
+
 /// Restarts the nodes of `role` with empty disks.
 pub async fn wipe_nodes(cluster: &TestCluster, role: &str) {
     let ids = cluster.list_node_ids(role);
@@ -41,8 +48,22 @@ pub async fn wipe_nodes(cluster: &TestCluster, role: &str) {
     cluster.get("/v1/nodes").await.expect_status(200);
 }
 
+/// Restarts page server `id` with an empty disk, on `store_path`.
+pub async fn restart_on_store(cluster: &TestCluster, id: &str, store_path: &Path) {
+    cluster.kill_node(id).await;
+    cluster.wipe_node(id);
+    let location = store_path.to_str().unwrap();
+    cluster.start_node_with(id, |argv| set_flag(argv, "--object-store", location));
+}
+
 pub fn get_store_path(cluster: &TestCluster) -> PathBuf {
     get_flag(cluster, "page-server-1", "--object-store").into()
+}
+
+/// Returns the directory of the database's objects, whether or not it exists.
+pub async fn get_object_directory(cluster: &TestCluster, name: &str) -> PathBuf {
+    let snapshot = cluster.get(&format!("/v1/databases/{name}/snapshot")).await;
+    get_store_path(cluster).join(snapshot.expect_status(200)["database_id"].to_string())
 }
 
 /// Returns the ids of the databases that have written to the store at `store_path`.
@@ -52,4 +73,15 @@ pub fn list_stored_ids(store_path: &Path) -> BTreeSet<u64> {
     names
         .filter_map(|name| name.to_str()?.parse().ok())
         .collect()
+}
+
+pub fn count_files(directory: &Path) -> usize {
+    fs::read_dir(directory).map_or(0, Iterator::count)
+}
+
+/// Adds the contents of `source` to `destination`.
+pub fn copy_directory(source: &Path, destination: &Path) {
+    let mut command = Command::new("cp");
+    command.arg("-R").arg(source.join(".")).arg(destination);
+    assert!(command.status().unwrap().success());
 }

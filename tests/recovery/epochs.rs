@@ -1,11 +1,69 @@
 //! Nothing that a restore has discarded returns, and an empty catalog decides nothing.
 
+use std::fs;
 use std::time::Duration;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
+use crate::operator::wait_for_node_list;
 use crate::start_cluster;
-use crate::support::get_sqlstate;
+use crate::support::{TestCluster, get_sqlstate};
+
+/// Commits rows that `ledger` does not record, and waits until a page server has them in memory.
+async fn insert_unrecorded_rows(cluster: &TestCluster, ledger: &Ledger) {
+    let session = ledger.connect(cluster).await;
+    for id in 1000..1010 {
+        let sql = format!("INSERT INTO entries VALUES ({id}, randomblob(2000))");
+        session.batch_execute(&sql).await.unwrap();
+    }
+    get_object_directory(cluster, &ledger.database.name).await;
+}
+
+/// Checks `ledger` on a writer that has committed since the restore, and on its successor.
+async fn assert_complete_across_stop(cluster: &TestCluster, ledger: &mut Ledger) {
+    ledger.assert_complete(cluster).await;
+    ledger.stop(cluster).await;
+    ledger.assert_complete(cluster).await;
+}
+
+#[tokio::test]
+async fn page_servers_drop_the_records_of_the_previous_epoch() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    insert_unrecorded_rows(&cluster, &ledger).await;
+    cluster.kill_node("compute-small-1").await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    cluster.start_node("compute-small-1");
+    restore_backup(&cluster, ACCEPTORS).await;
+    assert_complete_across_stop(&cluster, &mut ledger).await;
+}
+
+#[tokio::test]
+async fn upload_of_the_previous_epoch_that_lands_after_the_restore_is_ignored() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    let directory = get_object_directory(&cluster, "ledger").await;
+    let [early_copy, late_copy] = ["early", "late"].map(|name| cluster.get_data_path().join(name));
+    copy_directory(&directory, &early_copy);
+    insert_unrecorded_rows(&cluster, &ledger).await;
+    ledger.stop(&cluster).await;
+    cluster.restart_node("compute-small-1").await;
+    for role in ["controller", "acceptor", "page-server"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    // The second upload stands for one that a paused page server finishes after the restore.
+    fs::rename(&directory, &late_copy).unwrap();
+    fs::rename(&early_copy, &directory).unwrap();
+    restore_backup(&cluster, ACCEPTORS).await;
+    copy_directory(&late_copy, &directory);
+    assert_complete_across_stop(&cluster, &mut ledger).await;
+}
 
 #[tokio::test]
 async fn empty_controllers_end_no_session_and_deny_no_database() {
@@ -31,5 +89,35 @@ async fn empty_controllers_end_no_session_and_deny_no_database() {
     }
 
     restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn storage_nodes_refuse_the_controllers_that_a_restore_has_replaced() {
+    let cluster = start_cluster(&["--controllers", "1"]).await;
+    create_backup(&cluster).await;
+    let disk_path = cluster.get_node("controller-1").data_dir.unwrap();
+    let [old_disk, new_disk] = ["old", "new"].map(|name| cluster.get_data_path().join(name));
+    cluster.kill_node("controller-1").await;
+    fs::rename(&disk_path, &old_disk).unwrap();
+    cluster.start_node("controller-1");
+    restore_backup(&cluster, ACCEPTORS).await;
+    // Its rows are only on the acceptors, and the old catalog does not list its log.
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+
+    let restart_with_disk = async |saved_path, disk| {
+        for node in &cluster.manifest.nodes {
+            cluster.kill_node(&node.id).await;
+        }
+        fs::rename(&disk_path, saved_path).unwrap();
+        fs::rename(disk, &disk_path).unwrap();
+        (cluster.manifest.nodes.iter()).for_each(|node| cluster.start_node(&node.id));
+    };
+    restart_with_disk(&new_disk, &old_disk).await;
+    for id in cluster.list_node_ids("acceptor") {
+        wait_for_node_list(&cluster, &format!("{id}: the logs in")).await;
+    }
+    wait_for_node_list(&cluster, "this catalog is outdated").await;
+    restart_with_disk(&old_disk, &new_disk).await;
     ledger.assert_complete(&cluster).await;
 }

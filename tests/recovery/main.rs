@@ -5,6 +5,7 @@ mod support;
 
 mod catalog_restore;
 mod controller_replacement;
+mod deletions;
 mod disasters;
 mod epochs;
 #[cfg(target_os = "linux")]
@@ -12,6 +13,8 @@ mod full_disks;
 mod ledger;
 mod nodes;
 mod operator;
+mod rehearsal;
+mod store_ownership;
 mod trusted_disks;
 
 use support::TestCluster;

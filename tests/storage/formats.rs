@@ -16,10 +16,20 @@ const RELEASED_ANSWERS: &str = include_str!("fixtures/23ea805/all-types-answers.
 const CORRECTED_ANSWER: (&str, Option<&str>) =
     ("DELETE FROM products WHERE sku = 'b'", Some("23503"));
 
+fn get_fixture_path(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR"))
+        .join("tests/storage/fixtures")
+        .join(name)
+}
+
 async fn start_from_fixture(name: &str) -> TestCluster {
-    let directory = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/storage/fixtures");
-    let arguments = ["--no-restart", "--compute", "small=3,large=2"];
-    TestCluster::start_from_archive(&directory.join(name), &arguments).await
+    let arguments = [
+        "--no-restart",
+        "--compute",
+        "small=3,large=2",
+        NO_GRACE_PERIOD,
+    ];
+    TestCluster::start_from_archive(&get_fixture_path(name), &arguments).await
 }
 
 fn read_credentials(cluster: &TestCluster, name: &str) -> TestDatabase {
@@ -152,20 +162,8 @@ async fn a_cluster_that_was_killed_before_its_upgrade_runs_the_main_job() {
     assert_eq!(query_integer(&ledger, count).await.unwrap(), 5);
 }
 
-#[tokio::test]
-async fn a_released_backup_restores_with_the_commits_that_followed_it() {
-    let cluster = start_from_fixture(KILLED_CLUSTER).await;
-    let controllers = cluster.list_node_ids("controller");
-    for id in &controllers {
-        cluster.kill_node(id).await;
-        cluster.wipe_node(id);
-    }
-    controllers.iter().for_each(|id| cluster.start_node(id));
-    // The backup has other ports than this cluster, and a restart makes a node report its own.
-    for node in (cluster.manifest.nodes.iter()).filter(|node| node.role != "controller") {
-        cluster.restart_node(&node.id).await;
-    }
-    wait_until("a page server has registered", async || {
+async fn restore_released_backup(cluster: &TestCluster) {
+    wait_until("a page server has called the controllers", async || {
         let response = cluster.get("/v1/nodes").await.expect_status(200);
         let mut nodes = response["nodes"].as_array().unwrap().iter();
         nodes.any(|node| node["role"] == "page-server")
@@ -179,11 +177,63 @@ async fn a_released_backup_restores_with_the_commits_that_followed_it() {
         path.to_str().unwrap(),
         "--acceptors",
         &acceptors,
+        "--ignore-backup-nodes",
     ];
     let output = cluster.run_cli(&arguments).await;
     assert!(output.status.success(), "{}", get_stderr(&output));
+}
+
+#[tokio::test]
+async fn a_released_backup_restores_with_the_commits_that_followed_it() {
+    let cluster = start_from_fixture(KILLED_CLUSTER).await;
+    let controllers = cluster.list_node_ids("controller");
+    for id in &controllers {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+    }
+    controllers.iter().for_each(|id| cluster.start_node(id));
+    // The backup has other ports than this cluster, and a restart makes a node report its own.
+    for node in (cluster.manifest.nodes.iter()).filter(|node| node.role != "controller") {
+        cluster.restart_node(&node.id).await;
+    }
+    restore_released_backup(&cluster).await;
     assert_acknowledged_commits(&cluster).await;
     assert_databases_writable(&cluster).await;
+}
+
+/// Stops every node, and gives the cluster the disks of one fixture and the store of another.
+async fn replace_data(cluster: &TestCluster, nodes_fixture: &str, store_fixture: &str) {
+    for node in &cluster.manifest.nodes {
+        cluster.kill_node(&node.id).await;
+    }
+    for (fixture, member) in [(nodes_fixture, "nodes"), (store_fixture, "object-store")] {
+        fs::remove_dir_all(cluster.get_data_path().join(member)).unwrap();
+        cluster.extract_archive(&get_fixture_path(fixture), &[member]);
+    }
+}
+
+#[tokio::test]
+async fn a_released_store_is_adopted_by_its_own_catalog_or_backup_only() {
+    let cluster = start_from_fixture(KILLED_CLUSTER).await;
+    let start_nodes =
+        || (cluster.manifest.nodes.iter()).for_each(|node| cluster.start_node(&node.id));
+    let owner_path = get_store_path(&cluster).join("owner");
+    assert!(owner_path.exists());
+
+    replace_data(&cluster, KILLED_CLUSTER, "version-1.tar.xz").await;
+    start_nodes();
+    wait_until("the page servers refuse the store", async || {
+        let nodes = cluster.get("/v1/nodes").await.expect_status(200);
+        nodes.to_string().matches("correct --object-store").count() == 2
+    })
+    .await;
+    assert!(!owner_path.exists());
+
+    replace_data(&cluster, KILLED_CLUSTER, KILLED_CLUSTER).await;
+    (cluster.list_node_ids("controller").iter()).for_each(|id| cluster.wipe_node(id));
+    start_nodes();
+    restore_released_backup(&cluster).await;
+    assert_acknowledged_commits(&cluster).await;
 }
 
 #[tokio::test]

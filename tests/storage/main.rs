@@ -19,9 +19,11 @@ use serde_json::{Value, json};
 use support::{TestCluster, TestDatabase, query_integer, wait_until};
 use tokio_postgres::Client;
 
+const NO_GRACE_PERIOD: &str = "--deletion-grace-seconds=0";
+
 /// Starts a cluster with the database `shop`, which has the empty table `items`.
 async fn start_shop(arguments: &[&str], options: Value) -> (TestCluster, TestDatabase, Client) {
-    let arguments = [&["--compute", "small=2"], arguments].concat();
+    let arguments = [&["--compute", "small=2", NO_GRACE_PERIOD], arguments].concat();
     let cluster = TestCluster::start(&arguments).await;
     let database = cluster.create_database("shop", options).await;
     let client = cluster.connect(&database).await;
@@ -109,11 +111,15 @@ fn count_entries(directory: &Path) -> usize {
     std::fs::read_dir(directory).unwrap().count()
 }
 
-/// Counts every entry of the object store's root but its marker file.
 fn count_stored_databases(cluster: &TestCluster) -> usize {
-    count_entries(&get_store_path(cluster)) - 1
+    let entries = std::fs::read_dir(get_store_path(cluster)).unwrap();
+    let names = entries.map(|entry| entry.unwrap().file_name());
+    names
+        .filter(|name| name.to_string_lossy().parse::<u64>().is_ok())
+        .count()
 }
 
+/// The cluster must have been started with [`NO_GRACE_PERIOD`].
 async fn wait_for_empty_store(cluster: &TestCluster) {
     let is_empty = async || count_stored_databases(cluster) == 0;
     wait_until("the object store has no database", is_empty).await;

@@ -11,6 +11,13 @@ use super::*;
 
 const ACCESS_KEY: &str = "tenure";
 const SECRET_KEY: &str = "the-secret-of-this-test";
+const UP_ARGUMENTS: [&str; 5] = [
+    "--compute",
+    "small=1",
+    "--object-store",
+    "s3://pages/cluster",
+    NO_GRACE_PERIOD,
+];
 
 struct SeaweedServer {
     process: Child,
@@ -112,13 +119,7 @@ async fn a_cluster_keeps_its_pages_in_s3() {
         ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
         ("NO_PROXY", "127.0.0.1"),
     ];
-    let arguments = [
-        "--compute",
-        "small=1",
-        "--object-store",
-        "s3://pages/cluster",
-    ];
-    let mut cluster = TestCluster::start_with_environment(&arguments, &environment).await;
+    let mut cluster = TestCluster::start_with_environment(&UP_ARGUMENTS, &environment).await;
 
     // 24 MB make a layer of two parts.
     let path = cluster.get_data_path().join("shop.db");
@@ -150,6 +151,22 @@ async fn a_cluster_keeps_its_pages_in_s3() {
     let is_collected = async || server.count_objects(&http, &layers).await <= 4;
     wait_until("the history is merged and collected", is_collected).await;
 
+    // Neither a new cluster nor a restore gets the store of a running cluster.
+    let [backup, second] =
+        ["backup", "second"].map(|name| cluster.get_data_path().join(name).display().to_string());
+    let output = cluster.run_cli(&["catalog", "backup", &backup]).await;
+    assert!(output.status.success(), "{}", get_stderr(&output));
+    let ports = PortRange::reserve();
+    let port = ports.base_port.to_string();
+    let mut command = vec!["up", "--data-dir", &second, "--base-port", &port];
+    command.extend(UP_ARGUMENTS);
+    assert_refusal(
+        &cluster.run_cli(&command).await,
+        "belongs to another cluster",
+    );
+    command.extend(["--restore", &backup]);
+    assert_refusal(&cluster.run_cli(&command).await, "a running cluster uses");
+
     cluster.stop(Signal::KILL).await;
     let output = cluster
         .run_cli(&["up", "--object-store", "s3://pages/other"])
@@ -160,6 +177,12 @@ async fn a_cluster_keeps_its_pages_in_s3() {
     delete_database(&cluster, "shop").await;
     let is_pinned_only = async || server.count_objects(&http, &layers).await == 2;
     wait_until("only the pinned layer is left", is_pinned_only).await;
+
+    // A cluster with new disks takes the store over, and finds the tombstone.
+    cluster.stop(Signal::KILL).await;
+    let arguments = [&UP_ARGUMENTS[..], &["--restore", &backup]].concat();
+    let cluster = TestCluster::start_with_environment(&arguments, &environment).await;
+    cluster.get("/v1/databases/shop").await.expect_status(404);
     assert_eq!(count_stored_items(&cluster, &child).await, 24_000);
     delete_database(&cluster, "child").await;
     wait_until("no layer is left", async || {

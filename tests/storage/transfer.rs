@@ -49,7 +49,7 @@ pub async fn export_database(
 
 #[tokio::test]
 async fn every_kind_of_file_is_imported_unchanged_and_exported_whole() {
-    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let cluster = TestCluster::start(&["--compute", "small=1", NO_GRACE_PERIOD]).await;
     for (name, pragmas, is_left_open) in [
         ("plain", "", false),
         ("small-pages", "PRAGMA page_size = 512", false),
@@ -88,7 +88,7 @@ async fn every_kind_of_file_is_imported_unchanged_and_exported_whole() {
 
 #[tokio::test]
 async fn a_bad_file_is_refused_and_leaves_nothing() {
-    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let cluster = TestCluster::start(&["--compute", "small=1", NO_GRACE_PERIOD]).await;
     let directory = tempfile::tempdir().unwrap();
     let get_path = |name: &str| directory.path().join(name);
     create_file(&get_path("utf-16"), "PRAGMA encoding = 'UTF-16le'");
@@ -137,7 +137,8 @@ async fn put_pages(cluster: &TestCluster, import: &str, first: usize, pages: &[u
 
 #[tokio::test]
 async fn an_incomplete_import_never_becomes_a_database() {
-    let cluster = TestCluster::start(&["--compute", "small=1", "--no-restart"]).await;
+    let cluster =
+        TestCluster::start(&["--compute", "small=1", NO_GRACE_PERIOD, "--no-restart"]).await;
     let path = cluster.get_data_path().join("source.db");
     let connection = create_file(&path, "");
     for _ in 0..3 {

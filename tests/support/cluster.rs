@@ -65,12 +65,19 @@ impl TestCluster {
     /// Starts on the data directory that the tar file at `archive_path` contains.
     pub async fn start_from_archive(archive_path: &Path, arguments: &[&str]) -> Self {
         let mut cluster = Self::new(arguments, &[]);
-        let mut tar = Command::new("tar");
-        tar.args(["--extract", "--no-same-owner", "--file"]);
-        tar.arg(archive_path).current_dir(&cluster.directory);
-        assert!(tar.status().unwrap().success());
+        cluster.extract_archive(archive_path, &[]);
         cluster.start_again().await;
         cluster
+    }
+
+    /// Extracts `members`, or else everything, into the data directory.
+    pub fn extract_archive(&self, archive_path: &Path, members: &[&str]) {
+        let mut tar = Command::new("tar");
+        tar.args(["--extract", "--no-same-owner", "--no-anchored", "--file"]);
+        tar.arg(archive_path)
+            .args(members)
+            .current_dir(&self.directory);
+        assert!(tar.status().unwrap().success());
     }
 
     fn new(arguments: &[&str], environment: &[(&str, &str)]) -> Self {

@@ -15,7 +15,7 @@ use rustix::time::{ClockId, clock_gettime};
 use support::{TestCluster, Writer};
 use tenure_protocol::messages::append::{AcceptorMessage, Append, AppendService, ProposerMessage};
 use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest};
-use tenure_protocol::{DatabaseId, Lsn, Seal, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, Seal, Term};
 use tokio::sync::mpsc;
 
 const RECORD: Bytes = Bytes::from_static(&[7; 300]);
@@ -55,7 +55,13 @@ async fn measure_appends(database_count: u64, load: Load, is_followed: bool) {
     let (sender, mut receiver) = cluster.connect_to_acceptor::<AppendService>(0).await;
     let mut feed = cluster.open_feed(0).await;
     for id in (0..database_count).filter(|_| is_followed) {
-        feed.send(DatabaseId(id), FeedRequest::Subscribe { after_lsn: Lsn(0) });
+        feed.send(
+            DatabaseId(id),
+            FeedRequest::Subscribe {
+                epoch: Epoch::ZERO,
+                after_lsn: Lsn(0),
+            },
+        );
     }
     let mut in_flight = vec![VecDeque::new(); database_count as usize];
     let mut fed_lsns = vec![Lsn(0); database_count as usize];

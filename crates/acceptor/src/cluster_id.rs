@@ -1,14 +1,16 @@
 //! Ties a data directory to the catalog that created its logs.
 //!
 //! A catalog that started over would issue database ids and terms a second time, and would list
-//! none of the logs here. An acceptor with logs therefore does not register with it.
+//! none of the logs here. So would the controllers that a restore has replaced, should they return.
+//! An acceptor with logs registers with neither.
 
 use std::fs::{self, File};
 use std::io::Write;
 use std::path::Path;
 use std::time::Duration;
 
-use tenure_node::Node;
+use tenure_node::{ControllerClient, Node};
+use tenure_protocol::Epoch;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 
 const FILE_NAME: &str = "cluster.id";
@@ -16,31 +18,57 @@ const FORMAT_VERSION: u32 = 1;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Waits until the catalog is the one that `directory` belongs to. Returns false if the directory
-/// has only now been assigned to this catalog, as an empty one is.
-pub async fn join_cluster(node: &Node, directory: &Path, has_logs: bool) -> bool {
+/// has only now been assigned to this catalog, as an empty one is. `log_epoch` is the highest epoch
+/// of its logs, if it has any.
+pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch>) -> bool {
     let stored_id = read_cluster_id(directory);
-    let required_id = stored_id.filter(|_| has_logs);
     let client = node.create_controller_client();
-    let mut has_warned = false;
-    loop {
-        match client.call(&ControllerRequest::GetClusterId).await {
-            Ok(ControllerResponse::ClusterId(id)) if stored_id == Some(id) => return true,
-            Ok(ControllerResponse::ClusterId(id)) if required_id.is_none() => {
-                // Without the file the next start only skips this check, so a full disk may go on.
-                if let Err(error) = write_cluster_id(directory, id) {
-                    tracing::warn!(%error, "cannot write {FILE_NAME}");
-                }
-                return false;
-            }
-            _ if !std::mem::replace(&mut has_warned, true) => tracing::error!(
-                "the logs in {} belong to another catalog; waiting for `tenure catalog restore`. \
-                 To discard them instead, restart with an empty directory",
-                directory.display()
-            ),
-            _ => {}
+    let mut report_refusal = std::pin::pin!(node.report_refusal(format!(
+        "the logs in {} belong to another catalog; waiting for `tenure catalog restore`. To \
+         discard them instead, restart with an empty directory",
+        directory.display()
+    )));
+    let id = loop {
+        match fetch_own_cluster_id(node, &client, stored_id, log_epoch).await {
+            Some(id) => break id,
+            None => _ = tokio::time::timeout(RETRY_INTERVAL, &mut report_refusal).await,
         }
-        tokio::time::sleep(RETRY_INTERVAL).await;
+    };
+    // Without the file the next start only skips this check, so a full disk may go on.
+    if stored_id != Some(id)
+        && let Err(error) = write_cluster_id(directory, id)
+    {
+        tracing::warn!(%error, "cannot write {FILE_NAME}");
     }
+    stored_id == Some(id)
+}
+
+/// Returns `None` unless the logs may belong to the catalog.
+async fn fetch_own_cluster_id(
+    node: &Node,
+    client: &ControllerClient,
+    stored_id: Option<u64>,
+    log_epoch: Option<Epoch>,
+) -> Option<u64> {
+    let Ok(ControllerResponse::CatalogId(catalog)) =
+        client.call(&ControllerRequest::GetCatalogId).await
+    else {
+        return None;
+    };
+    let is_own_catalog = match (log_epoch, stored_id) {
+        (None, _) => true,
+        (Some(epoch), Some(id)) => id == catalog.cluster_id && epoch <= catalog.epoch,
+        (Some(epoch), None) if epoch != catalog.epoch => epoch < catalog.epoch,
+        // A catalog that started over does not know this node.
+        (Some(_), None) => {
+            let (acceptor, after) = (node.get_peer().id.clone(), None);
+            (client
+                .call(&ControllerRequest::ListLogs { acceptor, after })
+                .await)
+                .is_ok()
+        }
+    };
+    is_own_catalog.then_some(catalog.cluster_id)
 }
 
 fn format_cluster_id(id: u64) -> String {

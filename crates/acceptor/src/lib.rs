@@ -23,7 +23,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tenure_node::{Node, NodeError, NodeListener, NodeOptions};
-use tenure_protocol::{Revision, Role};
+use tenure_protocol::{Epoch, Revision, Role};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
@@ -74,8 +74,12 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
     tracing::info!(log_count = logs.len(), elapsed = ?started_at.elapsed(), "replayed the journal");
 
     let (node, mut listener) = Node::bind(&options.node, Role::Acceptor).await?;
+    let log_epoch = logs
+        .iter()
+        .map(|(id, log)| id.get_term_epoch(log.0.promised_term))
+        .max();
     let registration = tokio::select! {
-        result = register_acceptor(&node, &options.data_dir, !logs.is_empty()) => result?,
+        result = register_acceptor(&node, &options.data_dir, log_epoch) => result?,
         never = refuse_connections(&mut listener) => match never {},
     };
     let id = node.get_peer().id.clone();
@@ -112,10 +116,10 @@ struct Registration {
 async fn register_acceptor(
     node: &Node,
     directory: &Path,
-    has_logs: bool,
+    log_epoch: Option<Epoch>,
 ) -> Result<Registration, Error> {
     Ok(Registration {
-        is_cluster_verified: cluster_id::join_cluster(node, directory, has_logs).await,
+        is_cluster_verified: cluster_id::join_cluster(node, directory, log_epoch).await,
         incarnation: node.register(node.create_registration()).await?,
     })
 }
@@ -138,8 +142,10 @@ async fn follow_catalog(
             () = node.wait_until_superseded(registration.incarnation) => {}
         }
         node.set_recovering(true);
-        let has_logs = !acceptor.state.borrow().logs.is_empty();
-        registration = register_acceptor(node, directory, has_logs).await?;
+        let log_epoch = (acceptor.state.borrow().logs.iter())
+            .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
+            .max();
+        registration = register_acceptor(node, directory, log_epoch).await?;
     }
 }
 

@@ -144,7 +144,13 @@ async fn quiet_log_does_not_pin_old_segments() {
         list_segments(&path).len() < 30
     })
     .await;
-    feed.send(DATABASE, FeedRequest::Subscribe { after_lsn: Lsn(0) });
+    feed.send(
+        DATABASE,
+        FeedRequest::Subscribe {
+            epoch: Epoch::ZERO,
+            after_lsn: Lsn(0),
+        },
+    );
     assert!(matches!(
         feed.receive().await,
         (DATABASE, FeedMessage::Trimmed(Lsn(300..)))
@@ -171,7 +177,13 @@ async fn unread_feed_does_not_delay_appends_or_lose_records() {
     let cluster = TestCluster::start(1, 256).await;
     let mut writer = Writer::win_election(&cluster, DATABASE, &[0]).await;
     let mut feed = cluster.open_feed(0).await;
-    feed.send(DATABASE, FeedRequest::Subscribe { after_lsn: Lsn(0) });
+    feed.send(
+        DATABASE,
+        FeedRequest::Subscribe {
+            epoch: Epoch::ZERO,
+            after_lsn: Lsn(0),
+        },
+    );
     let expected = writer.commit_records(200, 100 << 10).await;
     writer.wait_for_acceptor(&cluster, 0).await;
     let mut received = Vec::new();
@@ -245,6 +257,7 @@ async fn fence_reports_each_log_and_makes_it_recover_again() {
     let mut cluster = TestCluster::start(1, 16).await;
     let mut writer = Writer::win_election(&cluster, DATABASE, &[0]).await;
     writer.commit_records(5, 50).await;
+    cluster.controller.begin_epoch(Epoch(1));
     let term = Epoch(1).get_first_term();
     let build_fence = |id: &str| AcceptorRequest::Fence {
         acceptor: id.into(),
@@ -287,4 +300,25 @@ async fn second_process_on_a_directory_fails_before_it_registers() {
         Err(Error::Journal(JournalError::Locked(_)))
     ));
     assert_eq!(cluster.find_peer(0), peer);
+}
+
+#[tokio::test]
+async fn feed_withholds_a_log_that_was_last_written_before_the_subscribers_epoch() {
+    let cluster = TestCluster::start(1, 16).await;
+    let (epoch, after_lsn) = (Epoch(1), Lsn::ZERO);
+    let later_database = DatabaseId(epoch.build_revision(1).0);
+    let mut feed = cluster.open_feed(0).await;
+    for database in [DATABASE, later_database] {
+        let mut writer = Writer::win_election(&cluster, database, &[0]).await;
+        // An append carries the commit position of the previous one.
+        writer.commit_records(1, 100).await;
+        writer.commit_records(1, 100).await;
+        cluster
+            .open_feed(0)
+            .await
+            .read_records(database, 0, 1)
+            .await;
+        feed.send(database, FeedRequest::Subscribe { after_lsn, epoch });
+    }
+    assert_eq!(feed.receive().await.0, later_database);
 }

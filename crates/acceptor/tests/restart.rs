@@ -11,7 +11,7 @@ use support::{TestCluster, Writer, list_segments, wait_until};
 use tenure_acceptor::{Error, JournalError};
 use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest};
 use tenure_protocol::messages::probe::TrustDiskResponse;
-use tenure_protocol::{DatabaseId, Lsn, Seal, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, Seal, Term};
 
 const DATABASE: DatabaseId = DatabaseId(1);
 const ALL: &[usize] = &[0, 1, 2];
@@ -150,7 +150,13 @@ async fn corruption_found_by_a_read_stops_the_node() {
     let expected = writer.commit_records(200, 600).await;
     corrupt_segment(&cluster.get_data_path(0), 1, 5000);
     let mut feed = cluster.open_feed(0).await;
-    feed.send(DATABASE, FeedRequest::Subscribe { after_lsn: Lsn(0) });
+    feed.send(
+        DATABASE,
+        FeedRequest::Subscribe {
+            epoch: Epoch::ZERO,
+            after_lsn: Lsn(0),
+        },
+    );
     let mut received = Vec::new();
     while let Ok((_, FeedMessage::Records { records, .. })) = feed.receiver.receive().await {
         received.extend(records);

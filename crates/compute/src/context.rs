@@ -43,7 +43,10 @@ impl ShardContext {
             acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),
             acceptor_probes: AcceptorProbes::new(node.clone(), Rc::clone(&scheduler)),
             candidates: CandidateLinks::default(),
-            pages: PageClient::new(node.get_secret().clone()),
+            pages: PageClient::new(node.get_secret().clone(), {
+                let node = node.clone();
+                move || node.get_catalog_id()
+            }),
             next_prefetch_at: Cell::default(),
             record_counter: metrics::counter!("tenure_compute_records_total"),
             node,

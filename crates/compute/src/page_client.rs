@@ -11,7 +11,7 @@ use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService, ReadClass,
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{Lsn, NodeId, Peer, SqlError, SqlState};
+use tenure_protocol::{CatalogId, Lsn, NodeId, Peer, SqlError, SqlState};
 use tenure_rpc::{Backoff, Client, ClusterSecret, RpcError};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -50,6 +50,7 @@ impl From<ReadError> for SqlError {
 
 pub struct PageClient {
     secret: ClusterSecret,
+    get_catalog_id: Box<dyn Fn() -> Option<CatalogId>>,
     /// By page server, and by whether the connection is for prefetches, which must not delay misses.
     clients: RefCell<FxHashMap<(Peer, bool), Client<PageServerService>>>,
     /// Page servers whose last call failed or lost to a hedge. They are asked last.
@@ -60,9 +61,13 @@ pub struct PageClient {
 }
 
 impl PageClient {
-    pub fn new(secret: ClusterSecret) -> Self {
+    pub fn new(
+        secret: ClusterSecret,
+        get_catalog_id: impl Fn() -> Option<CatalogId> + 'static,
+    ) -> Self {
         Self {
             secret,
+            get_catalog_id: Box::new(get_catalog_id),
             clients: RefCell::default(),
             suspects: RefCell::default(),
             miss_latency: Cell::default(),
@@ -150,7 +155,8 @@ impl PageClient {
             .entry((peer.clone(), is_prefetch))
             .or_insert_with(create_client)
             .clone();
-        match client.call(request, timeout).await {
+        let call = ((self.get_catalog_id)(), request.clone());
+        match client.call(&call, timeout).await {
             Ok(response) => {
                 self.suspects.borrow_mut().remove(&peer.id);
                 response.map_err(|error| ReadError::Refused(peer.id.clone(), error))

@@ -313,7 +313,15 @@ paths:
             schema:
               type: object
               required: [backup, acceptors]
-              properties: { backup: *backup, acceptors: *strings }
+              properties:
+                backup: *backup
+                acceptors: *strings
+                skip_damaged:
+                  type: boolean
+                  description: Leave out the databases whose objects are missing or corrupt
+                ignore_backup_nodes:
+                  type: boolean
+                  description: Neither add nor contact the nodes that the backup names
       responses:
         "200":
           description: What was restored
@@ -327,6 +335,7 @@ paths:
                   database_count: *integer
                   recovered_databases: *strings
                   deleted_databases: *strings
+                  skipped_databases: *strings
         default: *error
 
 components:

@@ -31,6 +31,9 @@ pub struct Options {
     /// How long an autoscaled database must be quiet before it moves to a smaller size
     #[arg(long, value_name = "SECONDS", default_value_t = 60, value_parser = clap::value_parser!(u32).range(1..=86_400))]
     pub scale_down_after_seconds: u32,
+    /// How long the objects of a deleted database stay in the object store
+    #[arg(long, value_name = "SECONDS", default_value_t = 86_400)]
+    pub deletion_grace_seconds: u32,
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -55,6 +55,13 @@ impl ControllerClient {
         }
     }
 
+    /// Returns a client whose requests only `catalog`, or a restoration of it, decides.
+    #[must_use]
+    pub fn with_catalog(mut self, catalog: CatalogId) -> Self {
+        self.catalog_id = Arc::new(Some(catalog).into());
+        self
+    }
+
     /// Repeats `request` until a leader decides it. The error is never `NotLeader` or
     /// `Unavailable`. A caller with a deadline wraps this in a timeout.
     pub async fn call(

@@ -3,10 +3,12 @@
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, Registration};
+use tenure_protocol::messages::controller::{
+    ControllerRequest, ControllerResponse, Refusal, Registration,
+};
 use tenure_protocol::messages::probe::{
     LIVE_ACCEPTORS_LIFETIME, LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService,
     TrustDiskResponse, TrustDiskService,
@@ -18,6 +20,8 @@ use tokio::task::JoinSet;
 
 use crate::monitoring::bind_monitoring;
 use crate::{ControllerClient, NodeError, NodeOptions, OperatorChannel};
+
+const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Clones share their state, on any thread.
 #[derive(Clone, Debug)]
@@ -164,6 +168,24 @@ impl Node {
             }
         };
         Err(NodeError::RegistrationRefused(reason))
+    }
+
+    /// Ends the incarnation, so that the node counts as down, and keeps telling the controllers
+    /// and through them the operator why it does not register.
+    pub async fn report_refusal(&self, reason: String) -> Infallible {
+        tracing::error!("{reason}");
+        self.shared.incarnation.send_replace(None);
+        let request = ControllerRequest::ReportRefusal(Refusal {
+            peer: self.shared.peer.clone(),
+            role: self.shared.role,
+            reason,
+        });
+        let client = self.create_controller_client();
+        loop {
+            // The next report takes the place of one that failed.
+            let _ = client.call(&request).await;
+            tokio::time::sleep(REFUSAL_REPORT_INTERVAL).await;
+        }
     }
 
     /// Returns once a probe shows that the catalog has replaced `incarnation`. That happens when

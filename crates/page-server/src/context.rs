@@ -1,10 +1,11 @@
-//! What all databases of a page server share.
+//! What all databases of a page server share, for as long as its object store keeps its owner.
 
 use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tenure_node::{Node, Notice};
-use tokio::sync::Semaphore;
+use tenure_protocol::StoreOwner;
+use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
 use crate::creation::Imports;
@@ -22,6 +23,8 @@ const MAX_LARGE_COMPACTION_COUNT: usize = 2;
 #[derive(Debug)]
 pub struct Context {
     pub config: Config,
+    pub owner: StoreOwner,
+    pub shutdown: Shutdown,
     pub storage: Arc<Storage>,
     pub feed: Feed,
     pub validator: Validator,
@@ -32,6 +35,25 @@ pub struct Context {
     pub upload_notice: Mutex<Option<Notice>>,
     pub imports: Imports,
     pub read_ahead: ReadAhead,
+}
+
+/// Ends the tasks of a context, once every clone of its sender is dropped.
+#[derive(Clone, Debug)]
+pub struct Shutdown(watch::Receiver<()>);
+
+impl Shutdown {
+    pub fn create() -> (watch::Sender<()>, Self) {
+        let (sender, receiver) = watch::channel(());
+        (sender, Self(receiver))
+    }
+
+    /// Returns `None` if the shutdown comes first.
+    pub async fn run_until<T>(mut self, future: impl Future<Output = T>) -> Option<T> {
+        tokio::select! {
+            _ = self.0.changed() => None,
+            value = future => Some(value),
+        }
+    }
 }
 
 /// Bounds the background work. Each kind has its own limit, so that a long merge delays no `Flush`

@@ -4,9 +4,10 @@ use std::io;
 use std::path::PathBuf;
 
 use tenure_node::NodeError;
-use tenure_protocol::DatabaseId;
+use tenure_protocol::messages::controller::ControllerError;
 use tenure_protocol::messages::page_server::PageServerError;
 use tenure_protocol::record::RecordError;
+use tenure_protocol::{CatalogId, DatabaseId};
 
 /// A failure to start the page server.
 #[derive(Debug, thiserror::Error)]
@@ -17,13 +18,19 @@ pub enum Error {
     Directory { path: PathBuf, source: io::Error },
     #[error("--object-store {0:?} is neither a directory nor an s3://bucket/prefix URL")]
     UnsupportedObjectStore(String),
-    #[error(
-        "{0} does not exist, although this page server has used an object store before; mount or \
-         restore the store, or empty --data-dir to start with a new one"
-    )]
-    MissingObjectStore(PathBuf),
     #[error("cannot open the object store: {0}")]
     ObjectStore(#[from] object_store::Error),
+}
+
+/// A failure to confirm that the object store belongs to the catalog.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum OwnershipError {
+    #[error("cannot use the object store: {0}")]
+    Storage(#[from] StorageError),
+    #[error(transparent)]
+    Refused(#[from] ControllerError),
+    #[error("waiting for the controllers and acceptors to check the object store")]
+    Undecided,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -34,8 +41,22 @@ pub enum StorageError {
     Record(#[from] RecordError),
     #[error("cannot access the object store's directory: {0}")]
     Directory(#[from] io::Error),
-    #[error("the object store is unmounted, moved or deleted: {0} does not exist")]
-    MissingMarker(PathBuf),
+    #[error("the object store is unmounted, moved or deleted: it has no object `owner`")]
+    MissingOwner,
+    #[error(
+        "the object `owner` is corrupt or from a later version; if it is corrupt, delete it and \
+         restart a page server, whose notice then has the right contents"
+    )]
+    UnreadableOwner,
+    #[error(
+        "the object store now belongs to {0}; if a restore has taken it over, restart this node \
+         with the restored controllers, and otherwise mount the right store"
+    )]
+    OtherOwner(CatalogId),
+    #[error(
+        "a running cluster uses this object store; to rehearse a restore, use a copy of the store"
+    )]
+    InUse,
     #[error("database {0} has been deleted")]
     Deleted(DatabaseId),
     #[error("{0} is corrupt")]

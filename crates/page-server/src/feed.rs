@@ -74,8 +74,10 @@ impl Link {
 }
 
 async fn run_link(context: Arc<Context>, link: Arc<Link>) {
-    let Err(error) = receive_messages(&context, &link).await;
-    tracing::debug!(acceptor = %link.peer.id, %error, "the log feed closed");
+    let shutdown = context.shutdown.clone();
+    if let Some(Err(error)) = shutdown.run_until(receive_messages(&context, &link)).await {
+        tracing::debug!(acceptor = %link.peer.id, %error, "the log feed closed");
+    }
     context.feed.links.lock().remove(&link.peer);
     link.is_closed.store(true, Ordering::Relaxed);
 }

@@ -2,6 +2,7 @@
 
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_node::{Node, NodeError, NodeOptions};
@@ -80,9 +81,9 @@ pub fn run(options: Options) -> Result<(), Error> {
             options.build_config(),
         )?;
         // Reads need no controller, so they are served before the registration completes.
-        let serving = tokio::spawn(server.serve(listener));
+        let serving = tokio::spawn(Arc::clone(&server).serve(listener));
         tokio::select! {
-            Err(error) = node.maintain_registration(|| node.create_registration()) => Err(error.into()),
+            Err(error) = server.maintain_registration() => Err(error.into()),
             result = serving => result.map_err(|error| NodeError::Runtime(error.into()).into()),
         }
     })

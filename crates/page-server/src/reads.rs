@@ -8,10 +8,11 @@ use tenure_protocol::messages::page_server::{
 use tenure_protocol::page::PageNumber;
 use tokio::time::timeout;
 
+use crate::StorageError;
+use crate::handler::Handler;
 use crate::read_ahead::Window;
 use crate::registry::open_database;
 use crate::snapshot::Snapshot;
-use crate::{PageServer, StorageError};
 
 /// How often one read starts over because garbage collection deleted a layer under it.
 const MAX_READ_RETRY_COUNT: usize = 8;
@@ -26,7 +27,7 @@ pub struct ReadTarget {
     pub max_lsn: Lsn,
 }
 
-impl PageServer {
+impl Handler {
     pub(crate) async fn read_pages(
         &self,
         target: ReadTarget,

@@ -109,7 +109,19 @@ pub fn open_database(context: &Arc<Context>, source: &LogSource) -> DatabaseGuar
     )
 }
 
+/// Unloads every database once the context shuts down.
 pub async fn run_ticks(context: Arc<Context>) {
+    (context.shutdown.clone())
+        .run_until(tick_databases(Arc::clone(&context)))
+        .await;
+    let entries = std::mem::take(&mut *context.registry.0.write());
+    entries
+        .loaded
+        .values()
+        .for_each(|database| database.unload());
+}
+
+async fn tick_databases(context: Arc<Context>) {
     let mut interval = tokio::time::interval(TICK_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
     let mut databases = Vec::new();

@@ -1,15 +1,23 @@
-//! Asks the controller whether generations are current, in one call for all that are waiting.
+//! Confirms that generations are current and that the store has not changed its owner, with one
+//! call and one read for all that are waiting.
 
-use tenure_node::ControllerClient;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::messages::page_server::Pins;
-use tenure_protocol::{DatabaseId, Revision};
+use tenure_protocol::messages::page_server::{Pins, StoreStatus};
+use tenure_protocol::{DatabaseId, Revision, StoreOwner};
 use tenure_rpc::Backoff;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::StorageError;
+use crate::context::Shutdown;
+use crate::error::OwnershipError;
+use crate::storage::Storage;
 
 const MAX_BATCH_SIZE: usize = 1024;
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
 
 type Validation = ((DatabaseId, Revision), oneshot::Sender<Option<Pins>>);
 
@@ -19,14 +27,25 @@ pub struct Validator {
 }
 
 impl Validator {
-    pub fn start(controller: ControllerClient) -> Self {
+    pub fn start(
+        node: &Node,
+        storage: &Arc<Storage>,
+        owner: StoreOwner,
+        shutdown: &Shutdown,
+    ) -> Self {
         let (requests, receiver) = mpsc::channel(MAX_BATCH_SIZE);
-        tokio::spawn(run_validations(controller, receiver));
+        let task = ValidationTask {
+            node: node.clone(),
+            controller: node.create_controller_client().with_catalog(owner.catalog),
+            storage: Arc::clone(storage),
+            unconfirmed_owner: Some(owner),
+        };
+        tokio::spawn(shutdown.clone().run_until(task.run_validations(receiver)));
         Self { requests }
     }
 
     /// Returns the database's pins at some moment after this call began, or `None` if `generation`
-    /// was not current then. It waits for as long as no controller answers.
+    /// was not current then. It waits for as long as no controller answers, or the store is not theirs.
     pub async fn validate_generation(
         &self,
         database: DatabaseId,
@@ -39,23 +58,53 @@ impl Validator {
     }
 }
 
-async fn run_validations(controller: ControllerClient, mut receiver: mpsc::Receiver<Validation>) {
-    let mut batch = Vec::new();
-    while receiver.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
-        let request =
-            ControllerRequest::ValidateGenerations(batch.iter().map(|(entry, _)| *entry).collect());
-        let mut backoff = Backoff::default();
-        let validity = loop {
-            match controller.call(&request).await {
-                Ok(ControllerResponse::Validity(validity)) if validity.len() == batch.len() => {
-                    break validity;
+struct ValidationTask {
+    node: Node,
+    controller: ControllerClient,
+    storage: Arc<Storage>,
+    /// A page server serves calls before it has registered, but releases nothing until the catalog
+    /// has accepted its store.
+    unconfirmed_owner: Option<StoreOwner>,
+}
+
+impl ValidationTask {
+    async fn run_validations(mut self, mut receiver: mpsc::Receiver<Validation>) {
+        let mut batch = Vec::new();
+        while receiver.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
+            let generations = Vec::from_iter(batch.iter().map(|(entry, _)| *entry));
+            let (mut backoff, mut notice) = (RETRY_BACKOFF, None);
+            let validity = loop {
+                let text = match self.validate_batch(&generations).await {
+                    Ok(validity) => break validity,
+                    Err(error) => format!("cannot trim logs or delete objects: {error}"),
+                };
+                if (notice.replace(self.node.get_operator_channel().post_notice(&text))).is_none() {
+                    tracing::warn!("{text}");
                 }
-                response => tracing::warn!(?response, "unexpected response to ValidateGenerations"),
+                backoff.wait().await;
+            };
+            for ((_, sender), pins) in batch.drain(..).zip(validity) {
+                let _ = sender.send(pins);
             }
-            backoff.wait().await;
-        };
-        for ((_, sender), pins) in batch.drain(..).zip(validity) {
-            let _ = sender.send(pins);
+        }
+    }
+
+    async fn validate_batch(
+        &mut self,
+        generations: &[(DatabaseId, Revision)],
+    ) -> Result<Vec<Option<Pins>>, OwnershipError> {
+        if let Some(owner) = self.unconfirmed_owner {
+            let request = ControllerRequest::CheckObjectStore(StoreStatus::Owned(owner));
+            self.controller.call(&request).await?;
+            self.unconfirmed_owner = None;
+        }
+        let request = ControllerRequest::ValidateGenerations(generations.to_vec());
+        match self.controller.call(&request).await? {
+            ControllerResponse::Validity(validity) if validity.len() == generations.len() => {
+                self.storage.check_owner().await?;
+                Ok(validity)
+            }
+            _ => Err(OwnershipError::Undecided),
         }
     }
 }

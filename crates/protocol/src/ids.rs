@@ -97,6 +97,13 @@ impl Revision {
     }
 }
 
+impl DatabaseId {
+    /// Returns the epoch in which this database was given `term`.
+    pub fn get_term_epoch(self, term: Term) -> Epoch {
+        Epoch(self.0.max(term.0) >> EPOCH_SHIFT)
+    }
+}
+
 /// Tells a catalog from one that started over, and from its own restorations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogId {

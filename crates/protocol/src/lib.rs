@@ -13,6 +13,7 @@ pub mod record;
 mod service;
 mod sql_error;
 pub mod statement;
+mod store_owner;
 
 pub use cluster::{
     ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role, Route, Seal,
@@ -24,3 +25,4 @@ pub use ids::{
 };
 pub use service::{Service, ServiceKind, WIRE_VERSION};
 pub use sql_error::{SqlError, SqlState};
+pub use store_owner::StoreOwner;

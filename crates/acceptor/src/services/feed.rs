@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedService};
-use tenure_protocol::{DatabaseId, Lsn};
+use tenure_protocol::{DatabaseId, Epoch, Lsn};
 use tenure_rpc::{Incoming, Sender};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
@@ -60,6 +60,7 @@ impl ChangeSet {
 
 struct Subscription {
     sent_lsn: Lsn,
+    epoch: Epoch,
     /// Set while a disk read is queued or running. Passes skip the database meanwhile.
     is_reading: bool,
 }
@@ -113,9 +114,10 @@ pub async fn serve_feed(
 impl Feed<'_> {
     fn handle_request(&mut self, database: DatabaseId, request: FeedRequest) {
         match request {
-            FeedRequest::Subscribe { after_lsn } => {
+            FeedRequest::Subscribe { after_lsn, epoch } => {
                 let subscription = Subscription {
                     sent_lsn: after_lsn,
+                    epoch,
                     is_reading: false,
                 };
                 if self.subscriptions.insert(database, subscription).is_none() {
@@ -208,7 +210,11 @@ impl Feed<'_> {
         let Some(log) = state.logs.get(&database) else {
             return Ok(());
         };
-        let trim_lsn = log.machine.get_metadata().log.trim_lsn;
+        let metadata = log.machine.get_metadata();
+        if database.get_term_epoch(metadata.get_announced_term()) < subscription.epoch {
+            return Ok(());
+        }
+        let trim_lsn = metadata.log.trim_lsn;
         // The log may have been removed during the wait for the sync.
         let through_lsn = commit_lsn.min(log.machine.get_commit_lsn());
         if after_lsn < trim_lsn {

@@ -8,7 +8,9 @@ use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::controller::{
     ControllerRequest, ControllerResponse, ControllerService,
 };
-use tenure_protocol::{DatabaseId, Membership, Peer, Revision, Seal, Term, TermGrant};
+use tenure_protocol::{
+    CatalogId, DatabaseId, Epoch, Membership, Peer, Revision, Seal, Term, TermGrant,
+};
 use tenure_rpc::Listener;
 
 const PAGE_LIMIT: usize = 1000;
@@ -33,7 +35,10 @@ impl Catalog {
                     cluster_id: self.cluster_id,
                 }
             }
-            ControllerRequest::GetClusterId => ControllerResponse::ClusterId(self.cluster_id),
+            ControllerRequest::GetCatalogId => ControllerResponse::CatalogId(CatalogId {
+                cluster_id: self.cluster_id,
+                epoch: self.revision.get_epoch(),
+            }),
             ControllerRequest::ListLogs { after, .. } => {
                 let logs = self
                     .logs
@@ -128,6 +133,11 @@ impl MockController {
         catalog.revision = catalog.revision.next();
         catalog.logs.insert(database, (seal.term, Some(seal)));
         catalog.describe_log(database)
+    }
+
+    pub fn begin_epoch(&self, epoch: Epoch) {
+        let revision = &mut self.catalog.lock().unwrap().revision;
+        *revision = epoch.build_revision(revision.get_index());
     }
 
     pub fn delete_log(&self, database: DatabaseId) {

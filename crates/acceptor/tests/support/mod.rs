@@ -19,7 +19,7 @@ use tenure_protocol::messages::acceptor_control::{
 };
 use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedService};
 use tenure_protocol::messages::probe::{Probe, ProbeService, TrustDiskResponse, TrustDiskService};
-use tenure_protocol::{DatabaseId, Lsn, Membership, Peer, Service, TermGrant};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, Membership, Peer, Service, TermGrant};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, Receiver, Sender};
 use tokio::sync::oneshot;
 
@@ -242,6 +242,7 @@ impl Feed {
         self.send(
             database,
             FeedRequest::Subscribe {
+                epoch: Epoch::ZERO,
                 after_lsn: Lsn(after_lsn),
             },
         );

@@ -78,7 +78,7 @@ impl LogMetadata {
         is_valid_extent(&self.log, self.promised_term)
     }
 
-    pub(super) fn get_announced_term(&self) -> Term {
+    pub fn get_announced_term(&self) -> Term {
         self.log.history.get_newest().term
     }
 

@@ -9,19 +9,20 @@ use axum::http::StatusCode;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tenure_protocol::{NodeId, Role};
+use tenure_protocol::{CatalogId, NodeId, Role};
 
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::stored::{self, FORMAT_VERSION};
-use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, RestoredLog};
-use crate::driver::Controller;
-use crate::planner::plan_restoration;
+use crate::catalog::{Catalog, CatalogError, Command, RestoreStep};
+use crate::driver::{Controller, SurveyError};
+use crate::planner::{DamagedDatabase, Restoration, plan_restoration};
 
 /// Enough for several hundred thousand databases.
 pub(super) const MAX_BACKUP_SIZE: usize = 512 << 20;
 /// A step ends at this many databases, or at one that refers to objects of another.
 const DATABASES_PER_STEP: usize = 1024;
+const MAX_REPORTED_DAMAGE_COUNT: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 pub(super) struct Backup {
@@ -39,10 +40,14 @@ pub(super) struct RestoreBody {
     backup: Backup,
     #[serde(default)]
     acceptors: Vec<NodeId>,
+    #[serde(default)]
+    skip_damaged: bool,
+    #[serde(default)]
+    ignore_backup_nodes: bool,
 }
 
 impl Backup {
-    fn decode_catalog(&self) -> ApiResult<(Catalog, u64)> {
+    fn decode_catalog(&self) -> ApiResult<(Catalog, CatalogId)> {
         if self.format_version > FORMAT_VERSION {
             return Err(ApiError::invalid(format!(
                 "the backup has format version {}, and this build reads versions 1 to {FORMAT_VERSION}",
@@ -53,7 +58,7 @@ impl Backup {
             (crc32fast::hash(self.catalog.as_bytes()) == self.checksum).then_some(())?;
             let bytes = BASE64_STANDARD.decode(&self.catalog).ok()?;
             let catalog: Catalog = stored::decode_value(&bytes).ok()?;
-            catalog.get_cluster_id().map(|id| (catalog, id))
+            catalog.get_id().map(|id| (catalog, id))
         };
         decode().ok_or_else(|| ApiError::invalid("the backup is corrupt"))
     }
@@ -93,7 +98,7 @@ pub(super) async fn restore_backup(
     JsonBody(body): JsonBody<RestoreBody>,
 ) -> ApiResult<Json<Value>> {
     require_leadership(&controller).await?;
-    let (backup, cluster_id) = body.backup.decode_catalog()?;
+    let (backup, backup_id) = body.backup.decode_catalog()?;
     if !controller.read_catalog(Catalog::is_empty) {
         return Err(CatalogError::NotEmpty.into());
     }
@@ -110,20 +115,30 @@ pub(super) async fn restore_backup(
     acceptors.sort();
     acceptors.dedup();
 
-    let (epoch, page_server) = controller
-        .claim_epoch(&backup)
-        .await
-        .map_err(ApiError::unavailable)?;
+    let backup_nodes = backup
+        .get_nodes()
+        .iter()
+        .filter(|_| !body.ignore_backup_nodes);
+    let backup_nodes = Vec::from_iter(backup_nodes.cloned());
+    let cluster_id = backup_id.cluster_id;
+    (controller.check_catalog_is_lost(cluster_id, &backup_nodes)).await?;
+    let (page_server, owner) =
+        (controller.find_object_store(&backup, backup_id, &backup_nodes)).await?;
+    let owner = (controller.take_over_store(&page_server, owner, backup_id, &backup_nodes)).await?;
+    let (epoch, store_id) = (owner.catalog.epoch, Some(owner.store_id));
     let apply_step = |step| controller.propose_command(Command::Restore(epoch, step));
-    apply_step(RestoreStep::Begin { cluster_id }).await?;
+    apply_step(RestoreStep::Begin {
+        cluster_id,
+        store_id,
+    })
+    .await?;
     controller
         .propose_command(Command::SetDefaultSessionState(
             backup.get_default_session_state(),
         ))
         .await?;
     let current = controller.read_catalog(|catalog| catalog.get_nodes().clone());
-    let nodes = Vec::from_iter(current.iter().chain(backup.get_nodes().iter()));
-    for node in nodes {
+    for node in Vec::from_iter(current.iter().chain(&backup_nodes)) {
         let step = RestoreStep::AddNode {
             registration: node.registration.clone(),
             is_draining: node.is_draining,
@@ -131,15 +146,19 @@ pub(super) async fn restore_backup(
         apply_step(step).await?;
     }
 
-    let survey = controller
-        .survey_cluster(epoch, &acceptors, &page_server)
-        .await;
-    let (survey, fenced_acceptors) = survey.map_err(ApiError::unavailable)?;
+    let survey = controller.survey_cluster(epoch, &acceptors, &page_server);
+    let (survey, fenced_acceptors) = survey.await?;
     // Nobody learns this password. The retention is the longest, since the real one is unknown.
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
     let (_, template) = build_new_database(&controller, template).await?;
-    let databases = plan_restoration(&backup, &survey, &template).map_err(ApiError::unavailable)?;
+    let Restoration {
+        databases,
+        damaged_databases,
+    } = plan_restoration(&backup, &survey, &template);
+    report_damage(&damaged_databases, body.skip_damaged)?;
+    (controller.fence_object_store(&page_server, &survey, &databases)).await?;
+    controller.wait_for_registration(&page_server.id).await?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
         apply_step(RestoreStep::AddDatabases(step.to_vec())).await?;
@@ -152,7 +171,7 @@ pub(super) async fn restore_backup(
 
     let list_names = |is_deleted, is_in_backup| {
         let databases = databases.iter().filter(|database| {
-            (database.log == RestoredLog::Deleted) == is_deleted
+            database.log.is_deleted() == is_deleted
                 && backup.get_database(database.id).is_some() == is_in_backup
         });
         Vec::from_iter(databases.map(|database| &database.definition.name))
@@ -163,5 +182,33 @@ pub(super) async fn restore_backup(
         "database_count": list_names(false, true).len(),
         "recovered_databases": list_names(false, false),
         "deleted_databases": list_names(true, true),
+        "skipped_databases": Vec::from_iter(damaged_databases.iter().map(|damaged| &damaged.name)),
     })))
+}
+
+fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()> {
+    for database in databases {
+        tracing::error!("cannot restore {database}");
+    }
+    if may_skip || databases.is_empty() {
+        return Ok(());
+    }
+    let examples = databases.iter().take(MAX_REPORTED_DAMAGE_COUNT);
+    let message = format!(
+        "databases with missing or corrupt objects: {}. {}. Put the objects back and repeat the \
+         restore, or pass --skip-damaged to restore the other databases. The leader's log lists all",
+        databases.len(),
+        Vec::from_iter(examples.map(ToString::to_string)).join("; "),
+    );
+    Err(ApiError::new(
+        StatusCode::CONFLICT,
+        "databases_damaged",
+        message,
+    ))
+}
+
+impl From<SurveyError> for ApiError {
+    fn from(error: SurveyError) -> Self {
+        Self::unavailable(error)
+    }
 }

@@ -54,9 +54,10 @@ impl From<RequestError> for ApiError {
     fn from(error: RequestError) -> Self {
         match error {
             RequestError::Catalog(error) => error.into(),
-            RequestError::Replica(_) | RequestError::Timeout(_) | RequestError::WakeQueueFull => {
-                Self::unavailable(error)
-            }
+            RequestError::Replica(_)
+            | RequestError::StoreMismatch(_)
+            | RequestError::Timeout(_)
+            | RequestError::WakeQueueFull => Self::unavailable(error),
         }
     }
 }
@@ -91,6 +92,7 @@ impl From<CatalogError> for ApiError {
             | CatalogError::NoComputeNode
             | CatalogError::Restoring
             | CatalogError::OtherCatalog
+            | CatalogError::OtherObjectStore
             | CatalogError::Deposed
             | CatalogError::CandidateNotServing
             | CatalogError::Stale => return Self::unavailable(error),

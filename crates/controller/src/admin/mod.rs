@@ -8,6 +8,7 @@ mod cluster;
 mod creation;
 mod credentials;
 mod databases;
+mod deletion;
 mod error;
 mod forward;
 mod handoff_view;
@@ -61,7 +62,7 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             "/",
             get(databases::get_database)
                 .patch(databases::update_database)
-                .delete(stop::delete_database),
+                .delete(deletion::delete_database),
         )
         .route("/password", post(databases::rotate_password))
         .route("/stop", post(stop::stop_database))

@@ -9,6 +9,7 @@ use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
+use tenure_protocol::messages::controller::Refusal;
 use tenure_protocol::messages::probe::NodeLoad;
 use tenure_protocol::{NodeId, Role, SessionStatePolicy};
 use tenure_rpc::Endpoint;
@@ -29,7 +30,20 @@ pub(super) async fn list_nodes(
 ) -> ApiResult<Json<Value>> {
     controller.confirm_leadership().await?;
     let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
-    let nodes = join_all(nodes.iter().map(|node| describe_node(&controller, node))).await;
+    let mut nodes = join_all(nodes.iter().map(|node| describe_node(&controller, node))).await;
+    for Refusal { peer, role, reason } in controller.refusals.list_refusals() {
+        let index = nodes.iter().position(|node| node["id"] == peer.id.as_str());
+        let index = index.unwrap_or_else(|| {
+            nodes.push(json!({
+                "id": peer.id, "role": role, "address": peer.address, "is_leader": false,
+                "size": null, "failure_domain": null, "database_count": 0,
+                "max_writer_count": null, "session_count": null,
+            }));
+            nodes.len() - 1
+        });
+        nodes[index]["state"] = "down".into();
+        nodes[index]["notices"] = json!([reason]);
+    }
     Ok(Json(json!({"nodes": nodes})))
 }
 

@@ -197,8 +197,7 @@ pub(super) async fn call_page_server(
     request: &PageServerRequest,
     timeout: Duration,
 ) -> ApiResult<PageServerResponse> {
-    let clients = &controller.clients.page_servers;
-    match clients.call(peer, request, timeout).await {
+    match controller.call_page_server(peer, request, timeout).await {
         Ok(result) => Ok(result?),
         Err(error) => Err(ApiError::unavailable(format!(
             "page server {} does not answer: {error}",

@@ -1,4 +1,4 @@
-//! Stops and deletes databases. Both refuse while a session holds a lease.
+//! Stops databases, unless a session holds a lease.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -29,23 +29,8 @@ pub(super) async fn stop_database(
     describe_database(&controller, id).await.map(Json)
 }
 
-pub(super) async fn delete_database(
-    State(controller): State<Arc<Controller>>,
-    NamedDatabase(id): NamedDatabase,
-) -> ApiResult<StatusCode> {
-    let deadline = Instant::now() + STOP_TIMEOUT;
-    loop {
-        stop_writer(&controller, id, deadline).await?;
-        match controller.propose_edit(id, DatabaseCommand::Delete).await {
-            // A client woke it in between.
-            Err(RequestError::Catalog(CatalogError::Stale)) => {}
-            result => return Ok(result.map(|_| StatusCode::NO_CONTENT)?),
-        }
-    }
-}
-
 /// Returns once the database is sealed. It starts over if the writer is replaced meanwhile.
-async fn stop_writer(
+pub(super) async fn stop_writer(
     controller: &Arc<Controller>,
     id: DatabaseId,
     deadline: Instant,
@@ -85,7 +70,10 @@ async fn stop_writer(
 
 /// Yields nothing while the database is starting or stopping. Then yields its writer, if it has
 /// one, and whether a handoff is in progress.
-fn find_settled_writer(catalog: &Catalog, database: &Database) -> Option<Option<(WriterId, bool)>> {
+pub(super) fn find_settled_writer(
+    catalog: &Catalog,
+    database: &Database,
+) -> Option<Option<(WriterId, bool)>> {
     if database.get_seal().is_some() {
         return Some(None);
     }

@@ -3,7 +3,7 @@
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::{
     ConcurrencyControl, DatabaseId, DatabaseSettings, Epoch, HandoffId, Lsn, NodeId, Revision,
-    Role, Seal, SessionStatePolicy, Size, Term, TermGrant, WriterId,
+    Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant, WriterId,
 };
 
 use super::{Cleanup, HandoffRequest, Health, HistoryCommand, RestoreStep};
@@ -23,6 +23,8 @@ pub enum Command {
     /// Requires the node to be down, with no database placed on it.
     RemoveNode(NodeId),
     Restore(Epoch, RestoreStep),
+    /// Records the only object store that page servers may use. The first one stays.
+    BindObjectStore(StoreOwner),
     CreateDatabase(Box<NewDatabase>),
     Database(DatabaseId, DatabaseCommand),
     /// Starts a branch of `ancestor`, or else an import. The command's revision is the new id.
@@ -72,7 +74,10 @@ pub struct SettingsPatch {
 pub enum DatabaseCommand {
     UpdateSettings(SettingsPatch),
     SetVerifier(ScramVerifier),
-    /// Requires the database to be stopped.
+    /// Deletes the name and the log, and starts the grace period of the objects. Requires the
+    /// database to be stopped, or to have this writer, which is starting or stopping.
+    MarkDeleted(Option<WriterId>),
+    /// Ends the grace period, or deletes a stopped database without one, as version 0.1.0 did.
     Delete,
     /// Gives a stopped database a writer, or notes that a client waits for a stop to end.
     Wake,
@@ -154,6 +159,8 @@ pub enum CatalogError {
     Restoring,
     #[error("the catalog does not know the caller's databases; run `tenure catalog restore`")]
     OtherCatalog,
+    #[error("the catalog has another object store")]
+    OtherObjectStore,
     #[error("the database has no handoff {0}")]
     UnknownHandoff(HandoffId),
     #[error("node {node} has the role {role}, which {restriction}")]

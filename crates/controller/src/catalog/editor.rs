@@ -19,6 +19,9 @@ pub(super) struct Editor<'a> {
 
 impl Editor<'_> {
     pub fn apply_command(&mut self, command: DatabaseCommand) -> Outcome {
+        if command == DatabaseCommand::Delete && self.database.is_in_grace_period() {
+            return self.end_grace_period();
+        }
         let is_cleanup = matches!(command, DatabaseCommand::FinishCleanups(_));
         if self.database.lifecycle == Lifecycle::Deleted && !is_cleanup {
             return Err(CatalogError::UnknownDatabase);
@@ -29,6 +32,7 @@ impl Editor<'_> {
             }
             DatabaseCommand::UpdateSettings(patch) => self.update_settings(&patch),
             DatabaseCommand::SetVerifier(verifier) => self.database.verifier = verifier,
+            DatabaseCommand::MarkDeleted(writer) => self.mark_deleted(writer)?,
             DatabaseCommand::Delete => self.delete_database()?,
             DatabaseCommand::Wake => self.wake_database()?,
             DatabaseCommand::MarkLost(writer) => self.mark_lost(writer)?,

@@ -28,6 +28,8 @@ pub struct History {
     pub borrowed_objects: Vec<BorrowedObject>,
     /// The last revision that may have made garbage, until a complete collection has followed it.
     pub changed_at: Option<Revision>,
+    /// The Unix time of the deletion, until its grace period ends.
+    pub deleted_at_us: Option<u64>,
 }
 
 impl History {
@@ -36,6 +38,7 @@ impl History {
             retention_ms,
             borrowed_objects: Vec::new(),
             changed_at: None,
+            deleted_at_us: None,
         }
     }
 }
@@ -67,6 +70,7 @@ impl Database {
     /// A deleted database keeps its entry until its data is removed, which pins can postpone.
     pub(super) fn is_needed(&self, pin_counts: &PinCounts) -> bool {
         self.lifecycle != Lifecycle::Deleted
+            || self.is_in_grace_period()
             || !self.cleanups.is_empty()
             || pin_counts.contains_key(&self.id)
     }
@@ -223,7 +227,7 @@ impl Catalog {
             return;
         };
         owner.history.changed_at = Some(self.revision);
-        if owner.lifecycle == Lifecycle::Deleted {
+        if owner.lifecycle == Lifecycle::Deleted && !owner.is_in_grace_period() {
             owner.schedule_layer_deletion(&self.nodes, self.revision);
         }
     }

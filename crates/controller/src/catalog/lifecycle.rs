@@ -1,4 +1,4 @@
-//! Wake, term renewal, failover, stop and delete.
+//! Wake, term renewal, failover and stop.
 
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::{Lsn, Revision, Term, WriterId};
@@ -195,24 +195,5 @@ impl Editor<'_> {
     pub(super) fn wake_unsealed(&mut self, stop: Revision) -> EditResult {
         self.take_stop(stop)?;
         self.assign_writer().map(drop)
-    }
-
-    pub(super) fn delete_database(&mut self) -> EditResult {
-        self.database.get_seal().ok_or(CatalogError::Stale)?;
-        let database = &mut self.database;
-        database.lifecycle = Lifecycle::Deleted;
-        database.newest_term = database.newest_term.next();
-        database
-            .cleanups
-            .retain(|cleanup| !matches!(cleanup, Cleanup::AdoptSeal { .. }));
-        let term = database.newest_term;
-        let acceptors: Vec<_> = database.iter_acceptors().cloned().collect();
-        (database.acceptors, database.next_acceptors) = (Vec::new(), None);
-        database.history.borrowed_objects.clear();
-        database.page_servers.clear();
-        let logs = acceptors.into_iter();
-        (database.cleanups).extend(logs.map(|acceptor| Cleanup::RemoveLog { acceptor, term }));
-        database.schedule_layer_deletion(self.nodes, self.revision);
-        Ok(())
     }
 }

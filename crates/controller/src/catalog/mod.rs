@@ -9,6 +9,7 @@
 
 mod command;
 mod database;
+mod deletion;
 mod editor;
 mod handoff;
 mod history;
@@ -24,7 +25,7 @@ use std::ops::Bound;
 
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::probe::LiveGateways;
-use tenure_protocol::{DatabaseId, NodeId, Revision, Role, SessionStatePolicy};
+use tenure_protocol::{DatabaseId, NodeId, Revision, Role, SessionStatePolicy, StoreOwner};
 
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
@@ -46,6 +47,8 @@ pub struct Catalog {
     /// The nonce of the first registration, which tells this catalog from one that started over.
     cluster_id: Option<u64>,
     default_session_state: SessionStatePolicy,
+    /// See [`StoreOwner::store_id`]. `None` until a page server has joined.
+    store_id: Option<u64>,
     nodes: Nodes,
     databases: BTreeMap<DatabaseId, Database>,
     /// Omits deleted databases, whose entries remain until their data is removed.
@@ -86,6 +89,7 @@ impl Catalog {
                 }
                 Ok(Effect::Done)
             }
+            Command::BindObjectStore(owner) => self.bind_object_store(owner),
             _ if self.is_restoring() => Err(CatalogError::Restoring),
             Command::CreateDatabase(new_database) => self.create_database(*new_database),
             Command::Database(id, command) => {
@@ -99,8 +103,8 @@ impl Catalog {
         }
     }
 
-    /// Sets the Unix time at which the next command was proposed. It only labels handoffs for the
-    /// operator, and no decision reads it.
+    /// Sets the Unix time at which the next command was proposed. It labels handoffs for the
+    /// operator, and starts the grace period of a deletion.
     pub fn set_time(&mut self, time_us: u64) {
         self.time_us = time_us;
     }
@@ -121,6 +125,10 @@ impl Catalog {
 
     pub fn get_default_session_state(&self) -> SessionStatePolicy {
         self.default_session_state
+    }
+
+    pub fn get_store_id(&self) -> Option<u64> {
+        self.store_id
     }
 
     pub fn get_nodes(&self) -> &Nodes {
@@ -191,6 +199,14 @@ impl Catalog {
             incarnations,
             addresses,
         }
+    }
+
+    fn bind_object_store(&mut self, owner: StoreOwner) -> Outcome {
+        let is_bound = self.get_id() == Some(owner.catalog)
+            && *self.store_id.get_or_insert(owner.store_id) == owner.store_id;
+        is_bound
+            .then_some(Effect::Done)
+            .ok_or(CatalogError::OtherObjectStore)
     }
 
     /// Also drops the cleanups that wait for the node. Should it return, it finds out by itself

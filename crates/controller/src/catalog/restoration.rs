@@ -20,6 +20,8 @@ pub enum RestoreStep {
     /// Requires a catalog without databases, and discards any unfinished restoration.
     Begin {
         cluster_id: u64,
+        /// `None` only in the log of version 0.1.0.
+        store_id: Option<u64>,
     },
     /// Gives a node an incarnation that no process has, so that its process registers again.
     AddNode {
@@ -49,7 +51,16 @@ pub enum RestoredLog {
     Uploaded(Lsn),
     /// An acceptor has more, and only an election can tell how much of it is committed.
     Open,
+    /// Its grace period starts over.
+    MarkedDeleted,
+    /// Its grace period has ended.
     Deleted,
+}
+
+impl RestoredLog {
+    pub fn is_deleted(self) -> bool {
+        matches!(self, Self::MarkedDeleted | Self::Deleted)
+    }
 }
 
 impl Catalog {
@@ -69,6 +80,14 @@ impl Catalog {
         })
     }
 
+    /// Returns whether a process has the incarnation of `id`, and it is of this epoch.
+    pub fn has_registered_in_epoch(&self, id: &NodeId) -> bool {
+        self.nodes.get(id).is_some_and(|node| {
+            let is_added_by_restore = node.registration.nonce == node.incarnation.0;
+            !is_added_by_restore && node.incarnation.get_epoch() == self.revision.get_epoch()
+        })
+    }
+
     /// Fails if this catalog may lack databases that `caller` knows, and so would deny them.
     pub fn check_caller(
         &self,
@@ -76,7 +95,9 @@ impl Catalog {
         request: &ControllerRequest,
     ) -> Result<(), CatalogError> {
         let can_decide = match request {
-            ControllerRequest::Register(_) | ControllerRequest::GetClusterId => true,
+            ControllerRequest::Register(_)
+            | ControllerRequest::GetCatalogId
+            | ControllerRequest::CheckObjectStore(_) => true,
             // A gateway that restarts joins any catalog, but a page server joins only its own.
             ControllerRequest::GetCredentials { .. }
                 if self.nodes.iter_role(Role::PageServer).next().is_none() =>
@@ -95,12 +116,19 @@ impl Catalog {
         let current_epoch = self.revision.get_epoch();
         let is_current = epoch == current_epoch;
         match (step, &mut self.restored_databases) {
-            (RestoreStep::Begin { cluster_id }, _) if epoch > current_epoch => {
+            (
+                RestoreStep::Begin {
+                    cluster_id,
+                    store_id,
+                },
+                _,
+            ) if epoch > current_epoch => {
                 if !self.is_empty() {
                     return Err(CatalogError::NotEmpty);
                 }
                 self.revision = epoch.build_revision(self.revision.get_index());
                 self.cluster_id = Some(cluster_id);
+                self.store_id = store_id;
                 self.restored_databases = Some(Vec::new());
             }
             (
@@ -197,6 +225,7 @@ impl Catalog {
                 // failover, which has a revision of its own, replaces it.
                 editor.assign_writer()?.writer.is_marked_lost = true;
             }
+            RestoredLog::MarkedDeleted => editor.mark_deleted(None)?,
             RestoredLog::Deleted => editor.delete_database()?,
         }
         Ok(editor.database)

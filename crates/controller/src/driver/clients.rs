@@ -4,15 +4,19 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tenure_protocol::Service;
 use tenure_protocol::messages::acceptor_control::AcceptorControlService;
 use tenure_protocol::messages::compute_control::ComputeControlService;
 use tenure_protocol::messages::controller::ControllerService;
 use tenure_protocol::messages::gateway_control::GatewayControlService;
-use tenure_protocol::messages::page_server::{PageServerRequest, PageServerService};
+use tenure_protocol::messages::page_server::{
+    PageServerError, PageServerRequest, PageServerResponse, PageServerService,
+};
 use tenure_protocol::messages::probe::{ProbeService, TrustDiskService};
+use tenure_protocol::{Peer, Service};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, RpcError};
 
+use super::Controller;
+use crate::catalog::Catalog;
 use crate::planner::{Call, Reply};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -53,7 +57,7 @@ pub(crate) struct NodeClients {
     pub compute: ClientPool<ComputeControlService>,
     pub controllers: ClientPool<ControllerService>,
     pub gateways: ClientPool<GatewayControlService>,
-    pub page_servers: ClientPool<PageServerService>,
+    page_servers: ClientPool<PageServerService>,
     pub probes: ClientPool<ProbeService>,
     pub trust: ClientPool<TrustDiskService>,
 }
@@ -70,6 +74,18 @@ impl NodeClients {
             trust: ClientPool::new(secret),
         }
     }
+}
+
+impl Controller {
+    pub async fn call_page_server(
+        &self,
+        peer: &Peer,
+        request: &PageServerRequest,
+        timeout: Duration,
+    ) -> Result<Result<PageServerResponse, PageServerError>, RpcError> {
+        let call = (self.read_catalog(Catalog::get_id), request.clone());
+        self.clients.page_servers.call(peer, &call, timeout).await
+    }
 
     /// Returns `None` if `call` failed.
     pub async fn execute_call(&self, call: &Call) -> Option<Reply> {
@@ -80,19 +96,19 @@ impl NodeClients {
         let result = match call {
             Call::Compute(peer, shard, request) => {
                 let endpoint = Endpoint::new(peer.address.clone(), *shard);
-                let response = self.compute.call(endpoint, request, timeout);
+                let response = self.clients.compute.call(endpoint, request, timeout);
                 response.await.map(Reply::Compute)
             }
             Call::Acceptor(peer, request) => {
-                let response = self.acceptors.call(peer, request, timeout);
+                let response = self.clients.acceptors.call(peer, request, timeout);
                 response.await.map(Reply::Acceptor)
             }
             Call::Gateway(peer, request) => {
-                let response = self.gateways.call(peer, request, timeout);
+                let response = self.clients.gateways.call(peer, request, timeout);
                 response.await.map(Reply::Gateway)
             }
             Call::PageServer(peer, request) => {
-                match self.page_servers.call(peer, request, timeout).await {
+                match self.call_page_server(peer, request, timeout).await {
                     Ok(Err(error)) => {
                         tracing::warn!(node = %peer.id, ?request, %error, "a page server refused");
                         return None;
@@ -113,7 +129,10 @@ pub(super) fn is_storage_call(call: &Call) -> bool {
         call,
         Call::PageServer(
             _,
-            PageServerRequest::Flush { .. } | PageServerRequest::Delete { .. }
+            PageServerRequest::Flush { .. }
+                | PageServerRequest::CollectGarbage { .. }
+                | PageServerRequest::WriteTombstone { .. }
+                | PageServerRequest::Delete { .. }
         )
     )
 }

@@ -1,4 +1,5 @@
-//! Asks page servers to collect garbage, and abandons creations that make no progress.
+//! Asks page servers to collect garbage, ends the grace periods of deletions, and abandons
+//! creations that make no progress.
 //!
 //! One timer serves all databases. A database is scheduled while it is awake, and after a stop
 //! until its history has expired. From then on it costs nothing. The schedule is only in the
@@ -11,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_node::get_unix_time_us;
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::{DatabaseId, Lsn};
@@ -21,6 +23,7 @@ use tokio::time::Instant;
 use super::Controller;
 use crate::catalog::{Catalog, Cleanup, Command, Database, DatabaseCommand, HistoryCommand};
 use crate::planner::{Call, Reply};
+use crate::requests::fetch_released_lsn;
 
 /// Expired history takes at most this fraction of the space of the retained history.
 const COLLECTIONS_PER_RETENTION: u32 = 8;
@@ -137,11 +140,34 @@ impl Controller {
             let retention = Duration::from_millis(database.history.retention_ms);
             let delay = (retention / COLLECTIONS_PER_RETENTION).clamp(MIN_INTERVAL, max_delay);
             schedule.set_time(id, |time| time.unwrap_or(now + delay).min(now + delay));
+        } else if let Some(remaining) = self.get_remaining_grace_period(catalog, id) {
+            schedule.set_time(id, |_| now + remaining);
         }
+    }
+
+    /// Returns `None` unless database `id` is in its grace period and has its tombstone.
+    fn get_remaining_grace_period(&self, catalog: &Catalog, id: DatabaseId) -> Option<Duration> {
+        let database = catalog
+            .get_entry(id)
+            .filter(|entry| !entry.needs_tombstone())?;
+        let elapsed_us = get_unix_time_us().saturating_sub(database.history.deleted_at_us?);
+        Some((self.deletion_grace_period).saturating_sub(Duration::from_micros(elapsed_us)))
     }
 
     /// Returns `None` if the work failed.
     async fn run_due_work(self: &Arc<Self>, id: DatabaseId) -> Option<()> {
+        let remaining = self.read_catalog(|catalog| self.get_remaining_grace_period(catalog, id));
+        if remaining == Some(Duration::ZERO) {
+            tracing::info!(database = %id, "deleting the objects of a deleted database");
+            if self
+                .propose_edit(id, DatabaseCommand::Delete)
+                .await
+                .is_err()
+            {
+                tokio::time::sleep(MIN_INTERVAL).await;
+            }
+            return Some(());
+        }
         let command = if self.read_catalog(|catalog| catalog.get_creation(id).is_some()) {
             tracing::info!(database = %id, "abandoning a branch or import that has stalled");
             HistoryCommand::AbandonCreation
@@ -178,7 +204,7 @@ impl Controller {
             writer.shard,
             ComputeRequest::GetOldestSnapshot(writer.id),
         );
-        match self.clients.execute_call(&call).await? {
+        match self.execute_call(&call).await? {
             Reply::Compute(ComputeResponse::OldestSnapshot(lsn)) => Some(lsn),
             _ => None,
         }
@@ -193,11 +219,12 @@ impl Controller {
         if self.read_catalog(|catalog| catalog.has_effect(id, &repair)) {
             self.propose_edit(id, repair).await.ok()?;
         }
+        let released_lsn = fetch_released_lsn(self, id).await.ok()?;
         // A deposed leader could apply a retention period that has since been extended.
         self.confirm_leadership().await.ok()?;
         let pinned_lsn = self.fetch_oldest_snapshot(id).await?;
         let read_entry = |catalog: &Catalog, database: &Database| {
-            let call = build_collection_call(catalog, database, pinned_lsn)?;
+            let call = build_collection_call(catalog, database, pinned_lsn, released_lsn)?;
             Some((
                 call,
                 database.history.clone(),
@@ -205,7 +232,7 @@ impl Controller {
             ))
         };
         let (call, history, is_stopped) = self.read_database(id, read_entry).ok()??;
-        let reply = self.clients.execute_call(&call).await?;
+        let reply = self.execute_call(&call).await?;
         let Reply::PageServer(PageServerResponse::Collected(report)) = reply else {
             return None;
         };
@@ -218,7 +245,12 @@ impl Controller {
     }
 }
 
-fn build_collection_call(catalog: &Catalog, database: &Database, pinned_lsn: Lsn) -> Option<Call> {
+fn build_collection_call(
+    catalog: &Catalog,
+    database: &Database,
+    pinned_lsn: Lsn,
+    released_lsn: Lsn,
+) -> Option<Call> {
     let uploader = database.uploader.as_ref()?;
     let node = &catalog.get_nodes()[&uploader.node];
     let request = PageServerRequest::CollectGarbage {
@@ -227,6 +259,7 @@ fn build_collection_call(catalog: &Catalog, database: &Database, pinned_lsn: Lsn
         retention_ms: database.history.retention_ms,
         pinned_lsn: Some(pinned_lsn),
         is_stopped: database.get_seal().is_some(),
+        released_lsn,
     };
     node.is_up()
         .then(|| Call::PageServer(node.get_peer(), request))

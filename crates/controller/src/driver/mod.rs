@@ -8,6 +8,7 @@ mod collector;
 mod gauges;
 mod monitor;
 mod reconciler;
+mod refusals;
 mod requests;
 mod scaling;
 mod survey;
@@ -38,6 +39,7 @@ use crate::requests::{RequestError, Watchers};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
 use reconciler::WorkQueue;
+pub(crate) use survey::SurveyError;
 
 /// A leader whose last acknowledged heartbeat is older than this may have been replaced.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
@@ -73,6 +75,8 @@ pub(crate) struct Controller {
     pub replica: Replica<Catalog>,
     pub clients: NodeClients,
     pub acceptors_per_database: usize,
+    pub refusals: refusals::Refusals,
+    deletion_grace_period: Duration,
     replace_after: Duration,
     scale_down_after: Duration,
     failure_detector: Mutex<FailureDetector>,
@@ -94,6 +98,8 @@ impl Controller {
             replica,
             clients: NodeClients::new(secret),
             acceptors_per_database: options.acceptors_per_database.into(),
+            refusals: refusals::Refusals::default(),
+            deletion_grace_period: Duration::from_secs(options.deletion_grace_seconds.into()),
             replace_after,
             scale_down_after: Duration::from_secs(options.scale_down_after_seconds.into()),
             failure_detector: FailureDetector::new(replace_after).into(),
@@ -245,7 +251,7 @@ impl Controller {
                 self.work_queue.request_scan();
                 self.watchers.notify_all();
             }
-            Command::CreateDatabase(_) => {}
+            Command::CreateDatabase(_) | Command::BindObjectStore(_) => {}
         }
     }
 

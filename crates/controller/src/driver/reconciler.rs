@@ -224,7 +224,7 @@ impl Reconciler {
         let (limit, controller) = (Arc::clone(limit), Arc::clone(&self.controller));
         self.subtasks.spawn(async move {
             let _permit = limit.acquire().await;
-            let reply = controller.clients.execute_call(&call).await;
+            let reply = controller.execute_call(&call).await;
             (id, Completion::Call(call_id, reply))
         });
     }

@@ -25,6 +25,12 @@ impl Controller {
             // A leader that is cut off would otherwise keep its callers from its successor.
             Some(_) if !self.has_quorum() => None,
             Some(_) => {
+                if let ControllerRequest::Register(registration) = &request {
+                    self.refusals.remove_refusal(&registration.peer.id);
+                } else if let ControllerRequest::ReportRefusal(refusal) = request {
+                    self.refusals.record_refusal(refusal);
+                    return Ok(ControllerResponse::Done);
+                }
                 self.read_catalog(|catalog| catalog.check_caller(caller, &request))
                     .map_err(RequestError::from)?;
                 return requests::answer_request(self, request).await;
@@ -68,7 +74,7 @@ impl requests::Leader for Arc<Controller> {
     }
 
     async fn call_node(&self, call: Call) -> Option<Reply> {
-        self.clients.execute_call(&call).await
+        self.execute_call(&call).await
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> {

@@ -1,70 +1,169 @@
 //! The calls to other nodes that a catalog restore needs.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, FencedLog};
-use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
+use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
+use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse, StoreStatus};
 use tenure_protocol::messages::probe::Probe;
-use tenure_protocol::{DatabaseId, Epoch, NodeId, Peer, Role};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, NodeId, Peer, Role, StoreOwner};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
-use crate::catalog::{Catalog, NodeEntry};
-use crate::planner::Survey;
+use crate::catalog::{Catalog, NodeEntry, RestoredDatabase};
+use crate::planner::{Survey, check_backup_store};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
-/// How long a required acceptor may take to notice the restore and register.
-const ACCEPTOR_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a required node may take to start, or to notice the restore and register.
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_CONCURRENT_READ_COUNT: usize = 128;
+const STORE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
+const MAX_CONCURRENT_CALL_COUNT: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum SurveyError {
     #[error("no page server answers, and a restore needs the object store")]
     NoPageServer,
+    #[error("no page server has the backup's object store. {}", .0.join(". "))]
+    NoObjectStore(Vec<String>),
+    #[error(
+        "the backup's cluster is still running, with a controller at {0}; to rehearse a restore, \
+         use another cluster secret and a copy of the object store"
+    )]
+    ClusterRunning(String),
     #[error("page server {node} cannot use the object store: {reason}")]
     ObjectStore { node: NodeId, reason: String },
     #[error(
-        "acceptor {0} does not answer. Start it, or if it is gone for good, leave it out of \
-         --acceptors"
+        "acceptor {0} does not answer. Start it with these controllers, or if it is gone for good, \
+         leave it out of --acceptors"
     )]
     SilentAcceptor(NodeId),
+    #[error("{0} runs but does not register; restart it with these controllers")]
+    Unregistered(NodeId),
     #[error("acceptor {0} has promised a term of a later epoch; is another restore running?")]
     LaterEpoch(NodeId),
 }
 
 impl Controller {
-    /// Records in the object store an epoch above all that it, `backup` or any node knows. Returns
-    /// that epoch and the page server that recorded it.
-    pub async fn claim_epoch(&self, backup: &Catalog) -> Result<(Epoch, Peer), SurveyError> {
-        let current = self.read_catalog(Catalog::clone);
-        let probe_node = async |node: NodeEntry| {
-            let (peer, probe) = (node.get_peer(), Probe::default());
-            let response = self.clients.probes.call(&peer, &probe, PROBE_TIMEOUT).await;
-            Some((node, response.ok()?.incarnation))
+    /// Fails if any of `nodes` leads another catalog of the cluster, whose nodes a restore would
+    /// fence and revoke.
+    pub async fn check_catalog_is_lost(
+        &self,
+        cluster_id: u64,
+        nodes: &[NodeEntry],
+    ) -> Result<(), SurveyError> {
+        let own_id = self.read_catalog(Catalog::get_id);
+        let check_controller = async |peer: Peer| {
+            let call = (None, ControllerRequest::GetCatalogId);
+            match (self.clients.controllers.call(&peer, &call, PROBE_TIMEOUT)).await {
+                Ok(Ok(ControllerResponse::CatalogId(id)))
+                    if id.cluster_id == cluster_id && Some(id) != own_id =>
+                {
+                    Err(SurveyError::ClusterRunning(peer.address.into()))
+                }
+                _ => Ok(()),
+            }
         };
-        let nodes = current.get_nodes().iter().chain(backup.get_nodes().iter());
-        let responses = join_all(Vec::from_iter(nodes.cloned().map(probe_node))).await;
-        let responses = || responses.iter().flatten();
-        let (page_server, _) = responses()
-            .find(|(node, _)| node.registration.role == Role::PageServer)
-            .ok_or(SurveyError::NoPageServer)?;
-        let above = responses()
-            .filter_map(|(_, incarnation)| *incarnation)
-            .fold(current.get_revision().max(backup.get_revision()), Ord::max)
-            .get_epoch();
-        let (peer, request) = (
-            page_server.get_peer(),
-            PageServerRequest::ClaimEpoch { above },
-        );
-        let epoch = self.call_page_server(&peer, request, |response| match response {
-            PageServerResponse::Epoch(epoch) => Some(epoch),
+        let checks = Vec::from_iter(iter_peers(nodes, Role::Controller).map(check_controller));
+        try_join_all(checks).await.map(drop)
+    }
+
+    /// Returns a page server whose store `backup` belongs to, and that store's owner. `nodes` are
+    /// asked besides those that have called this controller.
+    pub async fn find_object_store(
+        &self,
+        backup: &Catalog,
+        backup_id: CatalogId,
+        nodes: &[NodeEntry],
+    ) -> Result<(Peer, Option<StoreOwner>), SurveyError> {
+        let describe_store = async |peer: Peer| {
+            let request = PageServerRequest::DescribeStore;
+            let result = match self.call_page_server(&peer, &request, NODE_TIMEOUT).await {
+                Ok(Ok(PageServerResponse::Store(status))) => {
+                    let result = check_backup_store(backup, backup_id, &status);
+                    result.map(|()| status).map_err(|error| error.to_string())
+                }
+                Ok(Err(error)) => Err(error.to_string()),
+                _ => return None,
+            };
+            Some((peer, result))
+        };
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        loop {
+            let mut peers = BTreeSet::from_iter(iter_peers(nodes, Role::PageServer));
+            self.read_catalog(|catalog| {
+                peers.extend(iter_peers(catalog.get_nodes().iter(), Role::PageServer));
+            });
+            let refusals = self.refusals.list_refusals().into_iter();
+            let refusals = refusals.filter(|refusal| refusal.role == Role::PageServer);
+            peers.extend(refusals.map(|refusal| refusal.peer));
+
+            let (mut stores, mut problems) = (Vec::new(), Vec::new());
+            let results = join_all(Vec::from_iter(peers.into_iter().map(describe_store))).await;
+            for (peer, result) in results.into_iter().flatten() {
+                // A store of an earlier epoch, or with fewer databases, is an outdated copy.
+                match result {
+                    Ok(StoreStatus::Owned(owner)) => {
+                        stores.push(((Some(owner.catalog.epoch), 0), peer, Some(owner)));
+                    }
+                    Ok(StoreStatus::Unowned(sample)) => {
+                        stores.push(((None, sample.ids.len()), peer, None));
+                    }
+                    Err(problem) => problems.push(format!("{}: {problem}", peer.id)),
+                }
+            }
+            match stores.into_iter().max_by_key(|(rank, ..)| *rank) {
+                Some((_, peer, owner)) => return Ok((peer, owner)),
+                None if Instant::now() < deadline => sleep(STORE_SEARCH_INTERVAL).await,
+                None if problems.is_empty() => return Err(SurveyError::NoPageServer),
+                None => return Err(SurveyError::NoObjectStore(problems)),
+            }
+        }
+    }
+
+    /// Gives the store of `owner` to the backup's cluster, in an epoch above all that the store,
+    /// the backup or any of `nodes` knows.
+    pub async fn take_over_store(
+        &self,
+        page_server: &Peer,
+        owner: Option<StoreOwner>,
+        backup_id: CatalogId,
+        nodes: &[NodeEntry],
+    ) -> Result<StoreOwner, SurveyError> {
+        let probe_node = async |peer: Peer| {
+            let probe = Probe::default();
+            let response = self.clients.probes.call(&peer, &probe, PROBE_TIMEOUT).await;
+            response.ok()?.incarnation
+        };
+        let probes = Vec::from_iter(nodes.iter().map(NodeEntry::get_peer).map(probe_node));
+        let incarnations = join_all(probes).await.into_iter().flatten();
+        let revision = incarnations.fold(self.read_catalog(Catalog::get_revision), Ord::max);
+        let above = CatalogId {
+            epoch: backup_id.epoch.max(revision.get_epoch()),
+            ..backup_id
+        };
+        let request = PageServerRequest::TakeOverStore { owner, above };
+        self.query_store(page_server, request, |response| match response {
+            PageServerResponse::Owner(owner) => Some(owner),
             _ => None,
-        });
-        Ok((epoch.await?, peer))
+        })
+        .await
+    }
+
+    /// A node that has registered has accepted the restored catalog as its own.
+    pub async fn wait_for_registration(&self, node: &NodeId) -> Result<(), SurveyError> {
+        let deadline = Instant::now() + NODE_TIMEOUT;
+        while !self.read_catalog(|catalog| catalog.has_registered_in_epoch(node)) {
+            if Instant::now() >= deadline {
+                return Err(SurveyError::Unregistered(node.clone()));
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
     }
 
     /// Fences every acceptor that answers, which must include `required_acceptors`, and then reads
@@ -75,8 +174,11 @@ impl Controller {
         required_acceptors: &[NodeId],
         page_server: &Peer,
     ) -> Result<(Survey, Vec<NodeId>), SurveyError> {
-        let deadline = Instant::now() + ACCEPTOR_TIMEOUT;
+        let deadline = Instant::now() + NODE_TIMEOUT;
         let fence_required = async |id: NodeId| loop {
+            if self.wait_for_registration(&id).await.is_err() {
+                return Err(SurveyError::SilentAcceptor(id));
+            }
             match self.fence_acceptor(&id, epoch).await {
                 Some(logs) => return Ok((id, logs)),
                 None if Instant::now() >= deadline => return Err(SurveyError::SilentAcceptor(id)),
@@ -95,7 +197,10 @@ impl Controller {
                 .collect()
         });
         for id in other_acceptors {
-            responses.extend(self.fence_acceptor(&id, epoch).await.map(|logs| (id, logs)));
+            if let Some(logs) = self.fence_acceptor(&id, epoch).await {
+                self.wait_for_registration(&id).await?;
+                responses.push((id, logs));
+            }
         }
 
         let (mut survey, mut fenced_acceptors) = (Survey::default(), Vec::new());
@@ -135,39 +240,59 @@ impl Controller {
     }
 
     async fn read_object_store(&self, peer: &Peer, survey: &mut Survey) -> Result<(), SurveyError> {
-        let request = PageServerRequest::ListStoredDatabases;
-        let ids = self.call_page_server(peer, request, |response| match response {
-            PageServerResponse::StoredIds(ids) => Some(ids),
-            _ => None,
-        });
-        let describe_database = |id: DatabaseId| {
-            let request = PageServerRequest::DescribeStoredDatabase(id);
-            self.call_page_server(peer, request, move |response| match response {
-                PageServerResponse::Stored(stored) => Some(stored.map(|stored| (id, stored))),
+        let list_ids = |request| {
+            self.query_store(peer, request, |response| match response {
+                PageServerResponse::StoredIds(ids) => Some(ids),
                 _ => None,
             })
         };
-        let reads = stream::iter(ids.await?).map(describe_database);
-        let stored: Vec<_> = reads
-            .buffer_unordered(MAX_CONCURRENT_READ_COUNT)
-            .try_collect()
-            .await?;
-        survey.stored_databases.extend(stored.into_iter().flatten());
+        let describe_database = |id: DatabaseId| {
+            let request = PageServerRequest::DescribeStoredDatabase(id);
+            self.query_store(peer, request, move |response| match response {
+                PageServerResponse::Stored(stored) => Some((id, stored)),
+                _ => None,
+            })
+        };
+        survey.stored_databases =
+            stream::iter(list_ids(PageServerRequest::ListStoredDatabases).await?)
+                .map(describe_database)
+                .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
+                .try_collect()
+                .await?;
+        // Listed last, since a tombstone precedes the deletion of objects.
+        (survey.tombstones).extend(list_ids(PageServerRequest::ListTombstones).await?);
         Ok(())
     }
 
-    async fn call_page_server<T>(
+    /// Keeps the late uploads of earlier epochs from replacing the indexes that `survey` found.
+    pub async fn fence_object_store(
+        &self,
+        page_server: &Peer,
+        survey: &Survey,
+        databases: &[RestoredDatabase],
+    ) -> Result<(), SurveyError> {
+        let live = databases
+            .iter()
+            .filter(|database| !database.log.is_deleted());
+        let requests =
+            Vec::from_iter(live.map(|database| PageServerRequest::FenceStoredDatabase {
+                database: database.id,
+                version: survey.get_index(database.id).map(|index| index.version),
+            }));
+        stream::iter(requests)
+            .map(|request| self.query_store(page_server, request, |_| Some(())))
+            .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
+            .try_collect()
+            .await
+    }
+
+    async fn query_store<T>(
         &self,
         peer: &Peer,
         request: PageServerRequest,
         extract_result: impl FnOnce(PageServerResponse) -> Option<T>,
     ) -> Result<T, SurveyError> {
-        let reason = match self
-            .clients
-            .page_servers
-            .call(peer, &request, CALL_TIMEOUT)
-            .await
-        {
+        let reason = match self.call_page_server(peer, &request, CALL_TIMEOUT).await {
             Ok(Ok(response)) => match extract_result(response) {
                 Some(result) => return Ok(result),
                 None => "the response does not match the request".to_owned(),
@@ -178,4 +303,14 @@ impl Controller {
         let node = peer.id.clone();
         Err(SurveyError::ObjectStore { node, reason })
     }
+}
+
+fn iter_peers<'a>(
+    nodes: impl IntoIterator<Item = &'a NodeEntry>,
+    role: Role,
+) -> impl Iterator<Item = Peer> {
+    let nodes = nodes
+        .into_iter()
+        .filter(move |node| node.registration.role == role);
+    nodes.map(NodeEntry::get_peer)
 }

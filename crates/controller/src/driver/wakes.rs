@@ -76,7 +76,7 @@ impl Controller {
         });
         if let Ok(Some(call)) = call {
             let controller = Arc::clone(self);
-            tokio::spawn(async move { controller.clients.execute_call(&call).await });
+            tokio::spawn(async move { controller.execute_call(&call).await });
         }
     }
 

@@ -16,9 +16,14 @@ use crate::catalog::{Cleanup, DatabaseCommand};
 const RETIREMENT_DELAY: Duration = Duration::from_secs(3);
 /// How long finished cleanups wait for the others, so that one command usually records them all.
 const BATCH_DELAY: Duration = Duration::from_millis(500);
+/// How long one page server has to write a tombstone before all are asked.
+const TOMBSTONE_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 impl Pass<'_> {
     pub(super) fn plan_cleanups(&mut self) {
+        if self.database.needs_tombstone() {
+            self.plan_tombstone();
+        }
         let mut finished = Vec::new();
         let mut is_call_pending = false;
         for cleanup in &self.database.cleanups {
@@ -38,6 +43,29 @@ impl Pass<'_> {
         }
     }
 
+    /// The first answer finishes the cleanups of all page servers.
+    fn plan_tombstone(&mut self) {
+        let mut cleanups = self.database.cleanups.clone();
+        cleanups.retain(|cleanup| matches!(cleanup, Cleanup::DeleteLayers { .. }));
+        let call_count = match self.has_elapsed(Timer::TombstoneHedge, TOMBSTONE_HEDGE_DELAY) {
+            true => cleanups.len(),
+            false => 1,
+        };
+        let (nodes, mut is_written) = (self.nodes, false);
+        let page_servers = cleanups.iter().map(|cleanup| &nodes[cleanup.get_node()]);
+        for page_server in page_servers.filter(|node| node.is_up()).take(call_count) {
+            let request = PageServerRequest::WriteTombstone {
+                database: self.database.id,
+                name: self.database.name.clone(),
+            };
+            let call = Call::PageServer(page_server.get_peer(), request);
+            is_written |= self.call_node(Revision::ZERO, call).is_some();
+        }
+        if is_written {
+            self.propose_command(DatabaseCommand::FinishCleanups(cleanups));
+        }
+    }
+
     fn is_obsolete(&self, cleanup: &Cleanup) -> bool {
         match cleanup {
             Cleanup::RemoveWriter { writer, .. } | Cleanup::CancelHandoff { writer, .. } => {
@@ -54,6 +82,7 @@ impl Pass<'_> {
                     writer,
                     is_retiring: true,
                 } => self.has_elapsed(Timer::Retirement(writer.location.id), RETIREMENT_DELAY),
+                Cleanup::DeleteLayers { .. } => !self.database.is_in_grace_period(),
                 _ => true,
             }
     }
@@ -89,6 +118,7 @@ impl Pass<'_> {
                     peer,
                     PageServerRequest::Delete {
                         database,
+                        name: self.database.name.clone(),
                         pinned_nonces,
                     },
                 )

@@ -16,6 +16,7 @@ mod cleanup;
 mod failure_detector;
 mod handoff;
 mod membership;
+mod ownership;
 mod pass;
 mod restoration;
 mod stop;
@@ -29,7 +30,8 @@ pub use admission::{Admission, Verdict};
 pub use autoscaler::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
 pub use calls::{Call, CallId, Reply};
 pub use failure_detector::{FailureDetector, PROBE_INTERVAL, ProbeResult};
-pub use restoration::{MissingLayersError, Survey, plan_restoration};
+pub use ownership::{StoreMismatch, StoreProblem, check_backup_store, check_store};
+pub use restoration::{Damage, DamagedDatabase, Restoration, Survey, plan_restoration};
 
 use crate::catalog::{Catalog, Database, DatabaseCommand};
 use calls::CallTable;

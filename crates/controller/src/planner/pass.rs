@@ -19,6 +19,7 @@ pub(super) enum Timer {
     WakeDuringFlush(Revision),
     Retirement(WriterId),
     CleanupBatch,
+    TombstoneHedge,
 }
 
 pub(super) struct Pass<'a> {

@@ -2,14 +2,16 @@
 //!
 //! The backup supplies names, passwords and settings. Which databases exist, where their logs are
 //! and how far they go comes from the acceptors, all fenced first, and from the object store.
+//!
+//! Only a tombstone or the backup shows that a database was deleted. Missing data is damage.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_protocol::messages::acceptor_control::FencedLog;
 use tenure_protocol::messages::append::LogPosition;
-use tenure_protocol::messages::page_server::StoredDatabase;
-use tenure_protocol::{DatabaseId, Lsn, NodeId, Term};
+use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
+use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision};
 
 use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
 
@@ -19,94 +21,140 @@ pub struct Survey {
     pub logs: BTreeMap<DatabaseId, Vec<(NodeId, FencedLog)>>,
     /// Read after the acceptors were fenced, so it covers everything that they have trimmed.
     pub stored_databases: BTreeMap<DatabaseId, StoredDatabase>,
+    pub tombstones: BTreeSet<DatabaseId>,
+}
+
+impl Survey {
+    pub fn get_index(&self, id: DatabaseId) -> Option<&StoredIndex> {
+        match self.stored_databases.get(&id)? {
+            StoredDatabase::Indexed(index) => Some(index),
+            StoredDatabase::NoIndex | StoredDatabase::Unreadable(_) => None,
+        }
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct Restoration {
+    pub databases: Vec<RestoredDatabase>,
+    pub damaged_databases: Vec<DamagedDatabase>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-#[error(
-    "the object store has database {database} through LSN {stored_lsn}, but its log starts after \
-     LSN {trim_lsn}; check the page servers' --object-store"
-)]
-pub struct MissingLayersError {
-    database: DatabaseId,
-    stored_lsn: Lsn,
-    trim_lsn: Lsn,
+#[error("{name} (id {id}): {damage}")]
+pub struct DamagedDatabase {
+    pub id: DatabaseId,
+    pub name: String,
+    pub damage: Damage,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Damage {
+    #[error("its objects end at LSN {stored_lsn}, but LSN {required_lsn} was uploaded")]
+    MissingLayers { stored_lsn: Lsn, required_lsn: Lsn },
+    #[error("it has objects but no index")]
+    MissingIndex,
+    #[error("{0}")]
+    UnreadableIndex(String),
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
 /// the id. The deleted databases come last, once the pins on their objects are known.
-pub fn plan_restoration(
-    backup: &Catalog,
-    survey: &Survey,
-    template: &NewDatabase,
-) -> Result<Vec<RestoredDatabase>, MissingLayersError> {
-    let has_records = |id: &&DatabaseId| {
-        let mut logs = survey.logs[*id].iter();
-        logs.any(|(_, log)| log.position.lsn > Lsn::ZERO)
-    };
-    let ids: BTreeSet<DatabaseId> = (backup.iter_entries().map(|entry| &entry.id))
-        .chain(survey.logs.keys().filter(has_records))
-        .chain(survey.stored_databases.keys())
-        .copied()
-        .collect();
-    let restore_database = |id| {
+pub fn plan_restoration(backup: &Catalog, survey: &Survey, template: &NewDatabase) -> Restoration {
+    let mut restoration = Restoration::default();
+    for id in list_databases(backup, survey) {
         let entry = backup.get_entry(id);
-        let stored = survey.stored_databases.get(&id);
+        let definition = build_definition(id, entry, template);
         let mut logs = Vec::from_iter(survey.logs.get(&id).into_iter().flatten());
-        logs.sort_by_key(|(_, log)| Reverse(log.position));
-        let reports = Vec::from_iter(logs.iter().map(|(_, log)| *log));
-        let log = evaluate_log(id, entry, &reports, stored)?;
         logs.retain(|(_, log)| log.position != LogPosition::default());
-        Ok(RestoredDatabase {
-            id,
-            definition: build_definition(id, entry, template),
-            log,
-            holders: logs.iter().map(|(node, _)| node.clone()).collect(),
-            borrowed_objects: stored
-                .filter(|_| log != RestoredLog::Deleted)
-                .map_or_else(Vec::new, |stored| stored.borrowed_objects.clone()),
-        })
-    };
-    let mut databases: Vec<_> = ids
-        .into_iter()
-        .map(restore_database)
-        .collect::<Result<_, _>>()?;
-    databases.sort_by_key(|database| database.log == RestoredLog::Deleted);
-    Ok(databases)
+        logs.sort_by_key(|(_, log)| Reverse(log.position));
+        let result = match evaluate_deletion(id, entry, survey) {
+            Some(log) => Ok(log),
+            None => {
+                let newest_log = logs.first().map(|(_, log)| log);
+                evaluate_log(entry, newest_log, survey.stored_databases.get(&id))
+            }
+        };
+        match result {
+            Ok(log) => restoration.databases.push(RestoredDatabase {
+                id,
+                definition,
+                log,
+                holders: logs.iter().map(|(node, _)| node.clone()).collect(),
+                borrowed_objects: (survey.get_index(id))
+                    .filter(|_| log != RestoredLog::Deleted)
+                    .map_or_else(Vec::new, |index| index.borrowed_objects.clone()),
+            }),
+            Err(damage) => restoration.damaged_databases.push(DamagedDatabase {
+                id,
+                name: definition.name,
+                damage,
+            }),
+        }
+    }
+    (restoration.databases).sort_by_key(|database| database.log == RestoredLog::Deleted);
+    restoration
 }
 
-/// The first of `logs` is the most advanced, and so has every committed record.
-fn evaluate_log(
-    database: DatabaseId,
-    entry: Option<&Database>,
-    logs: &[FencedLog],
-    stored: Option<&StoredDatabase>,
-) -> Result<RestoredLog, MissingLayersError> {
-    let (position, trim_lsn) = logs
-        .first()
-        .map_or_else(Default::default, |log| (log.position, log.trim_lsn));
-    let stored_lsn = stored.map_or(Lsn::ZERO, |stored| stored.end_lsn);
-    let (sealed_lsn, has_served) = match entry.map(|entry| &entry.lifecycle) {
-        Some(Lifecycle::Deleted) => return Ok(RestoredLog::Deleted),
-        Some(Lifecycle::Stopped { lsn }) => (*lsn, *lsn > Lsn::ZERO),
-        Some(Lifecycle::Awake(assignment)) => (Lsn::ZERO, assignment.serving_term.is_some()),
-        None => (Lsn::ZERO, false),
+/// Returns the databases that need an entry. The objects of any other are left as they are.
+fn list_databases(backup: &Catalog, survey: &Survey) -> BTreeSet<DatabaseId> {
+    let has_records = |id: &&DatabaseId| {
+        let mut logs = survey.logs[*id].iter();
+        !survey.tombstones.contains(id) && logs.any(|(_, log)| log.position.lsn > Lsn::ZERO)
     };
-    let is_log_gone = position == LogPosition::default();
-    // An acceptor that was down during a deletion still has the log, but the others removed theirs.
-    let is_removed =
-        |log: &FencedLog| log.position.term == Term::ZERO && log.promised_term > position.term;
-    let trim_lsn = trim_lsn.max(sealed_lsn);
-    if stored.is_none()
-        && ((is_log_gone && has_served) || (trim_lsn > Lsn::ZERO && logs.iter().any(is_removed)))
-    {
-        Ok(RestoredLog::Deleted)
-    } else if stored_lsn < trim_lsn {
-        Err(MissingLayersError {
-            database,
+    // An interrupted import leaves objects, but neither an index nor a tombstone.
+    let is_database = |id: &&DatabaseId| {
+        survey.stored_databases[*id] != StoredDatabase::NoIndex || survey.tombstones.contains(id)
+    };
+    // The backup's own catalog issued these ids, and drops an entry only at the end of its deletion.
+    let revision = backup.get_revision();
+    let known_revisions = revision.get_epoch().build_revision(0)..=revision;
+    let is_unknown_to_backup = |id: &&DatabaseId| {
+        !known_revisions.contains(&Revision(id.0)) || backup.get_creation(**id).is_some()
+    };
+    (survey.logs.keys().filter(has_records))
+        .chain(survey.stored_databases.keys().filter(is_database))
+        .filter(is_unknown_to_backup)
+        .chain(backup.iter_entries().map(|entry| &entry.id))
+        .copied()
+        .collect()
+}
+
+fn evaluate_deletion(
+    id: DatabaseId,
+    entry: Option<&Database>,
+    survey: &Survey,
+) -> Option<RestoredLog> {
+    match entry.filter(|entry| entry.lifecycle == Lifecycle::Deleted) {
+        Some(entry) if !entry.is_in_grace_period() => Some(RestoredLog::Deleted),
+        Some(_) => Some(RestoredLog::MarkedDeleted),
+        None => (survey.tombstones.contains(&id)).then_some(RestoredLog::MarkedDeleted),
+    }
+}
+
+/// `log` is the most advanced one, and so has every committed record.
+fn evaluate_log(
+    entry: Option<&Database>,
+    log: Option<&FencedLog>,
+    stored: Option<&StoredDatabase>,
+) -> Result<RestoredLog, Damage> {
+    let (end_lsn, trim_lsn) =
+        log.map_or_else(Default::default, |log| (log.position.lsn, log.trim_lsn));
+    let stored_lsn = match stored {
+        Some(StoredDatabase::Indexed(index)) => index.end_lsn,
+        Some(StoredDatabase::Unreadable(reason)) => {
+            return Err(Damage::UnreadableIndex(reason.clone()));
+        }
+        // Only a log can show that these objects are from an interrupted first upload.
+        Some(StoredDatabase::NoIndex) if end_lsn == Lsn::ZERO => return Err(Damage::MissingIndex),
+        Some(StoredDatabase::NoIndex) | None => Lsn::ZERO,
+    };
+    let required_lsn = trim_lsn.max(entry.map_or(Lsn::ZERO, Database::get_last_sealed_lsn));
+    if stored_lsn < required_lsn {
+        Err(Damage::MissingLayers {
             stored_lsn,
-            trim_lsn,
+            required_lsn,
         })
-    } else if stored_lsn >= position.lsn {
+    } else if stored_lsn >= end_lsn {
         Ok(RestoredLog::Uploaded(stored_lsn))
     } else {
         Ok(RestoredLog::Open)

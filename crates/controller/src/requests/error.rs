@@ -3,6 +3,7 @@
 use tenure_protocol::messages::controller::ControllerError;
 
 use crate::catalog::CatalogError;
+use crate::planner::StoreMismatch;
 use crate::raft::ReplicaError;
 
 #[derive(Debug, thiserror::Error)]
@@ -11,6 +12,8 @@ pub enum RequestError {
     Replica(#[from] ReplicaError),
     #[error(transparent)]
     Catalog(#[from] CatalogError),
+    #[error(transparent)]
+    StoreMismatch(#[from] StoreMismatch),
     #[error("timed out waiting for {0}")]
     Timeout(&'static str),
     #[error("too many databases are starting; this one cannot start in time")]
@@ -31,12 +34,13 @@ impl From<RequestError> for ControllerError {
             | RequestError::Catalog(
                 CatalogError::Restoring
                 | CatalogError::OtherCatalog
+                | CatalogError::OtherObjectStore
                 | CatalogError::NoComputeNode
                 | CatalogError::CandidateNotServing,
             ) => Self::Unavailable(error.to_string()),
-            RequestError::Catalog(_) | RequestError::Replica(_) => {
-                Self::Conflict(error.to_string())
-            }
+            RequestError::Catalog(_)
+            | RequestError::StoreMismatch(_)
+            | RequestError::Replica(_) => Self::Conflict(error.to_string()),
         }
     }
 }

@@ -3,6 +3,7 @@
 //! Raft, the network and the clock are behind [`Leader`], so the simulator runs this code too.
 
 mod error;
+mod object_store;
 mod routes;
 mod watchers;
 mod writers;
@@ -17,6 +18,7 @@ use tenure_protocol::messages::controller::{
 use tenure_protocol::{DatabaseId, NodeId};
 
 pub use error::RequestError;
+pub(crate) use object_store::fetch_released_lsn;
 pub use watchers::Watchers;
 pub(crate) use writers::list_sessions;
 
@@ -82,11 +84,13 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             }
             convert_effect(leader, effect)
         }
-        ControllerRequest::GetClusterId => {
-            leader.confirm_leadership().await?;
-            let id = leader.read_catalog(Catalog::get_cluster_id);
-            id.map(ControllerResponse::ClusterId)
-                .ok_or(RequestError::Timeout("a controller to register"))
+        ControllerRequest::GetCatalogId => {
+            let id = object_store::read_catalog_id(leader).await?;
+            Ok(ControllerResponse::CatalogId(id))
+        }
+        ControllerRequest::CheckObjectStore(status) => {
+            let id = object_store::check_object_store(leader, &status).await?;
+            Ok(ControllerResponse::CatalogId(id))
         }
         _ if leader.read_catalog(Catalog::is_restoring) => Err(CatalogError::Restoring.into()),
         ControllerRequest::ListLogs { acceptor, after } => {
@@ -136,6 +140,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             }
             result => result,
         },
+        ControllerRequest::ReportRefusal(_) => unreachable!("the driver records refusals"),
         ControllerRequest::ForwardAdminCall { .. } => {
             unreachable!("the server routes forwarded calls to the Admin API")
         }

@@ -139,6 +139,7 @@ impl Cluster {
             tls: Default::default(),
             acceptors_per_database: 3,
             replace_after_ms: 10_000,
+            deletion_grace_seconds: 0,
             scale_down_after_seconds: 60,
         };
         let (stop_signal, stopped) = oneshot::channel::<()>();

@@ -110,3 +110,19 @@ fn of_two_creations_with_one_name_only_the_first_finishes() {
     );
     assert_eq!(catalog.find_database("copy").unwrap().id, first);
 }
+
+#[test]
+fn a_deleted_branch_keeps_its_pins_during_the_grace_period() {
+    let (mut catalog, child, object) = create_catalog();
+    let command = Command::Database(child, DatabaseCommand::MarkDeleted(None));
+    apply_command(&mut catalog, command).unwrap();
+    assert_eq!(catalog.get_pins(object.owner).nonces, [object.nonce]);
+    let cleanups = catalog.get_entry(child).unwrap().cleanups.clone();
+    for command in [
+        DatabaseCommand::FinishCleanups(cleanups),
+        DatabaseCommand::Delete,
+    ] {
+        apply_command(&mut catalog, Command::Database(child, command)).unwrap();
+    }
+    assert_eq!(catalog.get_pins(object.owner), Default::default());
+}

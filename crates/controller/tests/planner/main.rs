@@ -3,10 +3,12 @@
 mod admission;
 mod autoscaler;
 mod balancer;
+mod deletion;
 mod failure_detector;
 mod handoff;
 mod history;
 mod lifecycle;
+mod ownership;
 mod placement;
 mod random_schedules;
 mod restoration;

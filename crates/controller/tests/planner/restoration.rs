@@ -3,10 +3,10 @@
 use tenure_controller::catalog::{
     Catalog, CatalogError, Command, DatabaseCommand, RestoreStep, RestoredDatabase, RestoredLog,
 };
-use tenure_controller::planner::{MissingLayersError, Survey, plan_restoration};
+use tenure_controller::planner::{Damage, Restoration, Survey, plan_restoration};
 use tenure_protocol::messages::acceptor_control::FencedLog;
 use tenure_protocol::messages::append::LogPosition;
-use tenure_protocol::messages::page_server::StoredDatabase;
+use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
 use tenure_protocol::{DatabaseId, Epoch, Lsn, Seal, Term};
 
 use crate::script::{NODES, Script, build_create_command, build_registration, list_names};
@@ -20,7 +20,7 @@ fn plan_database(
     backup: &Script,
     logs: &[Log],
     stored_lsn: Option<u64>,
-) -> Result<RestoredDatabase, MissingLayersError> {
+) -> Result<RestoredDatabase, Damage> {
     let build_log = |(&(term, trim_lsn, lsn), node): (&Log, &str)| {
         let log = FencedLog {
             database: backup.id,
@@ -33,21 +33,31 @@ fn plan_database(
         };
         (node.into(), log)
     };
-    let build_stored = |lsn| StoredDatabase {
-        end_lsn: Lsn(lsn),
-        borrowed_objects: Vec::new(),
-    };
     let survey = Survey {
         logs: [(backup.id, logs.iter().zip(NODES).map(build_log).collect())].into(),
         stored_databases: stored_lsn
             .map(|lsn| (backup.id, build_stored(lsn)))
             .into_iter()
             .collect(),
+        tombstones: [].into(),
     };
+    let mut restoration = plan_survey(&backup.catalog, &survey);
+    (restoration.databases.pop()).ok_or_else(|| restoration.damaged_databases.remove(0).damage)
+}
+
+fn build_stored(lsn: u64) -> StoredDatabase {
+    StoredDatabase::Indexed(StoredIndex {
+        version: Default::default(),
+        end_lsn: Lsn(lsn),
+        borrowed_objects: Vec::new(),
+    })
+}
+
+fn plan_survey(backup: &Catalog, survey: &Survey) -> Restoration {
     let Command::CreateDatabase(template) = build_create_command("recovered") else {
         unreachable!("the command creates a database");
     };
-    Ok(plan_restoration(&backup.catalog, &survey, &template)?.remove(0))
+    plan_restoration(backup, survey, &template)
 }
 
 fn apply_command(catalog: &mut Catalog, command: Command) -> Result<(), CatalogError> {
@@ -62,9 +72,12 @@ fn begin_restoration() -> Catalog {
         registration: build_registration(name, 0),
         is_draining: false,
     });
-    for step in [RestoreStep::Begin { cluster_id: 7 }]
-        .into_iter()
-        .chain(nodes)
+    for step in [RestoreStep::Begin {
+        cluster_id: 7,
+        store_id: Some(8),
+    }]
+    .into_iter()
+    .chain(nodes)
     {
         apply_command(&mut catalog, Command::Restore(EPOCH, step)).unwrap();
     }
@@ -73,7 +86,7 @@ fn begin_restoration() -> Catalog {
 
 #[test]
 fn log_is_sealed_only_if_the_object_store_has_all_of_it() {
-    use RestoredLog::{Deleted, Open, Uploaded};
+    use RestoredLog::{Open, Uploaded};
     let backup = Script::create_running();
     let cases: [(&[Log], _, _); 9] = [
         (
@@ -86,8 +99,9 @@ fn log_is_sealed_only_if_the_object_store_has_all_of_it() {
         // The longer log is from an older term, so its tail was never committed.
         (&[(2, 0, 20), (4, 9, 9)], Some(9), Some(Uploaded(Lsn(9)))),
         (&[], Some(9), Some(Uploaded(Lsn(9)))),
-        (&[REMOVED; 3], None, Some(Deleted)),
-        (&[REMOVED, REMOVED, (4, 9, 12)], None, Some(Deleted)),
+        // Neither a removed log nor missing objects show a deletion.
+        (&[REMOVED; 3], None, Some(Uploaded(Lsn::ZERO))),
+        (&[REMOVED, REMOVED, (4, 9, 12)], None, None),
         // The page servers use another object store, or an outdated copy.
         (&[(4, 9, 12); 3], None, None),
         (&[REMOVED, (4, 9, 12)], Some(5), None),
@@ -102,6 +116,46 @@ fn log_is_sealed_only_if_the_object_store_has_all_of_it() {
     }
     let unused = plan_database(&Script::create_stopped(), &[], None).unwrap();
     assert_eq!(unused.log, Uploaded(Lsn::ZERO));
+}
+
+#[test]
+fn only_a_tombstone_or_the_backup_shows_a_deletion() {
+    use RestoredLog::{Deleted, MarkedDeleted, Uploaded};
+    let mut backup = Script::create_stopped();
+    let (id, later_id) = (backup.id, DatabaseId(1000));
+    let mut survey = Survey {
+        stored_databases: [id, later_id].map(|id| (id, build_stored(9))).into(),
+        ..Survey::default()
+    };
+    let list_logs = |backup: &Script, survey: &Survey| {
+        let restoration = plan_survey(&backup.catalog, survey);
+        assert_eq!(restoration.damaged_databases, []);
+        Vec::from_iter(
+            restoration
+                .databases
+                .iter()
+                .map(|database| (database.id, database.log)),
+        )
+    };
+    let later = (later_id, Uploaded(Lsn(9)));
+    assert_eq!(list_logs(&backup, &survey), [(id, Uploaded(Lsn(9))), later]);
+    survey.tombstones = [id, later_id, DatabaseId(1001)].into();
+    assert_eq!(
+        list_logs(&backup, &survey),
+        [(id, MarkedDeleted), (later_id, MarkedDeleted)]
+    );
+
+    survey.tombstones.clear();
+    backup
+        .edit_database(DatabaseCommand::MarkDeleted(None))
+        .unwrap();
+    assert_eq!(list_logs(&backup, &survey), [(id, MarkedDeleted), later]);
+    backup.acknowledge_all();
+    backup.edit_database(DatabaseCommand::Delete).unwrap();
+    assert_eq!(list_logs(&backup, &survey), [later, (id, Deleted)]);
+    // Objects that outlived their entry are neither restored nor deleted.
+    backup.acknowledge_all();
+    assert_eq!(list_logs(&backup, &survey), [later]);
 }
 
 #[test]
@@ -146,7 +200,15 @@ fn restored_databases_get_new_terms_seals_and_writers() {
 
 #[test]
 fn restoration_excludes_other_changes_and_an_earlier_attempt() {
-    let begin = |epoch| Command::Restore(epoch, RestoreStep::Begin { cluster_id: 7 });
+    let begin = |epoch| {
+        Command::Restore(
+            epoch,
+            RestoreStep::Begin {
+                cluster_id: 7,
+                store_id: Some(8),
+            },
+        )
+    };
     let result = Script::create_stopped().apply_command(begin(EPOCH));
     assert_eq!(result, Err(CatalogError::NotEmpty));
 

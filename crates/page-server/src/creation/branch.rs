@@ -27,6 +27,7 @@ pub async fn create_branch(
         }
     };
     context.storage.write_index(database, &index).await?;
+    context.storage.check_owner().await?;
     Ok(index.layers.list_borrowed_objects(database))
 }
 

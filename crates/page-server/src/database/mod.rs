@@ -183,6 +183,26 @@ impl Database {
         self.wait_until(timeout, is_newer).await.is_some()
     }
 
+    /// Fails unless the object store has an index that reaches `lsn`.
+    pub async fn wait_for_index_through(
+        &self,
+        lsn: Lsn,
+        timeout: Duration,
+    ) -> Result<(), PageServerError> {
+        loop {
+            let index = self.wait_for_snapshot(Lsn::ZERO, timeout).await?.index;
+            let end_lsn = index.get_end_lsn();
+            if end_lsn >= lsn {
+                return Ok(());
+            }
+            if !self.wait_for_newer_index(index.version, timeout).await {
+                return Err(PageServerError::Storage(format!(
+                    "the newest index ends at LSN {end_lsn}, but LSN {lsn} was uploaded"
+                )));
+            }
+        }
+    }
+
     /// Returns once everything through `lsn` is uploaded and `generation` was validated afterwards.
     pub async fn flush(
         &self,

@@ -71,7 +71,8 @@ impl Subscription {
                 context,
                 &self.acceptors[self.acceptor_index % self.acceptors.len()],
             );
-            link.send_request(self.database, FeedRequest::Subscribe { after_lsn });
+            let epoch = context.owner.catalog.epoch;
+            link.send_request(self.database, FeedRequest::Subscribe { after_lsn, epoch });
             self.link = Some(link);
         }
     }

@@ -3,48 +3,23 @@
 //! The store writes an object as `<name>#<number>` and then renames it, so a killed process leaves
 //! such a staged file. The store also keeps a directory after its last object is deleted.
 
-use std::fs::File;
 use std::io::{self, ErrorKind};
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use tenure_protocol::DatabaseId;
 use tokio::fs;
 
 use super::{PartId, Storage};
+use crate::StorageError;
 use crate::index::IndexVersion;
-use crate::{Error, StorageError};
-
-/// An empty file that tells a store from the mount point that is left when it is unmounted.
-const MARKER_NAME: &str = "tenure-object-store";
-
-/// Creates the marker of a new store. For a page server that `has_run_before`, none is new.
-pub(super) fn mark_root(root: &Path, has_run_before: bool) -> Result<(), Error> {
-    let marker = root.join(MARKER_NAME);
-    let describe_error = |source| Error::Directory {
-        path: root.into(),
-        source,
-    };
-    if marker.try_exists().map_err(describe_error)? {
-        return Ok(());
-    }
-    if has_run_before {
-        return Err(Error::MissingObjectStore(marker));
-    }
-    let create_marker = || File::create(&marker).and(File::open(root)?.sync_all());
-    create_marker().map_err(describe_error)
-}
 
 impl Storage {
     /// Fails while a directory store is missing, where a listing would be empty and a write would
     /// create the directories anew.
     pub(super) async fn check_root(&self) -> Result<(), StorageError> {
-        let Some(root) = &self.object_directory else {
-            return Ok(());
-        };
-        let marker = root.join(MARKER_NAME);
-        match fs::try_exists(&marker).await? {
-            true => Ok(()),
-            false => Err(StorageError::MissingMarker(marker)),
+        match self.object_directory {
+            Some(_) => self.check_owner().await,
+            None => Ok(()),
         }
     }
 

@@ -64,10 +64,6 @@ impl Ring {
 }
 
 impl DiskCache {
-    pub fn exists(directory: &Path) -> bool {
-        directory.join(FILE_NAME).exists()
-    }
-
     /// Starts empty, whatever `directory` holds.
     pub fn create(directory: &Path, capacity: u64) -> io::Result<Self> {
         std::fs::create_dir_all(directory)?;

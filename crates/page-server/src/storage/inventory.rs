@@ -1,51 +1,125 @@
-//! What a catalog restore needs from the object store: its databases, and a new epoch.
+//! Which databases the store has, and which it had: what a restore or an adoption goes by.
 //!
-//! An epoch is claimed by creating the empty object `epochs/<number>`, before any node sees it. So
-//! restoring one backup twice never yields the same epoch.
+//! A deletion leaves the *tombstone* `deleted/<database id>`, which is never removed, so that no
+//! backup of any age brings the database back.
 
-use object_store::PutMode;
-use tenure_protocol::messages::page_server::StoredDatabase;
-use tenure_protocol::{DatabaseId, Epoch};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+use object_store::{ObjectStoreExt, PutPayload};
+use tenure_protocol::messages::page_server::{
+    StoreSample, StoreStatus, StoredDatabase, StoredIndex,
+};
+use tenure_protocol::{DatabaseId, Epoch, Revision, StoreOwner};
 
 use super::Storage;
 use crate::StorageError;
+use crate::index::{Index, IndexVersion};
+
+const SAMPLE_SIZE: usize = 32;
+const TOMBSTONE_PREFIX: &str = "deleted";
 
 impl Storage {
-    pub async fn claim_epoch(&self, above: Epoch) -> Result<Epoch, StorageError> {
-        let claimed = self.list_names("epochs".into(), |name| name.parse().ok().map(Epoch));
-        let epoch = claimed.await?.into_iter().fold(above, Ord::max).next();
-        let (path, options) = (format!("epochs/{epoch}").into(), PutMode::Create.into());
-        (self
-            .object_store
-            .put_opts(&path, Default::default(), options))
-        .await?;
-        Ok(epoch)
-    }
-
-    /// May include deleted databases, for which [`Self::describe_database`] finds nothing.
-    pub async fn list_databases(&self) -> Result<Vec<DatabaseId>, StorageError> {
-        self.check_root().await?;
-        let listing = self.object_store.list_with_delimiter(None).await?;
-        let names = listing
-            .common_prefixes
-            .iter()
-            .filter_map(|path| path.filename());
-        Ok(names
-            .filter_map(|name| name.parse().ok().map(DatabaseId))
-            .collect())
-    }
-
-    pub async fn describe_database(
+    pub async fn describe_store(
         &self,
-        id: DatabaseId,
-    ) -> Result<Option<StoredDatabase>, StorageError> {
-        let Some(version) = self.list_indexes(id).await?.into_iter().max() else {
-            return Ok(None);
-        };
-        let index = self.read_index(id, version).await?;
-        Ok(Some(StoredDatabase {
-            end_lsn: index.get_end_lsn(),
-            borrowed_objects: index.load_all_layers(self).await?.list_borrowed_objects(id),
+        owner: Option<StoreOwner>,
+    ) -> Result<StoreStatus, StorageError> {
+        if let Some(owner) = owner {
+            return Ok(StoreStatus::Owned(owner));
+        }
+        let ids = self.list_databases().await?;
+        let step = ids.len().div_ceil(SAMPLE_SIZE).max(1);
+        let sampled_ids = Vec::from_iter(ids.iter().copied().step_by(step));
+        let reads = Vec::from_iter(sampled_ids.iter().map(|id| self.describe_database(*id)));
+        let databases = sampled_ids
+            .into_iter()
+            .zip(try_join_all(reads).await?)
+            .collect();
+        Ok(StoreStatus::Unowned(StoreSample {
+            ids,
+            databases,
+            has_tombstones: !self.list_tombstones().await?.is_empty(),
         }))
     }
+
+    /// Returns, in ascending order, the databases that have any object.
+    pub async fn list_databases(&self) -> Result<Vec<DatabaseId>, StorageError> {
+        let mut ids = if self.object_directory.is_some() {
+            self.list_names(String::new(), parse_id).await?
+        } else {
+            let listing = self.object_store.list_with_delimiter(None).await?;
+            let prefixes = listing.common_prefixes.iter();
+            prefixes
+                .filter_map(|path| parse_id(path.filename()?))
+                .collect()
+        };
+        ids.sort_unstable();
+        Ok(ids)
+    }
+
+    pub async fn describe_database(&self, id: DatabaseId) -> Result<StoredDatabase, StorageError> {
+        let Some(version) = self.list_indexes(id).await?.into_iter().max() else {
+            return Ok(StoredDatabase::NoIndex);
+        };
+        let describe_index = async {
+            let index = self.read_index(id, version).await?;
+            Ok(StoredDatabase::Indexed(StoredIndex {
+                version: (version.generation, version.sequence),
+                end_lsn: index.get_end_lsn(),
+                borrowed_objects: index.load_all_layers(self).await?.list_borrowed_objects(id),
+            }))
+        };
+        describe_index.await.or_else(|error: StorageError| {
+            match error.is_not_found() || matches!(error, StorageError::Corrupt(_)) {
+                true => Ok(StoredDatabase::Unreadable(error.to_string())),
+                false => Err(error),
+            }
+        })
+    }
+
+    /// Copies the index `version`, or the empty one, to the first generation of `epoch`. An index
+    /// that an uploader of an earlier epoch has yet to write then sorts below it.
+    pub async fn fence_database(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        version: Option<(Revision, u64)>,
+        epoch: Epoch,
+    ) -> Result<(), StorageError> {
+        let mut index = match version {
+            Some((generation, sequence)) => {
+                self.read_index(
+                    id,
+                    IndexVersion {
+                        generation,
+                        sequence,
+                    },
+                )
+                .await?
+            }
+            None => Index::default(),
+        };
+        index.version.generation = epoch.build_revision(0);
+        self.write_index(id, &index).await
+    }
+
+    pub async fn list_tombstones(&self) -> Result<Vec<DatabaseId>, StorageError> {
+        self.list_names(TOMBSTONE_PREFIX.into(), parse_id).await
+    }
+
+    /// Returns once every later restore will find the tombstone. `name` is for the operator.
+    pub async fn ensure_tombstone(&self, id: DatabaseId, name: &str) -> Result<(), StorageError> {
+        let path = format!("{TOMBSTONE_PREFIX}/{id}").into();
+        if !self.has_object(&path).await? {
+            // A catalog that has lost the store must not condemn a database of the new owner.
+            self.check_owner().await?;
+            self.usage.lock().write_count += 1;
+            let contents = PutPayload::from(format!("{name}\n"));
+            self.object_store.put(&path, contents).await?;
+        }
+        self.check_owner().await
+    }
+}
+
+pub(super) fn parse_id(name: &str) -> Option<DatabaseId> {
+    name.parse().ok().map(DatabaseId)
 }

@@ -5,12 +5,13 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use futures::TryStreamExt;
 use object_store::ObjectStore;
 use object_store::aws::AmazonS3Builder;
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
+use tenure_protocol::StoreOwner;
 
+use super::inventory::parse_id;
 use crate::Error;
 
 /// Opens a directory, which is created if missing, or an `s3://bucket/prefix` URL, whose endpoint
@@ -42,10 +43,16 @@ pub fn open_object_store(location: &str) -> Result<Arc<dyn ObjectStore>, Error> 
     }
 }
 
-/// Fails unless `location` can be opened and listed.
-pub async fn check_object_store(location: &str) -> Result<(), Error> {
-    open_object_store(location)?.list(None).try_next().await?;
-    Ok(())
+/// Returns whether any cluster has written to `location`. Fails unless it can be opened and listed.
+pub async fn is_object_store_used(location: &str) -> Result<bool, Error> {
+    let listing = open_object_store(location)?
+        .list_with_delimiter(None)
+        .await?;
+    let objects = listing.objects.iter().map(|object| &object.location);
+    let mut names = objects
+        .chain(&listing.common_prefixes)
+        .filter_map(|path| path.filename());
+    Ok(names.any(|name| name == StoreOwner::OBJECT_NAME || parse_id(name).is_some()))
 }
 
 /// The store syncs the directories below its root, but not those that lead to the root.

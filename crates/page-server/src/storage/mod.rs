@@ -8,6 +8,7 @@ mod disk_cache;
 mod inventory;
 mod location;
 mod objects;
+mod ownership;
 #[cfg(test)]
 mod tests;
 mod write_barrier;
@@ -21,14 +22,15 @@ use bytes::Bytes;
 use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::StoreUsage;
+use tenure_protocol::{DatabaseId, StoreOwner};
 
 use crate::{Config, Error, StorageError};
 use disk_cache::DiskCache;
-pub use location::{check_object_store, open_object_store};
+pub use location::{is_object_store_used, open_object_store};
 pub use objects::ObjectId;
 use objects::PartId;
+pub use ownership::RESTORE_POLL_INTERVAL;
 use write_barrier::WriteBarrier;
 pub use writer::ObjectWriter;
 
@@ -94,13 +96,15 @@ impl quick_cache::Weighter<BlockKey, Bytes> for BlockWeighter {
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Storage {
     object_store: Arc<dyn ObjectStore>,
     object_directory: Option<PathBuf>,
-    pub usage: Mutex<StoreUsage>,
+    /// The owner that the store must have, or `None` for any.
+    owner: Option<StoreOwner>,
+    pub usage: Arc<Mutex<StoreUsage>>,
     pub write_barrier: Arc<WriteBarrier>,
-    memory_cache: quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>,
+    memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
     disk_cache: Arc<DiskCache>,
 }
 
@@ -110,9 +114,6 @@ impl Storage {
         data_directory: &Path,
         config: &Config,
     ) -> Result<Arc<Self>, Error> {
-        if let Some(root) = &config.object_directory {
-            directory::mark_root(root, DiskCache::exists(data_directory))?;
-        }
         let disk_cache =
             DiskCache::create(data_directory, config.disk_cache_size).map_err(|source| {
                 Error::Directory {
@@ -128,12 +129,22 @@ impl Storage {
         );
         Ok(Arc::new(Self {
             object_store,
-            usage: Mutex::default(),
+            owner: None,
+            usage: Arc::default(),
             write_barrier: Arc::default(),
             object_directory: config.object_directory.clone(),
-            memory_cache,
+            memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
         }))
+    }
+
+    /// The caches are shared, since their keys have the random nonce of each object.
+    pub fn with_owner(&self, owner: StoreOwner) -> Arc<Self> {
+        Arc::new(Self {
+            owner: Some(owner),
+            write_barrier: Arc::default(),
+            ..self.clone()
+        })
     }
 
     /// Returns verified blocks from memory, else from the local disk, else from the object store.

@@ -14,7 +14,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::{DatabaseId, Revision};
+use tenure_protocol::{CatalogId, DatabaseId, Revision, StoreOwner};
 use tokio::task::JoinHandle;
 
 use super::Storage;
@@ -99,8 +99,18 @@ impl Storage {
         &self,
         database: DatabaseId,
     ) -> Result<Vec<IndexVersion>, StorageError> {
-        self.list_names(format!("{database}/indexes"), IndexVersion::parse)
-            .await
+        let versions =
+            (self.list_names(format!("{database}/indexes"), IndexVersion::parse)).await?;
+        // An index of a later epoch continues another history than the one that this storage serves.
+        let epochs = versions
+            .iter()
+            .map(|version| version.generation.get_epoch());
+        match self.owner.zip(epochs.max()) {
+            Some((StoreOwner { catalog, .. }, epoch)) if epoch > catalog.epoch => {
+                Err(StorageError::OtherOwner(CatalogId { epoch, ..catalog }))
+            }
+            _ => Ok(versions),
+        }
     }
 
     /// Includes the objects of which only some parts exist.

@@ -7,6 +7,7 @@ use std::net::TcpListener;
 
 use object_store::aws::AmazonS3Builder;
 use tempfile::TempDir;
+use tenure_protocol::{CatalogId, Epoch};
 
 use super::*;
 use crate::index::{Index, IndexVersion};
@@ -73,31 +74,38 @@ async fn listing_omits_staged_files_and_accepts_a_missing_directory() {
 }
 
 #[tokio::test]
-async fn missing_root_fails_listings_writes_and_restarts() {
+async fn missing_or_replaced_root_fails_listings_writes_and_deletions() {
     let root = TempDir::new().unwrap();
     let (storage, _) = open_directory_storage(&root);
     let (store_path, moved_path) = (root.path().join("objects"), root.path().join("moved"));
-    fs::rename(&store_path, &moved_path).unwrap();
-    let config = Config {
-        object_directory: Some(store_path.clone()),
-        ..Config::default()
+    let build_owner = |cluster_id| StoreOwner {
+        catalog: CatalogId {
+            cluster_id,
+            epoch: Epoch::ZERO,
+        },
+        store_id: 0,
     };
-    // The second round sees an empty mount point.
-    for _ in 0..2 {
+    storage.create_owner(build_owner(1)).await.unwrap();
+    let storage = storage.with_owner(build_owner(1));
+    fs::rename(&store_path, &moved_path).unwrap();
+    let assert_refusals = async |expected: &str| {
         for result in [
             storage.list_indexes(DATABASE).await.map(drop),
             storage.list_databases().await.map(drop),
             storage.delete_database(DATABASE, &[]).await,
             storage.write_index(DATABASE, &Index::default()).await,
+            storage.ensure_tombstone(DATABASE, "name").await,
         ] {
-            let is_missing = matches!(result, Err(StorageError::MissingMarker(_)));
-            assert!(is_missing, "{result:?}");
+            assert!(result.unwrap_err().to_string().contains(expected));
         }
-        let object_store = open_object_store(store_path.to_str().unwrap()).unwrap();
-        let restart = Storage::open(object_store, &root.path().join("cache"), &config);
-        assert!(matches!(restart, Err(Error::MissingObjectStore(_))));
-    }
-    fs::remove_dir(&store_path).unwrap();
+    };
+    assert_refusals("unmounted").await;
+    fs::create_dir(&store_path).unwrap();
+    assert_refusals("unmounted").await;
+    storage.create_owner(build_owner(2)).await.unwrap();
+    assert_refusals("now belongs to cluster 0000000000000002").await;
+    assert_eq!(fs::read_dir(&store_path).unwrap().count(), 1);
+    fs::remove_dir_all(&store_path).unwrap();
     fs::rename(&moved_path, &store_path).unwrap();
     assert_eq!(storage.list_indexes(DATABASE).await.unwrap().len(), 1);
 }

@@ -2,12 +2,14 @@
 
 use std::time::Duration;
 
+use object_store::ObjectStoreExt;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::page_server::PageServerError::StaleGeneration;
+use tenure_protocol::messages::page_server::PageServerRequest;
 
 use crate::support::reference::Reference;
 use crate::support::store::WriteFault;
-use crate::support::{Cluster, DATABASE, OBSERVATION_PERIOD, create_config, wait_until};
+use crate::support::{Cluster, DATABASE, OBSERVATION_PERIOD, OWNER, create_config, wait_until};
 
 #[tokio::test]
 async fn a_stale_page_server_neither_trims_nor_deletes() {
@@ -268,4 +270,41 @@ async fn a_suspended_upload_does_not_delay_an_index_reload() {
     cluster.wait_for_trim(Lsn(100)).await;
     stale.source = cluster.get_source(DATABASE);
     stale.check_history(&reference, 7).await;
+}
+
+/// The controller still validates the generation, as one that a restore has replaced may.
+#[tokio::test]
+async fn nothing_is_trimmed_or_deleted_once_the_store_has_another_owner() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    let mut reference = Reference::new(1);
+    cluster.commit_records(DATABASE, &reference.generate_records(50));
+    server.flush_database(generation, Lsn(50)).await.unwrap();
+    cluster.wait_for_trim(Lsn(50)).await;
+    let objects = cluster.list_objects("").await;
+
+    let mut owner = OWNER;
+    owner.catalog.epoch = owner.catalog.epoch.next();
+    cluster.set_owner(owner).await;
+    cluster.commit_records(DATABASE, &reference.generate_records(50));
+    let observe_upload = async {
+        server.wait_for_upload(Lsn(100)).await;
+        tokio::time::sleep(OBSERVATION_PERIOD).await;
+    };
+    tokio::select! {
+        result = server.flush_database(generation, Lsn(100)) => panic!("flushed: {result:?}"),
+        () = observe_upload => {}
+    }
+    let deletion = server.call(PageServerRequest::Delete {
+        database: DATABASE,
+        name: "deleted".into(),
+        pinned_nonces: Vec::new(),
+    });
+    deletion.await.unwrap_err();
+    assert_eq!(cluster.get_max_trim_lsn(), Lsn(50));
+    let remaining = cluster.list_objects("").await;
+    assert!(objects.iter().all(|object| remaining.contains(object)));
+    let tombstone = format!("deleted/{DATABASE}").into();
+    cluster.store.head(&tombstone).await.unwrap_err();
 }

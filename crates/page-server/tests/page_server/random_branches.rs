@@ -197,6 +197,7 @@ impl Scenario {
         }
         for &database in &self.deleted_ids {
             let request = PageServerRequest::Delete {
+                name: "deleted".into(),
                 database,
                 pinned_nonces: self.get_pins(database).nonces,
             };

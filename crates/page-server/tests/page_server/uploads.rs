@@ -246,6 +246,7 @@ async fn delete_removes_every_object_of_one_database() {
     for _ in 0..2 {
         server
             .call(PageServerRequest::Delete {
+                name: "deleted".into(),
                 database: DATABASE,
                 pinned_nonces: Vec::new(),
             })
@@ -319,6 +320,7 @@ async fn delete_waits_for_the_write_of_a_failed_import() {
     assert!(matches!(result, Err(PageServerError::InvalidRequest(_))));
 
     let mut deletion = std::pin::pin!(server.call(PageServerRequest::Delete {
+        name: "deleted".into(),
         database: DATABASE,
         pinned_nonces: Vec::new(),
     }));
@@ -326,7 +328,8 @@ async fn delete_waits_for_the_write_of_a_failed_import() {
     assert!(early_result.is_err(), "{early_result:?}");
     server.store.set_write_fault(WriteFault::None);
     deletion.await.unwrap();
-    assert_eq!(server.store.get_counters().write_count, 1);
+    // The other write is the tombstone.
+    assert_eq!(server.store.get_counters().write_count, 2);
     assert_eq!(cluster.list_objects("7").await, []);
 }
 

@@ -8,7 +8,7 @@ use smol_str::SmolStr;
 
 use super::acceptor_control::CatalogLog;
 use super::handoff::PhaseDurations;
-use super::page_server::Pins;
+use super::page_server::{Pins, StoreStatus};
 use crate::service::define_service;
 use crate::{
     CatalogId, DatabaseId, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term, TermGrant,
@@ -42,12 +42,25 @@ pub struct Registration {
     pub replaced_incarnation: Revision,
 }
 
+/// Why a running node stays out of the catalog.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Refusal {
+    pub peer: Peer,
+    pub role: Role,
+    pub reason: String,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ControllerRequest {
     /// Ends the node's previous incarnation, with its writers or sessions, and starts a new one.
     Register(Registration),
-    /// Returns the random number that tells this catalog from any other. The read is linearizable.
-    GetClusterId,
+    /// The read is linearizable.
+    GetCatalogId,
+    /// Returns the catalog's id if the store is this catalog's, or has no owner and may become so.
+    /// [`ControllerError::Conflict`] says why not.
+    CheckObjectStore(StoreStatus),
+    /// The sender does not register. It repeats this for as long as the reason holds.
+    ReportRefusal(Refusal),
     /// Lists the logs whose membership includes `acceptor`, in id order. The read is linearizable.
     ListLogs {
         acceptor: NodeId,
@@ -161,7 +174,7 @@ pub enum ControllerResponse {
     NotRegistered {
         incarnation: Revision,
     },
-    ClusterId(u64),
+    CatalogId(CatalogId),
     /// The next logs as of `revision`, or none at the end of the list.
     Logs {
         revision: Revision,

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
-use crate::{DatabaseId, Lsn};
+use crate::{DatabaseId, Epoch, Lsn};
 
 define_service! {
     /// A stream from a page server to an acceptor. Subscriptions end with the connection.
@@ -17,6 +17,8 @@ pub enum FeedRequest {
     /// earlier subscription. An acceptor that lacks the log or the records sends them once it has.
     Subscribe {
         after_lsn: Lsn,
+        /// A log that was last written before this epoch may have records that a restore discarded.
+        epoch: Epoch,
     },
     Unsubscribe,
     /// Everything through this position is in the object store, under a generation that the

@@ -5,10 +5,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
-use crate::{DatabaseId, Epoch, Lsn, Peer, Revision};
+use crate::{CatalogId, DatabaseId, Lsn, Peer, Revision, StoreOwner};
 
 define_service! {
-    PageServerService: PageServer, PageServerRequest => Result<PageServerResponse, PageServerError>
+    /// A request comes with the caller's catalog, which must own the page server's object store.
+    PageServerService: PageServer,
+    (Option<CatalogId>, PageServerRequest) => Result<PageServerResponse, PageServerError>
 }
 
 /// The most pages in one [`PageServerRequest::GetPages`].
@@ -75,7 +77,8 @@ pub enum PageServerRequest {
         revision: Revision,
     },
     /// Attaches, drops the states that were superseded more than `retention_ms` ago, and deletes
-    /// the objects that nothing needs. If `is_stopped`, it then detaches.
+    /// the objects that nothing needs. If `is_stopped`, it then detaches. It fails unless the
+    /// index reaches `released_lsn`, since with an outdated one, live layers would be garbage.
     CollectGarbage {
         source: LogSource,
         generation: Revision,
@@ -83,6 +86,7 @@ pub enum PageServerRequest {
         /// The oldest snapshot of an open transaction, which stays readable whatever its age.
         pinned_lsn: Option<Lsn>,
         is_stopped: bool,
+        released_lsn: Lsn,
     },
     /// Writes the first index of `database`, which refers to the objects of `ancestor` as of `lsn`.
     /// That LSN must be uploaded, and the catalog must already show the branch as pending.
@@ -101,15 +105,31 @@ pub enum PageServerRequest {
     /// the response is [`PageServerResponse::InProgress`].
     FinishImport(DatabaseId),
     GetStoreUsage,
-    /// Records in the object store an epoch that is higher than `above` and any recorded before.
-    ClaimEpoch {
-        above: Epoch,
+    /// Any catalog may send it.
+    DescribeStore,
+    /// Gives the store of `owner` to the cluster of `above`, in an epoch that is higher than that of
+    /// `above` and than any before. Any catalog may send it, but a running owner objects.
+    TakeOverStore {
+        owner: Option<StoreOwner>,
+        above: CatalogId,
     },
     ListStoredDatabases,
+    ListTombstones,
     DescribeStoredDatabase(DatabaseId),
-    /// Removes a deleted database from the object store, except the objects that branches pin.
+    /// Makes the index `version`, or the empty one, newer than any of an earlier epoch can be.
+    FenceStoredDatabase {
+        database: DatabaseId,
+        version: Option<(Revision, u64)>,
+    },
+    /// Records a deletion in the object store, for ever.
+    WriteTombstone {
+        database: DatabaseId,
+        name: String,
+    },
+    /// Writes the tombstone, and removes the database's objects except those that branches pin.
     Delete {
         database: DatabaseId,
+        name: String,
         pinned_nonces: Vec<u64>,
     },
     /// Starts to load the index of a database that is about to wake. It is only a hint.
@@ -129,9 +149,42 @@ pub struct StoreUsage {
     pub deleted_object_count: u64,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreStatus {
+    Owned(StoreOwner),
+    /// A new store, one that version 0.1.0 wrote, or the wrong location.
+    Unowned(StoreSample),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreSample {
+    /// Every database that has an object, in ascending order.
+    pub ids: Vec<DatabaseId>,
+    /// A few of them.
+    pub databases: Vec<(DatabaseId, StoredDatabase)>,
+    /// Only a store that had an owner has any.
+    pub has_tombstones: bool,
+}
+
+impl StoreSample {
+    pub fn has_database(&self, id: DatabaseId) -> bool {
+        self.ids.binary_search(&id).is_ok()
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoredDatabase {
+    Indexed(StoredIndex),
+    NoIndex,
+    /// The newest index or its archive is damaged in this way.
+    Unreadable(String),
+}
+
 /// What a database's newest index says.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct StoredDatabase {
+pub struct StoredIndex {
+    /// Its generation and sequence.
+    pub version: (Revision, u64),
     pub end_lsn: Lsn,
     pub borrowed_objects: Vec<BorrowedObject>,
 }
@@ -180,10 +233,10 @@ pub enum PageServerResponse {
     Collected(CollectionReport),
     StoreUsage(StoreUsage),
     InProgress,
-    Epoch(Epoch),
+    Store(StoreStatus),
+    Owner(StoreOwner),
     StoredIds(Vec<DatabaseId>),
-    /// `None` if the database has no index.
-    Stored(Option<StoredDatabase>),
+    Stored(StoredDatabase),
     /// The objects that a new branch refers to.
     Branched(Vec<BorrowedObject>),
     Done,
@@ -200,6 +253,8 @@ pub enum PageServerError {
     NotRetained { lsn: Lsn, oldest_lsn: Lsn },
     #[error("generation {0} has been superseded")]
     StaleGeneration(Revision),
+    #[error("the object store does not belong to the caller's cluster and epoch")]
+    OtherOwner,
     #[error("the page server is overloaded")]
     Overloaded,
     #[error("invalid request: {0}")]

@@ -148,7 +148,7 @@ impl Call for PageServerRequest {
                 log.generation.take_if(|generation| *generation <= revision);
             }),
             // The simulated object store keeps the log, because the checks compare trims with it.
-            Self::Delete { database, .. } => {
+            Self::WriteTombstone { database, .. } | Self::Delete { database, .. } => {
                 server.update_log(database, |log| log.generation = None)
             }
             request => unreachable!("the simulated controller never sends {request:?}"),

@@ -136,6 +136,8 @@ async fn delete_database(database: DatabaseId) {
         stop_database(database).await;
         sleep(draw_duration(1_000, 500_000)).await;
         if cluster.is_active() {
+            propose_edit(database, Some(DatabaseCommand::MarkDeleted(None))).await;
+            sleep(draw_duration(1_000, 500_000)).await;
             propose_edit(database, Some(DatabaseCommand::Delete)).await;
         }
     }

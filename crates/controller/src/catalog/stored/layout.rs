@@ -5,8 +5,8 @@ use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterR
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
 use tenure_protocol::{
-    ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role, Seal,
-    SessionStatePolicy, Size, TermGrant, WriterLocation,
+    CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role, Seal,
+    SessionStatePolicy, Size, StoreOwner, TermGrant, WriterLocation,
 };
 
 use super::codec::{DecodeError, Decoder, Stored, decode_field, store_enums, store_structs};
@@ -23,6 +23,7 @@ store_enums! {
         6 => Database(id, command),
         7 => BeginCreation { database, ancestor },
         8 => History(id, command),
+        9 => BindObjectStore(owner),
         20 => SetDefaultSessionState(policy),
     }
     DatabaseCommand {
@@ -45,6 +46,7 @@ store_enums! {
         16 => RepairUploader,
         17 => SwapSealedAcceptors(seal),
         18 => FinishCleanups(cleanups),
+        19 => MarkDeleted(writer),
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -62,12 +64,12 @@ store_enums! {
         2 => FinishCollection { changed_at, report },
     }
     RestoreStep {
-        0 => Begin { cluster_id },
+        0 => Begin { cluster_id, store_id since 2 },
         1 => AddNode { registration, is_draining },
         2 => AddDatabases(databases),
         3 => Finish { fenced_acceptors },
     }
-    RestoredLog { 0 => Uploaded(lsn), 1 => Open, 2 => Deleted }
+    RestoredLog { 0 => Uploaded(lsn), 1 => Open, 2 => Deleted, 3 => MarkedDeleted }
 
     Lifecycle { 0 => Stopped { lsn }, 1 => Awake(assignment), 2 => Deleted }
     Cleanup {
@@ -92,8 +94,10 @@ store_enums! {
 store_structs! {
     Catalog {
         revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
-        restored_databases, default_session_state since 2,
+        restored_databases, default_session_state since 2, store_id since 2,
     }
+    StoreOwner { catalog, store_id }
+    CatalogId { cluster_id, epoch }
 
     NodeEntry {
         registration, incarnation, health, is_draining, is_removed, database_count, shard_loads,
@@ -140,7 +144,7 @@ store_structs! {
     PhaseDurations { prepare, wait, drain, elect, thaw_count, undone_freeze since 2 }
 
     Uploader { node, node_incarnation, generation }
-    History { retention_ms, borrowed_objects, changed_at }
+    History { retention_ms, borrowed_objects, changed_at, deleted_at_us since 2 }
     BorrowedObject { owner, nonce }
     CollectionReport { borrowed_objects, is_complete }
     Creation { database, ancestor }

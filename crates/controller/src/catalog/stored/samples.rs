@@ -29,7 +29,14 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("remove_node", Command::RemoveNode("n2".into())),
         ("create_database", Command::CreateDatabase(build_definition().into())),
 
-        ("restore_begin", restore(RestoreStep::Begin { cluster_id: u64::MAX })),
+        ("restore_begin", restore(RestoreStep::Begin { cluster_id: u64::MAX, store_id: None })),
+        ("restore_begin_with_store", restore(RestoreStep::Begin { cluster_id: 1, store_id: Some(2) })),
+        ("restore_marked_deleted", restore(RestoreStep::AddDatabases(vec![RestoredDatabase {
+            log: RestoredLog::MarkedDeleted, ..list_restored_databases().remove(0)
+        }]))),
+        ("bind_object_store", Command::BindObjectStore(StoreOwner {
+            catalog: CatalogId { cluster_id: 3, epoch: Epoch(4) }, store_id: 5,
+        })),
         ("restore_add_node", restore(RestoreStep::AddNode {
             registration: build_registration(Role::Acceptor), is_draining: true,
         })),
@@ -51,6 +58,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("update_settings", edit(Edit::UpdateSettings(build_settings_patch()))),
         ("set_verifier", edit(Edit::SetVerifier(VERIFIER))),
         ("delete", edit(Edit::Delete)),
+        ("mark_deleted", edit(Edit::MarkDeleted(Some(candidate)))),
         ("wake", edit(Edit::Wake)),
         ("mark_lost", edit(Edit::MarkLost(WriterId(10)))),
         ("fail_over", edit(Edit::FailOver(WriterId(11)))),
@@ -149,6 +157,7 @@ fn build_catalog() -> Catalog {
         time_us: 1_700_000_000_000_036,
         cluster_id: Some(37),
         default_session_state: SessionStatePolicy::Pin,
+        store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),
         ids_by_name: [("database-30".into(), DatabaseId(30))].into(),
@@ -260,6 +269,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
             retention_ms: 58,
             borrowed_objects: vec![BORROWED_OBJECT],
             changed_at: Some(Revision(59)),
+            deleted_at_us: None,
         },
         handoffs: Vec::new(),
         cleanups: Vec::new(),

@@ -72,7 +72,7 @@ impl State {
     ) {
         let log = self.logs.entry(database).or_default();
         match request {
-            FeedRequest::Subscribe { after_lsn } => {
+            FeedRequest::Subscribe { after_lsn, .. } => {
                 log.subscriptions.insert(connection_index, after_lsn);
             }
             FeedRequest::Unsubscribe => _ = log.subscriptions.remove(&connection_index),

@@ -75,10 +75,9 @@ fn answer_request(
             });
             Ok(ControllerResponse::Validity(validity.collect()))
         }
-        ControllerRequest::Register(_) => Ok(ControllerResponse::Registered {
-            incarnation: Revision(1),
-            cluster_id: 0,
-        }),
+        ControllerRequest::CheckObjectStore(_) => {
+            Ok(ControllerResponse::CatalogId(super::OWNER.catalog))
+        }
         request => panic!("a page server sent {request:?}"),
     }
 }

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::TryStreamExt;
-use object_store::ObjectStore;
 use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
 use tenure_page_server::{Config, open_object_store};
 use tenure_protocol::messages::page_server::LogSource;
-use tenure_protocol::{DatabaseId, Lsn};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, StoreOwner};
 use tenure_rpc::ClusterSecret;
 
 use acceptor::ScriptedAcceptor;
@@ -24,6 +24,13 @@ use server::TestServer;
 use store::FaultyStore;
 
 pub const DATABASE: DatabaseId = DatabaseId(7);
+pub const OWNER: StoreOwner = StoreOwner {
+    catalog: CatalogId {
+        cluster_id: 1,
+        epoch: Epoch::ZERO,
+    },
+    store_id: 2,
+};
 /// Only a failing test waits this long.
 pub const TEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a test watches for something that must not happen.
@@ -72,12 +79,19 @@ impl Cluster {
         };
         let store = open_object_store(&location).unwrap();
         let acceptors = futures::future::join_all((1..=3).map(ScriptedAcceptor::start)).await;
-        Self {
+        let cluster = Self {
             directory,
             acceptors,
             controller: ScriptedController::start().await,
             store,
-        }
+        };
+        cluster.set_owner(OWNER).await;
+        cluster
+    }
+
+    pub async fn set_owner(&self, owner: StoreOwner) {
+        let (path, contents) = (StoreOwner::OBJECT_NAME.into(), owner.to_string());
+        self.store.put(&path, contents.into()).await.unwrap();
     }
 
     /// Starts a page server with an empty disk and its own view of the object store's faults.
@@ -127,13 +141,14 @@ impl Cluster {
             .sum()
     }
 
-    /// Returns the sorted paths under `prefix`.
+    /// Returns the sorted paths of the databases' objects under `prefix`.
     pub async fn list_objects(&self, prefix: &str) -> Vec<Path> {
         let objects = self
             .store
             .list(Some(&prefix.into()))
             .map_ok(|object| object.location);
         let mut paths: Vec<_> = objects.try_collect().await.unwrap();
+        paths.retain(|path: &Path| path.as_ref().starts_with(char::is_numeric));
         paths.sort();
         paths
     }

@@ -17,7 +17,7 @@ use tokio::runtime::Runtime;
 
 use super::reference::Reference;
 use super::store::FaultyStore;
-use super::{Cluster, DATABASE, TEST_TIMEOUT, create_secret, wait_until};
+use super::{Cluster, DATABASE, OWNER, TEST_TIMEOUT, create_secret, wait_until};
 
 pub struct TestServer {
     /// The log that the methods below refer to.
@@ -75,7 +75,10 @@ impl TestServer {
         &self,
         request: PageServerRequest,
     ) -> Result<PageServerResponse, PageServerError> {
-        self.client.call(&request, TEST_TIMEOUT * 2).await.unwrap()
+        self.client
+            .call(&(Some(OWNER.catalog), request), TEST_TIMEOUT * 2)
+            .await
+            .unwrap()
     }
 
     pub async fn attach_database(&self, generation: Revision) -> Result<(), PageServerError> {
@@ -121,6 +124,7 @@ impl TestServer {
             retention_ms: retention.as_millis() as u64,
             pinned_lsn: None,
             is_stopped: false,
+            released_lsn: Lsn::ZERO,
         };
         match self.call(request).await? {
             PageServerResponse::Collected(report) => Ok(report),

@@ -1,0 +1,31 @@
+//! The running nodes that do not join this catalog. They are only in the leader's memory, for the
+//! operator to see and for a restore to find.
+
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use tenure_protocol::NodeId;
+use tenure_protocol::messages::controller::Refusal;
+
+/// A node repeats its report much more often than this.
+const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+
+#[derive(Default)]
+pub(crate) struct Refusals(Mutex<BTreeMap<NodeId, (Instant, Refusal)>>);
+
+impl Refusals {
+    pub fn record_refusal(&self, refusal: Refusal) {
+        (self.0.lock()).insert(refusal.peer.id.clone(), (Instant::now(), refusal));
+    }
+
+    pub fn remove_refusal(&self, node: &NodeId) {
+        self.0.lock().remove(node);
+    }
+
+    pub fn list_refusals(&self) -> Vec<Refusal> {
+        let mut reports = self.0.lock();
+        reports.retain(|_, (reported_at, _)| reported_at.elapsed() < REPORT_LIFETIME);
+        Vec::from_iter(reports.values().map(|(_, refusal)| refusal.clone()))
+    }
+}

@@ -1,0 +1,84 @@
+//! Accepts or refuses a page server's object store, and binds the catalog to the first one.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::future::{join_all, try_join_all};
+use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
+use tenure_protocol::messages::page_server::StoreStatus;
+use tenure_protocol::{CatalogId, DatabaseId, Lsn};
+
+use super::{Decision, Leader, RequestError, read_database, run_until};
+use crate::catalog::{Catalog, CatalogError, Command};
+use crate::planner::{Call, Reply, check_store};
+
+const MAX_CHECKED_LOG_COUNT: usize = 32;
+const ACCEPTOR_TIMEOUT: Duration = Duration::from_millis(500);
+
+pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId> {
+    leader.confirm_leadership().await?;
+    let id = leader.read_catalog(Catalog::get_id);
+    id.ok_or(RequestError::Timeout("a controller to register"))
+}
+
+pub(super) async fn check_object_store(
+    leader: &impl Leader,
+    status: &StoreStatus,
+) -> Decision<CatalogId> {
+    let id = read_catalog_id(leader).await?;
+    let trimmed_ids = find_missing_trimmed_logs(leader, status).await?;
+    leader.read_catalog(|catalog| check_store(catalog, id, status, &trimmed_ids))?;
+    if let StoreStatus::Owned(owner) = status
+        && leader.read_catalog(Catalog::get_store_id).is_none()
+    {
+        leader
+            .commit_command(Command::BindObjectStore(*owner))
+            .await?;
+    }
+    Ok(id)
+}
+
+/// The catalog does not know whether a database that has never stopped has uploaded anything.
+async fn find_missing_trimmed_logs(
+    leader: &impl Leader,
+    status: &StoreStatus,
+) -> Decision<BTreeSet<DatabaseId>> {
+    let ids = leader.read_catalog(|catalog| match (status, catalog.get_store_id()) {
+        (StoreStatus::Unowned(sample), None) => (catalog.iter_entries())
+            .filter(|database| database.get_assignment().is_some())
+            .map(|database| database.id)
+            .filter(|id| !sample.has_database(*id))
+            .take(MAX_CHECKED_LOG_COUNT)
+            .collect(),
+        _ => Vec::new(),
+    });
+    let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
+    let logs = ids.into_iter().zip(try_join_all(fetches).await?);
+    Ok(logs
+        .filter_map(|(id, lsn)| (lsn > Lsn::ZERO).then_some(id))
+        .collect())
+}
+
+/// Returns an LSN through which the log of `id` was sealed or trimmed, and so must be in the store.
+pub(crate) async fn fetch_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<Lsn> {
+    let log = read_database(leader, id, |catalog, database| {
+        let acceptors = database.get_assignment().map(|_| &database.acceptors);
+        let peers = acceptors.map(|ids| catalog.get_nodes().resolve_peers(ids));
+        Some((database.get_last_sealed_lsn(), peers))
+    });
+    let (sealed_lsn, acceptors) = log.ok_or(CatalogError::UnknownDatabase)?;
+    let Some(acceptors) = acceptors else {
+        return Ok(sealed_lsn);
+    };
+    let trim_lsns = join_all(acceptors.into_iter().map(|peer| async move {
+        let call = leader.call_node(Call::Acceptor(peer, AcceptorRequest::GetLogStatus(id)));
+        match run_until(leader.sleep(ACCEPTOR_TIMEOUT), call).await?? {
+            Reply::Acceptor(AcceptorResponse::LogStatus(status)) => {
+                Some(status.unwrap_or_default().trim_lsn)
+            }
+            _ => None,
+        }
+    }));
+    let trim_lsn = trim_lsns.await.into_iter().flatten().max();
+    Ok(sealed_lsn.max(trim_lsn.ok_or(RequestError::Timeout("an acceptor"))?))
+}

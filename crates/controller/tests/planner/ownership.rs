@@ -1,0 +1,137 @@
+//! Which object stores a catalog accepts.
+
+use tenure_controller::catalog::{CatalogError, Command};
+use tenure_controller::planner::{StoreMismatch, StoreProblem, check_backup_store, check_store};
+use tenure_protocol::messages::page_server::{
+    StoreSample, StoreStatus, StoredDatabase, StoredIndex,
+};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, Revision, StoreOwner};
+
+use crate::script::Script;
+
+/// Takes each database's id, and the generation and end of its index.
+fn build_unowned_store(indexes: &[(DatabaseId, Revision, u64)]) -> StoreStatus {
+    let build_database = |&(id, generation, lsn)| {
+        let index = StoredIndex {
+            version: (generation, 1),
+            end_lsn: Lsn(lsn),
+            borrowed_objects: Vec::new(),
+        };
+        (id, StoredDatabase::Indexed(index))
+    };
+    StoreStatus::Unowned(StoreSample {
+        ids: indexes.iter().map(|(id, ..)| *id).collect(),
+        databases: indexes.iter().map(build_database).collect(),
+        has_tombstones: false,
+    })
+}
+
+/// Returns whether the catalog accepts the store when it is live, and when it is a backup.
+fn check_acceptance(script: &Script, status: &StoreStatus) -> (bool, bool) {
+    let (catalog, id) = (&script.catalog, script.catalog.get_id().unwrap());
+    (
+        check_store(catalog, id, status, &[].into()).is_ok(),
+        check_backup_store(catalog, id, status).is_ok(),
+    )
+}
+
+#[test]
+fn store_without_an_owner_is_adopted_only_if_it_agrees_with_the_catalog() {
+    let mut script = Script::create_running();
+    script.stop_writer(Lsn(7));
+    script.acknowledge_all();
+    let (id, later) = (script.id, Revision(1000));
+    let generation = script.get_entry().uploader.as_ref().unwrap().generation;
+    let cases: [(&[_], _); 8] = [
+        (&[(id, generation, 7)], (true, true)),
+        (&[], (false, false)),
+        (&[(id, generation, 8)], (false, false)),
+        (&[(id, Revision(generation.0 - 1), 7)], (false, false)),
+        (
+            &[(DatabaseId(1), generation, 7), (id, generation, 7)],
+            (false, false),
+        ),
+        (&[(id, later, 9)], (false, true)),
+        (&[(id, later, 6)], (false, false)),
+        (
+            &[(id, generation, 7), (DatabaseId(999), later, 1)],
+            (false, true),
+        ),
+    ];
+    for (indexes, expected) in cases {
+        let actual = check_acceptance(&script, &build_unowned_store(indexes));
+        assert_eq!(actual, expected, "{indexes:?}");
+    }
+}
+
+#[test]
+fn empty_store_is_refused_if_a_log_was_trimmed_or_it_has_tombstones() {
+    let script = Script::create_running();
+    let (id, empty) = (script.catalog.get_id().unwrap(), build_unowned_store(&[]));
+    assert_eq!(check_acceptance(&script, &empty), (true, true));
+    assert!(matches!(
+        check_store(&script.catalog, id, &empty, &[script.id].into()),
+        Err(StoreMismatch::OtherStore {
+            problem: StoreProblem::MissingDatabase(_),
+            ..
+        })
+    ));
+    let sample = StoreSample {
+        has_tombstones: true,
+        ..StoreSample::default()
+    };
+    assert_eq!(
+        check_acceptance(&script, &StoreStatus::Unowned(sample)),
+        (false, false)
+    );
+}
+
+#[test]
+fn bound_catalog_accepts_only_its_store_in_its_epoch() {
+    let mut script = Script::create_stopped();
+    let id = script.catalog.get_id().unwrap();
+    let build_owner = |cluster_id, epoch, store_id| StoreOwner {
+        catalog: CatalogId {
+            cluster_id,
+            epoch: Epoch(epoch),
+        },
+        store_id,
+    };
+    let [own, other] = [1, 2].map(|store_id| build_owner(id.cluster_id, 0, store_id));
+    script.apply_command(Command::BindObjectStore(own)).unwrap();
+    let result = script.apply_command(Command::BindObjectStore(other));
+    assert_eq!(result, Err(CatalogError::OtherObjectStore));
+    script.change_leader();
+    for (owner, expected) in [
+        (own, (true, true)),
+        (other, (false, false)),
+        (build_owner(id.cluster_id + 1, 0, 1), (false, false)),
+        (build_owner(id.cluster_id, 1, 1), (false, true)),
+    ] {
+        assert_eq!(
+            check_acceptance(&script, &StoreStatus::Owned(owner)),
+            expected,
+            "{owner}"
+        );
+    }
+    assert_eq!(
+        check_acceptance(&script, &build_unowned_store(&[])),
+        (false, false)
+    );
+    let restored_id = CatalogId {
+        epoch: Epoch(1),
+        ..id
+    };
+    assert!(matches!(
+        check_store(
+            &script.catalog,
+            restored_id,
+            &StoreStatus::Owned(own),
+            &[].into()
+        ),
+        Err(StoreMismatch::OtherStore {
+            problem: StoreProblem::EarlierEpoch,
+            ..
+        })
+    ));
+}

@@ -1,0 +1,258 @@
+//! Answers the calls of one catalog's writers and controller.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tenure_node::get_unix_time_us;
+use tenure_protocol::messages::page_server::{
+    LogSource, PageServerError, PageServerRequest, PageServerResponse, ReadClass,
+};
+use tenure_protocol::{DatabaseId, StoreOwner};
+use tokio::sync::watch;
+use tokio::time::timeout;
+
+use crate::PageServer;
+use crate::context::{Context, Permits, Shutdown};
+use crate::creation::{self, Imports};
+use crate::feed::Feed;
+use crate::policy::Cutoff;
+use crate::read_ahead::ReadAhead;
+use crate::reads::ReadTarget;
+use crate::registry::{DatabaseGuard, Registry, open_database, run_ticks};
+use crate::scheduler::Scheduler;
+use crate::snapshot::Snapshot;
+use crate::startup_image::build_startup_image;
+use crate::validator::Validator;
+
+/// A collection may have to delete thousands of objects.
+const COLLECTION_TIMEOUT: Duration = Duration::from_secs(25);
+
+/// Clones share their state. Dropping the last one unloads every database.
+#[derive(Clone, Debug)]
+pub struct Handler {
+    pub context: Arc<Context>,
+    pub scheduler: Scheduler,
+    _shutdown_sender: watch::Sender<()>,
+}
+
+impl Handler {
+    pub fn start(server: &PageServer, owner: StoreOwner) -> Self {
+        let (node, config) = (&server.node, server.config.clone());
+        let storage = server.storage.with_owner(owner);
+        let (shutdown_sender, shutdown) = Shutdown::create();
+        let context = Arc::new(Context {
+            feed: Feed::new(node.get_secret().clone()),
+            validator: Validator::start(node, &storage, owner, &shutdown),
+            owner,
+            storage,
+            shutdown,
+            registry: Registry::default(),
+            permits: Permits::default(),
+            node: node.clone(),
+            upload_notice: None.into(),
+            imports: Imports::default(),
+            read_ahead: ReadAhead::default(),
+            config,
+        });
+        tokio::spawn(run_ticks(Arc::clone(&context)));
+        Self {
+            context,
+            scheduler: server.scheduler.clone(),
+            _shutdown_sender: shutdown_sender,
+        }
+    }
+
+    pub async fn handle_request(
+        &self,
+        request: PageServerRequest,
+    ) -> Result<PageServerResponse, PageServerError> {
+        let context = &self.context;
+        let storage = &context.storage;
+        match request {
+            PageServerRequest::GetStartupImage { source, lsn } => {
+                let target = ReadTarget {
+                    source,
+                    class: ReadClass::Wake,
+                    min_lsn: lsn,
+                    max_lsn: lsn,
+                };
+                let read = |snapshot, lsn| async move {
+                    build_startup_image(&snapshot, storage, lsn).await
+                };
+                return self
+                    .run_read(&target, read)
+                    .await
+                    .map(PageServerResponse::StartupImage);
+            }
+            PageServerRequest::GetPages {
+                source,
+                lsn,
+                last_written_lsn,
+                page_numbers,
+                class,
+            } => {
+                metrics::counter!("tenure_page_server_requested_pages_total")
+                    .increment(page_numbers.len() as u64);
+                let target = ReadTarget {
+                    source,
+                    class,
+                    min_lsn: last_written_lsn.min(lsn),
+                    max_lsn: lsn,
+                };
+                return self
+                    .read_pages(target, &page_numbers)
+                    .await
+                    .map(PageServerResponse::Pages);
+            }
+            PageServerRequest::FindLsn {
+                source,
+                timestamp_us,
+                max_lsn,
+            } => {
+                let target = ReadTarget {
+                    source,
+                    class: ReadClass::Prefetch,
+                    min_lsn: max_lsn,
+                    max_lsn,
+                };
+                let read = |snapshot: Snapshot, lsn| async move {
+                    snapshot.find_lsn(storage, timestamp_us, lsn).await
+                };
+                return self
+                    .run_read(&target, read)
+                    .await
+                    .map(PageServerResponse::Lsn);
+            }
+            PageServerRequest::GetProgress(sources) => {
+                let progress = sources
+                    .iter()
+                    .map(|source| open_database(context, source).poll_progress());
+                return Ok(PageServerResponse::Progress(progress.collect()));
+            }
+            PageServerRequest::Preload(source) => drop(open_database(context, &source)),
+            PageServerRequest::Attach { source, generation } => {
+                self.open_for_upload(&source)?.attach(generation)?
+            }
+            PageServerRequest::Flush {
+                source,
+                generation,
+                lsn,
+            } => {
+                self.open_for_upload(&source)?
+                    .flush(generation, lsn, context.config.wait_timeout)
+                    .await?;
+            }
+            PageServerRequest::Detach { database, revision } => {
+                context.registry.detach_database(database, revision)
+            }
+            PageServerRequest::CollectGarbage {
+                source,
+                generation,
+                retention_ms,
+                pinned_lsn,
+                is_stopped,
+                released_lsn,
+            } => {
+                let database = self.open_for_upload(&source)?;
+                (database.wait_for_index_through(released_lsn, context.config.wait_timeout))
+                    .await?;
+                let time_us = get_unix_time_us().saturating_sub(retention_ms.saturating_mul(1000));
+                let collection = database.collect_garbage(
+                    generation,
+                    Cutoff {
+                        time_us,
+                        pinned_lsn,
+                    },
+                    COLLECTION_TIMEOUT,
+                );
+                let report = collection.await;
+                if is_stopped {
+                    database.detach(generation);
+                }
+                return report.map(PageServerResponse::Collected);
+            }
+            PageServerRequest::CreateBranch {
+                database,
+                ancestor,
+                lsn,
+            } => {
+                let borrowed_objects = creation::create_branch(context, database, ancestor, lsn);
+                return borrowed_objects.await.map(PageServerResponse::Branched);
+            }
+            PageServerRequest::ImportPages {
+                database,
+                first_page_number,
+                pages,
+            } => creation::import_pages(context, database, first_page_number, pages).await?,
+            PageServerRequest::FinishImport(database) => {
+                if !creation::finish_import(context, database, context.config.wait_timeout).await? {
+                    return Ok(PageServerResponse::InProgress);
+                }
+                storage.check_owner().await?;
+            }
+            PageServerRequest::DescribeStore | PageServerRequest::TakeOverStore { .. } => {
+                unreachable!("the server answers these for any caller")
+            }
+            PageServerRequest::ListTombstones => {
+                let ids = storage.list_tombstones().await?;
+                return Ok(PageServerResponse::StoredIds(ids));
+            }
+            PageServerRequest::ListStoredDatabases => {
+                return Ok(PageServerResponse::StoredIds(
+                    storage.list_databases().await?,
+                ));
+            }
+            PageServerRequest::DescribeStoredDatabase(id) => {
+                return Ok(PageServerResponse::Stored(
+                    storage.describe_database(id).await?,
+                ));
+            }
+            PageServerRequest::FenceStoredDatabase { database, version } => {
+                let epoch = context.owner.catalog.epoch;
+                storage.fence_database(database, version, epoch).await?;
+            }
+            PageServerRequest::GetStoreUsage => {
+                return Ok(PageServerResponse::StoreUsage(*storage.usage.lock()));
+            }
+            PageServerRequest::WriteTombstone { database, name } => {
+                storage.ensure_tombstone(database, &name).await?;
+            }
+            PageServerRequest::Delete {
+                database,
+                name,
+                pinned_nonces,
+            } => {
+                storage.ensure_tombstone(database, &name).await?;
+                self.delete_database(database, &pinned_nonces).await?;
+            }
+        }
+        Ok(PageServerResponse::Done)
+    }
+
+    /// The check follows the load, so a concurrent deletion either fails it or finds the database.
+    fn open_for_upload(&self, source: &LogSource) -> Result<DatabaseGuard, PageServerError> {
+        let database = open_database(&self.context, source);
+        let write_barrier = &self.context.storage.write_barrier;
+        write_barrier.check_not_deleted(database.id)?;
+        Ok(database)
+    }
+
+    async fn delete_database(
+        &self,
+        id: DatabaseId,
+        pinned_nonces: &[u64],
+    ) -> Result<(), PageServerError> {
+        let context = &self.context;
+        let write_barrier = &context.storage.write_barrier;
+        write_barrier.mark_deleted(id);
+        context.imports.abort_import(id);
+        context.registry.remove_database(id);
+        timeout(
+            context.config.wait_timeout,
+            write_barrier.wait_for_writes(id),
+        )
+        .await
+        .map_err(|_| PageServerError::Storage("timed out waiting for an upload to end".into()))?;
+        Ok(context.storage.delete_database(id, pinned_nonces).await?)
+    }
+}

@@ -1,0 +1,90 @@
+//! A second cluster restores the backup of one that is still running.
+
+use std::fs;
+use std::path::Path;
+
+use serde_json::json;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::{PortRange, TestCluster};
+
+async fn start_rehearsal(live: &TestCluster, store_path: &Path) -> TestCluster {
+    let (store, backup) = (store_path.to_str().unwrap(), get_backup_path(live));
+    start_cluster(&["--object-store", store, "--restore", &backup]).await
+}
+
+#[tokio::test]
+async fn rehearsal_runs_on_a_copy_of_the_store_and_is_refused_on_the_original() {
+    let live = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&live, "ledger").await;
+    ledger.stop(&live).await;
+    create_backup(&live).await;
+    let (store_path, copy_path) = (get_store_path(&live), live.get_data_path().join("copy"));
+    copy_directory(&store_path, &copy_path);
+    let mut copied_ledger = ledger.clone();
+    let session = ledger.connect(&live).await;
+
+    let (ports, directory) = (PortRange::reserve(), live.get_data_path().join("second"));
+    let (port, backup) = (ports.base_port.to_string(), get_backup_path(&live));
+    let mut command = vec!["up", "--compute", "small=1", "--base-port", &port];
+    command.extend(["--data-dir", directory.to_str().unwrap()]);
+    command.extend(["--object-store", store_path.to_str().unwrap()]);
+    expect_failure(&live, &command, "belongs to another cluster").await;
+    command.extend(["--restore", &backup]);
+    expect_failure(&live, &command, "a running cluster uses this object store").await;
+
+    let rehearsal = start_rehearsal(&live, &copy_path).await;
+    copied_ledger.assert_complete(&rehearsal).await;
+    copied_ledger.stop(&rehearsal).await;
+    let response = rehearsal.delete("/v1/databases/ledger").await;
+    response.expect_status(204);
+
+    ledger.insert_rows(&session, 1).await;
+    drop(session);
+    ledger.stop(&live).await;
+    ledger.assert_complete(&live).await;
+}
+
+/// With the same secret, the restore could fence the acceptors that the backup names.
+#[tokio::test]
+async fn restore_is_refused_while_the_controllers_of_the_backup_have_their_catalog() {
+    let live = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&live, "ledger").await;
+    create_backup(&live).await;
+    let session = ledger.connect(&live).await;
+
+    let mut second = start_cluster(&[]).await;
+    let get_secret_path = |cluster| get_flag(cluster, "controller-1", "--secret-file");
+    fs::copy(get_secret_path(&live), get_secret_path(&second)).unwrap();
+    fs::copy(get_backup_path(&live), get_backup_path(&second)).unwrap();
+    second.stop(rustix::process::Signal::TERM).await;
+    second.start_again().await;
+    wipe_nodes(&second, "controller").await;
+    expect_restore_failure(&second, "is still running").await;
+    ledger.insert_rows(&session, 1).await;
+}
+
+#[tokio::test]
+async fn deleted_branch_is_readable_from_a_copy_during_the_grace_period() {
+    let live = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&live, "ancestor").await;
+    ledger.stop(&live).await;
+    let request = json!({"ancestor": {"name": "ancestor"}});
+    ledger.database = live.create_database("branch", request).await;
+    create_backup(&live).await;
+    for name in ["ancestor", "branch"] {
+        expect_success(&live, &["db", "delete", name, "--yes"]).await;
+    }
+
+    let copy_path = live.get_data_path().join("copy");
+    copy_directory(&get_store_path(&live), &copy_path);
+    let tombstones = fs::read_dir(copy_path.join("deleted")).unwrap();
+    let mut paths = tombstones.map(|entry| entry.unwrap().path());
+    let tombstone = paths.find(|path| fs::read_to_string(path).unwrap() == "branch\n");
+    fs::remove_file(tombstone.unwrap()).unwrap();
+    let rehearsal = start_rehearsal(&live, &copy_path).await;
+    ledger.assert_complete(&rehearsal).await;
+}
