@@ -34,6 +34,8 @@ commit. So the fence also makes each log recover again, and the first election n
 All restored writers would have shared the id of the one command that installs them. Each starts out
 lost instead, and the ordinary failover gives it an id and a term.
 
+[Store ownership](store-ownership.md) adds how the store is chosen and fenced, and what counts as a deletion.
+
 ## Evidence
 
 The rules are reasoning and tests on real processes (`tests/recovery`). Neither the model checker nor
