@@ -52,7 +52,7 @@ impl HeldHandoff {
             Step::Postponed => None,
         };
         let session = run.open_session(1).await;
-        let begin = session.client.batch_execute("SELECT n FROM scratch");
+        let begin = session.client.batch_execute("BEGIN; SELECT n FROM scratch");
         begin.await.unwrap();
         let failpoint = failpoint_name.map(|name| cluster.arm_failpoint(name));
         if let (Step::Draining, Some(failpoint)) = (step, &failpoint) {

@@ -14,6 +14,7 @@ mod churn;
 mod cluster;
 mod disk_damage;
 mod handoff_step;
+mod moving_transactions;
 mod observers;
 mod promises;
 mod quiet_database;

@@ -84,9 +84,9 @@ async fn session_state_postpones_a_handoff_until_its_session_closes() {
         ),
         ("PRAGMA recursive_triggers = ON", "SELECT 7", "pragma"),
         (
-            "BEGIN; SELECT count(*) FROM items",
-            "SELECT 7",
-            "open_transaction",
+            "BEGIN; CREATE TEMP TABLE scratch (n INTEGER); INSERT INTO scratch VALUES (7)",
+            "SELECT n FROM scratch",
+            "temp_object",
         ),
     ];
     for (setup, query, reason) in cases {

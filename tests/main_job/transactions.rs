@@ -76,7 +76,7 @@ async fn transactions_that_start_with_a_write_do_not_abort() {
 }
 
 #[tokio::test]
-async fn idle_optimistic_transactions_block_no_writer_and_postpone_a_handoff() {
+async fn idle_optimistic_transactions_block_neither_a_writer_nor_a_handoff() {
     let (cluster, database) = start_shop(&[], json!({})).await;
     let (idle, other) = (
         cluster.connect(&database).await,
@@ -84,12 +84,9 @@ async fn idle_optimistic_transactions_block_no_writer_and_postpone_a_handoff() {
     );
     idle.batch_execute("BEGIN").await.unwrap();
     insert_item(&idle, "idle").await.unwrap();
-    let path = cluster.request_handoff(&database.name, json!({})).await;
-    let handoff = cluster.wait_for_handoff_state(&path, "postponed").await;
-    assert_eq!(handoff["blocked_by"][0]["reason"], "open_transaction");
+    cluster.move_writer(&database.name).await;
     insert_item(&other, "other").await.unwrap();
     idle.batch_execute("COMMIT").await.unwrap();
-    cluster.wait_for_handoff_state(&path, "completed").await;
     assert_eq!(count_items(&other).await, 2);
 }
 

@@ -40,6 +40,13 @@ async fn handoff_behind_a_slow_query_is_cancelled_or_outlives_its_controller() {
     let cluster = TestCluster::start(&["--no-restart", "--controllers", "1"]).await;
     let (load, name, client) = start_load(&cluster, 20).await;
     let node = cluster.get_writer_node(&name).await;
+    // Without a write before it, the query would finish on the old node and block nothing.
+    let write = "CREATE TABLE notes (n INTEGER)";
+    client.batch_execute(write).await.unwrap();
+    client
+        .batch_execute("BEGIN; INSERT INTO notes VALUES (1)")
+        .await
+        .unwrap();
     let endless_query =
         "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT count(*) FROM r";
     let request_blocked_handoff = async || {
@@ -71,6 +78,7 @@ async fn handoff_behind_a_slow_query_is_cancelled_or_outlives_its_controller() {
     };
     let (result, ()) = tokio::join!(query_integer(&client, endless_query), operate);
     assert_eq!(get_sqlstate(&result), Some("57014"));
+    client.batch_execute("ROLLBACK").await.unwrap();
     cluster.move_writer(&name).await;
     check_load(load).await;
 }

@@ -57,6 +57,48 @@ async fn a_stopped_database_drops_its_history_and_then_costs_nothing() {
 }
 
 #[tokio::test]
+async fn a_transaction_that_moves_keeps_its_snapshot_past_the_retention_period() {
+    let (cluster, shop, client) = start_shop(&[], json!({})).await;
+    // A branch makes the page server upload a layer, which is the unit of expiry.
+    let write_layer = async || {
+        insert_items(&client, 10).await;
+        create_with_cli(&cluster, &["branch", "shop", "upload"]).await;
+        delete_database(&cluster, "upload").await;
+        get_commit_lsn(&cluster, "shop").await
+    };
+    let is_retained = async |lsn| {
+        let path = format!("/v1/databases/shop/snapshot?lsn={lsn}");
+        cluster.get(&path).await.status != 410
+    };
+    let (earlier_lsn, snapshot_lsn) = (write_layer().await, write_layer().await);
+    let (reader, count) = (cluster.connect(&shop).await, "SELECT count(*) FROM items");
+    reader
+        .batch_execute(&format!("BEGIN; {count}"))
+        .await
+        .unwrap();
+    for _ in 0..2 {
+        write_layer().await;
+        cluster.move_writer("shop").await;
+    }
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    cluster
+        .patch("/v1/databases/shop", json!({"retention_ms": 1000}))
+        .await
+        .expect_status(200);
+    wait_until("older states expire", async || {
+        !is_retained(earlier_lsn).await
+    })
+    .await;
+    assert!(is_retained(snapshot_lsn).await);
+    assert_eq!(query_integer(&reader, count).await.unwrap(), 20);
+    reader.batch_execute("COMMIT").await.unwrap();
+    wait_until("the snapshot expires", async || {
+        !is_retained(snapshot_lsn).await
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_retention_period_out_of_range_is_refused() {
     let (cluster, ..) = start_shop(&[], json!({})).await;
     for retention_ms in [0, 999, u64::MAX] {

@@ -1,8 +1,8 @@
 //! Postpones a handoff of the busiest database for a long time, and measures what that costs others.
 //!
 //! A round is a *control* window, then an equally long one in which a read-only transaction stays
-//! open and sessions with temp tables overlap, so that some session always pins. The blockers then
-//! end: the transaction last in one round, and a pinning session last in the next.
+//! open and sessions with temp tables overlap, so that some session always pins. The last of them
+//! then closes, and the transaction moves with its snapshot.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -30,7 +30,6 @@ pub struct PostponedOptions {
 pub struct Round {
     control_window_ns: Range<u64>,
     window_ns: Range<u64>,
-    last_blocker: &'static str,
     completion_time: Duration,
 }
 
@@ -38,8 +37,6 @@ pub struct Round {
 pub struct RoundReport {
     pub latency: Option<Percentiles>,
     pub control_latency: Option<Percentiles>,
-    /// `open_transaction` or `temp_object`.
-    pub last_blocker: &'static str,
     /// From the client ending the last blocker until the admin API showed `completed`.
     pub completion_ms: f64,
 }
@@ -49,7 +46,7 @@ impl Round {
         RoundReport {
             latency: waits.compute_latency(&self.window_ns),
             control_latency: waits.compute_latency(&self.control_window_ns),
-            last_blocker: self.last_blocker,
+
             completion_ms: self.completion_time.as_micros() as f64 / 1e3,
         }
     }
@@ -61,8 +58,8 @@ pub async fn measure_rounds(
     options: &PostponedOptions,
 ) -> Result<Vec<Round>, Error> {
     let mut rounds = Vec::new();
-    for index in 0..options.round_count {
-        rounds.push(measure_round(load, admin, options.duration, index % 2 == 0).await?);
+    for _ in 0..options.round_count {
+        rounds.push(measure_round(load, admin, options.duration).await?);
     }
     Ok(rounds)
 }
@@ -71,7 +68,6 @@ async fn measure_round(
     load: &Load,
     admin: &AdminClient,
     duration: Duration,
-    is_transaction_last: bool,
 ) -> Result<Round, Error> {
     let database = &load.get_databases()[0];
     let convert_failure = |failure| Error::Sql {
@@ -96,28 +92,20 @@ async fn measure_round(
         .await
         .map_err(convert_failure)?;
     let window_ns = start_ns..load.get_time_ns();
-    blockers.check_snapshot().await.map_err(convert_failure)?;
-
-    let Blockers {
-        reader, pinning, ..
-    } = blockers;
-    let (first, last, last_blocker) = match is_transaction_last {
-        true => (pinning, reader, "open_transaction"),
-        false => (reader, pinning, "temp_object"),
-    };
-    first.close_session().await;
-    sleep(duration.min(PIN_INTERVAL)).await;
     wait_for_state(admin, &path, "postponed").await?;
     let end_time = Instant::now();
-    last.close_session().await;
+    blockers.pinning.close_session().await;
     wait_for_state(admin, &path, "completed").await?;
     let completion_time = end_time.elapsed();
+    check_snapshot(&mut blockers.reader, blockers.table, blockers.change_count)
+        .await
+        .map_err(convert_failure)?;
     // The new writer's first second belongs to the handoff, not to the next control window.
     sleep(duration.min(Duration::from_secs(1))).await;
     Ok(Round {
         control_window_ns,
         window_ns,
-        last_blocker,
+
         completion_time,
     })
 }
@@ -173,18 +161,19 @@ impl Blockers {
         }
         Ok(())
     }
+}
 
-    async fn check_snapshot(&mut self) -> Result<(), Failure> {
-        let (expected, actual) = (
-            self.change_count,
-            count_changes(&mut self.reader, self.table).await?,
-        );
-        if actual == expected {
-            return Ok(());
-        }
-        let message = format!("a read-only transaction summed {expected}, and later {actual}");
-        Err(Failure::WrongAnswer(message))
+async fn check_snapshot(
+    reader: &mut Connection,
+    table: Table,
+    expected: i64,
+) -> Result<(), Failure> {
+    let actual = count_changes(reader, table).await?;
+    if actual == expected {
+        return Ok(());
     }
+    let message = format!("a read-only transaction summed {expected}, and later {actual}");
+    Err(Failure::WrongAnswer(message))
 }
 
 /// Returns a sum that every write of the load increases.

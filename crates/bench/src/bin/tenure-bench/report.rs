@@ -188,13 +188,7 @@ fn write_postponed_rows(formatter: &mut Formatter<'_>, reports: &[RoundReport]) 
     for report in reports {
         write_percentiles(formatter, "while postponed", report.latency)?;
         write_percentiles(formatter, "  without a handoff", report.control_latency)?;
-        let RoundReport {
-            completion_ms,
-            last_blocker,
-            ..
-        } = report;
-        let completion =
-            format_args!("{completion_ms:.2} ms after the last blocker ({last_blocker})");
+        let completion = format_args!("{:.2} ms after the last pin", report.completion_ms);
         write_row(formatter, "  completed", completion)?;
     }
     Ok(())
