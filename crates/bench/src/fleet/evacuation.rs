@@ -1,4 +1,7 @@
 //! Drains or kills nodes while each awake database has a session that writes.
+//!
+//! In a drain, that session commits each write only before the next, so it always has a transaction
+//! open. Some databases also have a session that is idle in a transaction.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -21,6 +24,7 @@ const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 const WARMUP: Duration = Duration::from_secs(2);
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const SETUP_CONCURRENCY: usize = 16;
+const DATABASES_PER_IDLE_TRANSACTION: usize = 4;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -65,6 +69,7 @@ pub async fn measure_fault(
             Arc::clone(population),
             index,
             connection,
+            fault == Fault::Drain,
             end.clone(),
         ));
     }
@@ -87,6 +92,18 @@ pub async fn measure_fault(
         .into_iter()
         .flatten()
         .collect();
+    let mut idle_transactions = Vec::new();
+    if fault == Fault::Drain {
+        for &index in affected.iter().step_by(DATABASES_PER_IDLE_TRANSACTION) {
+            let connection = connect(index).await?.1;
+            let _ = population.record_result(
+                connection
+                    .execute_script("BEGIN; SELECT write_count FROM counter")
+                    .await,
+            );
+            idle_transactions.push(connection);
+        }
+    }
     sleep(WARMUP).await;
 
     let mut report = FleetReport::default();
@@ -107,6 +124,13 @@ pub async fn measure_fault(
     let end_time = Instant::now();
     end_sender.send_replace(Some(end_time));
     let results = sessions.join_all().await;
+    for connection in idle_transactions {
+        let _ = population.record_result(
+            connection
+                .execute_script("SELECT write_count FROM counter; COMMIT")
+                .await,
+        );
+    }
 
     let (mut recovery_times, mut affected_waits, mut other_waits) =
         (Vec::new(), Vec::new(), Vec::new());
@@ -140,6 +164,7 @@ async fn write_periodically(
     population: Arc<Population>,
     index: usize,
     connection: Connection,
+    is_commit_deferred: bool,
     end: watch::Receiver<Option<Instant>>,
 ) -> (usize, Vec<Commit>, Option<Connection>) {
     let (mut commits, mut connection) = (Vec::new(), Some(connection));
@@ -152,6 +177,9 @@ async fn write_periodically(
                 Some(connection) => connection,
                 absent => absent.insert(population.connect_to_database(index, index).await?),
             };
+            if is_commit_deferred {
+                connection.execute_script("COMMIT; BEGIN").await?;
+            }
             population.write_counter(index, connection).await
         };
         let result = population.record_result(write.await);
@@ -166,6 +194,9 @@ async fn write_periodically(
         }
         if end_time.is_some_and(|end_time| result.is_ok() || sent_at >= end_time + RECOVERY_TIMEOUT)
         {
+            if let Some(connection) = connection.as_ref().filter(|_| is_commit_deferred) {
+                let _ = population.record_result(connection.execute_script("COMMIT").await);
+            }
             return (index, commits, connection);
         }
         scheduled_at += WRITE_INTERVAL;
