@@ -1,5 +1,6 @@
 //! Scripted schedules for the writer state machine, on production acceptors.
 
+mod feed;
 mod handoff;
 mod host;
 mod leases;

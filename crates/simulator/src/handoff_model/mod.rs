@@ -110,3 +110,27 @@ fn renewal_races_a_candidate_that_is_wrongly_declared_lost() {
     }
     .check();
 }
+
+#[test]
+fn transaction_commits_only_on_the_copy_that_has_all_of_its_steps() {
+    HandoffModel {
+        optional_steps: vec![
+            Step::ExpireElection,
+            Step::DeclareCandidateLost,
+            Step::UpdateInTransaction(CANDIDATE),
+            Step::CommitTransaction(OLD),
+            Step::CommitTransaction(CANDIDATE),
+        ],
+        reachable_acceptors: [&[0, 1], &[1, 2]],
+        goals: vec![
+            Property::sometimes("the moved copy commits", |_, it: &State| {
+                it.has_reply(CANDIDATE, 2) && it.step_count == 1
+            }),
+            Property::sometimes("the old copy commits", |_, it: &State| it.has_reply(OLD, 3)),
+            Property::sometimes("the old copy is refused", |_, it: &State| {
+                it.is_transaction_refused
+            }),
+        ],
+    }
+    .check();
+}

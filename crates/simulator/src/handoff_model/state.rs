@@ -15,7 +15,9 @@ use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::controller::{ControllerError, ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::FinalState;
 use tenure_protocol::messages::session::*;
-use tenure_protocol::statement::{Reply, Request, Step as RequestStep};
+use tenure_protocol::statement::{
+    Reply, Request, SessionState, StateId, Step as RequestStep, TransactionMode,
+};
 use tenure_protocol::*;
 
 use super::hashed::Hashed;
@@ -32,6 +34,10 @@ const LINK: LinkId = LinkId(1);
 const HOLDER: LeaseHolder = LeaseHolder {
     gateway: Revision(1),
     shard: 0,
+};
+const TRANSACTION: StateId = StateId {
+    writer: WriterId::ZERO,
+    sequence: 1,
 };
 const PAST_ELECTION_TIMEOUT: Duration = Duration::from_millis(1001);
 
@@ -51,6 +57,9 @@ pub enum Step {
     DeclareCandidateLost,
     Read(usize),
     Write(usize),
+    /// The transaction that was open at the freeze runs a statement, whose reply skips the gate.
+    UpdateInTransaction(usize),
+    CommitTransaction(usize),
 }
 
 #[derive(Clone, Debug)]
@@ -69,6 +78,8 @@ struct Host {
     /// The log that the running request saw, and the acknowledged log when it arrived.
     observation: Option<(Vec<Bytes>, Vec<Bytes>)>,
     has_executed: bool,
+    /// The steps in this writer's copy of the open transaction.
+    step_count: u32,
     /// The term in which a client got its reply.
     reply_term: Option<Term>,
 }
@@ -83,6 +94,9 @@ pub struct State {
     /// The longest log that a client has seen.
     acknowledged_log: Vec<Bytes>,
     is_candidate_lost: bool,
+    /// The steps of the open transaction that its client has seen succeed.
+    pub step_count: u32,
+    pub is_transaction_refused: bool,
 }
 
 impl State {
@@ -102,6 +116,8 @@ impl State {
             catalog: Catalog::default().into(),
             acknowledged_log: Vec::new(),
             is_candidate_lost: false,
+            step_count: 0,
+            is_transaction_refused: false,
         };
         let others = [
             ("p", Role::PageServer),
@@ -127,6 +143,15 @@ impl State {
         let (lost_writer, membership) = (None, grant.membership.clone());
         state.start_writer(&writer, WriterStart::Elect { grant, lost_writer });
         state.run_old_writer_until_idle();
+
+        state
+            .send_request(
+                OLD,
+                None,
+                vec![RequestStep::Begin(TransactionMode::Deferred)],
+            )
+            .unwrap();
+        state.update_host(OLD, |host| host.has_executed = false);
 
         let request = HandoffRequest {
             requester: HandoffRequester::Operator,
@@ -203,8 +228,20 @@ impl State {
                 state.edit_database(DatabaseCommand::MarkLost(id)).ok()?;
                 state.is_candidate_lost = true;
             }
-            Step::Read(writer) => state.send_request(writer, Vec::new())?,
-            Step::Write(writer) => state.send_request(writer, vec![RequestStep::Commit])?,
+            Step::Read(writer) => state.send_request(writer, None, Vec::new())?,
+            Step::Write(writer) => state.send_request(writer, None, vec![RequestStep::Commit])?,
+            Step::UpdateInTransaction(writer) => {
+                state.send_request(writer, Some(TRANSACTION), Vec::new())?
+            }
+            Step::CommitTransaction(writer) => {
+                state.send_request(writer, Some(TRANSACTION), vec![RequestStep::Commit])?;
+                state.optional_steps.retain(|step| {
+                    !matches!(
+                        step,
+                        Step::UpdateInTransaction(_) | Step::CommitTransaction(_)
+                    )
+                });
+            }
         }
         state.check_successor();
         Some(state)
@@ -261,6 +298,7 @@ impl State {
             term: Term::ZERO,
             observation: None,
             has_executed: false,
+            step_count: 0,
             reply_term: None,
         };
         self.hosts.push(host.into());
@@ -352,8 +390,13 @@ impl State {
         self.edit_database(command).ok().map(drop)
     }
 
-    /// A request with any step writes. One that is not executed is the same as none.
-    fn send_request(&mut self, writer: usize, steps: Vec<RequestStep>) -> Option<()> {
+    /// A request that is not executed is the same as none.
+    fn send_request(
+        &mut self,
+        writer: usize,
+        transaction: Option<StateId>,
+        steps: Vec<RequestStep>,
+    ) -> Option<()> {
         let session = SessionId {
             gateway: HOLDER.gateway,
             sequence: 0,
@@ -362,7 +405,11 @@ impl State {
             id: RequestId(1),
             has_prepared_statement: false,
             request: Request {
-                state: Default::default(),
+                state: SessionState {
+                    transaction,
+                    step_count: self.step_count,
+                    ..Default::default()
+                },
                 timeouts: Default::default(),
                 steps,
             },
@@ -372,7 +419,7 @@ impl State {
             let message = GatewayMessage::Session(session, command);
             host.writer.handle_gateway_message(LINK, message, host.now);
         });
-        self.hosts[writer].0.has_executed.then_some(())
+        (self.hosts[writer].0.has_executed || self.is_transaction_refused).then_some(())
     }
 
     /// Reports an event to a writer, and performs its actions.
@@ -387,6 +434,38 @@ impl State {
         }
         self.hosts[index] = host.into();
         result
+    }
+
+    /// A `Commit` step writes. Any other request of the transaction is one of its steps.
+    fn execute_request(&mut self, host: &mut Host, session: SessionId, request: Request) {
+        let mut state = request.state;
+        if state.transaction.is_some() && host.step_count != self.step_count {
+            self.violation = Some("a request ran on an outdated copy of its transaction");
+        }
+        match request.steps[..] {
+            [RequestStep::Begin(_)] => state.transaction = Some(TRANSACTION),
+            [RequestStep::Commit] => {
+                state.transaction = None;
+                host.append_record();
+            }
+            _ => host.step_count += u32::from(state.transaction.is_some()),
+        }
+        state.step_count = host.step_count;
+        host.has_executed = true;
+        let is_gated = state.transaction.is_none();
+        host.observation = is_gated.then(|| (host.log.clone(), self.acknowledged_log.clone()));
+        let execution = Execution {
+            session,
+            gate_lsn: is_gated.then_some(Lsn(host.log.len() as u64)),
+            is_writing: !is_gated,
+        };
+        let reply = Reply {
+            outputs: Vec::new(),
+            error: None,
+            state,
+        };
+        host.writer
+            .handle_completion(execution, reply, None, || None, host.now);
     }
 
     fn perform_action(&mut self, host: &mut Host, action: Action) {
@@ -412,26 +491,18 @@ impl State {
             Action::AppendThawRecord => host.append_record(),
             Action::SendFinalState(state) => host.final_state = Some(*state),
             Action::ReleasePredecessor(route) => host.serving_route = Some(route),
-            Action::Execute(session, request) => {
-                if !request.steps.is_empty() {
-                    host.append_record();
+            Action::Execute(session, request) => self.execute_request(host, session, request),
+            Action::SendToGateway(
+                _,
+                WriterMessage::Response(.., SessionResponse::Reply(reply)),
+            ) => {
+                if reply.error.is_some() {
+                    self.is_transaction_refused = true;
+                    return;
+                } else if reply.state.transaction.is_some() {
+                    self.step_count = reply.state.step_count;
+                    return;
                 }
-                host.has_executed = true;
-                host.observation = Some((host.log.clone(), self.acknowledged_log.clone()));
-                let execution = Execution {
-                    session,
-                    gate_lsn: Some(Lsn(host.log.len() as u64)),
-                    is_writing: false,
-                };
-                let reply = Reply {
-                    outputs: Vec::new(),
-                    error: None,
-                    state: request.state,
-                };
-                host.writer
-                    .handle_completion(execution, reply, None, || None, host.now);
-            }
-            Action::SendToGateway(_, WriterMessage::Response(.., SessionResponse::Reply(_))) => {
                 let (log, earlier_log) = host.observation.take().unwrap();
                 host.reply_term = Some(host.term);
                 if !log.starts_with(&earlier_log) {
