@@ -141,7 +141,7 @@ async fn operator_ends_the_session_that_blocks_a_handoff() {
     let (cluster, database) = start_shop().await;
     let client = cluster.connect(&database).await;
     client
-        .batch_execute("BEGIN; INSERT INTO items (n) VALUES (1)")
+        .batch_execute("BEGIN; INSERT INTO items (n) VALUES (1); CREATE TEMP TABLE pin (n integer)")
         .await
         .unwrap();
     let path = move_under_pin(&cluster).await;
