@@ -7,6 +7,7 @@ use std::ops::Deref;
 use std::path::PathBuf;
 use std::sync::LazyLock;
 
+use tenure_bench::{LocalNodes, Proxies, Target};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::support::{TestCluster, wait_until};
@@ -27,6 +28,8 @@ pub enum Fault {
 }
 
 pub struct FaultCluster {
+    /// The processes that run behind proxies. They end before the directory is deleted.
+    proxied_nodes: Option<LocalNodes>,
     cluster: TestCluster,
     /// For each restarted node, the registrations of its earlier processes.
     past_registration_counts: RefCell<BTreeMap<String, usize>>,
@@ -53,12 +56,29 @@ impl FaultCluster {
         let common = ["--no-restart", "--compute=small=3", &gateways];
         let cluster = TestCluster::start(&[&common, arguments].concat()).await;
         let cluster = Self {
+            proxied_nodes: None,
             cluster,
             past_registration_counts: RefCell::default(),
             _permit,
         };
         cluster.wait_until_healthy().await;
         cluster
+    }
+
+    /// The nodes of such a cluster cannot be killed or paused.
+    pub async fn start_behind_proxies() -> (Self, Proxies) {
+        let mut cluster = Self::start(&[]).await;
+        let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+        let mut nodes = LocalNodes::from_data_dir(cluster.get_data_path()).unwrap();
+        let (admin, ids) = (target.get_admin().unwrap(), nodes.list_ids());
+        let proxies = nodes.restart_behind_proxies(admin, &ids).await.unwrap();
+        cluster.proxied_nodes = Some(nodes);
+        (cluster, proxies)
+    }
+
+    pub async fn wait_for_notice(&self, text: &str) {
+        let has_notice = async || self.get("/v1/nodes").await.body.to_string().contains(text);
+        wait_until(&format!("a notice says {text:?}"), has_notice).await;
     }
 
     pub async fn wait_until_healthy(&self) {

@@ -26,6 +26,8 @@ mod disks;
 mod fencing;
 mod handoffs;
 mod leases;
+mod link_matrix;
+mod links;
 mod outages;
 mod partitions;
 mod planted_violations;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_bench::Partition;
+use tenure_bench::Impairment;
 
 use crate::cluster::{Fault, FaultCluster};
 use crate::promises::Faults;
@@ -15,32 +15,16 @@ const ACCEPTOR_PAUSE: Duration = Duration::from_millis(2_500);
 
 #[tokio::test]
 async fn writer_that_is_cut_off_from_two_acceptors_is_replaced() {
-    let cluster = FaultCluster::start(&[]).await;
-    let mut partition = Partition::default();
-    for id in ["acceptor-1", "acceptor-2"] {
-        let argv = cluster.get_node(id).argv;
-        let mut arguments = argv.into_iter().skip_while(|it| it != "--listen");
-        let relay = partition
-            .add_relay(arguments.nth(1).unwrap())
-            .await
-            .unwrap();
-        cluster.kill_node(id).await;
-        cluster.wait_for_node_state(id, "down").await;
-        cluster.start_node_with(id, |argv| argv.push(format!("--advertise={relay}")));
-        cluster.wait_for_node_state(id, "up").await;
-    }
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
     let run = Run::start(&cluster).await;
     let old_node = run.get_writer_node().await;
-    partition.cut_off_process(Some(cluster.get_node(&old_node).pid));
+    proxies.impair_links(&[&old_node], &["acceptor-1", "acceptor-2"], Impairment::Cut);
     let has_moved = async || run.get_writer_node().await != old_node;
     wait_until("the writer is replaced", has_moved).await;
     run.wait_for_progress().await;
-    assert!(
-        cluster
-            .read_log(&old_node)
-            .contains("is cut off from acceptors")
-    );
-    partition.cut_off_process(None);
+    cluster
+        .wait_for_notice(&format!("the link from {old_node} to acceptor-1 is cut"))
+        .await;
     run.check_promises(&Faults::lose_writer()).await;
 }
 

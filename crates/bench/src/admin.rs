@@ -49,6 +49,11 @@ impl AdminClient {
         read.await.map(drop)
     }
 
+    pub async fn list_nodes(&self) -> Result<Vec<Value>, Error> {
+        let response = self.call_api(Method::GET, "/v1/nodes", None).await?;
+        Ok(response["nodes"].as_array().cloned().unwrap_or_default())
+    }
+
     /// Returns the response's JSON body, or null if it has none. Tries the next controller after a
     /// failed connect, a 503, or any failure of a read.
     pub async fn call_api(

@@ -68,9 +68,8 @@ fn describe_differences(
 }
 
 async fn fetch_node_states(admin: &AdminClient) -> Result<BTreeMap<String, String>, Error> {
-    let response = admin.call_api(Method::GET, "/v1/nodes", None).await?;
     let mut states = BTreeMap::new();
-    for node in response["nodes"].as_array().into_iter().flatten() {
+    for node in admin.list_nodes().await? {
         let id = get_text(&node["id"]);
         if node["is_leader"] == true {
             states.insert("the leader".to_owned(), id.clone());

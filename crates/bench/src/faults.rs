@@ -5,7 +5,6 @@
 
 use std::collections::BTreeMap;
 use std::fmt;
-use std::net::SocketAddr;
 use std::ops::Range;
 use std::time::Duration;
 
@@ -14,16 +13,14 @@ use nix::sys::signal::Signal;
 use reqwest::Method;
 use serde::Serialize;
 use serde_json::Value;
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
-use crate::local_nodes::create_node_error;
-use crate::{AdminClient, Error, Load, LoadResult, LocalNodes, Partition};
+use crate::local_nodes::wait_for_node_state;
+use crate::{AdminClient, Error, Impairment, Load, LoadResult, LocalNodes};
 
 const PERIOD_AFTER_RECOVERY: Duration = Duration::from_secs(1);
 /// Without it, the next fault would delay the last requests of a recovery window.
 const GAP_BETWEEN_FAULTS: Duration = Duration::from_millis(500);
-const NODE_STATE_TIMEOUT: Duration = Duration::from_secs(60);
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Each concerns a node of the busiest database, or the controllers' leader.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, ValueEnum)]
@@ -109,7 +106,11 @@ impl Fault {
                 Some(database["node"].clone())
             }
             Self::KillController | Self::PauseController => {
-                let leader = find_node(admin, |node| node["is_leader"] == true).await?;
+                let leader = admin
+                    .list_nodes()
+                    .await?
+                    .into_iter()
+                    .find(|node| node["is_leader"] == true);
                 leader.map(|node| node["id"].clone())
             }
             _ => self.get_list_field().and_then(|field| {
@@ -162,7 +163,7 @@ pub async fn measure_faults(
             let end_ns = load.get_time_ns();
             if let Some(id) = &id {
                 match fault.get_signal() {
-                    Signal::SIGKILL => nodes.start_node(id, None)?,
+                    Signal::SIGKILL => nodes.start_node(id)?,
                     _ => nodes.send_signal(id, Signal::SIGCONT)?,
                 }
                 wait_for_node_state(admin, id, "up").await?;
@@ -190,72 +191,33 @@ async fn measure_cut_off_writer(
     let path = format!("/v1/databases/{name}");
     let database = admin.call_api(Method::GET, &path, None).await?;
     let acceptors = database["acceptors"].as_array().into_iter().flatten();
-    let acceptors: Vec<_> = acceptors.filter_map(Value::as_str).collect();
-    let mut partition = Partition::default();
-    for id in &acceptors {
-        let address = partition.add_relay(nodes.get_listen_address(id)?).await?;
-        restart_node(admin, nodes, id, Some(address)).await?;
-    }
-    sleep(GAP_BETWEEN_FAULTS).await;
+    let acceptors: Vec<_> = acceptors
+        .filter_map(Value::as_str)
+        .map(str::to_owned)
+        .collect();
+    let proxies = nodes.restart_behind_proxies(admin, &acceptors).await?;
+    sleep(PERIOD_AFTER_RECOVERY).await;
 
     let writer = fault.choose_node(admin, &name, &[]).await?;
-    partition.cut_off_process(writer.map(|id| nodes.get_pid(&id)).transpose()?);
+    proxies.impair_links(writer.as_slice(), &acceptors, Impairment::Cut);
     let start_ns = load.get_time_ns();
     sleep(outage).await;
-    // Each session may have had one reply on its way.
-    load.wait_for_commits(load.get_session_count() as u64 + 1)
-        .await?;
+    while fault.choose_node(admin, &name, &[]).await? == writer {
+        load.wait_for_commits(1).await?;
+    }
     let end_ns = load.get_time_ns();
-    partition.cut_off_process(None);
+    proxies.heal_links();
     sleep(PERIOD_AFTER_RECOVERY).await;
     let recovery_ns = end_ns..load.get_time_ns();
 
     sleep(GAP_BETWEEN_FAULTS).await;
-    for id in acceptors {
-        restart_node(admin, nodes, id, None).await?;
-    }
+    nodes.remove_proxies(admin, &acceptors, proxies).await?;
     sleep(GAP_BETWEEN_FAULTS).await;
     Ok(FaultMeasurement {
         fault,
         outage_ns: start_ns..end_ns,
         recovery_ns,
     })
-}
-
-async fn restart_node(
-    admin: &AdminClient,
-    nodes: &mut LocalNodes,
-    id: &str,
-    advertise: Option<SocketAddr>,
-) -> Result<(), Error> {
-    nodes.send_signal(id, Signal::SIGKILL)?;
-    wait_for_node_state(admin, id, "down").await?;
-    nodes.start_node(id, advertise)?;
-    wait_for_node_state(admin, id, "up").await
-}
-
-async fn find_node(
-    admin: &AdminClient,
-    is_match: impl Fn(&Value) -> bool,
-) -> Result<Option<Value>, Error> {
-    let response = admin.call_api(Method::GET, "/v1/nodes", None).await?;
-    let mut nodes = response["nodes"].as_array().into_iter().flatten();
-    Ok(nodes.find(|node| is_match(node)).cloned())
-}
-
-async fn wait_for_node_state(admin: &AdminClient, id: &str, state: &str) -> Result<(), Error> {
-    let deadline = Instant::now() + NODE_STATE_TIMEOUT;
-    let is_match = |node: &Value| node["id"] == id && node["state"] == state;
-    while find_node(admin, is_match).await?.is_none() {
-        if Instant::now() >= deadline {
-            let reason = format!(
-                "it is not {state} after {NODE_STATE_TIMEOUT:?}; does `tenure up` have --no-restart?"
-            );
-            return Err(create_node_error(id, reason));
-        }
-        sleep(POLL_INTERVAL).await;
-    }
-    Ok(())
 }
 
 /// Returns one report for each kind of fault, in the order of their first injections.

@@ -163,10 +163,6 @@ impl Load {
         self.shared.list_databases()
     }
 
-    pub(crate) fn get_session_count(&self) -> usize {
-        self.shared.options.session_count
-    }
-
     pub(crate) fn get_table(&self) -> Table {
         Table::from_options(&self.shared.options)
     }

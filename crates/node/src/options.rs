@@ -3,7 +3,8 @@
 use std::io;
 use std::path::PathBuf;
 
-use tenure_rpc::{ClusterSecret, TlsPolicy};
+use tenure_protocol::NodeId;
+use tenure_rpc::{CallerId, ClusterSecret, TlsPolicy};
 
 use crate::{SecretFileError, read_secret_file};
 
@@ -81,6 +82,8 @@ impl NodeOptions {
             NodeTls::Always => TlsPolicy::Always,
             NodeTls::Never => TlsPolicy::Never,
         };
-        Ok(ClusterSecret::new(read_secret_file(&self.secret_file)?).with_tls_policy(tls_policy))
+        let caller = CallerId::from(&NodeId::from(self.node_id.as_str()));
+        let secret = ClusterSecret::new(read_secret_file(&self.secret_file)?);
+        Ok(secret.with_tls_policy(tls_policy).with_caller(caller))
     }
 }

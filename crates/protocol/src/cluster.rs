@@ -17,6 +17,23 @@ pub enum Role {
     PageServer,
 }
 
+impl Role {
+    /// Returns whether nodes of this role open connections to nodes of role `callee`.
+    pub fn calls(self, callee: Self) -> bool {
+        matches!(
+            (self, callee),
+            (Self::Controller, _)
+                | (_, Self::Controller)
+                | (Self::Gateway, Self::Compute)
+                | (
+                    Self::Compute,
+                    Self::Compute | Self::Acceptor | Self::PageServer
+                )
+                | (Self::PageServer, Self::Acceptor)
+        )
+    }
+}
+
 impl fmt::Display for Role {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.serialize(formatter)

@@ -1,8 +1,8 @@
 //! Opens a connection, agrees on TLS, and proves that both ends know the cluster secret.
 //!
 //! ```text
-//! client: magic, wire version, service, shard     (the preamble, which selects a thread)
-//! client: hello                                   (whether it requires TLS, and a nonce)
+//! client: magic, wire version, service, shard, caller  (the preamble, which selects a thread)
+//! client: hello                                        (whether it requires TLS, and a nonce)
 //! server: wire version, hello, HMAC(secret, "server", preamble, both hellos)
 //! both:   a TLS handshake, if either hello requires it
 //! client: HMAC(secret, "client", preamble, both hellos)
@@ -23,7 +23,7 @@ use tokio::net::TcpStream;
 
 use crate::channel::{Receiver, Sender, open_channel};
 use crate::socket::Socket;
-use crate::{ClusterSecret, RpcError};
+use crate::{CallerId, ClusterSecret, RpcError};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAGIC: [u8; 4] = *b"TNUR";
@@ -91,20 +91,23 @@ impl From<&WriterLocation> for Endpoint {
     }
 }
 
+/// The first bytes of a connection.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Preamble {
+pub struct Preamble {
     pub service: ServiceKind,
     pub shard: u16,
+    pub caller: CallerId,
 }
 
 impl Preamble {
-    fn encode(self) -> Vec<u8> {
+    pub fn encode(self) -> Vec<u8> {
         let version = WIRE_VERSION.to_le_bytes();
         [
             &MAGIC[..],
             &version,
             &[self.service as u8],
             &self.shard.to_le_bytes(),
+            &self.caller.0,
         ]
         .concat()
     }
@@ -123,6 +126,7 @@ impl Preamble {
         Ok(Self {
             service,
             shard: socket.read_u16_le().await?,
+            caller: CallerId(read_array(socket).await?),
         })
     }
 }
@@ -153,6 +157,7 @@ pub(crate) async fn connect_socket(
     let preamble = Preamble {
         service,
         shard: endpoint.shard,
+        caller: secret.caller,
     };
     let handshake = async {
         let mut socket = TcpStream::connect(endpoint.address.as_str()).await?;

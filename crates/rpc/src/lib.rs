@@ -10,6 +10,7 @@
 
 mod backoff;
 mod call;
+mod caller;
 mod channel;
 mod error;
 mod fair_sender;
@@ -22,9 +23,10 @@ mod tls;
 
 pub use backoff::Backoff;
 pub use call::Client;
+pub use caller::CallerId;
 pub use channel::{MAX_MESSAGE_SIZE, Receiver, Sender};
 pub use error::RpcError;
 pub use fair_sender::FairSender;
-pub use handshake::{Endpoint, connect};
+pub use handshake::{Endpoint, Preamble, connect};
 pub use listener::{Incoming, Listener};
 pub use secret::{ClusterSecret, TlsPolicy};

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::channel::{Receiver, Sender, open_channel};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Preamble, authenticate_client};
 use crate::socket::Socket;
-use crate::{ClusterSecret, RpcError, call};
+use crate::{CallerId, ClusterSecret, RpcError, call};
 
 /// The most connections that may be waiting to send their preamble. Others stay in the backlog.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
@@ -81,6 +81,10 @@ pub struct Incoming {
 impl Incoming {
     pub fn get_service(&self) -> ServiceKind {
         self.preamble.service
+    }
+
+    pub fn get_caller(&self) -> CallerId {
+        self.preamble.caller
     }
 
     pub fn get_shard(&self) -> u16 {

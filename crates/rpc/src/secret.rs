@@ -6,6 +6,7 @@ use std::sync::Arc;
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 
+use crate::CallerId;
 use crate::tls::TlsIdentity;
 
 /// Which connections a node requires to use TLS. A connection uses it if either end requires it.
@@ -17,12 +18,13 @@ pub enum TlsPolicy {
     Never,
 }
 
-/// The key that every node of a cluster shares, and this node's [`TlsPolicy`].
+/// The key that every node of a cluster shares, and this node's [`TlsPolicy`] and [`CallerId`].
 #[derive(Clone)]
 pub struct ClusterSecret {
     key: Arc<[u8]>,
     pub(crate) tls_identity: TlsIdentity,
     tls_policy: TlsPolicy,
+    pub(crate) caller: CallerId,
 }
 
 impl ClusterSecret {
@@ -32,11 +34,16 @@ impl ClusterSecret {
             key: secret.as_ref().into(),
             tls_identity: TlsIdentity::derive(&seed.into_bytes().into()),
             tls_policy: TlsPolicy::default(),
+            caller: CallerId::default(),
         }
     }
 
     pub fn with_tls_policy(self, tls_policy: TlsPolicy) -> Self {
         Self { tls_policy, ..self }
+    }
+
+    pub fn with_caller(self, caller: CallerId) -> Self {
+        Self { caller, ..self }
     }
 
     pub(crate) fn requires_tls(&self, peer_address: SocketAddr) -> bool {

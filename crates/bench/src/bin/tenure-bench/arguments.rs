@@ -9,6 +9,7 @@ use clap::{Args, Parser, Subcommand};
 use tenure_bench::faults::Fault;
 use tenure_bench::fleet::Scenario;
 use tenure_bench::interactive::InteractiveOptions;
+use tenure_bench::link_faults::LinkFaultOptions;
 use tenure_bench::runaway::Runaway;
 use tenure_bench::{AdminClient, Error, LoadOptions, LocalNodes, Process, Target};
 use tenure_protocol::Size;
@@ -137,6 +138,14 @@ pub enum Command {
         /// Each direction is delayed by half of it
         #[arg(long, value_name = "MICROSECONDS", default_value_t = 2600)]
         round_trip_us: u32,
+    },
+    /// Cut or slow one node's links to one role, and measure how long service takes to recover
+    LinkFault {
+        /// Data directory of `tenure up --no-restart --compute small=3 --gateways 2`, whose nodes this ends
+        #[arg(long, value_name = "DIR", default_value = "./.tenure")]
+        data_dir: PathBuf,
+        #[command(flatten)]
+        options: LinkFaultOptions,
     },
     /// Run a scenario with many databases on the cluster of `tenure up`
     Fleet {

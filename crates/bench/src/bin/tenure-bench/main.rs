@@ -22,6 +22,7 @@ use tenure_bench::faults::{self, Fault, FaultOptions};
 use tenure_bench::fleet;
 use tenure_bench::handoff::{self, HandoffOptions};
 use tenure_bench::interactive::{measure_interactive, run_relay};
+use tenure_bench::link_faults::measure_link_fault;
 use tenure_bench::postponed::{self, PostponedOptions};
 use tenure_bench::runaway::{self, Runaway, RunawayOptions};
 use tenure_bench::{Load, LoadResult, Statements, Target, commit};
@@ -61,6 +62,11 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
                 runtime.block_on(fleet::run_scenario(&data_dir, scenario))
             };
             let report = tokio::task::spawn_blocking(run).await??;
+            print_output(&report, json)?;
+            Ok(report.is_valid())
+        }
+        Command::LinkFault { data_dir, options } => {
+            let report = measure_link_fault(&data_dir, options).await?;
             print_output(&report, json)?;
             Ok(report.is_valid())
         }

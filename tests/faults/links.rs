@@ -1,0 +1,203 @@
+//! Nodes that run, but reach only some of the others, or reach them slowly.
+
+use std::time::Duration;
+
+use serde_json::json;
+use tenure_bench::Impairment::{Cut, Delay};
+
+use crate::cluster::{Fault, FaultCluster};
+use crate::promises::Faults;
+use crate::quiet_database::QuietDatabase;
+use crate::run::Run;
+use crate::support::{get_sqlstate, query_integer, wait_for_value, wait_until};
+
+/// Returns the other compute nodes, in the order in which a handoff from `writer_node` tries them.
+fn list_other_nodes(cluster: &FaultCluster, writer_node: &str) -> Vec<String> {
+    let mut ids = cluster.list_node_ids("compute");
+    ids.retain(|id| id != writer_node);
+    ids
+}
+
+#[tokio::test]
+async fn handoff_avoids_a_node_that_is_cut_off_from_the_page_servers() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let run = Run::start(&cluster).await;
+    let others = list_other_nodes(&cluster, &run.get_writer_node().await);
+    proxies.impair_links(&others[..1], &cluster.list_node_ids("page-server"), Cut);
+    let path = run.request_handoff(json!({})).await;
+    let handoff = cluster.wait_for_handoff_state(&path, "completed").await;
+    assert_eq!(handoff["to_node"], others[1]);
+    let notice = format!("the link from {} to page-server-1 is cut", others[0]);
+    cluster.wait_for_notice(&notice).await;
+    run.check_promises(&Faults::default()).await;
+}
+
+#[tokio::test]
+async fn handoff_to_a_node_that_is_far_from_the_acceptors_fails_without_errors() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let run = Run::start(&cluster).await;
+    // A former writer's node is already connected to the acceptors, and so can win in time.
+    let far_node = run.get_writer_node().await;
+    run.complete_handoff().await;
+    let delay = Delay(Duration::from_millis(700));
+    proxies.impair_links(&[&far_node], &cluster.list_node_ids("acceptor"), delay);
+    let path = run.request_handoff(json!({ "node": far_node })).await;
+    let handoff = cluster.wait_for_handoff_state(&path, "failed").await;
+    assert!(handoff.to_string().contains("acceptors"), "{handoff}");
+    run.check_promises(&Faults::default()).await;
+}
+
+#[tokio::test]
+async fn wake_leaves_a_node_that_is_cut_off_from_the_page_servers() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let nodes = cluster.list_node_ids("compute");
+    // No other compute node can relay its reads.
+    let peers = [cluster.list_node_ids("page-server"), nodes.clone()].concat();
+    proxies.impair_links(&nodes[..1], &peers, Cut);
+    quiet.check_and_insert(&quiet.connect().await).await;
+}
+
+#[tokio::test]
+async fn gateways_that_are_cut_off_from_the_leader_are_served_through_a_follower() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let run = Run::start(&cluster).await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let (leader, gateways) = (
+        [cluster.find_leader().await],
+        cluster.list_node_ids("gateway"),
+    );
+    proxies.impair_links(&leader, &gateways, Cut);
+    proxies.impair_links(&gateways, &leader, Cut);
+    quiet.wake_and_stop().await;
+    for id in &gateways {
+        let notice = format!("the link from {} to {id} is cut", leader[0]);
+        cluster.wait_for_notice(&notice).await;
+        cluster.wait_for_node_state(id, "up").await;
+    }
+    let _client = quiet.connect().await;
+    let listed = cluster.get("/v1/databases/quiet/sessions").await;
+    assert_eq!(
+        listed.expect_status(200)["sessions"]
+            .as_array()
+            .unwrap()
+            .len(),
+        1
+    );
+    run.check_promises(&Faults::default()).await;
+}
+
+#[tokio::test]
+async fn pinned_writer_that_is_cut_off_from_the_gateways_is_replaced() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let client = quiet.connect().await;
+    client
+        .batch_execute("PREPARE marker AS SELECT count(*) FROM items")
+        .await
+        .unwrap();
+    let old_node = cluster.get_writer_node("quiet").await;
+    proxies.impair_links(&cluster.list_node_ids("gateway"), &[&old_node], Cut);
+    let result = query_integer(&client, "EXECUTE marker").await;
+    assert!(
+        matches!(get_sqlstate(&result), Some("40001" | "08007")),
+        "{result:?}"
+    );
+    assert_eq!(query_integer(&client, "EXECUTE marker").await.unwrap(), 1);
+    cluster
+        .wait_for_notice(&format!("the link from gateway-1 to {old_node} is cut"))
+        .await;
+}
+
+#[tokio::test]
+async fn pinned_writer_that_is_cut_off_from_the_page_servers_reads_through_another_node() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let client = cluster
+        .connect(&cluster.create_database("large", json!({})).await)
+        .await;
+    // The table is larger than a small writer's cache.
+    let fill = "CREATE TABLE blobs (value BLOB); CREATE TEMP TABLE scratch (n INTEGER)";
+    client.batch_execute(fill).await.unwrap();
+    for _ in 0..40 {
+        client
+            .batch_execute("INSERT INTO blobs VALUES (zeroblob(1000000))")
+            .await
+            .unwrap();
+    }
+    let node = cluster.get_writer_node("large").await;
+    proxies.impair_links(&[&node], &cluster.list_node_ids("page-server"), Cut);
+    let scan = "SELECT count(*) FROM blobs WHERE value = zeroblob(1000000)";
+    assert_eq!(query_integer(&client, scan).await.unwrap(), 40);
+    assert_eq!(
+        query_integer(&client, "SELECT count(*) FROM scratch")
+            .await
+            .unwrap(),
+        0
+    );
+    drop(client);
+    wait_until("the writer moves", async || {
+        cluster.get_writer_node("large").await != node
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn writer_on_a_slow_machine_hands_off_without_errors() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let run = Run::start(&cluster).await;
+    let (old_node, delay) = (
+        [run.get_writer_node().await],
+        Delay(Duration::from_millis(100)),
+    );
+    proxies.impair_links(&old_node, &cluster.list_all_node_ids(), delay);
+    proxies.impair_links(&cluster.list_all_node_ids(), &old_node, delay);
+    wait_until("the writer moves", async || {
+        run.get_writer_node().await != old_node[0]
+    })
+    .await;
+    assert_eq!(
+        run.get_status().await["handoff"]["requested_by"],
+        "link_fault"
+    );
+    run.check_promises(&Faults::default()).await;
+}
+
+#[tokio::test]
+async fn sessions_of_a_lost_gateway_stop_counting_and_only_a_paused_one_keeps_its_pins() {
+    let cluster = FaultCluster::start(&[]).await;
+    for (fault, name) in [(Fault::Pause, "paused"), (Fault::Kill, "killed")] {
+        let database = cluster
+            .create_database(name, json!({ "max_sessions": 1 }))
+            .await;
+        let pinned = cluster.connect(&database).await;
+        pinned
+            .batch_execute("CREATE TEMP TABLE scratch (n INTEGER)")
+            .await
+            .unwrap();
+        assert_eq!(
+            get_sqlstate(&cluster.try_connect(&database, 1).await),
+            Some("53300")
+        );
+        let path = cluster.request_handoff(name, json!({})).await;
+
+        cluster.inject_fault(fault, "gateway-1").await;
+        let connect = async || cluster.try_connect(&database, 1).await.ok();
+        drop(wait_for_value("the other gateway admits a session", connect).await);
+        if fault == Fault::Kill {
+            cluster.wait_for_handoff_state(&path, "completed").await;
+        } else {
+            cluster.wait_for_handoff_state(&path, "postponed").await;
+            let stop = cluster
+                .post(&format!("/v1/databases/{name}/stop"), json!({}))
+                .await;
+            stop.expect_status(409);
+            cluster.heal_fault(fault, "gateway-1").await;
+            assert_eq!(
+                query_integer(&pinned, "SELECT count(*) FROM scratch")
+                    .await
+                    .unwrap(),
+                0
+            );
+        }
+    }
+}
