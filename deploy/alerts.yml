@@ -14,6 +14,11 @@ groups:
         for: 1m
         annotations:
           summary: "Nodes of the role {{ $labels.role }} are down. Another failure may stop commits."
+      - alert: TenureLinkFaulty
+        expr: tenure_controller_faulty_links > 0 and on (instance) tenure_controller_leader == 1
+        for: 1m
+        annotations:
+          summary: Links between nodes are cut or slow. `tenure node list` names them.
       - alert: TenureNodeNotReady
         expr: tenure_node_ready == 0 or up{job="tenure"} == 0
         for: 5m

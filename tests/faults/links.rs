@@ -147,7 +147,7 @@ async fn writer_on_a_slow_machine_hands_off_without_errors() {
     let run = Run::start(&cluster).await;
     let (old_node, delay) = (
         [run.get_writer_node().await],
-        Delay(Duration::from_millis(100)),
+        Delay(Duration::from_millis(300)),
     );
     proxies.impair_links(&old_node, &cluster.list_all_node_ids(), delay);
     proxies.impair_links(&cluster.list_all_node_ids(), &old_node, delay);

@@ -17,6 +17,8 @@ use tokio::runtime::{Builder, Runtime};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{Instant, sleep_until};
 
+/// On a contended host, one thread would use up its share of a core and delay every link.
+const THREAD_COUNT: usize = 8;
 const MAX_CHUNK_SIZE: usize = 64 << 10;
 const MAX_DELAYED_CHUNK_COUNT: usize = 4096;
 
@@ -43,7 +45,7 @@ impl Proxies {
     /// Each entry has a node's id, its advertised address, and the address at which it listens.
     pub(crate) fn start(nodes: Vec<(String, SocketAddr, SocketAddr)>) -> io::Result<Self> {
         let mut builder = Builder::new_multi_thread();
-        let runtime = builder.worker_threads(1).enable_all().build()?;
+        let runtime = builder.worker_threads(THREAD_COUNT).enable_all().build()?;
         let handle = runtime.handle().clone();
         let proxies = Self {
             impairments: watch::Sender::default(),

@@ -8,7 +8,6 @@ use tenure_engine::NodeMemory;
 use tenure_node::{ControllerClient, Node};
 
 use crate::acceptor_links::AcceptorLinks;
-use crate::acceptor_probes::AcceptorProbes;
 use crate::candidate_links::CandidateLinks;
 use crate::gateway_links::GatewayLinks;
 use crate::page_client::PageClient;
@@ -25,7 +24,6 @@ pub struct ShardContext {
     pub controller: ControllerClient,
     pub gateways: GatewayLinks,
     pub acceptors: Rc<AcceptorLinks>,
-    pub acceptor_probes: AcceptorProbes,
     pub candidates: CandidateLinks,
     pub pages: PageClient,
     pub next_prefetch_at: Cell<Timestamp>,
@@ -41,9 +39,8 @@ impl ShardContext {
             controller: node.create_controller_client(),
             gateways: GatewayLinks::default(),
             acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),
-            acceptor_probes: AcceptorProbes::new(node.clone(), Rc::clone(&scheduler)),
             candidates: CandidateLinks::default(),
-            pages: PageClient::new(node.get_secret().clone(), {
+            pages: PageClient::new(node.get_secret(), node.get_links().clone(), {
                 let node = node.clone();
                 move || node.get_catalog_id()
             }),

@@ -1,9 +1,11 @@
 //! The connections on which gateways reach this shard's writers.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::{LinkId, answer_for_unknown_writer};
+use tenure_node::links::Links;
 use tenure_protocol::WriterId;
 use tenure_protocol::messages::session::{SessionService, WriterMessage};
 use tenure_rpc::{FairSender, Incoming};
@@ -29,12 +31,20 @@ impl GatewayLinks {
         }
     }
 
-    pub async fn serve_gateway(&self, directory: &WriterDirectory, incoming: Incoming) {
+    pub async fn serve_gateway(
+        &self,
+        directory: &WriterDirectory,
+        links: &Arc<Links>,
+        incoming: Incoming,
+    ) {
         self.link_count.update(|count| count + 1);
         let link = LinkId(self.link_count.get());
+        let caller = incoming.get_caller();
         let Ok((sender, mut receiver)) = incoming.accept_stream::<SessionService>().await else {
             return;
         };
+        let _closer =
+            links.close_when_cut_off(sender.clone(), move |peer| caller == (&peer.id).into());
         self.senders
             .borrow_mut()
             .insert(link, FairSender::new(sender));

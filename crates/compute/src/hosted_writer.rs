@@ -11,7 +11,7 @@ use tenure_protocol::messages::compute_control::{Blocker, WriterSpec};
 use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::session::PinReason;
-use tenure_protocol::{Lsn, Membership, NodeId};
+use tenure_protocol::{Lsn, Membership};
 use tenure_rpc::Backoff;
 use tokio::task::spawn_local;
 
@@ -93,7 +93,6 @@ impl HostedWriter {
                     .acceptors
                     .send(&acceptor, self.handle.database, message)
             }
-            Action::ProbeAcceptors => self.probe_acceptors(),
             Action::SendToGateway(link, message) => {
                 self.context.gateways.send(link, self.handle.id, message)
             }
@@ -191,16 +190,6 @@ impl HostedWriter {
                     .update(|machine, _| machine.handle_acceptor_connected(&peer.id));
             }
         }
-    }
-
-    fn probe_acceptors(self: &Rc<Self>) {
-        let probes = &self.context.acceptor_probes;
-        for peer in self.handle.acceptors.borrow().iter() {
-            probes.request_probes(peer);
-        }
-        let get_reachability = |id: &NodeId| probes.get_reachability(id);
-        self.handle
-            .update(|machine, now| machine.handle_reachability(get_reachability, now));
     }
 
     async fn call_controller(self: Rc<Self>, request: WriterRequest) {

@@ -19,7 +19,6 @@
 
 mod acceptor_connection;
 mod acceptor_links;
-mod acceptor_probes;
 mod activity;
 mod candidate_links;
 mod context;

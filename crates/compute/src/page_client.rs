@@ -1,18 +1,20 @@
 //! Reads from a database's page servers, hedging a slow one and retrying a failed one.
 
 use std::cell::{Cell, RefCell};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::{TryFutureExt, select_ok};
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashSet;
 use tenure_engine::Prefetch;
+use tenure_node::links::Links;
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService, ReadClass,
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::{CatalogId, Lsn, NodeId, Peer, SqlError, SqlState};
-use tenure_rpc::{Backoff, Client, ClusterSecret, RpcError};
+use tenure_rpc::{Backoff, ClientPool, ClusterSecret, RpcError};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -49,10 +51,11 @@ impl From<ReadError> for SqlError {
 }
 
 pub struct PageClient {
-    secret: ClusterSecret,
+    links: Arc<Links>,
     get_catalog_id: Box<dyn Fn() -> Option<CatalogId>>,
-    /// By page server, and by whether the connection is for prefetches, which must not delay misses.
-    clients: RefCell<FxHashMap<(Peer, bool), Client<PageServerService>>>,
+    clients: ClientPool<PageServerService>,
+    /// Prefetches must not delay misses.
+    prefetch_clients: ClientPool<PageServerService>,
     /// Page servers whose last call failed or lost to a hedge. They are asked last.
     suspects: RefCell<FxHashSet<NodeId>>,
     /// Moving averages, kept apart because page servers serve misses first.
@@ -62,13 +65,15 @@ pub struct PageClient {
 
 impl PageClient {
     pub fn new(
-        secret: ClusterSecret,
+        secret: &ClusterSecret,
+        links: Arc<Links>,
         get_catalog_id: impl Fn() -> Option<CatalogId> + 'static,
     ) -> Self {
         Self {
-            secret,
+            links,
             get_catalog_id: Box::new(get_catalog_id),
-            clients: RefCell::default(),
+            clients: ClientPool::new(secret),
+            prefetch_clients: ClientPool::new(secret),
             suspects: RefCell::default(),
             miss_latency: Cell::default(),
             wake_latency: Cell::default(),
@@ -141,22 +146,21 @@ impl PageClient {
         request: &PageServerRequest,
         timeout: Duration,
     ) -> Result<PageServerResponse, ReadError> {
-        let create_client = || Client::new(peer.into(), self.secret.clone());
-        let is_prefetch = matches!(
-            request,
+        let clients = match request {
             PageServerRequest::GetPages {
                 class: ReadClass::Prefetch,
                 ..
-            }
-        );
-        let client = self
-            .clients
-            .borrow_mut()
-            .entry((peer.clone(), is_prefetch))
-            .or_insert_with(create_client)
-            .clone();
+            } => &self.prefetch_clients,
+            _ => &self.clients,
+        };
         let call = ((self.get_catalog_id)(), request.clone());
-        match client.call(&call, timeout).await {
+        let path = self.links.get_path(&peer.address);
+        let result = tokio::select! {
+            biased;
+            result = clients.call(&path, 0, &call, timeout) => result,
+            () = self.links.wait_for_other_path(&path) => Err(RpcError::Closed),
+        };
+        match result {
             Ok(response) => {
                 self.suspects.borrow_mut().remove(&peer.id);
                 response.map_err(|error| ReadError::Refused(peer.id.clone(), error))

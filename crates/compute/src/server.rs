@@ -52,7 +52,7 @@ async fn serve_connection(shard: Rc<Shard>, incoming: Incoming) {
         ServiceKind::Session => {
             context
                 .gateways
-                .serve_gateway(&context.directory, incoming)
+                .serve_gateway(&context.directory, context.node.get_links(), incoming)
                 .await
         }
         ServiceKind::ComputeControl => serve_controller(&shard, incoming).await,

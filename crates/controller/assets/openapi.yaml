@@ -395,7 +395,7 @@ components:
       properties:
         id: *integer
         state: { type: string, enum: [preparing, postponed, draining, completed, cancelled, failed] }
-        requested_by: { type: string, enum: [operator, drain, autoscaler] }
+        requested_by: { type: string, enum: [operator, drain, autoscaler, link_fault] }
         size: *size
         from_node: *optional_string
         to_node: *optional_string

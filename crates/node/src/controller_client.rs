@@ -1,17 +1,18 @@
-//! Calls the controller's leader, whichever replica that is.
-//!
-//! The configured addresses only have to lead to one live controller. It names the leader, which
-//! may be a replacement at an address that this node was never given.
+//! Calls the controllers' leader, whichever replica that is.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use smol_str::SmolStr;
 use tenure_protocol::CatalogId;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, ControllerService,
 };
-use tenure_rpc::{Backoff, Client, ClusterSecret, Endpoint};
+use tenure_protocol::messages::links::NetworkPath;
+use tenure_rpc::{Backoff, ClientPool, ClusterSecret};
+
+use crate::links::{LeaderSearch, Links};
 
 /// How long one replica may take to answer. A controller that waits on behalf of a caller, as for
 /// `GetRoute`, answers `Unavailable` before this.
@@ -20,18 +21,13 @@ pub const ATTEMPT_TIMEOUT: Duration = Duration::from_millis(1500);
 /// Clones share their connections, which run on the runtime of the first call.
 #[derive(Clone, Debug)]
 pub struct ControllerClient {
-    secret: ClusterSecret,
-    configured_count: usize,
-    replicas: Arc<Mutex<Replicas>>,
+    addresses: Arc<[SmolStr]>,
+    clients: Arc<ClientPool<ControllerService>>,
+    /// The path of the latest attempt of any call.
+    pub(crate) latest_path: Arc<Mutex<Option<NetworkPath>>>,
+    pub(crate) links: Option<Arc<Links>>,
     /// The only catalog that may decide the requests.
     pub(crate) catalog_id: Arc<Mutex<Option<CatalogId>>>,
-}
-
-#[derive(Debug)]
-struct Replicas {
-    /// The configured controllers, then at most one that was named as the leader.
-    clients: Vec<Client<ControllerService>>,
-    leader_index: usize,
 }
 
 impl ControllerClient {
@@ -42,15 +38,11 @@ impl ControllerClient {
             !addresses.is_empty(),
             "a cluster has at least one controller"
         );
-        let connect = |address| Client::new(Endpoint::new(address, 0), secret.clone());
-        let replicas = Replicas {
-            clients: addresses.iter().map(connect).collect(),
-            leader_index: 0,
-        };
         Self {
-            secret: secret.clone(),
-            configured_count: addresses.len(),
-            replicas: Arc::new(replicas.into()),
+            addresses: addresses.iter().map(SmolStr::from).collect(),
+            clients: Arc::new(ClientPool::new(secret)),
+            latest_path: Arc::default(),
+            links: None,
             catalog_id: Arc::default(),
         }
     }
@@ -68,49 +60,30 @@ impl ControllerClient {
         &self,
         request: &ControllerRequest,
     ) -> Result<ControllerResponse, ControllerError> {
+        let mut search = LeaderSearch::new(&self.addresses, self.latest_path.lock().clone());
         let mut backoff = Backoff::default();
         loop {
-            for _ in 0..self.configured_count {
-                let (index, client) = {
-                    let replicas = self.replicas.lock();
-                    let index = replicas.leader_index;
-                    (index, replicas.clients[index].clone())
-                };
+            for _ in 0..self.addresses.len() {
+                let path =
+                    search.choose_path(self.links.as_ref().and_then(|it| it.get_leader_path()));
+                *self.latest_path.lock() = Some(path.clone());
                 let call = (*self.catalog_id.lock(), request.clone());
-                let leader_address = match client.call(&call, ATTEMPT_TIMEOUT).await {
+                match self.clients.call(&path, 0, &call, ATTEMPT_TIMEOUT).await {
                     Ok(Err(ControllerError::Unavailable(reason))) => {
                         tracing::debug!(reason, "the controller cannot decide yet");
                         break;
                     }
-                    Ok(Err(ControllerError::NotLeader { leader_address })) => leader_address,
+                    Ok(Err(ControllerError::NotLeader { leader_address })) => {
+                        search.record_redirect(leader_address);
+                    }
                     Ok(result) => return result,
                     Err(error) => {
-                        tracing::debug!(index, %error, "cannot reach a controller");
-                        None
+                        tracing::debug!(?path, %error, "cannot reach a controller");
+                        search.record_failure();
                     }
-                };
-                self.choose_next_replica(index, leader_address.as_deref());
+                }
             }
             backoff.wait().await;
         }
-    }
-
-    fn choose_next_replica(&self, failed_index: usize, leader_address: Option<&str>) {
-        let replicas = &mut *self.replicas.lock();
-        // Another call may already have found the leader.
-        if replicas.leader_index != failed_index {
-            return;
-        }
-        let clients = &mut replicas.clients;
-        let Some(address) = leader_address else {
-            replicas.leader_index = (failed_index + 1) % clients.len();
-            return;
-        };
-        let is_leader = |client: &Client<_>| client.get_endpoint().address == address;
-        replicas.leader_index = clients.iter().position(is_leader).unwrap_or_else(|| {
-            clients.truncate(self.configured_count);
-            clients.push(Client::new(Endpoint::new(address, 0), self.secret.clone()));
-            self.configured_count
-        });
     }
 }

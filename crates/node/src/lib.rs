@@ -1,12 +1,14 @@
 //! What every role process shares: options, registration and shard threads.
 //!
-//! A role calls [`Node::bind`], obtains its incarnation through [`Node::stay_registered`], and
-//! serves the connections that [`NodeListener::accept`] yields. Probes are answered for it.
+//! A role calls [`Node::bind`], obtains its incarnation through [`Node::maintain_registration`], and
+//! serves the connections that [`NodeListener::accept`] yields. Probes, pings and relays are
+//! handled for it.
 
 mod clock;
 mod controller_client;
 mod failpoint;
 mod failures;
+pub mod links;
 mod memory;
 mod monitoring;
 mod node;

@@ -3,21 +3,22 @@
 use std::convert::Infallible;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use tenure_protocol::messages::controller::{
     ControllerRequest, ControllerResponse, Refusal, Registration,
 };
+use tenure_protocol::messages::links::{LinkCheckService, NetworkPath, PingService};
 use tenure_protocol::messages::probe::{
-    LIVE_ACCEPTORS_LIFETIME, LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService,
-    TrustDiskResponse, TrustDiskService,
+    LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
 };
 use tenure_protocol::{CatalogId, NodeId, Peer, Revision, Role, ServiceKind};
 use tenure_rpc::{ClusterSecret, Incoming, Listener};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::links::Links;
 use crate::monitoring::bind_monitoring;
 use crate::{ControllerClient, NodeError, NodeOptions, OperatorChannel};
 
@@ -41,8 +42,8 @@ struct Shared {
     live_gateways: watch::Sender<LiveGateways>,
     /// The incarnation that the latest probe expected.
     probed_incarnation: watch::Sender<Revision>,
-    /// From the latest probe, with its time of arrival.
-    live_acceptors: watch::Sender<(Instant, Vec<NodeId>)>,
+    links: Arc<Links>,
+    leader_path: Arc<Mutex<Option<NetworkPath>>>,
     is_recovering: AtomicBool,
     operator_channel: OperatorChannel,
     is_draining: AtomicBool,
@@ -82,12 +83,13 @@ impl Node {
                 id: options.node_id.as_str().into(),
                 address,
             },
+            links: Links::new(&secret),
+            leader_path: Arc::default(),
             secret,
             incarnation: watch::Sender::default(),
             catalog_id: Arc::default(),
             live_gateways: watch::Sender::default(),
             probed_incarnation: watch::Sender::default(),
-            live_acceptors: watch::Sender::new((Instant::now(), Vec::new())),
             operator_channel: OperatorChannel::default(),
             is_recovering: AtomicBool::new(role == Role::Acceptor),
             is_draining: AtomicBool::new(false),
@@ -95,6 +97,8 @@ impl Node {
         });
         let node = Self { shared };
         let mut tasks = JoinSet::new();
+        let rounds = Arc::clone(node.get_links()).run_rounds();
+        tasks.spawn(async { match rounds.await {} });
         if let Some(address) = &options.monitoring_listen {
             tasks.spawn(bind_monitoring(address, node.clone()).await?);
         }
@@ -121,6 +125,8 @@ impl Node {
         let mut client =
             ControllerClient::new(&self.shared.options.controllers, &self.shared.secret);
         client.catalog_id = Arc::clone(&self.shared.catalog_id);
+        client.latest_path = Arc::clone(&self.shared.leader_path);
+        client.links = Some(Arc::clone(self.get_links()));
         client
     }
 
@@ -225,10 +231,8 @@ impl Node {
         self.shared.live_gateways.subscribe()
     }
 
-    /// Returns whether a recent probe said that `acceptor` answers the controllers' leader.
-    pub fn is_acceptor_live(&self, acceptor: &NodeId) -> bool {
-        let (received_at, acceptors) = &*self.shared.live_acceptors.borrow();
-        received_at.elapsed() < LIVE_ACCEPTORS_LIFETIME && acceptors.contains(acceptor)
+    pub fn get_links(&self) -> &Arc<Links> {
+        &self.shared.links
     }
 
     /// Sets what probes report. An acceptor starts as recovering, and other roles do not.
@@ -256,6 +260,8 @@ impl Node {
             Err("recovering")
         } else if self.is_draining() {
             Err("draining")
+        } else if self.get_links().is_cut_off_from_all_peers() {
+            Err("cut off from every compute node")
         } else {
             Ok(())
         }
@@ -267,14 +273,14 @@ impl Node {
             live_gateways,
             is_draining,
             recipient,
-            live_acceptors,
+            link_plan,
         }: Probe,
     ) -> ProbeResponse {
         if let Some((_, incarnation)) = recipient.filter(|(id, _)| *id == self.shared.peer.id) {
             self.shared.probed_incarnation.send_replace(incarnation);
-            self.shared
-                .live_acceptors
-                .send_replace((Instant::now(), live_acceptors));
+            if let Some(plan) = link_plan {
+                self.get_links().set_plan(plan);
+            }
         }
         self.shared.live_gateways.send_if_modified(|current| {
             let is_newer = live_gateways.revision > current.revision;
@@ -293,6 +299,8 @@ impl Node {
                 .get()
                 .map(|source| source.measure_load()),
             notices: self.shared.operator_channel.list_notices(),
+            abnormal_links: self.get_links().list_abnormal_links(),
+            scheduling_delay: self.get_links().get_scheduling_delay(),
         }
     }
 
@@ -328,6 +336,16 @@ impl NodeListener {
                     let trust_disk = move |id| std::future::ready(node.trust_disk(&id));
                     connections.spawn(incoming.serve_calls::<TrustDiskService, _>(trust_disk));
                 }
+                ServiceKind::Ping => {
+                    let answer_ping =
+                        move |()| std::future::ready(node.get_links().get_scheduling_delay());
+                    connections.spawn(incoming.serve_calls::<PingService, _>(answer_ping));
+                }
+                ServiceKind::LinkCheck => {
+                    let check_links = move |peers| Arc::clone(node.get_links()).check_links(peers);
+                    connections.spawn(incoming.serve_calls::<LinkCheckService, _>(check_links));
+                }
+                ServiceKind::Relay => drop(connections.spawn(incoming.serve_relay())),
                 _ => return incoming,
             }
         }

@@ -21,6 +21,9 @@ pub enum ServiceKind {
     LogFeed,
     PageServer,
     TrustDisk,
+    Ping,
+    LinkCheck,
+    Relay,
 }
 
 /// A conversation that one connection carries, for any number of databases.

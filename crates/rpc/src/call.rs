@@ -7,11 +7,13 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
 use tenure_protocol::Service;
 use tokio::sync::oneshot;
 
 use crate::channel::{Receiver, Sender, open_channel};
 use crate::handshake::connect_socket;
+use crate::relay::connect_through_relay;
 use crate::socket::Socket;
 use crate::{ClusterSecret, Endpoint, RpcError};
 
@@ -28,6 +30,7 @@ pub struct Client<S: Service> {
 
 struct ClientShared<S: Service> {
     endpoint: Endpoint,
+    relay: Option<SmolStr>,
     secret: ClusterSecret,
     connection: tokio::sync::Mutex<Option<Connection<S>>>,
 }
@@ -64,9 +67,15 @@ impl<R> Drop for CallGuard<R> {
 
 impl<S: Service> Client<S> {
     pub fn new(endpoint: Endpoint, secret: ClusterSecret) -> Self {
+        Self::with_relay(endpoint, None, secret)
+    }
+
+    /// Connects through the node at address `relay`, if there is one.
+    pub fn with_relay(endpoint: Endpoint, relay: Option<SmolStr>, secret: ClusterSecret) -> Self {
         Self {
             shared: Arc::new(ClientShared {
                 endpoint,
+                relay,
                 secret,
                 connection: None.into(),
             }),
@@ -118,7 +127,13 @@ impl<S: Service> Client<S> {
     }
 
     async fn connect(&self) -> Result<Connection<S>, RpcError> {
-        let socket = connect_socket(&self.shared.endpoint, S::KIND, &self.shared.secret).await?;
+        let (endpoint, secret) = (&self.shared.endpoint, &self.shared.secret);
+        let socket = match &self.shared.relay {
+            Some(relay) => {
+                Box::pin(connect_through_relay(relay, endpoint, S::KIND, secret)).await?
+            }
+            None => connect_socket(endpoint, S::KIND, secret).await?,
+        };
         let (sender, receiver) = open_channel(socket);
         let pending_calls = Arc::new(PendingCalls(Mutex::new(Some(FxHashMap::default()))));
         tokio::spawn(dispatch_responses::<S>(

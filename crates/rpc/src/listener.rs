@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 use crate::channel::{Receiver, Sender, open_channel};
 use crate::handshake::{HANDSHAKE_TIMEOUT, Preamble, authenticate_client};
 use crate::socket::Socket;
-use crate::{CallerId, ClusterSecret, RpcError, call};
+use crate::{CallerId, ClusterSecret, RpcError, call, relay};
 
 /// The most connections that may be waiting to send their preamble. Others stay in the backlog.
 const MAX_PENDING_CONNECTIONS: usize = 1024;
@@ -111,6 +111,16 @@ impl Incoming {
             Err(error) => error,
         };
         tracing::debug!(service = ?S::KIND, %error, "connection ended");
+    }
+
+    /// Authenticates the peer and passes its connection on to the node that it names.
+    pub async fn serve_relay(self) {
+        let secret = self.secret.clone();
+        let result = match self.authenticate(ServiceKind::Relay).await {
+            Ok(socket) => relay::serve_relay(socket, &secret).await,
+            Err(error) => Err(error),
+        };
+        tracing::debug!(?result, "a relayed connection ended");
     }
 
     async fn authenticate(self, service: ServiceKind) -> Result<Socket, RpcError> {

@@ -47,7 +47,6 @@ define_events! {
     RecordAppended,
     ReelectedInPlace,
     WriterGaveUp,
-    WriterCutOff,
     FailedOver,
     WriterStopped,
     StopAbandoned,
@@ -107,7 +106,13 @@ define_events! {
     JointMembershipCompleted,
     SealedMembershipSwapped,
 
+    LinkCut,
+    LinkSlow,
+    /// A handoff was requested because of a faulty link.
+    WriterEvacuated,
+
     LeaderChanged,
+    LeadershipTransferred,
     /// A command committed although its proposer was told nothing.
     ProposalOutcomeLost,
 }

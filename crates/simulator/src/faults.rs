@@ -12,7 +12,7 @@ use tenure_protocol::messages::controller::ControllerRequest;
 
 use crate::cluster::{Phase, get_cluster};
 use crate::coverage::{Event, record_event};
-use crate::network::{break_connection, call_node};
+use crate::network::{Slowdown, break_connection, call_node};
 use crate::nodes::{kill_process, start_process};
 use crate::runtime::random::{choose, draw_bool, draw_duration};
 use crate::runtime::{
@@ -40,6 +40,8 @@ pub enum FaultKind {
     SplitCluster,
     /// Cuts a gateway off from the controllers until they revoke it.
     IsolateGateway,
+    /// Delays or loses the packets between a node and some others, for long enough to be noticed.
+    SlowLinks,
     BreakConnection,
     DelayMessages,
     /// Loses and duplicates calls.
@@ -63,6 +65,7 @@ impl FaultKind {
         Self::Partition,
         Self::SplitCluster,
         Self::IsolateGateway,
+        Self::SlowLinks,
         Self::BreakConnection,
         Self::DelayMessages,
         Self::DisruptCalls,
@@ -218,14 +221,8 @@ async fn inject_fault(node: NodeIndex) {
         }
         FaultKind::DamageDisk => damage_disk(choose(&cluster.list_nodes(Role::Acceptor))).await,
         FaultKind::DestroyAcceptor => destroy_acceptor(node),
-        FaultKind::Partition => {
-            let percent = choose(&[20, 50, 100]);
-            let others = cluster.nodes.iter().map(|(other, _)| *other);
-            let others: Vec<_> = others
-                .filter(|it| *it != node && draw_bool(percent))
-                .collect();
-            partition_nodes(&[node], &others, wait_for_undo()).await;
-        }
+        FaultKind::Partition => partition_nodes(&[node], &draw_peers(node), wait_for_undo()).await,
+        FaultKind::SlowLinks => slow_down_links(node).await,
         FaultKind::SplitCluster => split_cluster().await,
         FaultKind::IsolateGateway if draw_bool(5) => isolate_gateway().await,
         FaultKind::BreakConnection => break_connection(node),
@@ -251,8 +248,15 @@ async fn raise_percentage(percentage: &Cell<u64>) {
     percentage.set(0);
 }
 
-async fn partition_nodes(nodes: &[NodeIndex], others: &[NodeIndex], undo: impl Future) {
-    let network = &get_cluster().network;
+fn draw_peers(node: NodeIndex) -> Vec<NodeIndex> {
+    let (cluster, percent) = (get_cluster(), choose(&[20, 50, 100]));
+    let others = cluster.nodes.iter().map(|(other, _)| *other);
+    others
+        .filter(|it| *it != node && draw_bool(percent))
+        .collect()
+}
+
+fn draw_directions(nodes: &[NodeIndex], others: &[NodeIndex]) -> Vec<(NodeIndex, NodeIndex)> {
     let (is_outbound, is_inbound) = choose(&[(true, false), (false, true), (true, true)]);
     let mut directions = Vec::new();
     for &node in nodes {
@@ -261,6 +265,27 @@ async fn partition_nodes(nodes: &[NodeIndex], others: &[NodeIndex], undo: impl F
             directions.extend(is_inbound.then_some((other, node)));
         }
     }
+    directions
+}
+
+async fn slow_down_links(node: NodeIndex) {
+    let (cluster, directions) = (get_cluster(), draw_directions(&[node], &draw_peers(node)));
+    let slowdown = Slowdown {
+        delay: draw_duration(1_000, 450_000),
+        loss_percent: choose(&[0, 10]),
+    };
+    trace!("{slowdown:?}");
+    cluster.network.set_slowdown(&directions, Some(slowdown));
+    run_with_timeout(
+        draw_duration(2_000_000, 8_000_000),
+        cluster.wait_for_phase(Phase::Healed),
+    )
+    .await;
+    cluster.network.set_slowdown(&directions, None);
+}
+
+async fn partition_nodes(nodes: &[NodeIndex], others: &[NodeIndex], undo: impl Future) {
+    let (network, directions) = (&get_cluster().network, draw_directions(nodes, others));
     let describe = |(from, to): &(NodeIndex, NodeIndex)| format!("{from} -> {to}");
     trace!(
         "blocked {:?}",

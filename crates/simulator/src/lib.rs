@@ -11,24 +11,28 @@ mod coverage;
 mod faults;
 #[cfg(test)]
 mod handoff_model;
+mod link_matrix;
 mod network;
 mod nodes;
+#[cfg(test)]
+mod recovery_times;
 mod runtime;
 mod scenario;
 mod statement;
 mod workload;
 
 use std::ops::Range;
-use std::panic::catch_unwind;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use tenure_protocol::Role;
-
 use cluster::{Cluster, Phase, get_cluster};
 pub use coverage::{Coverage, Event};
+pub use link_matrix::{Activity, Impairment, LinkCase, run_link_seed};
 use runtime::{sleep, spawn, trace};
 use scenario::Scenario;
+
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// The result of one seed.
 #[derive(Debug, PartialEq, Eq)]
@@ -53,9 +57,18 @@ pub struct Summary {
 
 /// Runs `seed` on the current thread. Tracing does not change the run.
 pub fn run_seed(seed: u64, is_traced: bool) -> Report {
+    run_simulation(seed, is_traced, Scenario::draw, run_scenario())
+}
+
+fn run_simulation(
+    seed: u64,
+    is_traced: bool,
+    draw_scenario: impl FnOnce() -> Scenario,
+    main: impl Future<Output = ()> + 'static,
+) -> Report {
     runtime::start(seed, is_traced);
-    let cluster = Cluster::install(Scenario::draw());
-    if let Err(panic) = catch_unwind(|| runtime::run_until_complete(run_scenario())) {
+    let cluster = Cluster::install(draw_scenario());
+    if let Err(panic) = catch_unwind(AssertUnwindSafe(|| runtime::run_until_complete(main))) {
         let text = (panic.downcast_ref::<String>().map(String::as_str))
             .or(panic.downcast_ref::<&str>().copied());
         runtime::report_violation(format!("panic: {}", text.unwrap_or("no message")));
@@ -72,7 +85,12 @@ pub fn run_seed(seed: u64, is_traced: bool) -> Report {
 }
 
 /// Runs `seeds` on `thread_count` threads, and starts none after `max_failure_count` have failed.
-pub fn run_seeds(seeds: Range<u64>, thread_count: usize, max_failure_count: usize) -> Summary {
+pub fn run_seeds(
+    run_seed: fn(u64, bool) -> Report,
+    seeds: Range<u64>,
+    thread_count: usize,
+    max_failure_count: usize,
+) -> Summary {
     let shared = Mutex::new((seeds, Summary::default()));
     let lock = || shared.lock().expect("no thread panics with the lock");
     let take_seed = || {
@@ -101,8 +119,7 @@ pub fn run_seeds(seeds: Range<u64>, thread_count: usize, max_failure_count: usiz
     summary
 }
 
-async fn run_scenario() {
-    const POLL_INTERVAL: Duration = Duration::from_millis(100);
+async fn start_cluster() {
     let cluster = get_cluster();
     trace!("{:?}", cluster.scenario);
     for &(node, _) in &cluster.nodes {
@@ -110,12 +127,15 @@ async fn run_scenario() {
     }
     spawn(nodes::controller::run_raft());
     spawn(network::run_keepalive());
-    let node_count = cluster.nodes.len() - cluster.list_nodes(Role::Controller).len();
-    while cluster.incarnations.borrow().len() < node_count {
+    while cluster.incarnations.borrow().len() < cluster.nodes.len() {
         sleep(POLL_INTERVAL).await;
     }
     workload::create_databases().await;
+}
 
+async fn run_scenario() {
+    start_cluster().await;
+    let cluster = get_cluster();
     cluster.set_phase(Phase::Active);
     spawn(workload::run_operator());
     spawn(faults::inject_random_faults());

@@ -5,11 +5,20 @@ use std::num::NonZeroUsize;
 use std::process::ExitCode;
 use std::time::Instant;
 
-use clap::Parser;
-use tenure_simulator::{Event, run_seed, run_seeds};
+use clap::{Parser, Subcommand};
+use tenure_simulator::{Event, run_link_seed, run_seed, run_seeds};
 
 /// Runs Tenure's protocol state machines under seeded faults
 #[derive(Parser)]
+struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    /// Instead of random faults, impair the links of one node and check the time to recover
+    #[arg(long, global = true)]
+    link_matrix: bool,
+}
+
+#[derive(Subcommand)]
 enum Command {
     /// Run consecutive seeds, and print the failures and the coverage
     Run {
@@ -29,7 +38,13 @@ enum Command {
 
 fn main() -> ExitCode {
     let mut lines = Vec::new();
-    let has_passed = match Command::parse() {
+    let arguments = Arguments::parse();
+    let run_seed = if arguments.link_matrix {
+        run_link_seed
+    } else {
+        run_seed
+    };
+    let has_passed = match arguments.command {
         Command::Run {
             first_seed,
             seed_count,
@@ -38,7 +53,7 @@ fn main() -> ExitCode {
         } => {
             let start_time = Instant::now();
             let seeds = first_seed..first_seed.saturating_add(seed_count);
-            let summary = run_seeds(seeds, threads.get(), max_failures.get());
+            let summary = run_seeds(run_seed, seeds, threads.get(), max_failures.get());
             for event in Event::ALL {
                 let count = summary.coverage.get(event).unwrap_or(&0);
                 lines.push(format!("{count:>12} {event:?}"));

@@ -20,6 +20,7 @@ pub struct Scenario {
     pub replace_after: Duration,
     pub latency_us: u64,
     pub max_sync_time_us: u64,
+    pub max_execution_time_us: u64,
 
     pub clients_per_gateway: u64,
     pub max_think_time_us: u64,
@@ -38,6 +39,23 @@ pub struct Scenario {
 }
 
 impl Scenario {
+    /// Returns a fast cluster without random clients or faults, for a run that brings its own.
+    pub fn build_quiet() -> Self {
+        Self {
+            database_count: 1,
+            compute_count: 3,
+            acceptor_count: 3,
+            settings: build_settings(100, SessionStatePolicy::Pin),
+            latency_us: 200,
+            max_sync_time_us: 400,
+            max_execution_time_us: 1_000,
+            clients_per_gateway: 0,
+            faults: Vec::new(),
+            targeted_fault_percent: 0,
+            ..Self::draw()
+        }
+    }
+
     pub fn draw() -> Self {
         fn draw_subset<T: Copy>(items: &[T], percent: u64) -> Vec<T> {
             let items = items.iter().copied();
@@ -58,6 +76,7 @@ impl Scenario {
             replace_after: Duration::from_secs(choose(&[2, 10])),
             latency_us: choose(&[50, 200, 1_500]),
             max_sync_time_us: choose(&[400, 4_000, 20_000]),
+            max_execution_time_us: 20_000,
             clients_per_gateway: draw_integer(1..=3),
             max_think_time_us: choose(&[100_000, 400_000, 2_000_000]),
             max_session_time_us: choose(&[100_000, 2_000_000, 16_000_000]),

@@ -7,7 +7,7 @@ const SEED_COUNT: u64 = 2000;
 #[test]
 fn fixed_seeds_pass_every_check_and_reach_every_event() {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from);
-    let summary = run_seeds(0..SEED_COUNT, thread_count.min(4), 1);
+    let summary = run_seeds(run_seed, 0..SEED_COUNT, thread_count.min(4), 1);
     if let Some((seed, violation)) = summary.failures.first() {
         panic!("{violation}\nReplay it with `cargo run -p tenure-simulator -- replay {seed}`.");
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 const MIN_LAG_LIMIT: Duration = Duration::from_millis(25);
 /// While the candidate is late, the limit doubles at this interval, so a slow one converges.
 const DOUBLING_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_DOUBLING_COUNT: u32 = 4;
+const MAX_DOUBLING_COUNT: u32 = 5;
 /// A candidate that is late for this long is given up, and the controller tries another node.
 pub const MAX_LATE_TIME: Duration = Duration::from_secs(10);
 
@@ -21,18 +21,21 @@ pub enum Verdict {
 pub struct Readiness {
     /// The total lag of the consecutive late answers.
     late_time: Duration,
+    /// Lets a candidate at the end of a slow link stay ready.
+    accepted_lag: Duration,
 }
 
 impl Readiness {
     /// Returns how long the next acknowledgement may take.
     pub fn get_lag_limit(&self) -> Duration {
         let doubling_count = self.late_time.div_duration_f64(DOUBLING_INTERVAL) as u32;
-        MIN_LAG_LIMIT * (1 << doubling_count.min(MAX_DOUBLING_COUNT))
+        (self.accepted_lag).max(MIN_LAG_LIMIT * (1 << doubling_count.min(MAX_DOUBLING_COUNT)))
     }
 
     /// A late answer never shows readiness: the records of that time have not been sent yet.
     pub fn evaluate_lag(&mut self, lag: Duration) -> Verdict {
         if lag <= self.get_lag_limit() {
+            self.accepted_lag = self.get_lag_limit().min(lag * 2);
             self.late_time = Duration::ZERO;
             return Verdict::Ready;
         }
@@ -62,5 +65,14 @@ mod tests {
         assert_eq!(evaluate_constant_lag(5), (0, Verdict::Ready));
         assert_eq!(evaluate_constant_lag(100), (10, Verdict::Ready));
         assert_eq!(evaluate_constant_lag(1000), (9, Verdict::TooSlow));
+    }
+
+    #[test]
+    fn candidate_stays_ready_at_the_lag_at_which_it_converged() {
+        let mut readiness = Readiness::default();
+        let mut evaluate_lag = |lag_ms| readiness.evaluate_lag(Duration::from_millis(lag_ms));
+        while evaluate_lag(450) == Verdict::Late {}
+        let expected = [Verdict::Ready, Verdict::Ready, Verdict::Late];
+        assert_eq!([460, 5, 450].map(evaluate_lag), expected);
     }
 }

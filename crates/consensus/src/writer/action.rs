@@ -20,8 +20,6 @@ pub enum Action {
     /// Keep connections to these acceptors, and report each one that is already connected.
     ConnectAcceptors(Membership),
     SendToAcceptor(NodeId, ProposerMessage),
-    /// Probe the acceptors, and report their [`Reachability`](super::Reachability) at once.
-    ProbeAcceptors,
     SendToGateway(LinkId, WriterMessage),
     /// Repeat the request until the controller decides it, even after [`Action::Exit`].
     CallController(WriterRequest),

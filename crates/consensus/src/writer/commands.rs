@@ -105,8 +105,10 @@ impl Writer {
                 if let Ok(ControllerResponse::Sessions {
                     sessions,
                     unreachable_gateways,
+                    down_gateways,
                 }) = response
                 {
+                    self.sessions.down_gateways = down_gateways;
                     let sessions = BTreeSet::from_iter(sessions);
                     unverified.retain(|id| {
                         !sessions.contains(id) && !unreachable_gateways.contains(&id.gateway)

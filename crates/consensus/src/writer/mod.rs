@@ -50,7 +50,6 @@ use handoff::Handoff;
 pub use output::Execution;
 pub use requests::answer_for_unknown_writer;
 use sessions::Sessions;
-pub use stall::Reachability;
 use stall::Stall;
 pub use tombstones::Tombstones;
 

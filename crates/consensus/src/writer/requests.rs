@@ -141,7 +141,7 @@ impl Writer {
             request.is_some_and(|request| request.id == id)
         };
         match command {
-            SessionCommand::Open(id) => self.open_session(link, holder, session_id, id),
+            SessionCommand::Open(id) => self.open_session(link, holder, session_id, id, now),
             SessionCommand::Close => self.close_sessions([session_id], now),
             SessionCommand::Execute {
                 id,
@@ -207,12 +207,12 @@ impl Writer {
         holder: LeaseHolder,
         session: SessionId,
         id: RequestId,
+        now: Timestamp,
     ) {
         let max_sessions = self.config.settings.max_sessions;
-        let table = &self.sessions.table;
         let refusal = if !self.is_admitting() {
             SessionResponse::NotExecuted
-        } else if table.len() >= max_sessions as usize && !table.contains_key(&session) {
+        } else if !self.sessions.check_limit(session, max_sessions, now) {
             SessionResponse::TooManySessions { max_sessions }
         } else {
             self.sessions.open(session, holder);

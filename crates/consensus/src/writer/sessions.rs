@@ -13,7 +13,7 @@ use tenure_protocol::messages::session::{
     LeaseHolder, PinReason, Pins, RequestId, TransactionVersion,
 };
 use tenure_protocol::statement::StateId;
-use tenure_protocol::{SessionId, SessionStatePolicy};
+use tenure_protocol::{Revision, SessionId, SessionStatePolicy};
 
 use super::lock_timers::LockTimers;
 use super::{LinkId, Timestamp};
@@ -100,6 +100,10 @@ pub(super) struct Sessions {
     /// When the last lease ended, and the earliest time for the next idle report.
     idle_timer: Option<(Timestamp, Timestamp)>,
     verification: Verification,
+    /// As of the last verification.
+    pub down_gateways: Vec<Revision>,
+    /// Whether a session has found the table full since the last verification.
+    has_reached_limit: bool,
 }
 
 /// Progress toward `are_complete`, through the controller's lists of every gateway's sessions.
@@ -140,6 +144,19 @@ impl Sessions {
             .iter()
             .filter(|(_, session)| session.holder == holder);
         sessions.map(|(id, _)| *id).collect()
+    }
+
+    /// Returns whether session `id` fits within `max_sessions`. Those of a gateway that is down keep
+    /// their leases but do not count, so that their clients can connect through another.
+    pub fn check_limit(&mut self, id: SessionId, max_sessions: u32, now: Timestamp) -> bool {
+        if self.table.len() < max_sessions as usize || self.table.contains_key(&id) {
+            return true;
+        }
+        self.has_reached_limit = true;
+        self.schedule_verification(now);
+        let is_counted = |id: &&SessionId| !self.down_gateways.contains(&id.gateway);
+        !self.down_gateways.is_empty()
+            && self.table.keys().filter(is_counted).count() < max_sessions as usize
     }
 
     /// Returns the session, which holds a lease from now on.
@@ -280,7 +297,9 @@ impl Sessions {
             return false;
         }
         let unattached = self.list_unattached();
-        let is_needed = !unattached.is_empty();
+        let is_needed = std::mem::take(&mut self.has_reached_limit)
+            || !unattached.is_empty()
+            || !self.down_gateways.is_empty();
         self.verification = if is_needed {
             Verification::Requested(unattached)
         } else {

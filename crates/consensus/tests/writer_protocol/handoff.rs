@@ -169,6 +169,7 @@ fn handoff_after_a_failover_waits_until_every_gateway_has_stated_its_sessions() 
         let request = host.controller_calls.pop().unwrap();
         assert_eq!(request, WriterRequest::ListSessions);
         let response = ControllerResponse::Sessions {
+            down_gateways: Vec::new(),
             sessions,
             unreachable_gateways,
         };

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_consensus::log::{AcceptorLog, LogMetadata, Reply as AcceptorReply};
-use tenure_consensus::writer::{Action, Execution, LinkId, Reachability, Timestamp, Writer};
+use tenure_consensus::writer::{Action, Execution, LinkId, Timestamp, Writer};
 use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::FinalState;
@@ -107,9 +107,6 @@ pub struct Host {
     running_requests: Vec<(SessionId, Work, SessionState)>,
     /// While set, messages to acceptors wait in `delayed`.
     pub is_partitioned: bool,
-    /// The acceptors that answer this host's probes, and those that answer the leader's.
-    pub reachable_acceptors: &'static str,
-    pub live_acceptors: &'static str,
     delayed: Vec<Action>,
     work: Work,
 }
@@ -311,8 +308,6 @@ impl Cluster {
             installed_sessions: Vec::new(),
             running_requests: Vec::new(),
             is_partitioned: false,
-            reachable_acceptors: "",
-            live_acceptors: "",
             delayed: Vec::new(),
             work: Work::Read,
         });
@@ -524,14 +519,6 @@ impl Cluster {
                 {
                     host.writer.handle_acceptor_message(&id, reply);
                 }
-            }
-            Action::ProbeAcceptors => {
-                let get_reachability = |id: &NodeId| Reachability {
-                    answered_at: (host.reachable_acceptors.contains(id.as_str()))
-                        .then_some(self.now),
-                    is_live: host.live_acceptors.contains(id.as_str()),
-                };
-                host.writer.handle_reachability(get_reachability, self.now);
             }
             Action::SendToGateway(_, message) => host.gateway_messages.push(message),
             Action::CallController(request) => host.controller_calls.push(request),

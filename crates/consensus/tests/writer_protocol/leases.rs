@@ -110,6 +110,7 @@ fn leases_of_a_silent_gateway_end_only_on_the_controllers_word() {
         let request = cluster.hosts[OLD].controller_calls.pop().unwrap();
         assert_eq!(request, WriterRequest::ListSessions);
         let response = ControllerResponse::Sessions {
+            down_gateways: Vec::new(),
             sessions,
             unreachable_gateways,
         };

@@ -76,7 +76,12 @@ pub(super) async fn request_handoff(
 fn is_replaceable(controller: &Controller, id: DatabaseId, active: HandoffId) -> ApiResult<bool> {
     Ok(controller.read_database(id, |_, database| {
         let handoff = database.find_handoff(active);
-        handoff.is_some_and(|handoff| handoff.request.requester == HandoffRequester::Autoscaler)
+        handoff.is_some_and(|handoff| {
+            matches!(
+                handoff.request.requester,
+                HandoffRequester::Autoscaler | HandoffRequester::LinkFault
+            )
+        })
     })?)
 }
 

@@ -143,6 +143,6 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         "database_count": count_databases(controller, node).await,
         "max_writer_count": node.registration.max_writer_count,
         "session_count": session_count,
-        "notices": controller.read_failure_detector(|detector| detector.get_notices(node).to_vec()),
+        "notices": controller.read_failure_detector(|detector| detector.list_notices(node)),
     })
 }

@@ -6,7 +6,7 @@ use tenure_protocol::{
     Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant, WriterId,
 };
 
-use super::{Cleanup, HandoffRequest, Health, HistoryCommand, RestoreStep};
+use super::{Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, RestoreStep};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -14,6 +14,8 @@ pub enum Command {
     /// The changes of one probe round go together, so that no writer fails over to a node that the
     /// same round found to be down.
     SetHealth(Vec<HealthChange>),
+    /// Replaces the faults of each of these nodes.
+    SetLinkFaults(Vec<(NodeId, LinkFaults)>),
     SetDraining {
         node: NodeId,
         is_draining: bool,

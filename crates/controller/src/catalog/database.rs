@@ -107,6 +107,8 @@ pub enum HandoffRequester {
     Operator,
     Drain,
     Autoscaler,
+    /// Another node has better links than the writer's.
+    LinkFault,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

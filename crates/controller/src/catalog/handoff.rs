@@ -83,7 +83,7 @@ impl Editor<'_> {
     fn check_move(&self, handoff: &mut Handoff, from_node: NodeId) -> EditResult<bool> {
         if self
             .nodes
-            .choose_candidate_node(handoff, &from_node)
+            .choose_candidate_node(&self.database, handoff, &from_node)
             .is_some()
         {
             return Ok(true);
@@ -114,9 +114,9 @@ impl Editor<'_> {
             Some(_) => handoff.failure.is_none(),
             None => handoff.to_nodes.len() < MAX_CANDIDATE_COUNT,
         };
-        let target = self
-            .nodes
-            .choose_candidate_node(handoff, writer_node.get_id());
+        let target =
+            self.nodes
+                .choose_candidate_node(&self.database, handoff, writer_node.get_id());
         if handoff.accepts_node(writer_node) {
             // A failover has already moved the writer.
             let handoff = self.get_active_handoff_mut()?;
@@ -268,9 +268,9 @@ impl Editor<'_> {
 
 fn describe_no_target(handoff: &Handoff) -> String {
     match &handoff.request.node {
-        Some(node) => format!("node {node} is down or draining"),
+        Some(node) => format!("node {node} is down, is draining or has faulty links"),
         None => format!(
-            "no other compute node of size {} is up and not draining",
+            "no other compute node of size {} is up and not draining, with links as good as the writer's",
             handoff.size
         ),
     }

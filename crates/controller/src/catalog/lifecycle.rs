@@ -28,10 +28,9 @@ impl Editor<'_> {
     pub(super) fn assign_writer(&mut self) -> EditResult<&mut Assignment> {
         let previous = self.database.get_assignment().cloned();
         let previous_node = previous.as_ref().map(|old| &old.writer.location.node.id);
-        let handoff = self.database.get_active_handoff();
         let writer = self
             .nodes
-            .choose_writer_node(self.database.size, handoff, previous_node)
+            .choose_writer_node(&self.database, previous_node)
             .ok_or(CatalogError::NoComputeNode)?
             .place_instance(self.get_new_writer_id());
         if let Some(previous) = previous {

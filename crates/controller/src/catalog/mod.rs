@@ -14,6 +14,7 @@ mod editor;
 mod handoff;
 mod history;
 mod lifecycle;
+mod links;
 mod nodes;
 mod placement;
 mod restoration;
@@ -37,6 +38,8 @@ pub use database::{
 };
 use editor::Editor;
 pub use history::{Creation, History, HistoryCommand};
+pub use links::{Connectivity, LinkFault, LinkFaults};
+pub(crate) use links::{grade_alternative, grade_current, grade_majority};
 pub use nodes::{Health, NodeEntry, Nodes};
 pub use restoration::{RestoreStep, RestoredDatabase, RestoredLog};
 
@@ -71,6 +74,10 @@ impl Catalog {
             Command::RemoveNode(node) => self.remove_node(&node),
             Command::SetHealth(changes) => {
                 self.nodes.set_health(changes);
+                Ok(Effect::Done)
+            }
+            Command::SetLinkFaults(changes) => {
+                self.nodes.set_link_faults(changes);
                 Ok(Effect::Done)
             }
             Command::SetDraining {

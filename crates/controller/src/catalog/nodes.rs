@@ -9,7 +9,7 @@ use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route, SessionStatePolicy};
 
-use super::{CatalogError, Database, Effect, HealthChange, Instance, Outcome};
+use super::{CatalogError, Database, Effect, HealthChange, Instance, LinkFaults, Outcome};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Health {
@@ -26,6 +26,8 @@ pub struct NodeEntry {
     pub registration: Registration,
     pub incarnation: Revision,
     pub health: Health,
+    /// The faulty links that count against this node.
+    pub link_faults: LinkFaults,
     pub is_draining: bool,
     /// Overrides the policy of the databases that the drain moves.
     pub drain_policy: Option<SessionStatePolicy>,
@@ -151,6 +153,7 @@ impl Nodes {
                 registration: registration.clone(),
                 incarnation: revision,
                 health: Health::Up,
+                link_faults: LinkFaults::new(),
                 is_draining: false,
                 drain_policy: None,
                 is_removed: false,
@@ -221,7 +224,7 @@ impl Nodes {
         Ok(())
     }
 
-    fn get_mut(&mut self, id: &NodeId) -> Result<&mut NodeEntry, CatalogError> {
+    pub(super) fn get_mut(&mut self, id: &NodeId) -> Result<&mut NodeEntry, CatalogError> {
         let node = self.0.get_mut(id).filter(|node| !node.is_removed);
         node.ok_or_else(|| CatalogError::UnknownNode(id.clone()))
     }

@@ -5,7 +5,7 @@
 
 use tenure_protocol::{NodeId, Role, Size, WriterId, WriterLocation};
 
-use super::{Database, Handoff, HandoffRequester, Instance, NodeEntry, Nodes};
+use super::{Connectivity, Database, Handoff, HandoffRequester, Instance, NodeEntry, Nodes};
 
 /// Ranks `size` first, then larger sizes from the nearest, then smaller ones.
 fn rank_size(node: &NodeEntry, size: Size) -> (bool, u8) {
@@ -19,13 +19,23 @@ fn exceeds_load(database_count: u32, other_count: u32) -> bool {
 }
 
 impl Handoff {
-    /// Returns whether a writer on `node` fulfils the request. A drain accepts any size.
+    /// Returns whether a writer on `node` fulfils the request. A writer that must leave accepts any size.
     pub(super) fn accepts_node(&self, node: &NodeEntry) -> bool {
         let id = node.get_id();
         self.from_node.as_ref() != Some(id)
             && self.request.node.as_ref().is_none_or(|target| target == id)
-            && (self.request.requester == HandoffRequester::Drain
-                || node.registration.size == Some(self.size))
+            && (matches!(
+                self.request.requester,
+                HandoffRequester::Drain | HandoffRequester::LinkFault
+            ) || node.registration.size == Some(self.size))
+    }
+
+    /// Returns whether the writer may move from a node with `current` to one with `candidate`.
+    pub fn accepts_connectivity(&self, candidate: Connectivity, current: Connectivity) -> bool {
+        match self.request.requester {
+            HandoffRequester::LinkFault => candidate.is_better_than(current),
+            _ => candidate.rank() <= current.rank(),
+        }
     }
 }
 
@@ -33,18 +43,23 @@ impl Nodes {
     /// Chooses the node for a wake or failover. Any node that is up is better than none.
     pub(super) fn choose_writer_node(
         &self,
-        size: Size,
-        handoff: Option<&Handoff>,
+        database: &Database,
         avoided_node: Option<&NodeId>,
     ) -> Option<&NodeEntry> {
+        let (size, handoff) = (database.size, database.get_active_handoff());
         self.iter_role(Role::Compute)
             .filter(|node| node.is_up())
             .min_by_key(|node| {
+                let connectivity = self.get_connectivity(&node.link_faults, database);
                 (
+                    connectivity.count_cuts(),
                     node.is_draining,
+                    connectivity.rank(),
                     handoff.is_some_and(|handoff| !handoff.accepts_node(node)),
                     !node.has_room_for(size),
                     rank_size(node, size),
+                    connectivity.sort_grades(),
+                    connectivity.controllers,
                     avoided_node == Some(node.get_id()),
                     node.get_utilization(),
                 )
@@ -53,21 +68,32 @@ impl Nodes {
 
     pub(super) fn choose_candidate_node(
         &self,
+        database: &Database,
         handoff: &Handoff,
         writer_node: &NodeId,
     ) -> Option<&NodeEntry> {
+        let get_connectivity =
+            |node: &NodeEntry| self.get_connectivity(&node.link_faults, database);
+        let current = get_connectivity(&self[writer_node]);
         self.iter_role(Role::Compute)
             .filter(|node| node.is_eligible() && node.get_id() != writer_node)
             .filter(|node| handoff.accepts_node(node))
-            .filter(|node| {
-                node.has_writer_capacity()
-                    || handoff.request.requester != HandoffRequester::Autoscaler
+            .filter(|node| handoff.accepts_connectivity(get_connectivity(node), current))
+            .filter(|node| match handoff.request.requester {
+                HandoffRequester::Operator | HandoffRequester::Drain => true,
+                HandoffRequester::Autoscaler => node.has_writer_capacity(),
+                HandoffRequester::LinkFault => {
+                    node.has_writer_capacity() || current.count_cuts() > 0
+                }
             })
             .min_by_key(|node| {
                 (
+                    get_connectivity(node).rank(),
+                    self[writer_node].get_link_fault(node.get_id()),
                     handoff.to_nodes.contains(node.get_id()),
                     !node.has_room_for(handoff.size),
                     rank_size(node, handoff.size),
+                    get_connectivity(node).sort_grades(),
                     node.get_utilization(),
                 )
             })

@@ -7,7 +7,10 @@
 use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision, Role, Seal, Term};
 
 use super::editor::{EditResult, Editor};
-use super::{CatalogError, Cleanup, Database, History, Lifecycle, NewDatabase, Nodes, Uploader};
+use super::{
+    CatalogError, Cleanup, Database, History, Lifecycle, NewDatabase, Nodes, Uploader,
+    grade_alternative, grade_current,
+};
 
 /// A database has this many page servers if the cluster does.
 const PAGE_SERVER_COUNT: usize = 2;
@@ -254,18 +257,25 @@ impl Editor<'_> {
 
     /// Each page server process that uploads gets its own generation, even after a restart.
     pub(super) fn repair_uploader(&mut self) {
-        let database = &mut self.database;
+        let (nodes, database) = (self.nodes, &mut self.database);
+        let grade_feed = |node| nodes.grade_log_feed(node, database);
+        let page_servers = database.page_servers.iter().map(|id| &nodes[id]);
+        let best = page_servers
+            .filter(|node| node.is_up())
+            .min_by_key(|node| grade_feed(node));
         let is_usable = |uploader: &Uploader| {
-            let node = &self.nodes[&uploader.node];
+            let node = &nodes[&uploader.node];
+            let is_better =
+                |best| grade_alternative(grade_feed(best)) < grade_current(grade_feed(node));
             node.is_up()
                 && node.incarnation == uploader.node_incarnation
                 && database.page_servers.contains(&uploader.node)
+                && !best.is_some_and(is_better)
         };
         if database.uploader.as_ref().is_some_and(is_usable) {
             return;
         }
-        let mut page_servers = database.page_servers.iter().map(|id| &self.nodes[id]);
-        if let Some(node) = page_servers.find(|node| node.is_up()) {
+        if let Some(node) = best {
             database.uploader = Some(Uploader {
                 node: node.get_id().clone(),
                 node_incarnation: node.incarnation,

@@ -1,38 +1,42 @@
 //! The controller's connections to other nodes, one for each service and endpoint.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
 use tenure_protocol::messages::acceptor_control::AcceptorControlService;
 use tenure_protocol::messages::compute_control::ComputeControlService;
 use tenure_protocol::messages::controller::ControllerService;
 use tenure_protocol::messages::gateway_control::GatewayControlService;
+use tenure_protocol::messages::links::{LinkCheckService, NetworkPath};
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService,
 };
 use tenure_protocol::messages::probe::{ProbeService, TrustDiskService};
 use tenure_protocol::{Peer, Service};
-use tenure_rpc::{Client, ClusterSecret, Endpoint, RpcError};
+use tenure_rpc::{ClientPool, ClusterSecret, Endpoint, RpcError};
 
 use super::Controller;
 use crate::catalog::Catalog;
 use crate::planner::{Call, Reply};
 
-const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the calls that wait on the object store.
 pub(crate) const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-pub(crate) struct ClientPool<S: Service> {
-    secret: ClusterSecret,
-    clients: Mutex<FxHashMap<Endpoint, Client<S>>>,
+/// The paths that the failure detector has chosen instead of the direct one.
+type RelayedPaths = Arc<Mutex<Vec<NetworkPath>>>;
+
+pub(crate) struct ServiceClients<S: Service> {
+    pub pool: ClientPool<S>,
+    relayed_paths: RelayedPaths,
 }
 
-impl<S: Service> ClientPool<S> {
-    fn new(secret: &ClusterSecret) -> Self {
+impl<S: Service> ServiceClients<S> {
+    fn new(secret: &ClusterSecret, relayed_paths: &RelayedPaths) -> Self {
         Self {
-            secret: secret.clone(),
-            clients: Mutex::default(),
+            pool: ClientPool::new(secret),
+            relayed_paths: Arc::clone(relayed_paths),
         }
     }
 
@@ -42,37 +46,42 @@ impl<S: Service> ClientPool<S> {
         request: &S::Request,
         timeout: Duration,
     ) -> Result<S::Response, RpcError> {
-        let client = self
-            .clients
-            .lock()
-            .entry(endpoint.into())
-            .or_insert_with_key(|endpoint| Client::new(endpoint.clone(), self.secret.clone()))
-            .clone();
-        client.call(request, timeout).await
+        let Endpoint { address, shard } = endpoint.into();
+        let path = NetworkPath::choose(&self.relayed_paths.lock(), &address);
+        self.pool.call(&path, shard, request, timeout).await
     }
 }
 
 pub(crate) struct NodeClients {
-    pub acceptors: ClientPool<AcceptorControlService>,
-    pub compute: ClientPool<ComputeControlService>,
-    pub controllers: ClientPool<ControllerService>,
-    pub gateways: ClientPool<GatewayControlService>,
-    page_servers: ClientPool<PageServerService>,
-    pub probes: ClientPool<ProbeService>,
-    pub trust: ClientPool<TrustDiskService>,
+    pub acceptors: ServiceClients<AcceptorControlService>,
+    pub compute: ServiceClients<ComputeControlService>,
+    pub controllers: ServiceClients<ControllerService>,
+    pub gateways: ServiceClients<GatewayControlService>,
+    pub link_checks: ServiceClients<LinkCheckService>,
+    page_servers: ServiceClients<PageServerService>,
+    pub probes: ServiceClients<ProbeService>,
+    pub trust: ServiceClients<TrustDiskService>,
+    relayed_paths: RelayedPaths,
 }
 
 impl NodeClients {
     pub fn new(secret: &ClusterSecret) -> Self {
+        let relayed_paths = RelayedPaths::default();
         Self {
-            acceptors: ClientPool::new(secret),
-            compute: ClientPool::new(secret),
-            controllers: ClientPool::new(secret),
-            gateways: ClientPool::new(secret),
-            page_servers: ClientPool::new(secret),
-            probes: ClientPool::new(secret),
-            trust: ClientPool::new(secret),
+            acceptors: ServiceClients::new(secret, &relayed_paths),
+            compute: ServiceClients::new(secret, &relayed_paths),
+            controllers: ServiceClients::new(secret, &relayed_paths),
+            gateways: ServiceClients::new(secret, &relayed_paths),
+            link_checks: ServiceClients::new(secret, &relayed_paths),
+            page_servers: ServiceClients::new(secret, &relayed_paths),
+            probes: ServiceClients::new(secret, &relayed_paths),
+            trust: ServiceClients::new(secret, &relayed_paths),
+            relayed_paths,
         }
+    }
+
+    pub fn set_relayed_paths(&self, paths: Vec<NetworkPath>) {
+        *self.relayed_paths.lock() = paths;
     }
 }
 

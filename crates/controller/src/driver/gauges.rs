@@ -8,6 +8,7 @@ use metrics::gauge;
 use tenure_protocol::Role;
 
 use super::Controller;
+use crate::catalog::LinkFault;
 
 const UPDATE_INTERVAL: Duration = Duration::from_secs(1);
 const ROLES: [Role; 5] = [
@@ -28,6 +29,14 @@ pub(super) async fn update_gauges(controller: Arc<Controller>) -> Infallible {
                 gauge!("tenure_controller_down_nodes", "role" => role.to_string())
                     .set(down_count as f64);
             }
+            let faults = catalog
+                .get_nodes()
+                .iter()
+                .flat_map(|node| node.link_faults.values());
+            let fault_count = faults
+                .filter(|fault| **fault != LinkFault::Recovering)
+                .count();
+            gauge!("tenure_controller_faulty_links").set(fault_count as f64);
         });
         tokio::time::sleep(UPDATE_INTERVAL).await;
     }

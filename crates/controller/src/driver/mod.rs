@@ -21,9 +21,8 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashSet;
-use tenure_node::get_unix_time_us;
+use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::{DatabaseId, Revision};
-use tenure_rpc::ClusterSecret;
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -31,7 +30,7 @@ use tokio::time::Instant;
 use crate::Options;
 use crate::catalog::stored::{self, Stored};
 use crate::catalog::{
-    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Outcome, RestoreStep,
+    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Nodes, Outcome, RestoreStep,
 };
 use crate::planner::FailureDetector;
 use crate::raft::{Payload, Replica, ReplicaError, StateMachine};
@@ -77,10 +76,11 @@ pub(crate) struct Controller {
     pub acceptors_per_database: usize,
     pub refusals: refusals::Refusals,
     deletion_grace_period: Duration,
+    node: Node,
     replace_after: Duration,
     scale_down_after: Duration,
     failure_detector: Mutex<FailureDetector>,
-    probe_requests: monitor::ProbeRequests,
+    probe_requested: Notify,
     work_queue: WorkQueue,
     collection_schedule: collector::Schedule,
     watchers: Watchers,
@@ -92,18 +92,24 @@ pub(crate) struct Controller {
 }
 
 impl Controller {
-    pub fn new(replica: Replica<Catalog>, secret: &ClusterSecret, options: &Options) -> Self {
+    pub fn new(replica: Replica<Catalog>, node: &Node, options: &Options) -> Self {
         let replace_after = Duration::from_millis(options.replace_after_ms);
         Self {
             replica,
-            clients: NodeClients::new(secret),
+            clients: NodeClients::new(node.get_secret()),
+            node: node.clone(),
             acceptors_per_database: options.acceptors_per_database.into(),
             refusals: refusals::Refusals::default(),
             deletion_grace_period: Duration::from_secs(options.deletion_grace_seconds.into()),
             replace_after,
             scale_down_after: Duration::from_secs(options.scale_down_after_seconds.into()),
-            failure_detector: FailureDetector::new(replace_after).into(),
-            probe_requests: monitor::ProbeRequests::default(),
+            failure_detector: FailureDetector::new(
+                node.get_peer().clone(),
+                &Nodes::default(),
+                replace_after,
+            )
+            .into(),
+            probe_requested: Notify::new(),
             work_queue: WorkQueue::default(),
             collection_schedule: collector::Schedule::default(),
             watchers: Watchers::default(),
@@ -120,9 +126,16 @@ impl Controller {
             let term = leadership.borrow_and_update().local_term;
             let mut tasks = JoinSet::new();
             metrics::gauge!("tenure_controller_leader").set(u8::from(term.is_some()));
+            self.clients.set_relayed_paths(Vec::new());
             if let Some(term) = term {
                 tracing::info!(term, "became the leader");
-                *self.failure_detector.lock() = FailureDetector::new(self.replace_after);
+                *self.failure_detector.lock() = self.read_catalog(|catalog| {
+                    FailureDetector::new(
+                        self.node.get_peer().clone(),
+                        catalog.get_nodes(),
+                        self.replace_after,
+                    )
+                });
                 self.work_queue.request_scan();
                 tasks.spawn(reconciler::reconcile_databases(Arc::clone(self)));
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
@@ -247,6 +260,7 @@ impl Controller {
             | Command::Restore(..)
             | Command::SetHealth(_)
             | Command::SetDefaultSessionState(_)
+            | Command::SetLinkFaults(_)
             | Command::SetDraining { .. } => {
                 self.work_queue.request_scan();
                 self.watchers.notify_all();

@@ -1,51 +1,33 @@
 //! Probes every node, records changes of health, and removes the writers that a compute node kept
 //! while it was unreachable.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use parking_lot::Mutex;
+use tenure_node::links::PING_TIMEOUT;
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse, WriterCommand};
+use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::probe::Probe;
-use tenure_protocol::{NodeId, Peer, Revision, Role};
+use tenure_protocol::{Revision, Role};
 use tenure_rpc::{Endpoint, RpcError};
-use tokio::sync::Notify;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::MissedTickBehavior;
+use tokio::time::{Instant, MissedTickBehavior};
 
 use super::{Controller, PROPOSAL_RETRY_DELAY};
-use crate::catalog::{Command, NodeEntry};
-use crate::planner::{PROBE_INTERVAL, ProbeResult};
+use crate::catalog::{Catalog, Command, NodeEntry};
+use crate::planner::{FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget};
 
-/// Longer than the silence that marks a node down, so that a slow answer still counts.
-const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A stale writer normally learns from the acceptors that it was deposed, and tells its gateways.
 /// The sweep leaves it this long to do so.
 const SWEEP_DELAY: Duration = Duration::from_secs(2);
 const SWEEP_CALL_TIMEOUT: Duration = Duration::from_secs(5);
 
-/// The nodes to probe without waiting for the next round.
-#[derive(Default)]
-pub(super) struct ProbeRequests {
-    nodes: Mutex<BTreeSet<NodeId>>,
-    signal: Notify,
-}
-
-impl ProbeRequests {
-    pub fn request_probe(&self, node: NodeId) {
-        self.nodes.lock().insert(node);
-        self.signal.notify_one();
-    }
-}
-
 struct Monitor {
     controller: Arc<Controller>,
-    probes: JoinSet<(NodeId, Revision, ProbeResult)>,
-    /// At most one probe is in flight for each incarnation.
-    probed_incarnations: BTreeSet<Revision>,
+    probes: JoinSet<(ProbeTarget, ProbeResult)>,
     /// At most one proposal is in flight.
     proposal: JoinSet<()>,
     sweep_tasks: JoinSet<()>,
@@ -58,7 +40,6 @@ pub(super) async fn monitor_nodes(controller: Arc<Controller>) -> Infallible {
     let mut monitor = Monitor {
         controller: Arc::clone(&controller),
         probes: JoinSet::new(),
-        probed_incarnations: BTreeSet::new(),
         proposal: JoinSet::new(),
         sweep_tasks: JoinSet::new(),
         sweeps: BTreeMap::new(),
@@ -68,91 +49,72 @@ pub(super) async fn monitor_nodes(controller: Arc<Controller>) -> Infallible {
     loop {
         tokio::select! {
             biased;
-            Some(Ok((node, incarnation, result))) = monitor.probes.join_next() => {
-                monitor.probed_incarnations.remove(&incarnation);
-                controller.failure_detector.lock().record_probe(&node, incarnation, &result);
-                if result != ProbeResult::Refused {
+            Some(Ok((target, result))) = monitor.probes.join_next() => {
+                let is_refused = result == ProbeResult::Refused;
+                controller.failure_detector.lock().record_probe(&target, result);
+                if !is_refused {
                     continue;
                 }
             }
             Some(_) = monitor.proposal.join_next() => monitor.update_sweeps(),
-            _ = rounds.tick() => monitor.begin_round(),
-            () = controller.probe_requests.signal.notified() => {
-                let requested = std::mem::take(&mut *controller.probe_requests.nodes.lock());
-                monitor.send_probes(|node| requested.contains(node.get_id()));
-            }
+            _ = rounds.tick() => monitor.begin_round().await,
+            () = controller.probe_requested.notified() => {}
         }
+        monitor.send_probes();
         monitor.propose_changes();
     }
 }
 
 impl Monitor {
-    fn begin_round(&mut self) {
+    fn update_detector<T>(&self, update: impl FnOnce(&mut FailureDetector, &Catalog) -> T) -> T {
         let controller = &self.controller;
-        let has_quorum = controller.has_quorum();
-        controller.read_catalog(|catalog| {
-            controller
-                .failure_detector
-                .lock()
-                .begin_round(catalog.get_nodes(), has_quorum);
+        controller.read_catalog(|catalog| update(&mut controller.failure_detector.lock(), catalog))
+    }
+
+    async fn begin_round(&mut self) {
+        let has_quorum = self.controller.has_quorum();
+        let (relayed_paths, successor) = self.update_detector(|detector, catalog| {
+            let nodes = catalog.get_nodes();
+            detector.begin_round(nodes, has_quorum);
+            (
+                detector.list_relayed_paths(nodes),
+                detector.poll_successor(nodes),
+            )
         });
-        self.send_probes(|_| true);
+        self.controller.clients.set_relayed_paths(relayed_paths);
+        if let Some(successor) = successor {
+            tracing::warn!(node = %successor.id, "passing leadership to a controller with better links");
+            self.controller
+                .replica
+                .transfer_leadership(&successor.address)
+                .await;
+        }
         self.update_sweeps();
     }
 
-    fn send_probes(&mut self, is_selected: impl Fn(&NodeEntry) -> bool) {
-        self.controller.read_catalog(|catalog| {
-            let live_gateways = catalog.list_live_gateways();
-            let live_acceptors = self
-                .controller
-                .failure_detector
-                .lock()
-                .list_live_acceptors(catalog.get_nodes());
-            for node in catalog.get_nodes().iter() {
-                if is_selected(node) && self.probed_incarnations.insert(node.incarnation) {
-                    let controller = Arc::clone(&self.controller);
-                    let (peer, incarnation) = (node.get_peer(), node.incarnation);
-                    let probe = Probe {
-                        live_gateways: live_gateways.clone(),
-                        is_draining: node.is_draining,
-                        recipient: Some((peer.id.clone(), incarnation)),
-                        live_acceptors: match node.registration.role {
-                            Role::Compute => live_acceptors.clone(),
-                            _ => Vec::new(),
-                        },
-                    };
-                    self.probes.spawn(async move {
-                        let result = probe_node(&controller, &peer, &probe).await;
-                        (peer.id, incarnation, result)
-                    });
-                }
-            }
-        });
+    fn send_probes(&mut self) {
+        for (target, probe) in self.update_detector(FailureDetector::take_due_probes) {
+            let controller = Arc::clone(&self.controller);
+            self.probes.spawn(async move {
+                let result = probe_node(&controller, &target.path, &probe).await;
+                (target, result)
+            });
+        }
     }
 
     fn propose_changes(&mut self) {
         if !self.proposal.is_empty() {
             return;
         }
-        let controller = &self.controller;
-        let changes = controller.read_catalog(|catalog| {
-            controller
-                .failure_detector
-                .lock()
-                .list_changes(catalog.get_nodes())
-        });
-        if changes.is_empty() {
+        let command =
+            self.update_detector(|detector, catalog| detector.plan_command(catalog.get_nodes()));
+        let Some(command) = command else {
             return;
-        }
-        let controller = Arc::clone(controller);
+        };
+        let controller = Arc::clone(&self.controller);
         self.proposal.spawn(async move {
-            match controller
-                .propose_command(Command::SetHealth(changes.clone()))
-                .await
-            {
-                Ok(_) => changes.iter().for_each(|change| {
-                    tracing::info!(node = %change.node, health = ?change.health, "health changed");
-                }),
+            match controller.propose_command(command.clone()).await {
+                Ok(_) => log_changes(command),
                 Err(_) => tokio::time::sleep(PROPOSAL_RETRY_DELAY).await,
             }
         });
@@ -177,15 +139,41 @@ impl Monitor {
     }
 }
 
-async fn probe_node(controller: &Controller, peer: &Peer, probe: &Probe) -> ProbeResult {
-    let send_probe = || controller.clients.probes.call(peer, probe, PROBE_TIMEOUT);
+fn log_changes(command: Command) {
+    match command {
+        Command::SetHealth(changes) => changes.iter().for_each(|change| {
+            tracing::info!(node = %change.node, health = ?change.health, "health changed");
+        }),
+        Command::SetLinkFaults(changes) => changes.iter().for_each(|(node, faults)| {
+            let faults = BTreeMap::from_iter(faults.iter().map(|(peer, it)| (peer.as_str(), it)));
+            tracing::info!(%node, ?faults, "link faults changed");
+        }),
+        _ => {}
+    }
+}
+
+async fn probe_node(controller: &Controller, path: &NetworkPath, probe: &Probe) -> ProbeResult {
+    let send_probe = || {
+        controller
+            .clients
+            .probes
+            .pool
+            .call(path, 0, probe, PING_TIMEOUT)
+    };
+    let sent_at = Instant::now();
     // A process that dies closes the connection first. Only the next attempt is refused.
     let result = match send_probe().await {
         Err(RpcError::Closed | RpcError::Io(_)) => send_probe().await,
         result => result,
     };
     match result {
-        Ok(response) => ProbeResult::Answered(response),
+        Ok(response) => {
+            let round_trip = controller
+                .node
+                .get_links()
+                .measure_round_trip(sent_at, response.scheduling_delay);
+            ProbeResult::Answered(response, round_trip)
+        }
         Err(RpcError::Refused) => ProbeResult::Refused,
         Err(_) => ProbeResult::Failed,
     }

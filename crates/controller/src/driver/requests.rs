@@ -6,9 +6,10 @@ use std::time::Duration;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
-use tenure_protocol::{CatalogId, DatabaseId, NodeId};
+use tenure_protocol::{CatalogId, DatabaseId, NodeId, Peer};
 
 use super::Controller;
+use super::clients::CALL_TIMEOUT;
 use crate::catalog::{Catalog, Command, Effect};
 use crate::planner::{Call, Reply};
 use crate::requests::{self, RequestError, Watchers};
@@ -70,11 +71,20 @@ impl requests::Leader for Arc<Controller> {
     }
 
     fn request_probe(&self, node: NodeId) {
-        self.probe_requests.request_probe(node);
+        self.failure_detector.lock().request_probe(&node);
+        self.probe_requested.notify_one();
     }
 
     async fn call_node(&self, call: Call) -> Option<Reply> {
         self.execute_call(&call).await
+    }
+
+    async fn check_links(&self, node: Peer, peers: Vec<Peer>) -> Option<Vec<Option<Duration>>> {
+        self.clients
+            .link_checks
+            .call(&node, &peers, CALL_TIMEOUT)
+            .await
+            .ok()
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> {

@@ -8,16 +8,17 @@ use tenure_protocol::messages::controller::WriterRequest;
 
 use super::pass::{Pass, Timer};
 use crate::catalog::{
-    Assignment, Candidate, DatabaseCommand, Handoff, HandoffRequest, HandoffRequester, HandoffState,
+    Assignment, Candidate, Connectivity, DatabaseCommand, Handoff, HandoffRequest,
+    HandoffRequester, HandoffState,
 };
 
-/// The pause before a drain tries again to move a writer whose last handoff did not complete.
-const DRAIN_BACKOFF: Duration = Duration::from_secs(1);
+/// The pause before the next attempt to move a writer whose last handoff did not complete.
+const EVACUATION_BACKOFF: Duration = Duration::from_secs(1);
 
 impl Pass<'_> {
     /// The writer of `assignment` is not lost.
     pub(super) fn plan_handoff(&mut self, assignment: &Assignment) {
-        self.plan_drain(assignment);
+        self.plan_evacuation(assignment);
         let Some(handoff) = self.database.get_active_handoff() else {
             return;
         };
@@ -25,6 +26,7 @@ impl Pass<'_> {
             return self.propose_command(DatabaseCommand::AdvanceHandoff);
         };
         let node = &self.nodes[&candidate.instance.location.node.id];
+        let connectivity = self.get_connectivity(&candidate.instance);
         if self.nodes.is_lost(&candidate.instance) {
             let reason = format!("the candidate on {} was lost", node.get_id());
             self.withdraw_candidate(assignment, candidate, reason);
@@ -34,6 +36,11 @@ impl Pass<'_> {
             self.withdraw_candidate(assignment, candidate, String::new());
         } else if node.is_draining {
             let reason = format!("node {} is draining", node.get_id());
+            self.withdraw_candidate(assignment, candidate, reason);
+        } else if !handoff
+            .accepts_connectivity(connectivity, self.get_connectivity(&assignment.writer))
+        {
+            let reason = format!("node {} {connectivity}", node.get_id());
             self.withdraw_candidate(assignment, candidate, reason);
         } else {
             self.begin_handoff(assignment, handoff, candidate);
@@ -112,35 +119,40 @@ impl Pass<'_> {
         }
     }
 
-    fn plan_drain(&mut self, assignment: &Assignment) {
+    /// Moves a writer off a node that is draining, or whose links are worse than another's.
+    fn plan_evacuation(&mut self, assignment: &Assignment) {
         let node = &self.nodes[&assignment.writer.location.node.id];
+        let has_link_fault = self.has_better_node(&assignment.writer, Connectivity::is_better_than);
         if let Some(active) = self.database.get_active_handoff() {
+            let has_moved = active.from_node.as_ref() != Some(node.get_id());
             let is_obsolete = match active.request.requester {
                 HandoffRequester::Operator => false,
                 HandoffRequester::Autoscaler => node.is_draining,
                 HandoffRequester::Drain => {
-                    (!node.is_draining || active.request.policy != node.drain_policy)
-                        && active.from_node.as_ref() == Some(node.get_id())
+                    (!node.is_draining || active.request.policy != node.drain_policy) && !has_moved
                 }
+                HandoffRequester::LinkFault => !has_link_fault && !has_moved,
             };
             if is_obsolete {
                 self.propose_command(DatabaseCommand::CancelHandoff(active.id));
             }
             return;
         }
-        if !node.is_draining {
-            return;
-        }
+        let requester = match (node.is_draining, has_link_fault) {
+            (true, _) => HandoffRequester::Drain,
+            (false, true) => HandoffRequester::LinkFault,
+            (false, false) => return,
+        };
         if let Some(last) = self.database.handoffs.last()
-            && last.request.requester == HandoffRequester::Drain
+            && last.request.requester == requester
             && last.state != HandoffState::Completed
             && last.request.policy == node.drain_policy
-            && !self.has_elapsed(Timer::DrainBackoff(last.id), DRAIN_BACKOFF)
+            && !self.has_elapsed(Timer::EvacuationBackoff(last.id), EVACUATION_BACKOFF)
         {
             return;
         }
         self.propose_command(DatabaseCommand::RequestHandoff(HandoffRequest {
-            requester: HandoffRequester::Drain,
+            requester,
             size: None,
             node: None,
             policy: node.drain_policy,

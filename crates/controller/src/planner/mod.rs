@@ -6,7 +6,7 @@
 //! pass. The planner remembers only replies and timers, so a new leader resumes every operation by
 //! starting with empty planners and repeating idempotent calls.
 //!
-//! [`FailureDetector`] turns probe results into the node health that entries are read against.
+//! [`FailureDetector`] turns probe results into the health of nodes and links.
 //! [`Admission`] decides when a wake may start, and [`Autoscaler`] when a database changes its size.
 
 mod admission;
@@ -15,6 +15,7 @@ mod calls;
 mod cleanup;
 mod failure_detector;
 mod handoff;
+mod link_faults;
 mod membership;
 mod ownership;
 mod pass;
@@ -29,7 +30,9 @@ use tenure_protocol::{DatabaseId, NodeId};
 pub use admission::{Admission, Verdict};
 pub use autoscaler::{Autoscaler, LoadReports, SAMPLE_INTERVAL};
 pub use calls::{Call, CallId, Reply};
-pub use failure_detector::{FailureDetector, PROBE_INTERVAL, ProbeResult};
+pub use failure_detector::{
+    FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget, grade_round_trip,
+};
 pub use ownership::{StoreMismatch, StoreProblem, check_backup_store, check_store};
 pub use restoration::{Damage, DamagedDatabase, Restoration, Survey, plan_restoration};
 
@@ -57,6 +60,8 @@ pub struct Planner {
     timers: Vec<(Timer, Duration)>,
     is_command_in_flight: bool,
     is_writer_suspected: bool,
+    /// The time of the latest pass at which the writer was suspected.
+    suspected_at: Option<Duration>,
 }
 
 impl Planner {
@@ -67,12 +72,16 @@ impl Planner {
             timers: Vec::new(),
             is_command_in_flight: false,
             is_writer_suspected: false,
+            suspected_at: None,
         }
     }
 
     pub fn run_pass(&mut self, catalog: &Catalog, now: Duration) -> Plan {
         let previous_timers = std::mem::take(&mut self.timers);
         let mut plan = Plan::default();
+        if self.is_writer_suspected {
+            self.suspected_at = Some(now);
+        }
         if let Some(database) = catalog.get_entry(self.database) {
             Pass {
                 catalog,

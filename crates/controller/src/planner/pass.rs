@@ -14,7 +14,8 @@ use crate::catalog::{Catalog, Database, DatabaseCommand, Instance, Nodes};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Timer {
     FailoverBackoff(WriterId),
-    DrainBackoff(HandoffId),
+    EvacuationBackoff(HandoffId),
+    CutOff(WriterId),
     GatewayPoll(Revision),
     WakeDuringFlush(Revision),
     Retirement(WriterId),

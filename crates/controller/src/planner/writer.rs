@@ -21,8 +21,10 @@ impl Pass<'_> {
     pub(super) fn plan_assignment(&mut self, assignment: &Assignment) {
         self.attach_uploader();
         if self.nodes.is_lost(&assignment.writer) {
-            self.plan_failover(assignment);
-        } else if let Some(stop) = assignment.stop {
+            return self.plan_failover(assignment);
+        }
+        self.replace_cut_off_writer(assignment);
+        if let Some(stop) = assignment.stop {
             self.plan_stop(assignment, stop);
         } else if assignment.serving_term.is_some() || self.start_writer(assignment) {
             self.check_suspected_writer(assignment);

@@ -9,8 +9,8 @@ use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable}
 use openraft::impls::EmptyNode;
 use openraft::network::{RPCOption, RaftNetworkFactory, RaftNetworkV2};
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, StreamAppendError, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{Service, ServiceKind};
@@ -51,6 +51,7 @@ pub enum Request {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     SnapshotChunk(SnapshotChunk),
+    TransferLeader(TransferLeaderRequest<Types>),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -69,6 +70,7 @@ pub enum Response {
     Vote(VoteResponse<Types>),
     /// Carries the recipient's vote once the last chunk is installed.
     SnapshotChunk(Option<SnapshotResponse<Types>>),
+    TransferLeader(TransferLeaderResponse<Types>),
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
@@ -240,6 +242,20 @@ impl RaftNetworkV2<Types> for PeerClient {
         _option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         self.request_vote(Request::PreVote(request)).await
+    }
+
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _option: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        match self
+            .call_peer(Request::TransferLeader(request), CALL_TIMEOUT)
+            .await?
+        {
+            Response::TransferLeader(response) => Ok(response),
+            _ => Err(CallError::MismatchedResponse.into()),
+        }
     }
 
     async fn full_snapshot(

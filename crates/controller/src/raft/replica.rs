@@ -197,6 +197,15 @@ impl<S: StateMachine> Replica<S> {
             .unwrap_or(Err(ReplicaError::Unavailable))
     }
 
+    /// Asks the member at `address` to take over, if this replica leads. It does not wait for that.
+    pub async fn transfer_leadership(&self, address: &str) {
+        let index = self.list_addresses().iter().position(|it| it == address);
+        if let (Ok(raft), Some(index)) = (self.get_raft(), index) {
+            // `wait_for_failure` reports a Raft that has stopped.
+            let _ = raft.trigger().transfer_leader(index as u64).await;
+        }
+    }
+
     pub fn watch_leadership(&self) -> watch::Receiver<Leadership> {
         self.0.leadership.subscribe()
     }

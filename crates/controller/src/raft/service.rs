@@ -75,6 +75,12 @@ pub async fn handle_call<S: StateMachine>(
         }
         Request::PreVote(request) => get_raft()?.pre_vote(request).await.ok().map(Response::Vote),
         Request::Vote(request) => get_raft()?.vote(request).await.ok().map(Response::Vote),
+        // The target of a transfer campaigns even though the restart rules have disabled elections.
+        Request::TransferLeader(_) if shared.restart.borrow().is_some() => None,
+        Request::TransferLeader(request) => {
+            let response = get_raft()?.handle_transfer_leader(request).await;
+            response.ok().map(Response::TransferLeader)
+        }
         Request::SnapshotChunk(chunk) => {
             let (raft, vote) = (get_raft()?, chunk.vote);
             let snapshot = partial_snapshot

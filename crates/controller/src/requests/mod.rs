@@ -2,6 +2,7 @@
 //!
 //! Raft, the network and the clock are behind [`Leader`], so the simulator runs this code too.
 
+mod candidate_check;
 mod error;
 mod object_store;
 mod routes;
@@ -15,7 +16,7 @@ use futures::future::{Either, select};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
 };
-use tenure_protocol::{DatabaseId, NodeId};
+use tenure_protocol::{DatabaseId, NodeId, Peer};
 
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
@@ -58,6 +59,13 @@ pub trait Leader {
 
     /// Returns `None` if `call` failed.
     fn call_node(&self, call: Call) -> impl Future<Output = Option<Reply>>;
+
+    /// Makes `node` ping `peers`, and returns its response.
+    fn check_links(
+        &self,
+        node: Peer,
+        peers: Vec<Peer>,
+    ) -> impl Future<Output = Option<Vec<Option<Duration>>>>;
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()>;
 }

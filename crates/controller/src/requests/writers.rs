@@ -7,6 +7,7 @@ use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
 use tenure_protocol::{DatabaseId, Role, WriterId};
 
+use super::candidate_check::check_candidate;
 use super::routes::publish_early_route;
 use super::{Decision, Leader, convert_effect, read_database, run_until};
 use crate::catalog::{Command, DatabaseCommand, Effect, Health, NodeEntry};
@@ -23,6 +24,9 @@ pub(super) async fn decide_request(
     match &request {
         WriterRequest::ListSessions => return list_session_ids(leader, id).await,
         WriterRequest::ReportServing { term, .. } => publish_early_route(leader, id, writer, *term),
+        WriterRequest::IssueHandoffTerm { candidate, .. } => {
+            check_candidate(leader, id, *candidate).await?
+        }
         WriterRequest::ReportLost { reason }
         | WriterRequest::ReportHandoffFailed { reason, .. } => {
             tracing::warn!(database = %id, %writer, reason, "a writer reported a failure");
@@ -55,15 +59,20 @@ async fn wait_for_contested_candidate(leader: &impl Leader, id: DatabaseId) {
 async fn list_session_ids(leader: &impl Leader, id: DatabaseId) -> Decision {
     leader.confirm_leadership().await?;
     let (mut sessions, mut unreachable_gateways) = (Vec::new(), Vec::new());
+    let mut down_gateways = Vec::new();
     for (gateway, listed) in list_sessions(leader, id).await {
         match listed {
             Some(listed) => sessions.extend(listed.iter().map(|session| session.id)),
-            None => unreachable_gateways.push(gateway.incarnation),
+            None => {
+                unreachable_gateways.push(gateway.incarnation);
+                down_gateways.extend((!gateway.is_up()).then_some(gateway.incarnation));
+            }
         }
     }
     Ok(ControllerResponse::Sessions {
         sessions,
         unreachable_gateways,
+        down_gateways,
     })
 }
 

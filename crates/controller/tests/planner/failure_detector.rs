@@ -2,30 +2,40 @@
 
 use std::time::Duration;
 
-use tenure_controller::catalog::{Command, Health};
-use tenure_controller::planner::{FailureDetector, ProbeResult};
+use tenure_controller::catalog::Health;
+use tenure_controller::planner::{FailureDetector, ProbeResult, ProbeTarget};
+use tenure_node::links::RoundTrip;
 use tenure_protocol::Revision;
+use tenure_protocol::messages::links::LinkStatus;
 use tenure_protocol::messages::probe::ProbeResponse;
 
-use crate::script::{NODES, Script};
+use crate::script::{NODES, Script, build_registration};
 
-struct Leader {
-    script: Script,
-    detector: FailureDetector,
+pub struct Leader {
+    pub script: Script,
+    pub detector: FailureDetector,
+    /// Each with the node that reports it, and that node's peer.
+    pub abnormal_links: Vec<(&'static str, &'static str, LinkStatus)>,
 }
 
 fn build_answer(incarnation: Option<Revision>) -> ProbeResult {
-    ProbeResult::Answered(ProbeResponse {
+    let response = ProbeResponse {
         incarnation,
         ..ProbeResponse::default()
-    })
+    };
+    ProbeResult::Answered(response, RoundTrip::default())
 }
 
 impl Leader {
-    fn new() -> Self {
+    pub fn new(script: Script) -> Self {
+        let (peer, nodes) = (
+            build_registration("controller-1", 0).peer,
+            script.catalog.get_nodes(),
+        );
         Self {
-            script: Script::create_stopped(),
-            detector: FailureDetector::new(Duration::from_secs(10)),
+            detector: FailureDetector::new(peer, nodes, Duration::from_secs(10)),
+            script,
+            abnormal_links: Vec::new(),
         }
     }
 
@@ -33,39 +43,99 @@ impl Leader {
         self.script.catalog.get_nodes()[&name.into()].incarnation
     }
 
-    fn get_health(&self, name: &str) -> Health {
+    pub fn get_health(&self, name: &str) -> Health {
         self.script.catalog.get_nodes()[&name.into()].health
     }
 
     fn record_probe(&mut self, name: &str, incarnation: Revision, result: &ProbeResult) {
-        self.detector
-            .record_probe(&name.into(), incarnation, result);
-        self.commit_changes();
+        let target = ProbeTarget {
+            node: name.into(),
+            incarnation,
+            path: build_registration(name, 0).peer.address.into(),
+        };
+        self.detector.record_probe(&target, result.clone());
     }
 
     fn commit_changes(&mut self) {
-        let changes = self.detector.list_changes(self.script.catalog.get_nodes());
-        self.script
-            .apply_command(Command::SetHealth(changes))
-            .unwrap();
+        self.detector.take_due_probes(&self.script.catalog);
+        while let Some(command) = self.detector.plan_command(self.script.catalog.get_nodes()) {
+            self.script.apply_command(command).unwrap();
+        }
     }
 
-    fn run_rounds(&mut self, round_count: usize, has_quorum: bool, silent_nodes: &[&str]) {
+    fn answer_probe(&mut self, name: &str, elapsed: Duration) {
+        let incarnation = self.get_incarnation(name);
+        let links = self.abnormal_links.iter().filter(|link| link.0 == name);
+        let response = ProbeResponse {
+            incarnation: Some(incarnation),
+            abnormal_links: links
+                .map(|&(_, peer, status)| (peer.into(), status))
+                .collect(),
+            ..ProbeResponse::default()
+        };
+        let round_trip = RoundTrip {
+            elapsed,
+            scheduling_delay: elapsed,
+        };
+        self.record_probe(
+            name,
+            incarnation,
+            &ProbeResult::Answered(response, round_trip),
+        );
+    }
+
+    pub fn run_rounds(&mut self, round_count: usize, has_quorum: bool, silent_nodes: &[&str]) {
         for _ in 0..round_count {
             self.detector
                 .begin_round(self.script.catalog.get_nodes(), has_quorum);
             self.commit_changes();
             for name in NODES.iter().filter(|name| !silent_nodes.contains(name)) {
-                let incarnation = self.get_incarnation(name);
-                self.record_probe(name, incarnation, &build_answer(Some(incarnation)));
+                self.answer_probe(name, Duration::ZERO);
             }
+            self.commit_changes();
         }
     }
 }
 
 #[test]
+fn compute_node_gets_a_longer_timeout_after_a_late_answer() {
+    for (prompt_round_count, expected_round_count) in [(0, 12), (100, 9), (200, 6)] {
+        let mut leader = Leader::new(Script::create_stopped());
+        leader.run_rounds(1000, true, &[]);
+        leader.run_rounds(1, true, &["small-1"]);
+        leader.answer_probe("small-1", Duration::from_millis(100));
+        leader.run_rounds(prompt_round_count, true, &[]);
+        leader.run_rounds(expected_round_count - 1, true, &["small-1"]);
+        assert_eq!(
+            leader.get_health("small-1"),
+            Health::Up,
+            "{prompt_round_count}"
+        );
+        leader.run_rounds(1, true, &["small-1"]);
+        assert_eq!(
+            leader.get_health("small-1"),
+            Health::Down,
+            "{prompt_round_count}"
+        );
+    }
+}
+
+#[test]
+fn gateway_is_revoked_a_second_after_its_process_has_ended() {
+    let mut leader = Leader::new(Script::create_stopped());
+    leader.run_rounds(1, true, &[]);
+    leader.record_probe(
+        "gateway-1",
+        leader.get_incarnation("gateway-1"),
+        &ProbeResult::Refused,
+    );
+    leader.run_rounds(10, true, &["gateway-1"]);
+    assert_eq!(leader.get_health("gateway-1"), Health::Expired);
+}
+
+#[test]
 fn silence_makes_a_node_down_and_then_expired() {
-    let mut leader = Leader::new();
+    let mut leader = Leader::new(Script::create_stopped());
     let silent_nodes = ["acceptor-1", "gateway-1"];
     for (round_count, expected) in [
         (11, [Health::Up, Health::Up]),
@@ -84,24 +154,25 @@ fn silence_makes_a_node_down_and_then_expired() {
     assert_eq!(
         leader
             .detector
-            .list_changes(leader.script.catalog.get_nodes()),
-        []
+            .plan_command(leader.script.catalog.get_nodes()),
+        None
     );
 }
 
 #[test]
 fn refusal_or_restart_makes_a_node_down_at_once() {
     for result in [ProbeResult::Refused, build_answer(None)] {
-        let mut leader = Leader::new();
+        let mut leader = Leader::new(Script::create_stopped());
         leader.run_rounds(1, true, &[]);
         leader.record_probe("small-1", leader.get_incarnation("small-1"), &result);
+        leader.commit_changes();
         assert_eq!(leader.get_health("small-1"), Health::Down);
     }
 }
 
 #[test]
 fn new_incarnation_is_not_marked_down_for_its_predecessor_or_its_own_startup() {
-    let mut leader = Leader::new();
+    let mut leader = Leader::new(Script::create_stopped());
     leader.run_rounds(20, true, &["small-1"]);
     let old_incarnation = leader.get_incarnation("small-1");
     leader.script.register_node("small-1");
@@ -112,12 +183,13 @@ fn new_incarnation_is_not_marked_down_for_its_predecessor_or_its_own_startup() {
         &build_answer(None),
     );
     leader.record_probe("small-1", old_incarnation, &ProbeResult::Refused);
+    leader.commit_changes();
     assert_eq!(leader.get_health("small-1"), Health::Up);
 }
 
 #[test]
 fn isolated_leader_marks_no_node_down() {
-    let mut leader = Leader::new();
+    let mut leader = Leader::new(Script::create_stopped());
     leader.run_rounds(5, true, &NODES);
     leader.run_rounds(1000, false, &NODES);
     leader.run_rounds(30, true, &NODES);
@@ -131,7 +203,7 @@ fn isolated_leader_marks_no_node_down() {
 
 #[test]
 fn new_leader_keeps_a_recorded_verdict_until_the_node_answers() {
-    let mut leader = Leader::new();
+    let mut leader = Leader::new(Script::create_stopped());
     leader.script.set_health("acceptor-1", Health::Expired);
     leader.run_rounds(20, true, &["acceptor-1"]);
     assert_eq!(leader.get_health("acceptor-1"), Health::Expired);

@@ -8,6 +8,7 @@ mod failure_detector;
 mod handoff;
 mod history;
 mod lifecycle;
+mod link_faults;
 mod ownership;
 mod placement;
 mod random_schedules;

@@ -53,6 +53,8 @@ async fn run_link(shard: Rc<Shard>, endpoint: Endpoint) {
 async fn dispatch_messages(shard: &Rc<Shard>, endpoint: &Endpoint) -> Result<Infallible, RpcError> {
     let connection = tenure_rpc::connect::<SessionService>(endpoint, shard.node.get_secret());
     let (sender, mut receiver) = connection.await?;
+    let (links, address) = (shard.node.get_links(), endpoint.address.clone());
+    let _closer = links.close_when_cut_off(sender.clone(), move |peer| peer.address == address);
     let sender = FairSender::new(sender);
     if let Some(link) = shard.state.borrow_mut().links.get_mut(endpoint) {
         for envelope in std::mem::take(&mut link.backlog) {

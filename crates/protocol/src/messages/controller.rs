@@ -189,6 +189,8 @@ pub enum ControllerResponse {
         sessions: Vec<SessionId>,
         /// The incarnations of the unrevoked gateways that did not answer.
         unreachable_gateways: Vec<Revision>,
+        /// Those of them that are down. Their sessions do not count toward `max_sessions`.
+        down_gateways: Vec<Revision>,
     },
     /// The HTTP response to a forwarded call.
     AdminResult {

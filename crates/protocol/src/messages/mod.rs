@@ -19,6 +19,7 @@ pub mod compute_control;
 pub mod controller;
 pub mod gateway_control;
 pub mod handoff;
+pub mod links;
 pub mod log_feed;
 pub mod page_server;
 pub mod probe;

@@ -1,19 +1,16 @@
-//! The controller's leader probes every node. This is the cluster's only heartbeat. A compute node
-//! also probes, without a `recipient`, the acceptors that a stalled writer waits for.
+//! The controller's leader probes every node, through another controller if it must.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
+use super::links::{LinkPlan, LinkStatus};
 use crate::service::define_service;
 use crate::{NodeId, Revision};
 
 define_service! {
     ProbeService: Probe, Probe => ProbeResponse
 }
-
-/// How long [`Probe::live_acceptors`] holds after its arrival.
-pub const LIVE_ACCEPTORS_LIFETIME: Duration = Duration::from_millis(500);
 
 define_service! {
     /// Passes on the operator's word that the named node's disk is current.
@@ -50,8 +47,8 @@ pub struct Probe {
     pub recipient: Option<(NodeId, Revision)>,
     /// Whether the recipient was draining at `live_gateways.revision`.
     pub is_draining: bool,
-    /// For a compute node: the acceptors that are answering the leader's probes.
-    pub live_acceptors: Vec<NodeId>,
+    /// `None` from a leader that may have been replaced.
+    pub link_plan: Option<LinkPlan>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,4 +71,7 @@ pub struct ProbeResponse {
     pub load: Option<NodeLoad>,
     /// For the operator: what the node is waiting for.
     pub notices: Vec<String>,
+    pub abnormal_links: Vec<(NodeId, LinkStatus)>,
+    /// How late the answering thread's timers have recently fired.
+    pub scheduling_delay: Duration,
 }

@@ -1,9 +1,12 @@
 //! Checks each committed change of the catalog against what writers and clients have done.
 
 use tenure_controller::catalog::{
-    Assignment, Catalog, Command, Database, DatabaseCommand, HandoffState,
+    Assignment, Catalog, Command, Database, DatabaseCommand, HandoffRequester, HandoffState,
+    LinkFault, LinkFaults,
 };
-use tenure_protocol::{DatabaseId, Lsn, Route, SessionId, SessionStatePolicy, Term, WriterId};
+use tenure_protocol::{
+    DatabaseId, Lsn, NodeId, Route, SessionId, SessionStatePolicy, Term, WriterId,
+};
 
 use super::{ConnectedSession, Oracle};
 use crate::cluster::get_cluster;
@@ -12,6 +15,9 @@ use crate::runtime::check;
 
 impl Oracle {
     pub fn check_catalog_change(&self, previous: &Catalog, catalog: &Catalog, command: &Command) {
+        if let Command::SetLinkFaults(changes) = command {
+            check_link_faults(changes);
+        }
         let Command::Database(id, command) = command else {
             return;
         };
@@ -143,6 +149,25 @@ impl Oracle {
     }
 }
 
+/// A node that is dead, paused or restarting must not make a link look faulty.
+fn check_link_faults(changes: &[(NodeId, LinkFaults)]) {
+    for (node, faults) in changes {
+        for (peer, fault) in faults
+            .iter()
+            .filter(|(_, fault)| **fault != LinkFault::Recovering)
+        {
+            check!(
+                get_cluster().network.was_impaired(),
+                "false link fault: the link of {node} with {peer} is {fault:?}"
+            );
+            record_event(match fault {
+                LinkFault::Cut => Event::LinkCut,
+                _ => Event::LinkSlow,
+            });
+        }
+    }
+}
+
 fn record_changes(before: &Database, after: &Database, command: &DatabaseCommand) {
     let has_ended = |state| {
         let handoff = before
@@ -172,6 +197,10 @@ fn record_changes(before: &Database, after: &Database, command: &DatabaseCommand
         (
             Event::Sealed,
             matches!(command, DatabaseCommand::Seal { .. }),
+        ),
+        (
+            Event::WriterEvacuated,
+            matches!(command, DatabaseCommand::RequestHandoff(it) if it.requester == HandoffRequester::LinkFault),
         ),
         (Event::HandoffCancelled, has_ended(HandoffState::Cancelled)),
         (Event::HandoffFailed, has_ended(HandoffState::Failed)),

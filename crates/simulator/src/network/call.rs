@@ -6,7 +6,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use tenure_protocol::messages::links::NetworkPath;
 
+use super::list_hops;
 use crate::cluster::get_cluster;
 use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{
@@ -27,43 +29,61 @@ pub async fn call_node<C: Call>(
     request: C,
     timeout: Duration,
 ) -> Option<C::Response> {
-    let network = &get_cluster().network;
-    let caller = get_current_node();
-    let fault_percent = network.call_fault_percent.get();
+    call_through(vec![node], request, timeout).await
+}
+
+pub async fn call_path<C: Call>(
+    path: &NetworkPath,
+    request: C,
+    timeout: Duration,
+) -> Option<C::Response> {
+    call_through(list_hops(path), request, timeout).await
+}
+
+/// The last of `hops` handles the request.
+async fn call_through<C: Call>(
+    mut hops: Vec<NodeIndex>,
+    request: C,
+    timeout: Duration,
+) -> Option<C::Response> {
+    hops.insert(0, get_current_node());
+    let fault_percent = get_cluster().network.call_fault_percent.get();
     if draw_bool(fault_percent) {
         drop(send_request(
-            node,
+            hops.clone(),
             request.clone(),
             draw_duration(100, 4_000_000),
         ));
     }
     let response = (!draw_bool(fault_percent))
-        .then(|| send_request(node, request, network.draw_delay()))
+        .then(|| send_request(hops.clone(), request, Duration::ZERO))
         .filter(|_| !draw_bool(fault_percent));
+    hops.reverse();
     let receive_response = async {
         let response = match response {
             Some(response) => response.await.ok(),
             None => None,
         };
-        if response.is_none() && node.get_state() == ProcessState::PoweredOff {
+        if response.is_none() && hops[0].get_state() == ProcessState::PoweredOff {
             std::future::pending::<()>().await;
         }
-        wait_for_delivery(node, caller, network.draw_delay()).await;
+        wait_for_delivery(&hops).await;
         response
     };
     run_with_timeout(timeout, receive_response).await?
 }
 
 fn send_request<C: Call>(
-    node: NodeIndex,
+    hops: Vec<NodeIndex>,
     request: C,
     delay: Duration,
 ) -> oneshot::Receiver<C::Response> {
     let (sender, receiver) = oneshot::channel();
-    let caller = get_current_node();
+    let (caller, node) = (hops[0], hops[hops.len() - 1]);
     if node.has_process() {
         spawn_on(node, async move {
-            wait_for_delivery(caller, node, delay).await;
+            sleep(delay).await;
+            wait_for_delivery(&hops).await;
             if let Some(server) = node.get_server() {
                 trace!("call from {caller}: {request:?}");
                 let response = request.handle(server, caller).await;
@@ -76,9 +96,15 @@ fn send_request<C: Call>(
     receiver
 }
 
-async fn wait_for_delivery(from: NodeIndex, to: NodeIndex, delay: Duration) {
-    sleep(delay).await;
+/// `hops` starts with the sender. A relay that is not running loses the message.
+async fn wait_for_delivery(hops: &[NodeIndex]) {
     let network = &get_cluster().network;
-    let is_open = || !network.is_blocked(from, to);
-    network.unblocked.wait_until(is_open).await;
+    for (&from, &to) in hops.iter().zip(&hops[1..]) {
+        if from != hops[0] && !from.is_running() {
+            std::future::pending::<()>().await;
+        }
+        sleep(network.draw_link_delay(from, to)).await;
+        let is_open = || !network.is_blocked(from, to);
+        network.unblocked.wait_until(is_open).await;
+    }
 }

@@ -5,19 +5,44 @@
 //! arrive late if the partition heals before their connection times out.
 
 mod call;
+mod ping;
 mod stream;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Weak;
 use std::time::Duration;
+
+use tenure_protocol::messages::links::NetworkPath;
 
 use crate::runtime::random::{draw_bool, draw_duration, draw_integer};
 use crate::runtime::{NodeIndex, Signal};
 
-pub use call::{Call, call_node};
-pub use stream::{Sender, Stream, break_connection, create_stream, run_keepalive};
+pub use call::{Call, call_node, call_path};
+pub use ping::{PingFailure, send_ping, start_ping};
+pub use stream::{
+    Sender, Stream, break_connection, close_session_streams, create_stream, run_keepalive,
+};
 
 pub const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The shortest that TCP uses. It doubles each time that the same segment is lost.
+const RETRANSMISSION_TIMEOUT: Duration = Duration::from_millis(200);
+/// More consecutive losses are a cut.
+const MAX_RETRANSMISSION_COUNT: u32 = 2;
+
+/// The condition of one direction between two nodes.
+#[derive(Clone, Copy, Debug)]
+pub struct Slowdown {
+    pub delay: Duration,
+    pub loss_percent: u64,
+}
+
+/// Returns the relay of `path`, if it has one, and then its destination.
+fn list_hops(path: &NetworkPath) -> Vec<NodeIndex> {
+    let addresses = path.relay.iter().chain([&path.address]);
+    addresses.map(|address| NodeIndex::find(address)).collect()
+}
 
 #[derive(Default)]
 pub struct Network {
@@ -31,6 +56,8 @@ pub struct Network {
     /// The blocked directions, each once for every partition that includes it.
     blocked: RefCell<Vec<(NodeIndex, NodeIndex)>>,
     unblocked: Signal,
+    was_blocked: Cell<bool>,
+    slowdowns: RefCell<BTreeMap<(NodeIndex, NodeIndex), Option<Slowdown>>>,
     connections: RefCell<Vec<Weak<stream::Connection>>>,
 }
 
@@ -43,6 +70,7 @@ impl Network {
     }
 
     pub fn block(&self, directions: &[(NodeIndex, NodeIndex)]) {
+        self.was_blocked.set(true);
         self.blocked.borrow_mut().extend(directions);
     }
 
@@ -56,12 +84,39 @@ impl Network {
         self.unblocked.notify_all();
     }
 
+    /// Returns whether any link has been blocked or slowed down in this run.
+    pub fn was_impaired(&self) -> bool {
+        self.was_blocked.get() || !self.slowdowns.borrow().is_empty()
+    }
+
     pub fn is_blocked(&self, from: NodeIndex, to: NodeIndex) -> bool {
         self.blocked.borrow().contains(&(from, to))
     }
 
     pub fn has_round_trip(&self, first: NodeIndex, second: NodeIndex) -> bool {
         !self.is_blocked(first, second) && !self.is_blocked(second, first)
+    }
+
+    pub fn set_slowdown(&self, directions: &[(NodeIndex, NodeIndex)], slowdown: Option<Slowdown>) {
+        let entries = directions.iter().map(|direction| (*direction, slowdown));
+        self.slowdowns.borrow_mut().extend(entries);
+    }
+
+    /// Returns what slowdowns add to one round trip.
+    pub fn draw_extra_round_trip(&self, first: NodeIndex, second: NodeIndex) -> Duration {
+        self.draw_extra_delay(first, second) + self.draw_extra_delay(second, first)
+    }
+
+    fn draw_link_delay(&self, from: NodeIndex, to: NodeIndex) -> Duration {
+        self.draw_delay() + self.draw_extra_delay(from, to)
+    }
+
+    fn draw_extra_delay(&self, from: NodeIndex, to: NodeIndex) -> Duration {
+        let Some(&Some(slowdown)) = self.slowdowns.borrow().get(&(from, to)) else {
+            return Duration::ZERO;
+        };
+        let losses = (0..MAX_RETRANSMISSION_COUNT).take_while(|_| draw_bool(slowdown.loss_percent));
+        slowdown.delay + RETRANSMISSION_TIMEOUT * ((1 << losses.count()) - 1)
     }
 
     pub fn draw_delay(&self) -> Duration {

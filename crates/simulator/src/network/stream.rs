@@ -111,7 +111,10 @@ impl Connection {
         }
         local.wake_at(get_time());
         if local.node.get_state() != ProcessState::PoweredOff {
-            let arrival_time = get_time() + get_cluster().network.draw_delay();
+            let arrival_time = get_time()
+                + get_cluster()
+                    .network
+                    .draw_link_delay(local.node, remote.node);
             remote.end_of_stream_at.set(Some(arrival_time));
             remote.wake_at(arrival_time);
         }
@@ -126,7 +129,7 @@ impl<M: Clone> Sender<M> {
             return;
         }
         let mut queue = self.queue.borrow_mut();
-        let mut arrival_time = get_time() + network.draw_delay();
+        let mut arrival_time = get_time() + network.draw_link_delay(local.node, remote.node);
         if self.connection.is_tolerant && draw_bool(network.stream_fault_percent.get()) {
             self.connection.is_damaged.set(true);
             for _ in 0..choose(&[0, 1, 2]) {
@@ -202,6 +205,18 @@ pub fn break_connection(node: NodeIndex) {
         let connection = choose(&connections);
         for index in choose::<&[usize]>(&[&[0], &[1], &[0, 1]]) {
             connection.close_end(*index);
+        }
+    }
+}
+
+/// Closes `node`'s end of each connection between a gateway and a compute node.
+pub fn close_session_streams(node: NodeIndex, peer: NodeIndex) {
+    for connection in list_connections() {
+        for index in 0..2 {
+            let (local, remote) = connection.get_ends(index);
+            if (local.node, remote.node) == (node, peer) {
+                connection.close_end(index);
+            }
         }
     }
 }

@@ -5,6 +5,7 @@ pub mod acceptor;
 pub mod compute;
 pub mod controller;
 pub mod gateway;
+pub mod links;
 pub mod page_server;
 
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, Registration};
@@ -16,13 +17,16 @@ use crate::runtime::{NodeIndex, ProcessState, get_current_node, spawn_on};
 
 pub fn start_process(node: NodeIndex) {
     node.start();
+    links::Links::start(node);
     match get_cluster().get_role(node) {
         Some(Role::Acceptor) => spawn_on(node, acceptor::run_acceptor()),
         Some(Role::Compute) => spawn_on(node, compute::run_compute()),
         Some(Role::Gateway) => spawn_on(node, gateway::run_gateway()),
         Some(Role::PageServer) => spawn_on(node, page_server::run_page_server()),
-        // A controller has tasks only while it leads.
-        Some(Role::Controller) | None => {}
+        Some(Role::Controller) => {
+            spawn_on(node, async { _ = register_node(Role::Controller).await })
+        }
+        None => {}
     }
 }
 

@@ -7,7 +7,7 @@ use std::rc::Rc;
 use std::task::Waker;
 use std::time::Duration;
 
-use tenure_protocol::NodeId;
+use tenure_protocol::{NodeId, Peer};
 
 use super::random;
 
@@ -35,8 +35,8 @@ struct Node {
     transition_count: u32,
     clock_offset: Duration,
     deferred_tasks: Vec<Waker>,
-    /// What answers calls, once the process is ready for them.
-    server: Option<Rc<dyn Any>>,
+    /// What answers calls, once the process is ready for them. Each has its own type.
+    servers: Vec<Rc<dyn Any>>,
 }
 
 pub(super) fn reset_nodes() {
@@ -45,7 +45,7 @@ pub(super) fn reset_nodes() {
 }
 
 pub(super) fn drop_servers() {
-    let take_server = |node: &mut Node| node.server.take();
+    let take_server = |node: &mut Node| std::mem::take(&mut node.servers);
     let servers: Vec<_> =
         NODES.with_borrow_mut(|nodes| nodes.iter_mut().map(take_server).collect());
     drop(servers);
@@ -63,7 +63,7 @@ impl NodeIndex {
                 transition_count: 0,
                 clock_offset: Duration::ZERO,
                 deferred_tasks: Vec::new(),
-                server: None,
+                servers: Vec::new(),
             });
             Self(nodes.len() - 1)
         })
@@ -77,6 +77,12 @@ impl NodeIndex {
 
     pub fn get_id(self) -> NodeId {
         self.update(|node| node.id.clone())
+    }
+
+    pub fn get_peer(self) -> Peer {
+        let id = self.get_id();
+        let address = id.as_str().into();
+        Peer { id, address }
     }
 
     pub fn get_state(self) -> ProcessState {
@@ -100,11 +106,19 @@ impl NodeIndex {
     }
 
     pub fn get_server<S: 'static>(self) -> Option<Rc<S>> {
-        self.update(|node| node.server.clone())?.downcast().ok()
+        self.update(|node| {
+            node.servers
+                .iter()
+                .find_map(|server| server.clone().downcast().ok())
+        })
     }
 
-    pub fn set_server(self, server: Rc<dyn Any>) {
-        drop(self.update(|node| node.server.replace(server)));
+    pub fn set_server<S: 'static>(self, server: Rc<S>) {
+        drop(self.update(|node| {
+            let previous: Vec<_> = node.servers.extract_if(.., |it| it.is::<S>()).collect();
+            node.servers.push(server);
+            previous
+        }));
     }
 
     /// Starts or resumes the process. Deferred tasks run in a random order.
@@ -122,7 +136,7 @@ impl NodeIndex {
     pub fn kill(self, state: ProcessState) {
         self.set_state(state);
         super::drop_tasks_of(self);
-        drop(self.update(|node| node.server.take()));
+        drop(self.update(|node| std::mem::take(&mut node.servers)));
     }
 
     pub fn advance_clock(self, duration: Duration) {

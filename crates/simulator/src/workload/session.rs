@@ -52,9 +52,11 @@ impl Session {
             handle.id
         );
         if let Delivery::Terminated(error) = &delivery {
-            if error.state != SqlState::INVALID_CATALOG_NAME || !get_cluster().is_deleted(database)
-            {
-                check_error(error);
+            match error.state {
+                SqlState::INVALID_CATALOG_NAME if get_cluster().is_deleted(database) => {}
+                SqlState::TOO_MANY_CONNECTIONS
+                    if get_cluster().scenario.settings.max_sessions == 1 => {}
+                _ => check_error(error),
             }
             return None;
         }

@@ -25,6 +25,7 @@ store_enums! {
         8 => History(id, command),
         9 => BindObjectStore(owner),
         20 => SetDefaultSessionState(policy),
+        21 => SetLinkFaults(changes),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -81,10 +82,11 @@ store_enums! {
         5 => DeleteLayers { page_server, revision },
     }
 
-    HandoffRequester { 0 => Operator, 1 => Drain, 2 => Autoscaler }
+    HandoffRequester { 0 => Operator, 1 => Drain, 2 => Autoscaler, 3 => LinkFault }
     HandoffState { 0 => InProgress, 1 => Cancelling, 2 => Completed, 3 => Cancelled, 4 => Failed }
 
     Health { 0 => Up, 1 => Down, 2 => Expired }
+    LinkFault { 0 => Recovering, 1 => Slow, 2 => VerySlow, 3 => Cut }
     Role { 0 => Gateway, 1 => Controller, 2 => Compute, 3 => Acceptor, 4 => PageServer }
     Size { 0 => Small, 1 => Medium, 2 => Large }
     SessionStatePolicy { 0 => Pin, 1 => Migrate }
@@ -102,6 +104,7 @@ store_structs! {
     NodeEntry {
         registration, incarnation, health, is_draining, is_removed, database_count, shard_loads,
         drain_policy since 2,
+        link_faults since 2,
     }
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,

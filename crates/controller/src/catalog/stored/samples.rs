@@ -24,6 +24,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
     vec![
         ("register", Command::Register(build_registration(Role::Compute))),
         ("set_health", Command::SetHealth(list_health_changes())),
+        ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
         ("remove_node", Command::RemoveNode("n2".into())),
@@ -68,6 +69,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("wake_unsealed", edit(Edit::WakeUnsealed { stop })),
 
         ("request_handoff", edit(Edit::RequestHandoff(build_request(HandoffRequester::Operator)))),
+        ("leave_link_fault", edit(Edit::RequestHandoff(build_request(HandoffRequester::LinkFault)))),
         ("advance_handoff", edit(Edit::AdvanceHandoff)),
         ("cancel_handoff", edit(Edit::CancelHandoff(HandoffId(14)))),
         ("drop_candidate", edit(Edit::DropCandidate {
@@ -193,12 +195,24 @@ fn build_node(role: Role) -> NodeEntry {
         registration: build_registration(role),
         incarnation: Revision(44),
         health: Health::Down,
+        link_faults: LinkFaults::new(),
         is_draining: role == Role::Compute,
         drain_policy: None,
         is_removed: role == Role::Gateway,
         database_count: 45,
         shard_loads: [(46, 47)].into(),
     }
+}
+
+fn build_link_faults() -> LinkFaults {
+    use LinkFault::*;
+    let faults = [
+        ("a1", Recovering),
+        ("a2", Slow),
+        ("a3", VerySlow),
+        ("p1", Cut),
+    ];
+    faults.map(|(peer, fault)| (peer.into(), fault)).into()
 }
 
 fn list_health_changes() -> Vec<HealthChange> {

@@ -10,6 +10,7 @@ use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use super::hosted_writer::HostedWriter;
+use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{run_with_timeout, spawn};
@@ -101,7 +102,7 @@ impl HostedWriter {
             self.engine_changed.wait_until(poll_lock).await;
         }
         if !is_frozen() && draw_bool(10) {
-            let fetch_time = draw_duration(100, 20_000);
+            let fetch_time = draw_duration(100, get_cluster().scenario.max_execution_time_us);
             run_with_timeout(fetch_time, self.engine_changed.wait_until(is_frozen)).await;
         }
         !is_frozen()

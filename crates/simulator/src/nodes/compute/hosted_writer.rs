@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
+use futures::future::select_ok;
 use tenure_consensus::writer::{Action, Timestamp, Writer};
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
@@ -17,13 +18,13 @@ use super::engine::{Engine, Interrupt};
 use super::handoff::HostedFeed;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
-use crate::faults::FaultKind;
-use crate::network::{Backoff, Sender, call_node};
+use crate::network::{Backoff, Sender, call_path};
 use crate::nodes::controller::call_controller;
-use crate::nodes::page_server::LoadLog;
-use crate::runtime::random::choose;
-use crate::runtime::{Signal, check, get_local_time, run_with_timeout, spawn};
+use crate::nodes::links::Links;
+use crate::nodes::page_server::{LoadLog, LoadedLog};
+use crate::runtime::{Signal, get_current_node, get_local_time, run_with_timeout, sleep, spawn};
 
+const HEDGE_DELAY: Duration = Duration::from_millis(20);
 const LOAD_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct HostedWriter {
@@ -150,12 +151,6 @@ impl HostedWriter {
                     sender.send((self.database, message));
                 }
             }
-            Action::ProbeAcceptors => {
-                (self.acceptors.borrow().iter()).for_each(|peer| compute.probe_acceptor(&peer.id));
-                self.update(|it, now| {
-                    it.handle_reachability(|id| compute.get_reachability(id), now)
-                });
-            }
             Action::SendToGateway(link, message) => {
                 if let Some(sender) = compute.gateway_links.borrow().get(&link) {
                     sender.send((self.id, message));
@@ -229,18 +224,6 @@ impl HostedWriter {
             }
             Action::InstallTransaction(..) => Event::LateTransactionMoved,
             Action::AppendThawRecord => Event::ThawRecordAppended,
-            Action::CallController(WriterRequest::ReportLost { reason })
-                if reason.contains("cut off") =>
-            {
-                let faults = &get_cluster().scenario.faults;
-                check!(
-                    faults.contains(&FaultKind::Partition)
-                        || faults.contains(&FaultKind::SplitCluster),
-                    "false failover: writer {} is cut off without a partition",
-                    self.id
-                );
-                Event::WriterCutOff
-            }
             Action::CallController(WriterRequest::ReportLost { .. }) => Event::WriterGaveUp,
             Action::CallController(WriterRequest::ListSessions) => Event::LeasesVerified,
             Action::CallController(WriterRequest::ReportServing { .. }) => {
@@ -270,20 +253,35 @@ impl HostedWriter {
         self.update(|machine, now| machine.handle_controller_response(&request, response, now));
     }
 
+    async fn read_log(
+        &self,
+        page_server: Peer,
+        lsn: Lsn,
+        delay: Duration,
+    ) -> Result<LoadedLog, ()> {
+        sleep(delay).await;
+        let source = LogSource {
+            database: self.database,
+            acceptors: self.acceptors.borrow().clone(),
+        };
+        let links = Links::get(get_current_node());
+        let path = links
+            .monitor
+            .borrow()
+            .get_plan()
+            .get_path(&page_server.address);
+        let response = call_path(&path, LoadLog { source, lsn }, LOAD_TIMEOUT).await;
+        response.flatten().ok_or(())
+    }
+
     async fn load_log(self: Rc<Self>, lsn: Lsn) {
         let mut backoff = Backoff::default();
         while !self.is_engine_closed.get() {
-            let page_server = choose(&self.machine.borrow().get_config().page_servers);
-            let source = LogSource {
-                database: self.database,
-                acceptors: self.acceptors.borrow().clone(),
-            };
-            let response = call_node(
-                (&page_server.id).into(),
-                LoadLog { source, lsn },
-                LOAD_TIMEOUT,
-            );
-            if let Some(Some(log)) = response.await {
+            let page_servers = self.machine.borrow().get_config().page_servers.clone();
+            let reads = (0..)
+                .zip(page_servers)
+                .map(|(index, peer)| Box::pin(self.read_log(peer, lsn, HEDGE_DELAY * index)));
+            if let Ok((log, _)) = select_ok(reads).await {
                 (log.0.into_iter()).for_each(|it| self.engine.borrow_mut().apply_record(it));
                 return self.update(|machine, now| machine.handle_engine_opened(now));
             }

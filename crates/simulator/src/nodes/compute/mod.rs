@@ -10,14 +10,11 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use tenure_consensus::writer::{
-    LinkId, Reachability, Timestamp, Tombstones, answer_for_unknown_writer,
-};
+use tenure_consensus::writer::{LinkId, Tombstones, answer_for_unknown_writer};
 use tenure_protocol::messages::append::ProposerMessage;
 use tenure_protocol::messages::compute_control::{
     ComputeRequest, ComputeResponse, HandoffProgress, WriterCommand, WriterStatus,
 };
-use tenure_protocol::messages::probe::LIVE_ACCEPTORS_LIFETIME;
 use tenure_protocol::messages::session::{GatewayMessage, WriterMessage};
 use tenure_protocol::{DatabaseId, NodeId, Role, SessionId, WriterId};
 
@@ -38,10 +35,6 @@ pub struct Compute {
     acceptor_links: RefCell<BTreeMap<NodeId, Option<AppendSender>>>,
     gateway_links: RefCell<BTreeMap<LinkId, Sender<(WriterId, WriterMessage)>>>,
     gateway_link_count: Cell<u64>,
-    /// When each acceptor last answered this node's probe.
-    probe_times: RefCell<BTreeMap<NodeId, Timestamp>>,
-    /// From the leader's latest probe, with its time.
-    pub live_acceptors: RefCell<(Timestamp, Vec<NodeId>)>,
 }
 
 pub async fn run_compute() {
@@ -87,27 +80,6 @@ impl Compute {
             None
         });
         link.is_some()
-    }
-
-    /// Like the leader's, this probe takes no time and sends no message.
-    fn probe_acceptor(&self, acceptor: &NodeId) {
-        let node = NodeIndex::from(acceptor);
-        if node.is_running()
-            && get_cluster()
-                .network
-                .has_round_trip(get_current_node(), node)
-        {
-            (self.probe_times.borrow_mut()).insert(acceptor.clone(), get_local_time());
-        }
-    }
-
-    fn get_reachability(&self, acceptor: &NodeId) -> Reachability {
-        let (received_at, acceptors) = &*self.live_acceptors.borrow();
-        Reachability {
-            answered_at: self.probe_times.borrow().get(acceptor).copied(),
-            is_live: get_local_time() < *received_at + LIVE_ACCEPTORS_LIFETIME
-                && acceptors.contains(acceptor),
-        }
     }
 
     async fn maintain_acceptor_link(self: Rc<Self>, acceptor: NodeId) {

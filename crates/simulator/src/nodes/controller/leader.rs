@@ -7,14 +7,15 @@ use std::time::Duration;
 
 use futures::future::join;
 use tenure_controller::catalog::{Catalog, Command, Outcome};
-use tenure_controller::planner::{Call, Planner, Reply, iter_unsettled_databases};
+use tenure_controller::planner::{Call, FailureDetector, Planner, Reply, iter_unsettled_databases};
 use tenure_controller::requests::Watchers;
-use tenure_protocol::DatabaseId;
+use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::{DatabaseId, Peer};
 
 use super::raft::can_reach_majority;
 use crate::cluster::get_cluster;
-use crate::network::call_node;
+use crate::network::{self, call_path};
 use crate::runtime::{NodeIndex, Signal, get_local_time, run_with_timeout, sleep, spawn, spawn_on};
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,8 +29,11 @@ pub struct Leader {
     pub is_deposed: Cell<bool>,
     pub has_stepped_down: Cell<bool>,
     pub watchers: Watchers,
-    /// Signalled when `ready_databases` or `has_stepped_down` changes.
-    changed: Signal,
+    pub detector: RefCell<FailureDetector>,
+    /// Set when the detector may have work before its next round.
+    pub needs_detector_turn: Cell<bool>,
+    /// Signalled when `ready_databases`, `needs_detector_turn` or `has_stepped_down` changes.
+    pub changed: Signal,
     /// Each planner with its deadline.
     planners: RefCell<BTreeMap<DatabaseId, (Planner, Option<Duration>)>>,
     ready_databases: RefCell<BTreeSet<DatabaseId>>,
@@ -37,8 +41,12 @@ pub struct Leader {
 
 impl Leader {
     pub fn start(node: NodeIndex, catalog: Catalog) -> Rc<Self> {
+        let replace_after = get_cluster().scenario.replace_after;
         let leader = Rc::new(Self {
             node,
+            detector: FailureDetector::new(node.get_peer(), catalog.get_nodes(), replace_after)
+                .into(),
+            needs_detector_turn: Cell::new(false),
             catalog: catalog.into(),
             is_deposed: Cell::new(false),
             has_stepped_down: Cell::new(false),
@@ -138,29 +146,48 @@ impl Leader {
         for (call_id, call) in plan.calls {
             let leader = self.clone();
             spawn(async move {
-                let reply = execute_call(call).await;
+                let reply = leader.execute_call(call).await;
                 leader.update_planner(id, |it| it.record_reply(call_id, reply, get_local_time()));
             });
         }
     }
-}
 
-pub(super) async fn execute_call(planned: Call) -> Option<Reply> {
-    let node = NodeIndex::from(&planned.get_peer().id);
-    Some(match planned {
-        Call::Compute(_, _, request) => {
-            Reply::Compute(call_node(node, request, CALL_TIMEOUT).await?)
-        }
-        Call::Acceptor(_, request) => {
-            Reply::Acceptor(call_node(node, request, CALL_TIMEOUT).await?)
-        }
-        Call::Gateway(_, request) => Reply::Gateway(call_node(node, request, CALL_TIMEOUT).await?),
-        Call::PageServer(_, request) => {
-            let timeout = match request {
-                PageServerRequest::Flush { .. } => STORAGE_CALL_TIMEOUT,
-                _ => CALL_TIMEOUT,
-            };
-            Reply::PageServer(call_node(node, request, timeout).await??)
-        }
-    })
+    pub async fn call_peer<C: network::Call>(
+        &self,
+        peer: &Peer,
+        request: C,
+        timeout: Duration,
+    ) -> Option<C::Response> {
+        let relayed_paths = self
+            .detector
+            .borrow()
+            .list_relayed_paths(self.catalog.borrow().get_nodes());
+        call_path(
+            &NetworkPath::choose(&relayed_paths, &peer.address),
+            request,
+            timeout,
+        )
+        .await
+    }
+
+    pub async fn execute_call(&self, planned: Call) -> Option<Reply> {
+        Some(match planned {
+            Call::Compute(peer, _, request) => {
+                Reply::Compute(self.call_peer(&peer, request, CALL_TIMEOUT).await?)
+            }
+            Call::Acceptor(peer, request) => {
+                Reply::Acceptor(self.call_peer(&peer, request, CALL_TIMEOUT).await?)
+            }
+            Call::Gateway(peer, request) => {
+                Reply::Gateway(self.call_peer(&peer, request, CALL_TIMEOUT).await?)
+            }
+            Call::PageServer(peer, request) => {
+                let timeout = match request {
+                    PageServerRequest::Flush { .. } => STORAGE_CALL_TIMEOUT,
+                    _ => CALL_TIMEOUT,
+                };
+                Reply::PageServer(self.call_peer(&peer, request, timeout).await??)
+            }
+        })
+    }
 }

@@ -26,6 +26,7 @@ pub struct Raft {
     leader: RefCell<Option<Rc<Leader>>>,
     proposals: RefCell<VecDeque<(Command, oneshot::Sender<Outcome>)>>,
     is_election_requested: Cell<bool>,
+    successor: Cell<Option<NodeIndex>>,
     changed: Signal,
 }
 
@@ -42,6 +43,23 @@ impl Raft {
     /// Reads the committed catalog.
     pub fn read_catalog<T>(&self, reader: impl FnOnce(&Catalog) -> T) -> T {
         reader(&self.get_leader().catalog.borrow())
+    }
+
+    /// Returns what the Admin API shows for all nodes.
+    pub fn list_notices(&self) -> Vec<String> {
+        let leader = self.get_leader();
+        let (catalog, detector) = (leader.catalog.borrow(), leader.detector.borrow());
+        catalog
+            .get_nodes()
+            .iter()
+            .flat_map(|node| detector.list_notices(node))
+            .collect()
+    }
+
+    pub(super) fn transfer_leadership(&self, successor: NodeIndex) {
+        record_event(Event::LeadershipTransferred);
+        self.successor.set(Some(successor));
+        self.request_election();
     }
 
     pub fn request_election(&self) {
@@ -87,7 +105,8 @@ impl Raft {
                 previous.step_down();
             });
         }
-        let node = choose(&nodes);
+        let successor = self.successor.take().filter(|node| nodes.contains(node));
+        let node = successor.unwrap_or_else(|| choose(&nodes));
         trace!("{node} leads");
         self.leader.replace(Some(Leader::start(node, catalog)));
         self.is_election_requested.set(false);
@@ -102,14 +121,25 @@ impl Raft {
 }
 
 pub(super) fn can_reach_majority(node: NodeIndex) -> bool {
+    node.is_running() && !list_reachable_peers(node).is_empty()
+}
+
+pub(super) fn draw_quorum_round_trip(node: NodeIndex) -> Duration {
+    let (network, peers) = (
+        &get_cluster().network,
+        list_reachable_peers(node).into_iter(),
+    );
+    let extra_round_trips = peers.map(|peer| network.draw_extra_round_trip(node, peer));
+    network.draw_delay() * 2 + extra_round_trips.min().unwrap_or_default()
+}
+
+fn list_reachable_peers(node: NodeIndex) -> Vec<NodeIndex> {
     let cluster = get_cluster();
-    let is_reachable_peer = |&(peer, role): &(NodeIndex, Role)| {
-        role == Role::Controller
-            && peer != node
-            && peer.is_running()
-            && cluster.network.has_round_trip(node, peer)
-    };
-    node.is_running() && cluster.nodes.iter().any(is_reachable_peer)
+    let mut peers = cluster.list_nodes(Role::Controller);
+    peers.retain(|&peer| {
+        peer != node && peer.is_running() && cluster.network.has_round_trip(node, peer)
+    });
+    peers
 }
 
 /// Elects the first leader at once, and returns the task that commits and re-elects.
@@ -130,7 +160,7 @@ pub fn run_raft() -> impl Future<Output = ()> {
                 }
             } else if batch_size > 0 {
                 let sync_time = draw_duration(100, cluster.scenario.max_sync_time_us);
-                sleep(cluster.network.draw_delay() * 2 + sync_time).await;
+                sleep(draw_quorum_round_trip(raft.get_leader_node()) + sync_time).await;
                 for _ in (0..batch_size).take_while(|_| !needs_election()) {
                     if let Some((outcome, sender)) = raft.commit_proposal() {
                         // The proposer may have timed out.

@@ -10,23 +10,30 @@ use tenure_controller::requests::{self, RequestError, Watchers};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
-use tenure_protocol::{DatabaseId, NodeId};
+use tenure_protocol::{DatabaseId, NodeId, Peer};
 
-use super::leader::{Leader, execute_call};
+use super::leader::{CALL_TIMEOUT, Leader};
+use super::raft::draw_quorum_round_trip;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::network::Call;
-use crate::runtime::{NodeIndex, sleep};
+use crate::nodes::links::{CheckLinks, Links};
+use crate::runtime::{NodeIndex, get_current_node, sleep};
 
 impl Call for ControllerRequest {
-    type Server = Leader;
+    /// Unlike a [`Leader`], a follower has it too.
+    type Server = Links;
     type Response = Result<ControllerResponse, ControllerError>;
 
-    async fn handle(self, leader: Rc<Leader>, _: NodeIndex) -> Self::Response {
-        if !leader.has_quorum() {
-            return Err(RequestError::from(ReplicaError::Unavailable).into());
+    async fn handle(self, _: Rc<Links>, _: NodeIndex) -> Self::Response {
+        let (cluster, node) = (get_cluster(), get_current_node());
+        let leader = cluster.raft.get_leader();
+        if leader.node == node && leader.has_quorum() {
+            return requests::answer_request(&*leader, self).await;
         }
-        requests::answer_request(&*leader, self).await
+        let knows_leader = leader.node != node && !cluster.network.is_blocked(leader.node, node);
+        let leader_address = knows_leader.then(|| leader.node.get_peer().address);
+        Err(ControllerError::NotLeader { leader_address })
     }
 }
 
@@ -36,7 +43,7 @@ impl requests::Leader for Leader {
     }
 
     async fn confirm_leadership(&self) -> Result<(), RequestError> {
-        sleep(get_cluster().network.draw_delay() * 2).await;
+        sleep(draw_quorum_round_trip(self.node)).await;
         Ok((self.has_quorum().then_some(())).ok_or(ReplicaError::Unavailable)?)
     }
 
@@ -65,10 +72,17 @@ impl requests::Leader for Leader {
         self.update_planner(id, Planner::suspect_writer);
     }
 
-    fn request_probe(&self, _: NodeId) {}
+    fn request_probe(&self, node: NodeId) {
+        self.detector.borrow_mut().request_probe(&node);
+        self.request_detector_turn();
+    }
 
     async fn call_node(&self, call: planner::Call) -> Option<Reply> {
-        execute_call(call).await
+        self.execute_call(call).await
+    }
+
+    async fn check_links(&self, node: Peer, peers: Vec<Peer>) -> Option<Vec<Option<Duration>>> {
+        self.call_peer(&node, CheckLinks(peers), CALL_TIMEOUT).await
     }
 
     fn sleep(&self, duration: Duration) -> impl Future<Output = ()> {

@@ -1,0 +1,307 @@
+//! Decides from probes which nodes are down, which links are faulty, and how to reach each node.
+//!
+//! Silence is counted in rounds that the leader ran while it had a quorum, never in elapsed time. A
+//! leader that was paused ran no rounds, one that was cut off from all others had no quorum, and one
+//! that is cut off from some nodes probes them through the other controllers. So none blames the
+//! fleet for its own fault. A wrong verdict costs a failover and never safety.
+
+mod link_plans;
+mod link_table;
+mod observation;
+mod paths;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tenure_node::links::{ROUND_INTERVAL, RoundTrip};
+use tenure_protocol::messages::links::{LinkStatus, NetworkPath};
+use tenure_protocol::messages::probe::{NodeLoad, Probe, ProbeResponse};
+use tenure_protocol::{NodeId, Peer, Revision, Role};
+
+use self::link_plans::build_link_plan;
+pub use self::link_table::grade_round_trip;
+use self::link_table::{LinkTable, Report};
+use self::observation::{DOWN_AFTER, MIN_DOWN_AFTER, Observation};
+use crate::catalog::{
+    Catalog, Command, HealthChange, LinkFault, NodeEntry, Nodes, grade_alternative, grade_current,
+    grade_majority,
+};
+
+pub const PROBE_INTERVAL: Duration = ROUND_INTERVAL;
+/// Applies while most nodes are silent, which is more likely a fault of the controllers' network.
+const FLEET_DOWN_AFTER: Duration = Duration::from_secs(5);
+/// A node that is down is probed through relays once in this many rounds.
+const DOWN_RELAY_PERIOD: u64 = 10;
+const MIN_TRANSFER_INTERVAL_ROUND_COUNT: u64 = 100;
+
+/// Pass it back with the result.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ProbeTarget {
+    pub node: NodeId,
+    pub incarnation: Revision,
+    pub path: NetworkPath,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum ProbeResult {
+    Answered(ProbeResponse, RoundTrip),
+    /// No process listens at the node's address.
+    Refused,
+    /// The probe timed out or its connection broke.
+    Failed,
+}
+
+#[derive(Clone, Debug)]
+pub struct FailureDetector {
+    leader: Peer,
+    replace_after: Duration,
+    observations: BTreeMap<NodeId, Observation>,
+    links: LinkTable,
+    has_quorum: bool,
+    round_count: u64,
+    next_transfer_round: u64,
+}
+
+impl FailureDetector {
+    /// An acceptor or page server expires after `replace_after` of silence.
+    pub fn new(leader: Peer, nodes: &Nodes, replace_after: Duration) -> Self {
+        Self {
+            leader,
+            replace_after: replace_after.max(DOWN_AFTER),
+            observations: BTreeMap::new(),
+            links: LinkTable::new(nodes),
+            has_quorum: false,
+            round_count: 0,
+            next_transfer_round: 0,
+        }
+    }
+
+    /// Call it once for each [`PROBE_INTERVAL`], and never to make up for a missed round.
+    pub fn begin_round(&mut self, nodes: &Nodes, has_quorum: bool) {
+        self.has_quorum = has_quorum;
+        self.round_count += 1;
+        let is_relay_round = self.round_count.is_multiple_of(DOWN_RELAY_PERIOD);
+        for node in nodes.iter() {
+            let observation = self.get_observation(node.get_id(), node.incarnation);
+            observation.begin_round(has_quorum);
+            observation
+                .paths
+                .request_probes(node.is_up() || is_relay_round);
+        }
+        let mut reports = BTreeMap::new();
+        for node in nodes.iter().filter(|node| node.is_up()) {
+            let observation = &self.observations[node.get_id()];
+            for (peer, report) in &observation.reports {
+                let current = self.create_report(peer, report.status);
+                let report = std::cmp::min_by_key(*report, current, |it| it.unexplained_silence);
+                reports.insert((node.get_id().clone(), peer.clone()), report);
+            }
+            let status = observation.paths.get_direct_status();
+            if status != LinkStatus::default() {
+                let link = (self.leader.id.clone(), node.get_id().clone());
+                reports.insert(link, self.create_report(node.get_id(), status));
+            }
+        }
+        let observations = &self.observations;
+        self.links.record_round(nodes, &reports, |id| {
+            let node = nodes.get(id).filter(|node| node.is_up());
+            node.is_none() || observations[id].response.is_some()
+        });
+    }
+
+    /// Makes the probes of `node` due without waiting for the next round.
+    pub fn request_probe(&mut self, node: &NodeId) {
+        if let Some(observation) = self.observations.get_mut(node) {
+            observation.paths.request_probes(true);
+        }
+    }
+
+    /// Call it after a round begins, a probe is requested, or one is refused.
+    pub fn take_due_probes(&mut self, catalog: &Catalog) -> Vec<(ProbeTarget, Probe)> {
+        let (nodes, live_gateways) = (catalog.get_nodes(), catalog.list_live_gateways());
+        let (leader, has_quorum) = (self.leader.clone(), self.has_quorum);
+        let mut probes = Vec::new();
+        for node in nodes.iter() {
+            let list_relays = || {
+                let is_relay = |relay: &&NodeEntry| {
+                    relay.is_up() && ![&leader.id, node.get_id()].contains(&relay.get_id())
+                };
+                let relays = nodes.iter_role(Role::Controller).filter(is_relay);
+                relays.map(|relay| relay.get_peer().address).collect()
+            };
+            let observation = self.get_observation(node.get_id(), node.incarnation);
+            for relay in observation.paths.start_probes(list_relays) {
+                let Peer { id, address } = node.get_peer();
+                let probe = Probe {
+                    live_gateways: live_gateways.clone(),
+                    recipient: Some((id.clone(), node.incarnation)),
+                    is_draining: node.is_draining,
+                    link_plan: has_quorum.then(|| build_link_plan(nodes, node, &leader)),
+                };
+                let target = ProbeTarget {
+                    node: id,
+                    incarnation: node.incarnation,
+                    path: NetworkPath { address, relay },
+                };
+                probes.push((target, probe));
+            }
+            if observation.paths.is_refused() {
+                observation.is_alive = Some(false);
+            }
+        }
+        probes
+    }
+
+    pub fn record_probe(&mut self, target: &ProbeTarget, result: ProbeResult) {
+        let mut reports = Vec::new();
+        if let ProbeResult::Answered(response, _) = &result {
+            let links = response.abnormal_links.iter();
+            reports.extend(
+                links.map(|(peer, status)| (peer.clone(), self.create_report(peer, *status))),
+            );
+        }
+        let observation = self.get_observation(&target.node, target.incarnation);
+        if observation.incarnation != target.incarnation {
+            return;
+        }
+        observation
+            .paths
+            .record_probe(target.path.relay.as_ref(), &result);
+        // On two paths, an answer from before the registration can arrive after a later one.
+        if let ProbeResult::Answered(response, round_trip) = result
+            && (response.incarnation == Some(target.incarnation)
+                || round_trip.elapsed <= observation.silence)
+        {
+            observation.reports = reports;
+            observation.record_answer(response, round_trip);
+        }
+    }
+
+    /// Returns what the catalog should record next.
+    pub fn plan_command(&self, nodes: &Nodes) -> Option<Command> {
+        let health_changes = self.list_health_changes(nodes);
+        if !health_changes.is_empty() {
+            return Some(Command::SetHealth(health_changes));
+        }
+        let link_changes = self.links.list_changes(nodes);
+        (!link_changes.is_empty()).then_some(Command::SetLinkFaults(link_changes))
+    }
+
+    /// Returns the paths on which the leader should call nodes instead of the direct one.
+    pub fn list_relayed_paths(&self, nodes: &Nodes) -> Vec<NetworkPath> {
+        let find_path = |node: &NodeEntry| {
+            Some(NetworkPath {
+                relay: Some(self.find_observation(node)?.paths.choose_relay()?.clone()),
+                address: node.get_peer().address,
+            })
+        };
+        nodes.iter().filter_map(find_path).collect()
+    }
+
+    /// Returns a controller that should lead, because it has better links to a majority.
+    pub fn poll_successor(&mut self, nodes: &Nodes) -> Option<Peer> {
+        let controllers = || nodes.iter_role(Role::Controller);
+        let grade_quorum = |id: &NodeId| {
+            grade_majority(controllers().map(|peer| match peer.is_up() {
+                true => self.links.get_fault(id, peer.get_id()),
+                false => Some(LinkFault::Cut),
+            }))
+        };
+        let current_grade = grade_current(grade_quorum(&self.leader.id));
+        if current_grade.is_none() || self.round_count < self.next_transfer_round {
+            return None;
+        }
+        let is_better = |node: &&NodeEntry| {
+            let has_reported = self.get_response(node).is_some();
+            node.is_up()
+                && has_reported
+                && grade_alternative(grade_quorum(node.get_id())) < current_grade
+        };
+        let successor = controllers().find(is_better)?;
+        self.next_transfer_round = self.round_count + MIN_TRANSFER_INTERVAL_ROUND_COUNT;
+        Some(successor.get_peer())
+    }
+
+    /// A node counts as recovering until its current incarnation has said otherwise.
+    pub fn is_recovering(&self, node: &NodeEntry) -> bool {
+        self.get_response(node)
+            .is_none_or(|response| response.is_recovering)
+    }
+
+    /// Returns what the node's current incarnation reported last.
+    pub fn get_load(&self, node: &NodeEntry) -> Option<NodeLoad> {
+        self.get_response(node)?.load
+    }
+
+    /// Returns what `node` last said that it is waiting for, and its faulty links, unless it is down.
+    pub fn list_notices(&self, node: &NodeEntry) -> Vec<String> {
+        let Some(response) = self.get_response(node).filter(|_| node.is_up()) else {
+            return Vec::new();
+        };
+        let link_notices = self.links.iter_notices(node.get_id());
+        response
+            .notices
+            .iter()
+            .cloned()
+            .chain(link_notices)
+            .collect()
+    }
+
+    fn list_health_changes(&self, nodes: &Nodes) -> Vec<HealthChange> {
+        let observed_nodes = || {
+            nodes
+                .iter()
+                .filter_map(|node| Some((node, self.find_observation(node)?)))
+        };
+        let up_nodes = || observed_nodes().filter(|(node, _)| node.is_up());
+        let silent_nodes = up_nodes().filter(|(_, seen)| seen.silence >= MIN_DOWN_AFTER / 2);
+        let min_down_after = if silent_nodes.count() * 2 > up_nodes().count() {
+            FLEET_DOWN_AFTER
+        } else {
+            MIN_DOWN_AFTER
+        };
+        observed_nodes()
+            .map(|(node, seen)| {
+                (
+                    node,
+                    seen.evaluate_health(node, min_down_after, self.replace_after),
+                )
+            })
+            .filter(|(node, health)| *health != node.health)
+            .map(|(node, health)| HealthChange {
+                node: node.get_id().clone(),
+                incarnation: node.incarnation,
+                health,
+            })
+            .collect()
+    }
+
+    fn create_report(&self, peer: &NodeId, status: LinkStatus) -> Report {
+        let responsive_time = self.observations.get(peer).map(|seen| seen.responsive_time);
+        Report {
+            status,
+            unexplained_silence: status.silence.min(responsive_time.unwrap_or_default()),
+        }
+    }
+
+    fn get_response(&self, node: &NodeEntry) -> Option<&ProbeResponse> {
+        self.find_observation(node)?.response.as_ref()
+    }
+
+    fn find_observation(&self, node: &NodeEntry) -> Option<&Observation> {
+        self.observations
+            .get(node.get_id())
+            .filter(|observation| observation.incarnation == node.incarnation)
+    }
+
+    fn get_observation(&mut self, node: &NodeId, incarnation: Revision) -> &mut Observation {
+        let observation = self
+            .observations
+            .entry(node.clone())
+            .or_insert_with(|| Observation::new(incarnation));
+        if observation.incarnation < incarnation {
+            observation.start_incarnation(incarnation);
+        }
+        observation
+    }
+}

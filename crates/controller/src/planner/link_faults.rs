@@ -1,0 +1,83 @@
+//! Moves a writer off a node whose links are worse than another node's.
+//!
+//! A handoff costs clients no error, so it is always tried. A failover follows only if a link is cut
+//! and work is stuck behind it.
+
+use std::time::Duration;
+
+use tenure_protocol::Role;
+
+use super::pass::{Pass, Timer};
+use crate::catalog::{Assignment, Connectivity, DatabaseCommand, Instance, LinkFault, NodeEntry};
+
+/// How long a handoff may take before a writer that is cut off is replaced.
+const HANDOFF_TIMEOUT: Duration = Duration::from_millis(700);
+/// A gateway whose request is stuck asks for the route more often than this at first.
+const SUSPICION_LIFETIME: Duration = Duration::from_millis(600);
+
+impl Pass<'_> {
+    pub(super) fn get_connectivity(&self, instance: &Instance) -> Connectivity {
+        let node = &self.nodes[&instance.location.node.id];
+        self.nodes
+            .get_connectivity(&node.link_faults, self.database)
+    }
+
+    /// Returns whether a node that is up has connectivity for which `is_better` holds. Its second
+    /// argument is the connectivity of `writer`.
+    pub(super) fn has_better_node(
+        &self,
+        writer: &Instance,
+        is_better: impl Fn(Connectivity, Connectivity) -> bool,
+    ) -> bool {
+        if self.nodes[&writer.location.node.id].link_faults.is_empty() {
+            return false;
+        }
+        let current = self.get_connectivity(writer);
+        let evaluate = |node: &NodeEntry| {
+            self.nodes
+                .get_connectivity(&node.link_faults, self.database)
+        };
+        let mut nodes = self.nodes.iter_role(Role::Compute);
+        nodes.any(|node| node.is_up() && is_better(evaluate(node), current))
+    }
+
+    /// The writer of `assignment` is not lost.
+    pub(super) fn replace_cut_off_writer(&mut self, assignment: &Assignment) {
+        let writer = &assignment.writer;
+        let has_fewer_cuts =
+            |other: Connectivity, current: Connectivity| other.count_cuts() < current.count_cuts();
+        if self.has_better_node(writer, has_fewer_cuts) && self.is_stuck(assignment) {
+            self.propose_command(DatabaseCommand::MarkLost(writer.location.id));
+        }
+    }
+
+    fn is_stuck(&mut self, assignment: &Assignment) -> bool {
+        const CUT: Option<LinkFault> = Some(LinkFault::Cut);
+        let location = &assignment.writer.location;
+        let connectivity = self.get_connectivity(&assignment.writer);
+        let is_request_stuck =
+            (self.planner.suspected_at).is_some_and(|time| self.now < time + SUSPICION_LIFETIME);
+        if connectivity.controllers == CUT {
+            // It can neither ask for a handoff's term nor report that it is idle.
+            return true;
+        } else if connectivity.acceptors == CUT {
+            // No election, stop or handoff can finish what the log has in progress.
+            let is_electing = assignment.serving_term != Some(assignment.grant.term);
+            return is_request_stuck || is_electing || assignment.stop.is_some();
+        }
+        let find_relay = |id| self.nodes.find_relay(&self.nodes[&location.node.id], id);
+        let lacks_pages = connectivity.page_servers == CUT
+            && self
+                .database
+                .page_servers
+                .iter()
+                .find_map(find_relay)
+                .is_none();
+        if assignment.serving_term.is_none() {
+            return lacks_pages;
+        }
+        (lacks_pages || connectivity.gateways == CUT)
+            && self.has_elapsed(Timer::CutOff(location.id), HANDOFF_TIMEOUT)
+            && is_request_stuck
+    }
+}

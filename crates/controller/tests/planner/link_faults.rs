@@ -1,0 +1,189 @@
+//! Which reports make a link faulty, whom they count against, and when a writer moves.
+
+use std::time::Duration;
+
+use tenure_controller::catalog::{DatabaseCommand, HandoffRequester, HandoffState, Health};
+use tenure_protocol::messages::compute_control::ComputeResponse;
+use tenure_protocol::messages::links::LinkStatus;
+
+use crate::failure_detector::Leader;
+use crate::script::Script;
+
+const ACCEPTORS: [&str; 3] = ["acceptor-1", "acceptor-2", "acceptor-3"];
+const COMPUTE_NODES: [&str; 4] = ["small-1", "small-2", "large-1", "large-2"];
+const CUT: LinkStatus = LinkStatus {
+    silence: Duration::from_secs(2),
+    slow_time: Duration::ZERO,
+    round_trip: Duration::ZERO,
+    stall_count: 0,
+};
+const SLOW: LinkStatus = LinkStatus {
+    silence: Duration::ZERO,
+    slow_time: Duration::from_secs(3),
+    round_trip: Duration::from_millis(50),
+    stall_count: 0,
+};
+
+impl Leader {
+    /// The writer is on `small-1`.
+    fn create_running() -> Self {
+        let mut leader = Self::new(Script::create_running());
+        leader.run_rounds(20, true, &[]);
+        leader
+    }
+
+    fn report_links(&mut self, nodes: &[&'static str], peers: &[&'static str], status: LinkStatus) {
+        for node in nodes {
+            self.abnormal_links
+                .extend(peers.iter().map(|peer| (*node, *peer, status)));
+        }
+        self.run_rounds(2, true, &[]);
+    }
+
+    fn heal_links(&mut self, round_count: usize) {
+        self.abnormal_links.clear();
+        self.run_rounds(round_count, true, &[]);
+    }
+
+    fn list_notices(&self, name: &str) -> Vec<String> {
+        self.detector
+            .list_notices(&self.script.catalog.get_nodes()[&name.into()])
+    }
+
+    fn report_stuck_request(&mut self) {
+        self.script.planner.suspect_writer();
+        self.script.run_planner();
+        if self.script.has_call("small-1 GetStatus") {
+            self.script
+                .answer_compute("small-1 GetStatus", ComputeResponse::Done);
+        }
+    }
+
+    fn count_handoffs(&self) -> usize {
+        self.script.get_entry().handoffs.len()
+    }
+}
+
+#[test]
+fn slow_writer_is_handed_off_and_never_failed_over() {
+    let mut leader = Leader::create_running();
+    leader.report_links(&["small-1"], &ACCEPTORS[..1], SLOW);
+    let notice = "the link from small-1 to acceptor-1 is slow: a round trip takes 50 ms";
+    assert_eq!(leader.list_notices("small-1"), [notice]);
+    assert_eq!(leader.count_handoffs(), 0, "a majority is still fast");
+
+    leader.report_links(&["small-1"], &ACCEPTORS[1..2], SLOW);
+    assert_eq!(
+        leader.script.get_handoff().request.requester,
+        HandoffRequester::LinkFault
+    );
+    leader.script.advance_time(60_000);
+    leader.report_stuck_request();
+    leader.heal_links(2);
+    assert_eq!(leader.script.get_handoff().state, HandoffState::Cancelled);
+    assert_eq!(leader.script.get_writer_node(), "small-1");
+}
+
+#[test]
+fn writer_stays_if_no_node_has_better_links() {
+    for status in [SLOW, CUT] {
+        let mut leader = Leader::create_running();
+        leader.report_links(&COMPUTE_NODES, &ACCEPTORS, status);
+        leader.report_stuck_request();
+        assert_eq!(
+            (
+                leader.count_handoffs(),
+                leader.script.get_entry().newest_term.0
+            ),
+            (0, 1)
+        );
+    }
+}
+
+#[test]
+fn peer_that_ignores_the_leader_too_makes_no_link_faulty() {
+    let mut leader = Leader::create_running();
+    leader.run_rounds(9, true, &ACCEPTORS);
+    // The acceptors answer the leader a little before they answer the writer's node.
+    leader.report_links(&["small-1"], &ACCEPTORS, CUT);
+    assert_eq!(leader.get_health("acceptor-1"), Health::Up);
+    assert_eq!(leader.list_notices("small-1"), [""; 0]);
+    leader.run_rounds(10, true, &[]);
+    assert_eq!(leader.list_notices("small-1").len(), 3);
+}
+
+#[test]
+fn cut_off_writer_fails_over_only_once_a_request_is_stuck() {
+    let mut leader = Leader::create_running();
+    leader.report_links(&["gateway-1", "gateway-2"], &["small-1"], CUT);
+    leader.report_stuck_request();
+    leader.script.advance_time(60_000);
+    assert_eq!(
+        leader.script.get_writer_node(),
+        "small-1",
+        "the handoff gets its chance"
+    );
+    leader.report_stuck_request();
+    assert_eq!(leader.script.get_writer_node(), "small-2");
+}
+
+#[test]
+fn election_that_is_cut_off_from_the_acceptors_moves_without_any_request() {
+    let mut leader = Leader::new(Script::create_stopped());
+    leader.run_rounds(20, true, &[]);
+    leader.script.edit_database(DatabaseCommand::Wake).unwrap();
+    leader.report_links(&["small-1", "small-2"], &ACCEPTORS[..2], CUT);
+    assert_eq!(leader.script.get_writer_node(), "large-1");
+}
+
+#[test]
+fn gateway_that_blames_many_nodes_moves_nothing() {
+    let mut leader = Leader::create_running();
+    leader.report_links(&["gateway-1"], &COMPUTE_NODES[..2], CUT);
+    leader.script.advance_time(60_000);
+    leader.report_stuck_request();
+    assert_eq!(leader.list_notices("gateway-1").len(), 2);
+    assert_eq!(
+        (leader.count_handoffs(), leader.script.get_writer_node()),
+        (0, "small-1")
+    );
+
+    leader.report_links(&["gateway-2"], &COMPUTE_NODES[..2], CUT);
+    assert_eq!(leader.script.get_handoff().to_nodes, ["large-1".into()]);
+}
+
+#[test]
+fn gateway_cannot_move_the_fleet_one_node_at_a_time() {
+    let mut leader = Leader::create_running();
+    leader.report_links(&["gateway-1"], &["large-1"], CUT);
+    assert_eq!(leader.list_notices("large-1").len(), 1);
+    leader.heal_links(3000);
+    leader.report_links(&["gateway-1"], &["small-1"], CUT);
+    assert_eq!(leader.count_handoffs(), 0);
+}
+
+#[test]
+fn writer_moves_onto_a_recovered_node_later_after_each_fault() {
+    let mut leader = Leader::create_running();
+    for (handoff_count, recovery_round_count) in [100, 200, 400].into_iter().enumerate() {
+        leader.report_links(&COMPUTE_NODES[1..], &ACCEPTORS, SLOW);
+        leader.heal_links(recovery_round_count - 5);
+        leader.report_links(&["small-1"], &ACCEPTORS, SLOW);
+        leader.script.advance_time(1000);
+        assert_eq!(leader.count_handoffs(), handoff_count);
+        leader.run_rounds(5, true, &[]);
+        leader.script.advance_time(1000);
+        assert_eq!(leader.count_handoffs(), handoff_count + 1);
+        leader.heal_links(2);
+    }
+}
+
+#[test]
+fn page_server_that_cannot_follow_the_log_stops_being_the_uploader() {
+    let mut leader = Leader::create_running();
+    let get_uploader = |leader: &Leader| leader.script.get_entry().uploader.clone().unwrap().node;
+    assert_eq!(get_uploader(&leader), "pages-1".into());
+    leader.report_links(&["pages-1"], &ACCEPTORS, CUT);
+    leader.heal_links(200);
+    assert_eq!(get_uploader(&leader), "pages-2".into());
+}

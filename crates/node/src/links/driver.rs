@@ -1,0 +1,143 @@
+//! Sends the pings that the [`LinkMonitor`] asks for, and publishes the leader's plan.
+//!
+//! A ping has its own connection, and is answered by the thread that accepts connections. So neither
+//! a backlog of requests nor a slow disk delays it.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use parking_lot::Mutex;
+use smol_str::SmolStr;
+use tenure_protocol::messages::links::{
+    LINK_CHECK_TIMEOUT, LinkPlan, LinkStatus, NetworkPath, PingService,
+};
+use tenure_protocol::{NodeId, Peer};
+use tenure_rpc::{ClientPool, ClusterSecret, Sender};
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use super::{LinkMonitor, PING_TIMEOUT, ROUND_INTERVAL, RoundTrip};
+
+#[derive(Debug)]
+pub struct Links {
+    monitor: Mutex<LinkMonitor>,
+    plan: watch::Sender<LinkPlan>,
+    clients: ClientPool<PingService>,
+    created_at: Instant,
+}
+
+impl Links {
+    pub fn new(secret: &ClusterSecret) -> Arc<Self> {
+        Arc::new(Self {
+            monitor: Mutex::default(),
+            plan: watch::Sender::default(),
+            clients: ClientPool::new(secret),
+            created_at: Instant::now(),
+        })
+    }
+
+    /// Describes a round trip that has just ended. `remote_delay` is the peer's scheduling delay.
+    pub fn measure_round_trip(&self, sent_at: Instant, remote_delay: Duration) -> RoundTrip {
+        RoundTrip {
+            elapsed: sent_at.elapsed(),
+            scheduling_delay: remote_delay.min(PING_TIMEOUT) + self.get_scheduling_delay(),
+        }
+    }
+
+    pub(crate) fn get_scheduling_delay(&self) -> Duration {
+        self.monitor
+            .lock()
+            .get_scheduling_delay(self.created_at.elapsed())
+    }
+
+    pub fn get_path(&self, address: &SmolStr) -> NetworkPath {
+        self.plan.borrow().get_path(address)
+    }
+
+    pub async fn wait_for_other_path(&self, path: &NetworkPath) {
+        self.wait_for_plan(|plan| plan.get_path(&path.address) != *path)
+            .await;
+    }
+
+    /// Closes the connection of `sender` when the leader next declares its peer cut off, unless the
+    /// result has been dropped.
+    pub fn close_when_cut_off<M: 'static>(
+        self: &Arc<Self>,
+        sender: Sender<M>,
+        is_peer: impl Fn(&Peer) -> bool + Send + Sync + 'static,
+    ) -> JoinSet<()> {
+        let links = Arc::clone(self);
+        JoinSet::from_iter([async move {
+            let is_cut_off = |plan: &LinkPlan| plan.cut_off_peers.iter().any(&is_peer);
+            links.wait_for_plan(|plan| !is_cut_off(plan)).await;
+            links.wait_for_plan(is_cut_off).await;
+            sender.close();
+        }])
+    }
+
+    pub(crate) fn is_cut_off_from_all_peers(&self) -> bool {
+        let plan = self.plan.borrow();
+        !plan.peers.is_empty() && plan.peers.iter().all(|it| plan.cut_off_peers.contains(it))
+    }
+
+    pub(crate) fn get_leader_path(&self) -> Option<NetworkPath> {
+        self.monitor.lock().get_leader_path()
+    }
+
+    pub(crate) fn set_plan(&self, plan: LinkPlan) {
+        let mut monitor = self.monitor.lock();
+        if monitor.set_plan(plan) {
+            let plan = monitor.get_plan();
+            let peers = || plan.peers.iter().chain(&plan.leader);
+            self.clients
+                .retain_paths(|path| peers().any(|peer| peer.address == path.address));
+            self.plan.send_replace(plan.clone());
+        }
+    }
+
+    pub(crate) fn list_abnormal_links(&self) -> Vec<(NodeId, LinkStatus)> {
+        self.monitor.lock().list_abnormal_links()
+    }
+
+    pub(crate) async fn check_links(self: Arc<Self>, peers: Vec<Peer>) -> Vec<Option<Duration>> {
+        let send_ping = |peer: Peer| self.send_ping(peer.address, LINK_CHECK_TIMEOUT);
+        let round_trips = join_all(peers.into_iter().map(send_ping)).await.into_iter();
+        round_trips
+            .map(|it| it.map(RoundTrip::get_network_delay))
+            .collect()
+    }
+
+    pub(crate) async fn run_rounds(self: Arc<Self>) -> Infallible {
+        let mut pings = JoinSet::new();
+        loop {
+            let now = Instant::now();
+            while pings.try_join_next().is_some() {}
+            for address in self.monitor.lock().begin_round(now - self.created_at) {
+                let links = Arc::clone(&self);
+                pings.spawn(async move {
+                    let round_trip = links.send_ping(address.clone(), PING_TIMEOUT).await;
+                    links.monitor.lock().record_ping(&address, round_trip);
+                });
+            }
+            sleep_until(now + ROUND_INTERVAL).await;
+        }
+    }
+
+    async fn wait_for_plan(&self, is_match: impl FnMut(&LinkPlan) -> bool) {
+        // The wait fails only without a sender, which `self` holds.
+        let _ = self.plan.subscribe().wait_for(is_match).await;
+    }
+
+    async fn send_ping(&self, address: SmolStr, timeout: Duration) -> Option<RoundTrip> {
+        let sent_at = Instant::now();
+        let remote_delay = self
+            .clients
+            .call(&address.into(), 0, &(), timeout)
+            .await
+            .ok()?;
+        Some(self.measure_round_trip(sent_at, remote_delay))
+    }
+}

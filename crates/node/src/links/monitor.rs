@@ -1,0 +1,134 @@
+//! Decides which links to ping, and keeps their estimates.
+
+use std::time::Duration;
+
+use smol_str::SmolStr;
+use tenure_protocol::messages::links::{LinkPlan, LinkStatus, NetworkPath};
+use tenure_protocol::{NodeId, Peer};
+
+use super::round_timer::RoundTimer;
+use super::{LinkEstimate, ROUND_INTERVAL, RoundTrip, choose_relay};
+
+/// Longer than the silence that counts as a cut, so that a slow answer still counts.
+pub const PING_TIMEOUT: Duration = Duration::from_secs(2);
+/// A healthy link is pinged once in this many rounds, and any other in each.
+const HEALTHY_PING_PERIOD: u64 = 2;
+/// No path to the leader is advised once it, or the leader's probe, has been silent for this long.
+const MAX_LEADER_SILENCE: Duration = Duration::from_millis(500);
+
+/// Times count from its creation.
+#[derive(Clone, Debug, Default)]
+pub struct LinkMonitor {
+    plan: LinkPlan,
+    plan_age: Duration,
+    links: Vec<(Peer, LinkEstimate)>,
+    /// Whether `links` includes the plan's followers.
+    needs_relay: bool,
+    round_count: u64,
+    round_timer: RoundTimer,
+}
+
+impl LinkMonitor {
+    /// Returns whether `plan` differs from the previous one.
+    pub fn set_plan(&mut self, plan: LinkPlan) -> bool {
+        self.plan_age = Duration::ZERO;
+        let has_changed = self.plan != plan;
+        if has_changed {
+            self.plan = plan;
+            self.update_links();
+        }
+        has_changed
+    }
+
+    pub fn get_plan(&self) -> &LinkPlan {
+        &self.plan
+    }
+
+    /// Returns the addresses to ping. The next round is due [`ROUND_INTERVAL`] after `now`.
+    pub fn begin_round(&mut self, now: Duration) -> Vec<SmolStr> {
+        self.round_timer.begin_round(now);
+        self.round_count += 1;
+        self.plan_age += ROUND_INTERVAL;
+        let needs_relay = self.find_leader_link().is_some_and(|it| !it.is_healthy());
+        if std::mem::replace(&mut self.needs_relay, needs_relay) != needs_relay {
+            self.update_links();
+        }
+        let is_full_round = self.round_count.is_multiple_of(HEALTHY_PING_PERIOD);
+        let start_ping = |(peer, estimate): &mut (Peer, LinkEstimate)| {
+            estimate.begin_round();
+            let is_due = is_full_round || !estimate.is_healthy() || !estimate.is_answering();
+            (is_due && estimate.start_ping()).then(|| peer.address.clone())
+        };
+        self.links.iter_mut().filter_map(start_ping).collect()
+    }
+
+    pub fn get_scheduling_delay(&self, now: Duration) -> Duration {
+        self.round_timer.get_scheduling_delay(now)
+    }
+
+    /// `round_trip` is `None` if the ping failed.
+    pub fn record_ping(&mut self, address: &str, round_trip: Option<RoundTrip>) {
+        for (_, estimate) in self
+            .links
+            .iter_mut()
+            .filter(|(peer, _)| peer.address == address)
+        {
+            estimate.finish_ping(round_trip);
+        }
+    }
+
+    pub fn list_abnormal_links(&self) -> Vec<(NodeId, LinkStatus)> {
+        let abnormal = self
+            .links
+            .iter()
+            .filter(|(_, estimate)| !estimate.is_healthy());
+        abnormal
+            .map(|(peer, estimate)| (peer.id.clone(), estimate.get_status()))
+            .collect()
+    }
+
+    /// Returns a path that works, if the leader is known.
+    pub fn get_leader_path(&self) -> Option<NetworkPath> {
+        let direct = self
+            .find_leader_link()
+            .filter(|_| self.plan_age < MAX_LEADER_SILENCE)?;
+        let followers = self
+            .links
+            .iter()
+            .filter(|(peer, _)| self.plan.followers.contains(peer));
+        let relay = choose_relay(
+            direct,
+            followers.map(|(peer, it)| (peer.address.clone(), it)),
+        );
+        let is_usable = relay.is_some() || direct.get_status().silence < MAX_LEADER_SILENCE;
+        let address = self.plan.leader.as_ref()?.address.clone();
+        is_usable.then_some(NetworkPath { address, relay })
+    }
+
+    fn find_leader_link(&self) -> Option<&LinkEstimate> {
+        self.find_link(self.plan.leader.as_ref()?)
+    }
+
+    fn find_link(&self, peer: &Peer) -> Option<&LinkEstimate> {
+        self.links
+            .iter()
+            .find_map(|(other, estimate)| (other == peer).then_some(estimate))
+    }
+
+    fn update_links(&mut self) {
+        let followers = self.plan.followers.iter().filter(|_| self.needs_relay);
+        let peers = self
+            .plan
+            .peers
+            .iter()
+            .chain(&self.plan.leader)
+            .chain(followers);
+        let create_link = |peer: &Peer| {
+            (
+                peer.clone(),
+                self.find_link(peer).cloned().unwrap_or_default(),
+            )
+        };
+        self.links = peers.map(create_link).collect();
+    }
+}

@@ -1,0 +1,80 @@
+//! Each node pings the nodes that it sends requests to. The leader's [probes](super::probe) tell it
+//! which those are, and collect what it has seen.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+
+use crate::Peer;
+use crate::service::define_service;
+
+define_service! {
+    /// The response says how late the answering thread's timers have recently fired.
+    PingService: Ping, () => Duration
+}
+
+define_service! {
+    /// Asks a node to ping these peers now. The response has the network's share of each round trip,
+    /// or `None` for a peer that did not answer within [`LINK_CHECK_TIMEOUT`].
+    LinkCheckService: LinkCheck, Vec<Peer> => Vec<Option<Duration>>
+}
+
+pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
+
+/// The way to a node's address.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NetworkPath {
+    pub address: SmolStr,
+    /// The address of a node that passes the connection on.
+    pub relay: Option<SmolStr>,
+}
+
+impl NetworkPath {
+    /// Returns the one of `relayed_paths` that leads to `address`, or else the direct path.
+    pub fn choose(relayed_paths: &[Self], address: &SmolStr) -> Self {
+        let relayed = relayed_paths.iter().find(|path| path.address == *address);
+        relayed.cloned().unwrap_or_else(|| address.clone().into())
+    }
+}
+
+impl From<SmolStr> for NetworkPath {
+    fn from(address: SmolStr) -> Self {
+        let relay = None;
+        Self { address, relay }
+    }
+}
+
+/// What the leader tells one node about its links.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkPlan {
+    /// The nodes that are up and that this one may send requests to, except the leader.
+    pub peers: Vec<Peer>,
+    pub leader: Option<Peer>,
+    /// The controllers that can relay calls to the leader.
+    pub followers: Vec<Peer>,
+    /// The paths to use instead of a faulty link.
+    pub relayed_paths: Vec<NetworkPath>,
+    /// Session connections with these nodes must close, so that their transactions release their
+    /// locks and their requests fail before the connection times out.
+    pub cut_off_peers: Vec<Peer>,
+}
+
+impl LinkPlan {
+    pub fn get_path(&self, address: &SmolStr) -> NetworkPath {
+        NetworkPath::choose(&self.relayed_paths, address)
+    }
+}
+
+/// What is abnormal about a link. The default describes a healthy one.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LinkStatus {
+    /// How long the node has run since it sent its oldest unanswered ping.
+    pub silence: Duration,
+    /// How long every round trip has been slow.
+    pub slow_time: Duration,
+    /// The shortest of the last few slow round trips.
+    pub round_trip: Duration,
+    /// The recent round trips that took as long as a retransmission, each after a fast one.
+    pub stall_count: u32,
+}
