@@ -1,6 +1,6 @@
 //! A branch holds exactly one state of its ancestor, shares its pages, and is independent of it.
 
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use reqwest::Method;
 use rustix::process::Signal;
@@ -208,6 +208,42 @@ async fn a_crash_of_the_controllers_at_any_step_leaves_nothing() {
 }
 
 #[tokio::test]
+async fn the_state_of_a_pending_branch_does_not_expire() {
+    let (cluster, shop, client) = start_shop(&[], json!({"retention_ms": 1000})).await;
+    insert_items(&client, 10).await;
+    drop(client);
+    let supersede_state = async || {
+        insert_items(&cluster.connect(&shop).await, 1).await;
+        stop_database(&cluster, "shop").await;
+        // The retention period and two collection intervals.
+        tokio::time::sleep(Duration::from_secs(3)).await;
+    };
+    let status = interrupt_branch(&cluster, "branch-pending", supersede_state).await;
+    assert_eq!(status, Some(201));
+    assert_eq!(
+        get_commit_lsn(&cluster, "child").await + 1,
+        get_commit_lsn(&cluster, "shop").await
+    );
+}
+
+#[tokio::test]
+async fn a_branch_outlasts_a_paused_page_server() {
+    let (cluster, _, client) = start_shop(&[], json!({"retention_ms": 1000})).await;
+    for (item_count, id) in (1..).zip(cluster.list_node_ids("page-server")) {
+        insert_items(&client, 1).await;
+        cluster.pause_node(&id);
+        let child = create_branch(
+            &cluster,
+            &format!("child_{item_count}"),
+            json!({"name": "shop"}),
+        )
+        .await;
+        cluster.resume_node(&id);
+        assert_eq!(count_stored_items(&cluster, &child).await, item_count);
+    }
+}
+
+#[tokio::test]
 async fn a_pending_branch_fails_if_its_ancestor_is_deleted() {
     let (cluster, _, client) = start_shop(&[], json!({})).await;
     drop(client);
@@ -230,18 +266,25 @@ async fn a_pending_branch_survives_its_ancestors_garbage_collection() {
     );
     drop(client);
     stop_database(&cluster, "shop").await;
-    let expire_history = async || {
+    let run_collections = async || {
         for _ in 0..4 {
             insert_items(&cluster.connect(&shop).await, 10).await;
             stop_database(&cluster, "shop").await;
         }
-        let has_expired = async || cluster.get(&snapshot_path).await.status == 410;
-        wait_until("the branch's LSN has expired in its ancestor", has_expired).await;
+        // Only a collection replaces the index of a stopped database.
+        let directory = get_object_directory(&cluster, "shop").await.join("indexes");
+        for _ in 0..2 {
+            let entry = std::fs::read_dir(&directory).unwrap().next().unwrap();
+            let path = entry.unwrap().path();
+            wait_until("a collection has run", async || !path.exists()).await;
+        }
     };
     assert_eq!(
-        interrupt_branch(&cluster, "branch-indexed", expire_history).await,
+        interrupt_branch(&cluster, "branch-indexed", run_collections).await,
         Some(201)
     );
+    let has_expired = async || cluster.get(&snapshot_path).await.status == 410;
+    wait_until("the branch's LSN has expired in its ancestor", has_expired).await;
     let response = cluster
         .post("/v1/databases/child/password", json!({}))
         .await;

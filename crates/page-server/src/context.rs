@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use parking_lot::Mutex;
-use tenure_node::{Node, Notice};
+use tenure_node::Node;
 use tenure_protocol::StoreOwner;
 use tokio::sync::{Semaphore, watch};
 
@@ -31,8 +30,6 @@ pub struct Context {
     pub registry: Registry,
     pub permits: Permits,
     pub node: Node,
-    /// Set from a failed upload until the next successful one, of any database.
-    pub upload_notice: Mutex<Option<Notice>>,
     pub imports: Imports,
     pub read_ahead: ReadAhead,
 }

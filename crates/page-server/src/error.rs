@@ -7,7 +7,7 @@ use tenure_node::NodeError;
 use tenure_protocol::messages::controller::ControllerError;
 use tenure_protocol::messages::page_server::PageServerError;
 use tenure_protocol::record::RecordError;
-use tenure_protocol::{CatalogId, DatabaseId};
+use tenure_protocol::{CatalogId, DatabaseId, Lsn};
 
 /// A failure to start the page server.
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +63,10 @@ pub enum StorageError {
     Corrupt(String),
     #[error("{object} has format version {version}, which this build cannot read")]
     UnknownVersion { object: String, version: u16 },
+    #[error(
+        "no index reaches LSN {0}, which the acceptors have trimmed; restore the missing objects"
+    )]
+    MissingIndex(Lsn),
     #[error("another process published a newer index")]
     IndexConflict,
     #[error("the task was cancelled")]

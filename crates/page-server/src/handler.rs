@@ -49,7 +49,6 @@ impl Handler {
             registry: Registry::default(),
             permits: Permits::default(),
             node: node.clone(),
-            upload_notice: None.into(),
             imports: Imports::default(),
             read_ahead: ReadAhead::default(),
             config,

@@ -38,36 +38,40 @@ pub struct Cutoff {
 
 #[derive(Debug)]
 pub struct Collection {
-    pub oldest_lsn: Lsn,
     pub retained: LayerSet,
     pub garbage: Vec<Layer>,
 }
 
-/// Splits `layers` so that the state at `cutoff` and every later state stay readable.
-/// Without a cutoff no state expires. Returns `None` if `layers` have no stack at that state.
-pub fn plan_collection(
+/// Returns the last layer boundary from `oldest_lsn` on that is not after `cutoff`. `fetch_time_us`
+/// returns a time by which a layer's last record was committed.
+pub async fn find_oldest_lsn<E, F: Future<Output = Result<u64, E>>>(
     layers: &LayerSet,
     oldest_lsn: Lsn,
-    cutoff: Option<Cutoff>,
-) -> Option<Collection> {
-    // Stopping at the first recent layer keeps a writer with a slow clock from expiring history.
-    let unexpired = layers
-        .as_slice()
-        .iter()
-        .filter(|layer| layer.end_lsn > oldest_lsn);
-    let expired = unexpired.take_while(|layer| {
-        cutoff.is_some_and(|cutoff| {
-            layer.end_commit.timestamp_us <= cutoff.time_us
-                && cutoff.pinned_lsn.is_none_or(|lsn| layer.end_lsn <= lsn)
-        })
-    });
-    let oldest_lsn = expired.last().map_or(oldest_lsn, |layer| layer.end_lsn);
+    cutoff: Cutoff,
+    fetch_time_us: impl Fn(Layer) -> F,
+) -> Result<Lsn, E> {
+    let mut expired_lsn = oldest_lsn;
+    for layer in layers.as_slice() {
+        // Stopping at the first recent layer keeps a writer with a slow clock from expiring history.
+        if layer.end_lsn > expired_lsn {
+            let is_pinned = cutoff.pinned_lsn.is_some_and(|lsn| layer.end_lsn > lsn);
+            if is_pinned || fetch_time_us(*layer).await? > cutoff.time_us {
+                break;
+            }
+            expired_lsn = layer.end_lsn;
+        }
+    }
+    Ok(expired_lsn)
+}
+
+/// Splits `layers` so that the state at `oldest_lsn` and every later state stay readable. Returns
+/// `None` if `layers` have no stack at that state.
+pub fn plan_collection(layers: &LayerSet, oldest_lsn: Lsn) -> Option<Collection> {
     // Ranges are nested, so a later layer that starts before `oldest_lsn` starts on this stack.
     let stack = find_stack(&[layers], oldest_lsn)?;
     let is_retained = |layer: &Layer| layer.end_lsn > oldest_lsn || stack.contains(layer);
     let (retained, garbage): (Vec<_>, _) = layers.as_slice().iter().copied().partition(is_retained);
     Some(Collection {
-        oldest_lsn,
         retained: retained.into_iter().collect(),
         garbage,
     })

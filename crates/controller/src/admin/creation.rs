@@ -21,7 +21,8 @@ use tenure_protocol::{DatabaseId, Lsn};
 use super::credentials::generate_password;
 use super::databases::{CreateBody, build_new_database, describe_with_password};
 use super::snapshots::{
-    Position, build_response_error, call_page_server, resolve_position, retry_while_unavailable,
+    Position, build_response_error, call_any_page_server, call_live_page_server, call_page_server,
+    resolve_position, retry_while_unavailable,
 };
 use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{Command, HistoryCommand, NewDatabase};
@@ -59,18 +60,27 @@ pub(super) async fn create_branch(
     }: Ancestor,
 ) -> ApiResult<DatabaseId> {
     let NamedDatabase(ancestor) = NamedDatabase::find(controller, &name).await?;
-    let lsn = resolve_position(controller, ancestor, Position { lsn, timestamp_us }).await?;
-    retry_while_unavailable(|| flush_log(controller, ancestor, lsn)).await?;
     let verifier = database.verifier.clone();
+    // No state of the ancestor expires while the creation is pending, so this comes first.
     let id = begin_creation(controller, database, Some(ancestor)).await?;
     let write_branch = async {
-        wait_at_failpoint("branch-pending").await;
+        controller.extend_creation(id, STORAGE_CALL_TIMEOUT);
+        let lsn = resolve_position(controller, ancestor, Position { lsn, timestamp_us }).await?;
         let request = PageServerRequest::CreateBranch {
             database: id,
             ancestor,
             lsn,
         };
-        let response = call_creating_page_server(controller, id, &request).await?;
+        let write_index = || async {
+            controller.extend_creation(id, FLUSH_TIMEOUT + STORAGE_CALL_TIMEOUT);
+            flush_log(controller, ancestor, lsn).await?;
+            wait_at_failpoint("branch-pending").await;
+            call_any_page_server(controller, ancestor, STORAGE_CALL_TIMEOUT, |_| {
+                request.clone()
+            })
+            .await
+        };
+        let response = retry_while_unavailable(write_index).await?;
         let PageServerResponse::Branched(borrowed_objects) = response else {
             return Err(build_response_error());
         };
@@ -108,9 +118,11 @@ async fn flush_log(controller: &Controller, id: DatabaseId, lsn: Lsn) -> ApiResu
         Some(None) => Err(ApiError::unavailable(
             "no page server of the ancestor is up",
         )),
-        Some(Some((peer, request))) => call_page_server(controller, &peer, &request, FLUSH_TIMEOUT)
-            .await
-            .map(drop),
+        Some(Some((peer, request))) => {
+            call_live_page_server(controller, &peer, &request, FLUSH_TIMEOUT)
+                .await
+                .map(drop)
+        }
     }
 }
 
@@ -149,7 +161,7 @@ pub(super) async fn import_pages(
         first_page_number: query.first,
         pages,
     };
-    let result = call_creating_page_server(&controller, id, &request).await;
+    let result = call_importing_page_server(&controller, id, &request).await;
     abandon_on_error(&controller, id, result).await?;
     Ok(StatusCode::NO_CONTENT)
 }
@@ -160,7 +172,7 @@ pub(super) async fn commit_import(
 ) -> ApiResult<Response> {
     check_import(&controller, id).await?;
     let result =
-        call_creating_page_server(&controller, id, &PageServerRequest::FinishImport(id)).await;
+        call_importing_page_server(&controller, id, &PageServerRequest::FinishImport(id)).await;
     if abandon_on_error(&controller, id, result).await? != PageServerResponse::Done {
         return Ok((StatusCode::ACCEPTED, Json(ImportView { id })).into_response());
     }
@@ -212,7 +224,7 @@ async fn begin_creation(
     Ok(DatabaseId(revision.0))
 }
 
-async fn call_creating_page_server(
+async fn call_importing_page_server(
     controller: &Controller,
     id: DatabaseId,
     request: &PageServerRequest,

@@ -11,6 +11,7 @@ use tenure_protocol::messages::page_server::{
 };
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::{DatabaseId, Lsn, Peer};
+use tenure_rpc::Backoff;
 use tokio::time::Instant;
 
 use super::databases::check_range;
@@ -23,7 +24,7 @@ use crate::driver::Controller;
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 /// It covers a failover of the writer or of the uploader.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+const HEALTH_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// With neither field, the newest committed state.
 #[derive(Clone, Copy, Deserialize)]
@@ -57,7 +58,7 @@ pub(super) async fn get_snapshot(
 ) -> ApiResult<Json<SnapshotView>> {
     let lsn = resolve_position(&controller, id, position).await?;
     let build_request = |source| PageServerRequest::GetStartupImage { source, lsn };
-    match read_from_page_server(&controller, id, build_request).await? {
+    match call_any_page_server(&controller, id, READ_TIMEOUT, build_request).await? {
         PageServerResponse::StartupImage(image) => Ok(Json(SnapshotView {
             database_id: id,
             lsn,
@@ -87,7 +88,7 @@ pub(super) async fn get_pages(
         page_numbers: (query.first..=query.first.saturating_add(query.count - 1)).collect(),
         class: ReadClass::Prefetch,
     };
-    match read_from_page_server(&controller, id, build_request).await? {
+    match call_any_page_server(&controller, id, READ_TIMEOUT, build_request).await? {
         PageServerResponse::Pages(pages) => Ok(pages.concat()),
         _ => Err(build_response_error()),
     }
@@ -158,7 +159,7 @@ async fn find_lsn(
         timestamp_us,
         max_lsn,
     };
-    match read_from_page_server(controller, id, build_request).await? {
+    match call_any_page_server(controller, id, READ_TIMEOUT, build_request).await? {
         PageServerResponse::Lsn(Some(lsn)) if lsn > Lsn::ZERO => Ok(lsn),
         PageServerResponse::Lsn(_) => Err(ApiError::not_retained(
             "the timestamp is before the database's oldest retained commit",
@@ -168,9 +169,10 @@ async fn find_lsn(
 }
 
 /// Tries the database's page servers that are up, its uploader first.
-async fn read_from_page_server(
+pub(super) async fn call_any_page_server(
     controller: &Controller,
     id: DatabaseId,
+    timeout: Duration,
     build_request: impl FnOnce(LogSource) -> PageServerRequest,
 ) -> ApiResult<PageServerResponse> {
     let (peers, request) = controller.read_database(id, |catalog, database| {
@@ -183,12 +185,30 @@ async fn read_from_page_server(
         "no page server of the database is up",
     ));
     for peer in &peers {
-        result = call_page_server(controller, peer, &request, READ_TIMEOUT).await;
+        result = call_live_page_server(controller, peer, &request, timeout).await;
         if !result.as_ref().is_err_and(ApiError::is_unavailable) {
             break;
         }
     }
     result
+}
+
+/// Stops waiting once the catalog shows `peer` as down, so that the caller can try another.
+pub(super) async fn call_live_page_server(
+    controller: &Controller,
+    peer: &Peer,
+    request: &PageServerRequest,
+    timeout: Duration,
+) -> ApiResult<PageServerResponse> {
+    let wait_until_down = async {
+        while controller.read_catalog(|catalog| catalog.get_nodes()[&peer.id].is_up()) {
+            tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+        }
+    };
+    tokio::select! {
+        result = call_page_server(controller, peer, request, timeout) => result,
+        () = wait_until_down => Err(ApiError::unavailable(format!("page server {} is down", peer.id))),
+    }
 }
 
 pub(super) async fn call_page_server(
@@ -210,12 +230,13 @@ pub(super) async fn retry_while_unavailable<T, F: Future<Output = ApiResult<T>>>
     attempt: impl Fn() -> F,
 ) -> ApiResult<T> {
     let deadline = Instant::now() + RETRY_TIMEOUT;
+    let mut backoff = Backoff::default();
     loop {
         match attempt().await {
             Err(error) if error.is_unavailable() && Instant::now() < deadline => {}
             result => return result,
         }
-        tokio::time::sleep(RETRY_DELAY).await;
+        backoff.wait().await;
     }
 }
 

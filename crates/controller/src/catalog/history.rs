@@ -113,7 +113,7 @@ impl Catalog {
         }
     }
 
-    fn is_branch_pending(&self, id: DatabaseId) -> bool {
+    pub fn is_branch_pending(&self, id: DatabaseId) -> bool {
         self.iter_creations()
             .any(|creation| creation.ancestor == Some(id))
     }

@@ -257,7 +257,11 @@ fn build_collection_call(
         source: catalog.get_nodes().resolve_log_source(database),
         generation: uploader.generation,
         retention_ms: database.history.retention_ms,
-        pinned_lsn: Some(pinned_lsn),
+        // A pending branch may start at any retained state.
+        pinned_lsn: Some(match catalog.is_branch_pending(database.id) {
+            true => Lsn::ZERO,
+            false => pinned_lsn,
+        }),
         is_stopped: database.get_seal().is_some(),
         released_lsn,
     };

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use tenure_node::FailureTracker;
 use tenure_protocol::Lsn;
 
 use super::Database;
@@ -20,14 +21,17 @@ use crate::policy::plan_compaction;
 
 /// A merge of more bytes than this counts as large.
 const MAX_SMALL_MERGE_SIZE: u64 = 128 << 20;
-const RETRY_DELAY: Duration = Duration::from_secs(5);
+const MIN_RETRY_DELAY: Duration = Duration::from_secs(5);
+const MAX_RETRY_DELAY: Duration = Duration::from_mins(5);
 
 #[derive(Debug)]
 pub struct Compactor {
     shared: Arc<Shared>,
     /// The end LSN of each merge whose result has not been taken.
     running_end_lsns: BTreeSet<Lsn>,
-    failed_at: Option<Instant>,
+    retry_at: Instant,
+    retry_delay: Duration,
+    failures: FailureTracker,
 }
 
 #[derive(Debug)]
@@ -46,10 +50,13 @@ impl Compactor {
             is_cancelled: AtomicBool::new(false),
             results: Mutex::default(),
         });
+        let operator = context.node.get_operator_channel();
         Self {
             shared,
             running_end_lsns: BTreeSet::new(),
-            failed_at: None,
+            retry_at: Instant::now(),
+            retry_delay: MIN_RETRY_DELAY,
+            failures: operator.track_failures("merge layers"),
         }
     }
 
@@ -60,9 +67,7 @@ impl Compactor {
     /// Starts a merge of part of `stack` if one is due, for the index `version` or a later one.
     pub fn start_compaction(&mut self, stack: &[Layer], version: IndexVersion) {
         let min_start_lsn = self.running_end_lsns.last().copied().unwrap_or_default();
-        if self
-            .failed_at
-            .is_none_or(|time| time.elapsed() >= RETRY_DELAY)
+        if Instant::now() >= self.retry_at
             && let Some(inputs @ [.., newest]) = plan_compaction(stack, min_start_lsn)
         {
             let (shared, inputs, end_lsn) =
@@ -82,10 +87,16 @@ impl Compactor {
         for (end_lsn, result) in self.shared.results.lock().drain(..) {
             self.running_end_lsns.remove(&end_lsn);
             match result {
-                Ok(summary) => summaries.push(summary),
+                Ok(summary) => {
+                    summaries.push(summary);
+                    self.failures.record_success();
+                    self.retry_delay = MIN_RETRY_DELAY;
+                }
                 Err(error) => {
-                    tracing::warn!(database = %self.shared.database.id, %error, "compaction failed");
-                    self.failed_at = Some(Instant::now());
+                    let reason = self.shared.database.describe_error(&error);
+                    self.failures.record_failure(reason);
+                    self.retry_at = Instant::now() + self.retry_delay;
+                    self.retry_delay = (self.retry_delay * 2).min(MAX_RETRY_DELAY);
                 }
             }
         }

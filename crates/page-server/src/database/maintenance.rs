@@ -5,6 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_node::FailureTracker;
 use tenure_protocol::Revision;
 use tenure_rpc::Backoff;
 
@@ -15,7 +16,7 @@ use crate::StorageError;
 use crate::context::Context;
 use crate::index::Index;
 
-const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_secs(1));
+const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_secs(4));
 
 pub async fn run_maintenance(context: Arc<Context>, database: Arc<Database>) {
     let maintenance = Maintenance { context, database };
@@ -33,12 +34,15 @@ struct Maintenance {
 impl Maintenance {
     /// Loads the index, and again whenever a refresh is requested. It does not return.
     async fn run_refreshes(&self) {
+        let operator = self.context.node.get_operator_channel();
+        let mut failures = operator.track_failures("load an index from the object store");
         loop {
             let mut backoff = RETRY_BACKOFF;
             while let Err(error) = self.refresh_index().await {
-                self.record_failure(&error);
+                self.record_failure(&mut failures, &error);
                 backoff.wait().await;
             }
+            failures.record_success();
             self.database.refresh_requested.notified().await;
         }
     }
@@ -60,28 +64,33 @@ impl Maintenance {
             }
             _ => Index::default(),
         };
-        self.database
-            .update_state(|state| state.install_index(Arc::new(index), &self.context));
-        Ok(())
+        self.database.update_state(|state| {
+            state.install_index(Arc::new(index), &self.context);
+            match state.subscription.get_trimmed_lsn() {
+                lsn if lsn > state.memory.get_end_lsn() => Err(StorageError::MissingIndex(lsn)),
+                _ => Ok(()),
+            }
+        })
     }
 
     /// Uploads whenever the database is attached. It returns once the database is unloaded.
     async fn run_uploads(&self) {
+        let operator = self.context.node.get_operator_channel();
+        let mut failures = operator.track_failures("upload to the object store");
         let mut uploader = None;
         let mut backoff = RETRY_BACKOFF;
         while !self.database.state.lock().is_unloaded {
             match self.run_upload_step(&mut uploader).await {
-                Ok(true) => *self.context.upload_notice.lock() = None,
+                Ok(true) => {}
                 Ok(false) => {
                     self.record_idleness(&mut uploader);
+                    failures.record_success();
                     backoff.reset();
                     self.database.work_ready.notified().await;
                 }
                 Err(error) => {
-                    self.record_failure(&error);
-                    self.report_upload_failure(&error);
-                    // A failed write may have taken effect, so the next uploader reads the store.
-                    uploader = None;
+                    self.record_failure(&mut failures, &error);
+                    uploader.take_if(|_| matches!(error, StorageError::IndexConflict));
                     self.record_idleness(&mut uploader);
                     backoff.wait().await;
                 }
@@ -131,24 +140,12 @@ impl Maintenance {
         }
     }
 
-    fn report_upload_failure(&self, error: &StorageError) {
-        let is_expected = matches!(
-            error,
-            StorageError::IndexConflict | StorageError::Deleted(_)
-        );
-        if !error.is_not_found() && !is_expected {
-            let text = format!("cannot upload to the object store: {error}");
-            let notice = self.context.node.get_operator_channel().post_notice(&text);
-            *self.context.upload_notice.lock() = Some(notice);
-        }
-    }
-
-    fn record_failure(&self, error: &StorageError) {
+    fn record_failure(&self, failures: &mut FailureTracker, error: &StorageError) {
         // Reading an index races with its deletion by the uploader of the next one.
         if !error.is_not_found() {
             metrics::counter!("tenure_page_server_maintenance_failures_total").increment(1);
-            tracing::warn!(database = %self.database.id, %error, "maintenance failed");
         }
+        failures.record_failure(self.database.describe_error(error));
         self.database.state.lock().failure = Some(error.to_string());
     }
 }

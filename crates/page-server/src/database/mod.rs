@@ -126,8 +126,8 @@ impl Database {
                     self.state_changed.notify_waiters();
                 }
             }
-            FeedMessage::Trimmed(_) => {
-                if state.subscription.handle_trimmed(link) {
+            FeedMessage::Trimmed(lsn) => {
+                if state.subscription.handle_trimmed(link, lsn) {
                     self.refresh_requested.notify_one();
                 }
             }
@@ -261,6 +261,10 @@ impl Database {
             }
         };
         tokio::time::timeout(timeout, wait).await.ok()
+    }
+
+    fn describe_error(&self, error: &StorageError) -> String {
+        format!("database {}: {error}", self.id)
     }
 
     /// Changes the state and wakes the requests that wait for a change.

@@ -32,6 +32,9 @@ pub struct Publication {
     pub index: Arc<Index>,
     pub old_indexes: Vec<IndexVersion>,
     pub garbage: Vec<ObjectId>,
+    /// Asks for a search for orphans. No later index can come to refer to an object of this or an
+    /// earlier version that `index` lacks.
+    pub orphan_version: Option<IndexVersion>,
     /// The collections that end with this publication's release.
     pub report_senders: Vec<oneshot::Sender<CollectionReport>>,
 }
@@ -54,7 +57,6 @@ struct Shared {
 struct Queue {
     /// The newest publication, with the garbage of all that were not yet taken.
     pending: Option<Publication>,
-    first_version: Option<IndexVersion>,
     is_busy: bool,
 }
 
@@ -78,9 +80,9 @@ impl Releaser {
         let mut queue = self.shared.queue.lock();
         if let Some(previous) = queue.pending.take() {
             publication.garbage.extend(previous.garbage);
+            publication.orphan_version = publication.orphan_version.or(previous.orphan_version);
             publication.report_senders.extend(previous.report_senders);
         }
-        queue.first_version.get_or_insert(publication.index.version);
         queue.pending = Some(publication);
         queue.is_busy = true;
         self.shared.publication_added.notify_one();
@@ -96,18 +98,16 @@ impl Drop for Releaser {
 
 async fn run_releases(shared: Arc<Shared>) {
     let mut garbage = Garbage::default();
+    let operator = shared.context.node.get_operator_channel();
+    let mut failures = operator.track_failures("delete from the object store");
     loop {
         shared.publication_added.notified().await;
-        let (publication, first_version) = {
-            let mut queue = shared.queue.lock();
-            (queue.pending.take(), queue.first_version)
-        };
-        if let (Some(publication), Some(first_version)) = (publication, first_version)
-            && let Err(error) = shared
-                .release_garbage(publication, first_version, &mut garbage)
-                .await
-        {
-            tracing::warn!(database = %shared.database.id, %error, "cannot delete garbage");
+        let publication = shared.queue.lock().pending.take();
+        if let Some(publication) = publication {
+            match shared.release_garbage(publication, &mut garbage).await {
+                Ok(()) => failures.record_success(),
+                Err(error) => failures.record_failure(shared.database.describe_error(&error)),
+            }
         }
         let mut queue = shared.queue.lock();
         queue.is_busy = queue.pending.is_some();
@@ -120,6 +120,7 @@ struct Garbage {
     /// The unreferenced objects that are not deleted yet. Between releases they are pinned, or
     /// their deletion failed.
     objects: FxHashSet<ObjectId>,
+    orphan_version: IndexVersion,
     are_orphans_listed: bool,
 }
 
@@ -127,20 +128,25 @@ impl Shared {
     async fn release_garbage(
         &self,
         publication: Publication,
-        first_version: IndexVersion,
         garbage: &mut Garbage,
     ) -> Result<(), StorageError> {
         let (storage, id, index) = (&self.context.storage, self.database.id, &publication.index);
         garbage.objects.extend(publication.garbage);
+        if let Some(version) = publication.orphan_version {
+            (garbage.orphan_version, garbage.are_orphans_listed) = (version, false);
+        }
         let Some(pins) = self.validate_and_trim(index).await? else {
             return Ok(());
         };
         // A paused predecessor can add orphans at any time, so every collection looks again.
-        if !garbage.are_orphans_listed || !publication.report_senders.is_empty() {
-            let orphans = self.list_orphans(index, first_version).await?;
+        let is_search_due = !garbage.are_orphans_listed || !publication.report_senders.is_empty();
+        if is_search_due {
+            let orphans = self.list_orphans(index, garbage.orphan_version).await?;
             garbage.objects.extend(orphans);
             garbage.are_orphans_listed = true;
-            storage.delete_staged_files(id, Some(first_version)).await?;
+            storage
+                .delete_staged_files(id, Some(garbage.orphan_version))
+                .await?;
         }
         let is_pinned = |object: &ObjectId| {
             pins.is_branch_pending || pins.nonces.binary_search(&object.nonce).is_ok()
@@ -151,6 +157,9 @@ impl Shared {
             .delete_objects(id, &publication.old_indexes, &unpinned)
             .await?;
         garbage.objects = pinned;
+        if is_search_due {
+            storage.refill_reserve().await;
+        }
         for sender in publication.report_senders {
             let _ = sender.send(self.build_report(index, &pins).await?);
         }
@@ -179,12 +188,11 @@ impl Shared {
         Ok(Some(pins))
     }
 
-    /// Returns the objects that earlier uploaders left unreferenced. They were written for an index
-    /// no newer than this uploader's first, so no index that matters can come to refer to them.
+    /// Returns the objects that earlier uploaders or failed steps left unreferenced.
     async fn list_orphans(
         &self,
         index: &Index,
-        first_version: IndexVersion,
+        max_version: IndexVersion,
     ) -> Result<FxHashSet<ObjectId>, StorageError> {
         let (storage, id) = (&self.context.storage, self.database.id);
         let layers = index.load_all_layers(storage).await?;
@@ -192,7 +200,7 @@ impl Shared {
             layers.as_slice().iter().map(|layer| layer.object).collect();
         referenced.extend(index.archive.as_ref().map(|archive| archive.object));
         let mut orphans = storage.list_objects(id).await?;
-        orphans.retain(|object| object.version <= first_version && !referenced.contains(object));
+        orphans.retain(|object| object.version <= max_version && !referenced.contains(object));
         Ok(orphans)
     }
 

@@ -202,13 +202,14 @@ impl State {
         }
         self.fence_generations_before(index.version.generation);
         self.index = Some(index);
+        self.subscription.is_awaiting_index = false;
         self.update_subscription(context);
     }
 
     pub fn update_subscription(&mut self, context: &Arc<Context>) {
         if self.is_ingest_paused || self.is_unloaded {
             self.subscription.unsubscribe();
-        } else if self.index.is_some() {
+        } else if self.index.is_some() && !self.subscription.is_awaiting_index {
             self.subscription
                 .subscribe(context, self.memory.get_end_lsn());
         }

@@ -29,6 +29,10 @@ pub struct Subscription {
     demanded_at: Option<Instant>,
     consecutive_stall_count: usize,
     last_trim: Option<Trim>,
+    /// The position in the last `Trimmed` that ended a subscription.
+    trimmed_lsn: Lsn,
+    /// Set from that message until the index has been reloaded.
+    pub is_awaiting_index: bool,
 }
 
 #[derive(Debug)]
@@ -48,6 +52,8 @@ impl Subscription {
             demanded_at: None,
             consecutive_stall_count: 0,
             last_trim: None,
+            trimmed_lsn: Lsn::ZERO,
+            is_awaiting_index: false,
         }
     }
 
@@ -91,10 +97,19 @@ impl Subscription {
     }
 
     /// Returns whether `Trimmed` from `sender` ended the current subscription.
-    pub fn handle_trimmed(&mut self, sender: &Arc<Link>) -> bool {
-        self.link
+    pub fn handle_trimmed(&mut self, sender: &Arc<Link>, lsn: Lsn) -> bool {
+        let is_current = self
+            .link
             .take_if(|link| Arc::ptr_eq(link, sender))
-            .is_some()
+            .is_some();
+        if is_current {
+            (self.trimmed_lsn, self.is_awaiting_index) = (lsn, true);
+        }
+        is_current
+    }
+
+    pub fn get_trimmed_lsn(&self) -> Lsn {
+        self.trimmed_lsn
     }
 
     pub fn record_demand(&mut self) {

@@ -3,9 +3,12 @@
 //! Layers are uploaded before the index that refers to them, and nothing is released until the
 //! [releaser](super::releaser) has had the generation validated. A stale uploader may therefore
 //! write freely: its indexes sort below its successor's, and it never trims or deletes.
+//!
+//! A failed step resumes where it stopped, so no retry writes an object that it already has.
 
 use std::sync::Arc;
 
+use tenure_node::get_unix_time_us;
 use tenure_protocol::Revision;
 
 use super::Database;
@@ -15,10 +18,11 @@ use super::state::CollectionRequest;
 use crate::StorageError;
 use crate::context::Context;
 use crate::index::{Archive, Index, IndexVersion, find_stack};
+use crate::layer::Layer;
 use crate::layer::history::write_history_layer;
 use crate::memory::MemoryLayer;
-use crate::policy::{Cutoff, plan_collection};
-use crate::storage::ObjectId;
+use crate::policy::{Cutoff, find_oldest_lsn, plan_collection};
+use crate::storage::{ObjectId, Storage};
 
 /// A backlog is uploaded in layers of at most this multiple of the upload size.
 const MAX_LAYER_SIZE_FACTOR: usize = 4;
@@ -32,8 +36,24 @@ pub struct Uploader {
     /// Whether this uploader wrote `index`. It never relies on an index that it only loaded, which
     /// a stale generation may still hide, or a crashed process may have left unsynced.
     has_published: bool,
+    /// Whether a predecessor or a failed step may have left objects that no index refers to.
+    may_have_orphans: bool,
+    /// What the last step achieved, if it failed.
+    draft: Option<Draft>,
     compactor: Compactor,
     releaser: Releaser,
+}
+
+/// The next index, whose new objects are already in the store.
+#[derive(Debug, Default)]
+struct Draft {
+    index: Index,
+    garbage: Vec<ObjectId>,
+    collection: Option<CollectionRequest>,
+    has_records: bool,
+    is_collected: bool,
+    is_written: bool,
+    is_retry: bool,
 }
 
 impl Uploader {
@@ -49,6 +69,8 @@ impl Uploader {
             generation,
             index,
             has_published: false,
+            may_have_orphans: true,
+            draft: None,
             compactor: Compactor::new(context, database),
             releaser: Releaser::start(context, database),
         }
@@ -59,40 +81,133 @@ impl Uploader {
     }
 
     pub fn is_busy(&self) -> bool {
-        self.compactor.is_busy() || self.releaser.is_busy()
+        self.draft.is_some() || self.compactor.is_busy() || self.releaser.is_busy()
     }
 
-    /// Publishes an index if one is due, and returns whether it did.
+    /// Publishes an index if one is due, and returns whether it did. After
+    /// [`StorageError::IndexConflict`] the uploader is useless, and after any other error it resumes.
     pub async fn run_step(&mut self) -> Result<bool, StorageError> {
         let records = self.take_due_records()?;
-        let summaries = self.compactor.take_summaries();
-        let collection = self.take_collection_request();
-        if records.is_none() && summaries.is_empty() && collection.is_none() {
+        let Some(mut draft) = self.prepare_draft(records.is_some()) else {
             return Ok(false);
-        }
+        };
         self.database.state.lock().is_busy = true;
-        let mut index = Index {
+        match self.write_draft(&mut draft, records).await {
+            Ok(old_indexes) => self.publish_draft(draft, old_indexes).map(|()| true),
+            Err(error) => {
+                self.may_have_orphans = true;
+                self.draft.insert(draft).is_retry = true;
+                Err(error)
+            }
+        }
+    }
+
+    /// Returns the draft with all that is waiting for an index, or `None` if nothing is.
+    fn prepare_draft(&mut self, are_records_due: bool) -> Option<Draft> {
+        if let Some(draft) = self.draft.take_if(|draft| draft.is_written) {
+            return Some(draft);
+        }
+        let summaries = self.compactor.take_summaries();
+        // A second collection would replace the draft's archive.
+        let has_collection = (self.draft.as_ref()).is_some_and(|draft| draft.collection.is_some());
+        let collection = (!has_collection)
+            .then(|| self.take_collection_request())
+            .flatten();
+        let is_due = are_records_due || !summaries.is_empty() || collection.is_some();
+        let mut draft = self
+            .draft
+            .take()
+            .or_else(|| is_due.then(|| self.create_draft()))?;
+        for summary in summaries {
+            draft.index.layers.insert(summary);
+        }
+        if collection.is_some() {
+            (draft.collection, draft.is_collected) = (collection, false);
+        }
+        Some(draft)
+    }
+
+    fn create_draft(&self) -> Draft {
+        let index = Index {
             version: self.get_next_version(),
             ..Index::clone(&self.index)
         };
-        summaries
-            .into_iter()
-            .for_each(|summary| index.layers.insert(summary));
-        if let Some(records) = records.filter(|records| records.get_size() > 0) {
-            self.upload_records(records, &mut index).await?;
+        Draft {
+            index,
+            ..Draft::default()
         }
-        let cutoff = collection.as_ref().map(|request| request.cutoff);
-        let garbage = self.collect_garbage(&mut index, cutoff).await?;
-        let old_indexes = self.publish_index(index).await?;
+    }
+
+    /// Makes `draft` the newest index of the store, and returns the versions of the older ones.
+    async fn write_draft(
+        &self,
+        draft: &mut Draft,
+        mut records: Option<MemoryLayer>,
+    ) -> Result<Vec<IndexVersion>, StorageError> {
+        let (storage, id) = (&self.context.storage, self.database.id);
+        if !draft.is_written {
+            // A failed write may have taken effect, and a missing object may mean a newer index.
+            if draft.is_retry
+                && storage.list_indexes(id).await?.into_iter().max() >= Some(draft.index.version)
+            {
+                return Err(StorageError::IndexConflict);
+            }
+            // The store may be full, and then only the collection can make space for the records.
+            if draft.is_retry && draft.collection.is_some() {
+                records = None;
+                storage.shrink_reserve().await;
+            }
+            if let Some(records) = records.filter(|it| !draft.has_records && it.get_size() > 0) {
+                self.upload_records(records, &mut draft.index).await?;
+                draft.has_records = true;
+            }
+            if !draft.is_collected {
+                let cutoff = draft.collection.as_ref().map(|request| request.cutoff);
+                let mut index = draft.index.clone();
+                draft
+                    .garbage
+                    .extend(self.collect_garbage(&mut index, cutoff).await?);
+                (draft.index, draft.is_collected) = (index, true);
+            }
+            storage.write_index(id, &draft.index).await?;
+            draft.is_written = true;
+        }
+        // The write alone cannot detect a second process with the same generation that has passed
+        // this version and deleted it. Validation cannot either, but the listing does.
+        let mut old_indexes = storage.list_indexes(id).await?;
+        old_indexes.sort_unstable();
+        if old_indexes.pop() != Some(draft.index.version) {
+            return Err(StorageError::IndexConflict);
+        }
+        Ok(old_indexes)
+    }
+
+    fn publish_draft(
+        &mut self,
+        draft: Draft,
+        old_indexes: Vec<IndexVersion>,
+    ) -> Result<(), StorageError> {
+        self.index = Arc::new(draft.index);
+        self.has_published = true;
+        self.database.update_state(|state| {
+            state.install_index(Arc::clone(&self.index), &self.context);
+            // The next tick decides afresh, from the records that are left.
+            if let Some(attachment) = &mut state.attachment {
+                attachment.is_upload_due &= !draft.has_records;
+            }
+        });
+        // The object of a running merge would pass for an orphan.
+        let is_search_due = !self.compactor.is_busy() && std::mem::take(&mut self.may_have_orphans);
         self.releaser.add_publication(Publication {
             index: Arc::clone(&self.index),
             old_indexes,
-            garbage,
-            report_senders: Vec::from_iter(collection.map(|request| request.report_sender)),
+            garbage: draft.garbage,
+            orphan_version: is_search_due.then_some(self.index.version),
+            report_senders: Vec::from_iter(draft.collection.map(|request| request.report_sender)),
         });
         self.compactor
             .start_compaction(&self.index.get_stack()?, self.get_next_version());
-        Ok(true)
+        Ok(())
     }
 
     fn get_next_version(&self) -> IndexVersion {
@@ -138,10 +253,10 @@ impl Uploader {
             .storage
             .create_writer(self.database.id, index.version);
         let log_size: usize = records.iter_records().map(<[u8]>::len).sum();
-        self.context.storage.usage.lock().log_size += log_size as u64;
         let write_layer =
             move || write_history_layer(writer, records.get_start_lsn(), records.iter_records());
         let (layer, hot_pages) = tokio::task::spawn_blocking(write_layer).await??;
+        self.context.storage.usage.lock().log_size += log_size as u64;
         index.layers.insert(layer);
         index.add_hot_pages(hot_pages);
         Ok(())
@@ -164,7 +279,12 @@ impl Uploader {
         let corrupt =
             || StorageError::Corrupt(format!("the layer list of index {}", self.index.version));
         let layers = index.load_all_layers(storage).await?;
-        let collection = plan_collection(&layers, index.oldest_lsn, cutoff).ok_or_else(corrupt)?;
+        if let Some(cutoff) = cutoff {
+            let fetch_time_us = |layer| fetch_commit_time_us(storage, layer);
+            index.oldest_lsn =
+                find_oldest_lsn(&layers, index.oldest_lsn, cutoff, fetch_time_us).await?;
+        }
+        let collection = plan_collection(&layers, index.oldest_lsn).ok_or_else(corrupt)?;
         let mut garbage: Vec<_> = collection
             .garbage
             .iter()
@@ -178,7 +298,6 @@ impl Uploader {
             .iter()
             .filter(|layer| !stack.contains(layer));
         let superseded: Vec<_> = superseded.copied().collect();
-        index.oldest_lsn = collection.oldest_lsn;
         if superseded.len() <= config.max_inline_history_count {
             index.layers = collection.retained;
         } else {
@@ -189,27 +308,12 @@ impl Uploader {
         }
         Ok(garbage)
     }
+}
 
-    /// Returns the versions of the older indexes.
-    async fn publish_index(&mut self, index: Index) -> Result<Vec<IndexVersion>, StorageError> {
-        let (storage, id) = (&self.context.storage, self.database.id);
-        storage.write_index(id, &index).await?;
-        // The write alone cannot detect a second process with the same generation that has passed
-        // this version and deleted it. Validation cannot either, but the listing does.
-        let mut old_indexes = storage.list_indexes(id).await?;
-        old_indexes.sort_unstable();
-        if old_indexes.pop() != Some(index.version) {
-            return Err(StorageError::IndexConflict);
-        }
-        self.index = Arc::new(index);
-        self.has_published = true;
-        self.database.update_state(|state| {
-            state.install_index(Arc::clone(&self.index), &self.context);
-            // The next tick decides afresh, from the records that are left.
-            if let Some(attachment) = &mut state.attachment {
-                attachment.is_upload_due = false;
-            }
-        });
-        Ok(old_indexes)
+/// A timestamp in the future comes from a wrong clock, so the time of the upload replaces it.
+async fn fetch_commit_time_us(storage: &Storage, layer: Layer) -> Result<u64, StorageError> {
+    match layer.end_commit.timestamp_us {
+        time_us if time_us <= get_unix_time_us() => Ok(time_us),
+        _ => storage.fetch_write_time_us(layer.object).await,
     }
 }

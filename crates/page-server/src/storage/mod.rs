@@ -9,8 +9,10 @@ mod inventory;
 mod location;
 mod objects;
 mod ownership;
+mod reserve;
 #[cfg(test)]
 mod tests;
+mod upload_window;
 mod write_barrier;
 mod writer;
 
@@ -31,6 +33,7 @@ pub use location::{is_object_store_used, open_object_store};
 pub use objects::ObjectId;
 use objects::PartId;
 pub use ownership::RESTORE_POLL_INTERVAL;
+use upload_window::UploadWindow;
 use write_barrier::WriteBarrier;
 pub use writer::ObjectWriter;
 
@@ -106,6 +109,7 @@ pub struct Storage {
     pub write_barrier: Arc<WriteBarrier>,
     memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
     disk_cache: Arc<DiskCache>,
+    upload_window: Arc<UploadWindow>,
 }
 
 impl Storage {
@@ -135,6 +139,7 @@ impl Storage {
             object_directory: config.object_directory.clone(),
             memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
+            upload_window: Arc::default(),
         }))
     }
 

@@ -127,6 +127,14 @@ impl Storage {
         self.list_names(format!("{database}/layers"), parse).await
     }
 
+    /// Returns the Unix time at which `object` was written, by the store's clock.
+    pub async fn fetch_write_time_us(&self, object: ObjectId) -> Result<u64, StorageError> {
+        self.usage.lock().read_count += 1;
+        let path = PartId { object, index: 0 }.get_path();
+        let time = self.object_store.head(&path).await?.last_modified;
+        Ok(time.timestamp_micros().max(0) as u64)
+    }
+
     /// Returns the default index if the database has none.
     pub async fn read_newest_index(&self, database: DatabaseId) -> Result<Index, StorageError> {
         match self.list_indexes(database).await?.into_iter().max() {
@@ -191,9 +199,12 @@ impl Storage {
         let storage = Arc::clone(self);
         Ok(tokio::spawn(async move {
             let _permit = permit;
-            storage.check_root().await?;
-            let store = &storage.object_store;
-            store.put_opts(&path, contents.into(), mode.into()).await?;
+            let (store, size) = (&storage.object_store, contents.len());
+            let write = async {
+                storage.check_root().await?;
+                Ok::<_, StorageError>(store.put_opts(&path, contents.into(), mode.into()).await?)
+            };
+            storage.upload_window.run_write(size, write).await?;
             storage.check_root().await
         }))
     }

@@ -7,6 +7,7 @@ mod generations;
 mod random_branches;
 mod random_faults;
 mod reads;
+mod retries;
 mod startup_image;
 mod support;
 mod uploads;

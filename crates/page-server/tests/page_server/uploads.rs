@@ -16,7 +16,7 @@ use crate::support::{
     Cluster, DATABASE, OBSERVATION_PERIOD, TEST_TIMEOUT, create_config, wait_until,
 };
 
-fn create_eager_config() -> Config {
+pub fn create_eager_config() -> Config {
     Config {
         upload_interval: Duration::ZERO,
         ..create_config()

@@ -6,6 +6,7 @@ pub mod reference;
 pub mod server;
 pub mod store;
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -67,6 +68,7 @@ pub struct Cluster {
     pub acceptors: Vec<ScriptedAcceptor>,
     pub controller: ScriptedController,
     pub store: Arc<dyn ObjectStore>,
+    pub object_directory: Option<PathBuf>,
 }
 
 impl Cluster {
@@ -84,6 +86,7 @@ impl Cluster {
             acceptors,
             controller: ScriptedController::start().await,
             store,
+            object_directory: Some(PathBuf::from(location)).filter(|path| path.is_dir()),
         };
         cluster.set_owner(OWNER).await;
         cluster

@@ -23,6 +23,7 @@ pub struct TestServer {
     /// The log that the methods below refer to.
     pub source: LogSource,
     pub store: Arc<FaultyStore>,
+    node: Node,
     data_directory: tempfile::TempDir,
     client: Client<PageServerService>,
     runtime: Option<Runtime>,
@@ -59,12 +60,14 @@ impl TestServer {
             let (node, listener) = Node::bind(&options, Role::PageServer).await.unwrap();
             let server = PageServer::start(&node, server_store, &path, config).unwrap();
             tokio::spawn(server.serve(listener));
-            node.get_peer().into()
+            node
         });
-        let client = Client::new(start_server.await.unwrap(), create_secret());
+        let node = start_server.await.unwrap();
+        let client = Client::new(node.get_peer().into(), create_secret());
         Self {
             source: cluster.get_source(DATABASE),
             store,
+            node,
             data_directory,
             client,
             runtime: Some(runtime),
@@ -79,6 +82,10 @@ impl TestServer {
             .call(&(Some(OWNER.catalog), request), TEST_TIMEOUT * 2)
             .await
             .unwrap()
+    }
+
+    pub fn list_notices(&self) -> Vec<String> {
+        self.node.get_operator_channel().list_notices()
     }
 
     pub async fn attach_database(&self, generation: Revision) -> Result<(), PageServerError> {

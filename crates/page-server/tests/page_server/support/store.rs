@@ -2,6 +2,7 @@
 
 use std::fmt;
 use std::ops::Range;
+use std::path::PathBuf;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -42,6 +43,8 @@ pub struct FaultyStore {
     inner: Arc<dyn ObjectStore>,
     write_fault: watch::Sender<WriteFault>,
     counters: Mutex<Counters>,
+    /// A directory, and the size that writes may not take it past.
+    capacity: Mutex<Option<(PathBuf, u64)>>,
 }
 
 impl FaultyStore {
@@ -50,6 +53,7 @@ impl FaultyStore {
             inner,
             write_fault: watch::Sender::default(),
             counters: Mutex::default(),
+            capacity: Mutex::default(),
         })
     }
 
@@ -59,6 +63,12 @@ impl FaultyStore {
 
     pub fn get_write_fault(&self) -> WriteFault {
         *self.write_fault.borrow()
+    }
+
+    /// From now on, the store in `root` has only the space that is freed.
+    pub fn fill_directory(&self, root: PathBuf) {
+        let size = measure_path(&root);
+        *self.capacity.lock() = Some((root, size));
     }
 
     pub fn get_counters(&self) -> Counters {
@@ -88,6 +98,16 @@ impl FaultyStore {
     }
 }
 
+fn measure_path(path: &std::path::Path) -> u64 {
+    match path.read_dir() {
+        Ok(entries) => entries
+            .flatten()
+            .map(|entry| measure_path(&entry.path()))
+            .sum(),
+        Err(_) => path.metadata().map_or(0, |metadata| metadata.len()),
+    }
+}
+
 impl fmt::Display for FaultyStore {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.inner.fmt(formatter)
@@ -102,6 +122,11 @@ impl ObjectStore for FaultyStore {
         payload: PutPayload,
         options: PutOptions,
     ) -> Result<PutResult> {
+        if let Some((root, capacity)) = &*self.capacity.lock()
+            && measure_path(root) + payload.content_length() as u64 > *capacity
+        {
+            return Err(self.inject_error());
+        }
         let fault = self.get_write_fault();
         let is_affected = |text| path.as_ref().contains(text);
         match fault {
