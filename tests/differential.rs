@@ -193,6 +193,9 @@ async fn run_prepared_query(session: &Client, sql: &str) -> Result<Vec<String>, 
                 Type::INT8 => row
                     .get::<_, Option<i64>>(index)
                     .map(|value| value.to_string()),
+                Type::INT4 => row
+                    .get::<_, Option<i32>>(index)
+                    .map(|value| value.to_string()),
                 _ => row.get(index),
             }
         }))

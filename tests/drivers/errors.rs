@@ -4,8 +4,6 @@ use crate::start_shop;
 
 const SCHEMA: &str = "
     CREATE TABLE orders (item_id integer NOT NULL REFERENCES items, amount integer CHECK (amount > 0));
-    CREATE TABLE loose (n integer);
-    INSERT INTO loose VALUES ('abc');
     INSERT INTO items VALUES (1, 1)";
 
 /// A statement, its SQLSTATE, and a part of its message or hint.
@@ -14,7 +12,7 @@ const CASES: &[(&str, &str, &str)] = &[
     ("INSERT INTO items VALUES (2, 1)", "23505", "items.n"),
     ("INSERT INTO orders VALUES (NULL, 1)", "23502", "orders.item_id"),
     ("INSERT INTO orders VALUES (2, 1)", "23503", "FOREIGN KEY"),
-    ("INSERT INTO orders VALUES (1, 0)", "23514", "amount > 0"),
+    ("INSERT INTO orders VALUES (1, 0)", "23514", "orders_amount_check"),
     ("SELEC 1", "42601", "SELEC"),
     ("SELECT * FROM missing", "42P01", "missing"),
     ("SELECT missing FROM items", "42703", "missing"),
@@ -24,7 +22,9 @@ const CASES: &[(&str, &str, &str)] = &[
     ("SELECT 'abc'::integer", "22P02", "abc"),
     ("SELECT CAST('abc' AS integer)", "22P02", "abc"),
     ("SELECT 'May'::timestamp", "22007", "ISO 8601"),
-    ("SELECT n FROM loose", "42804", "CAST"),
+    ("INSERT INTO orders VALUES (1, 'abc')", "22P02", "abc"),
+    ("UPDATE items SET n = n::text", "42804", "text"),
+    ("SELECT abs(random()) % 10", "42883", "floor(random() * n)"),
     ("SAVEPOINT outside", "25P01", "transaction block"),
     ("DECLARE c CURSOR FOR SELECT 1", "25P01", "transaction block"),
     ("EXECUTE missing", "26000", "missing"),

@@ -17,7 +17,7 @@ use serde_json::json;
 use support::{TestCluster, TestDatabase};
 
 const ENDLESS_QUERY: &str =
-    "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM r";
+    "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION ALL SELECT n + 1 FROM r) SELECT n FROM r";
 
 async fn start_cluster() -> TestCluster {
     TestCluster::start(&["--controllers", "1", "--compute", "small=2,large=1"]).await
@@ -28,7 +28,7 @@ async fn start_shop() -> (TestCluster, TestDatabase) {
     let cluster = start_cluster().await;
     let options = json!({ "session_state": "migrate", "autoscale": false });
     let database = cluster.create_database("shop", options).await;
-    let schema = "CREATE TABLE items (id serial PRIMARY KEY, n integer UNIQUE)";
+    let schema = "CREATE TABLE items (id bigserial PRIMARY KEY, n bigint UNIQUE)";
     let client = cluster.connect(&database).await;
     client.batch_execute(schema).await.unwrap();
     (cluster, database)

@@ -30,7 +30,7 @@ async fn added_foreign_key_is_validated_enforced_and_transactional() {
         (
             &client,
             "ALTER TABLE child ADD FOREIGN KEY (missing) REFERENCES parent",
-            Some("42000"),
+            Some("42703"),
         ),
         (
             &client,
@@ -44,19 +44,19 @@ async fn added_foreign_key_is_validated_enforced_and_transactional() {
         (&other, add_orphan, Some("23503")),
         (
             &client,
-            "UPDATE OR ABORT main.sqlite_master SET sql = ''",
+            "/*schema edit*/ UPDATE main.sqlite_master SET sql = ''",
             Some("42501"),
         ),
         (
             &other,
             &format!("CREATE TEMP TABLE child (parent_id int); {add_key}"),
-            Some("0A000"),
+            Some("42P16"),
         ),
         (
             &client,
-            "CREATE TABLE odd (id int /* CONSTRAINT tenure_placeholder CHECK (1) */);
+            "CREATE TABLE odd (id int /* CONSTRAINT tenure_reload CHECK (1) */);
              ALTER TABLE odd ADD FOREIGN KEY (id) REFERENCES parent",
-            Some("0A000"),
+            None,
         ),
     ] {
         let result = session.batch_execute(sql).await;
@@ -70,7 +70,7 @@ async fn added_foreign_key_is_validated_enforced_and_transactional() {
     let sum = query_integer(&client, "SELECT sum(parent_id) FROM child").await;
     assert_eq!(sum.unwrap(), 10);
     client
-        .batch_execute("DROP TABLE parent, child")
+        .batch_execute("DROP TABLE parent, child, odd")
         .await
         .unwrap();
 }

@@ -42,7 +42,7 @@ async fn values_round_trip_through_a_handoff_and_a_wake() {
 
     let pool = PgPool::connect(&database.uri).await.unwrap();
     let select = query_as("SELECT * FROM kinds WHERE u = ANY($1)").bind([id]);
-    type Row = (i64, f64, String, Vec<u8>, bool, Uuid, Value);
+    type Row = (i32, f32, String, Vec<u8>, bool, Uuid, Value);
     let rows: Vec<Row> = select.fetch_all(&pool).await.unwrap();
     assert_eq!(
         rows,

@@ -26,10 +26,10 @@ async fn values_round_trip_through_parameters_and_binary_copy() {
         time,
         uuid::Uuid::from_u128(7),
         json!({ "a": [1.5] }),
-        None::<i64>,
+        None::<i32>,
     );
     let values: [&(dyn ToSql + Sync); 4] = [&expected.0, &expected.1, &expected.2, &expected.3];
-    let types = [Type::TIMESTAMPTZ, Type::UUID, Type::JSONB, Type::INT8];
+    let types = [Type::TIMESTAMPTZ, Type::UUID, Type::JSONB, Type::INT4];
     let insert = client
         .prepare("INSERT INTO kinds VALUES ($1, $2, $3, $4)")
         .await
@@ -165,7 +165,7 @@ async fn pool_of_300_with_session_state_is_resized_without_postponement() {
         .unwrap();
     let set_up = clients.iter().enumerate().map(async |(index, client)| {
         let script = format!(
-            "PRAGMA recursive_triggers = {}; CREATE TEMP TABLE own AS SELECT {index} AS n",
+            "PRAGMA recursive_triggers = {}; CREATE TEMP TABLE own AS SELECT {index}::bigint AS n",
             index % 2
         );
         client.batch_execute(&script).await

@@ -21,7 +21,7 @@ const DATABASE_COUNT: usize = 4;
 const GATEWAY_INDEX: usize = 1;
 /// Connects arrive at every stage of a stop that takes up to this long.
 const MAX_DISCONNECTED_MS: u64 = 150;
-const SCHEMA: &str = "CREATE TABLE list (value INTEGER); \
+const SCHEMA: &str = "CREATE TABLE list (value BIGINT); \
                       CREATE TABLE padding (id INTEGER PRIMARY KEY, bytes BLOB)";
 
 pub struct Churn {

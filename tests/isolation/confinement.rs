@@ -18,6 +18,7 @@ async fn sql_reaches_no_file_and_no_shared_setting() {
         "ATTACH ':memory:' AS other".to_owned(),
         format!("VACUUM INTO '{path}'"),
         format!("VACUUM main INTO '{directory}' || '/file.db'"),
+        "EXPLAIN PRAGMA hard_heap_limit = 1".to_owned(),
         format!("COPY items TO '{path}'"),
         format!("COPY items FROM '{path}'"),
         format!("COPY items TO PROGRAM 'touch {path}'"),
@@ -35,7 +36,6 @@ async fn sql_reaches_no_file_and_no_shared_setting() {
         "PRAGMA trusted_schema = ON",
         "PRAGMA hard_heap_limit = 1",
         "PRAGMA \"SOFT_HEAP_LIMIT\" = 1",
-        "EXPLAIN PRAGMA hard_heap_limit = 1",
         "SELECT * FROM pragma_hard_heap_limit",
         "SELECT * FROM pragma_soft_heap_limit",
         "SELECT * FROM pragma_optimize(2)",
@@ -87,14 +87,13 @@ async fn databases_on_one_thread_share_no_object_and_no_pragma() {
     for sql in [
         "CREATE TABLE orders (id INTEGER)",
         "CREATE TEMP TABLE drafts (id INTEGER)",
-        "PRAGMA case_sensitive_like = ON",
+        "PRAGMA foreign_keys = OFF",
     ] {
         tenant.session.batch_execute(sql).await.unwrap();
     }
-    let count_matches = "SELECT count(*) WHERE 'a' LIKE 'A'";
     for (session, expected) in [(&tenant.session, 0), (&neighbour.session, 1)] {
         assert_eq!(
-            query_integer(session, count_matches).await.unwrap(),
+            query_integer(session, "PRAGMA foreign_keys").await.unwrap(),
             expected
         );
     }

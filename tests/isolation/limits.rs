@@ -68,7 +68,7 @@ async fn size_limits_refuse_the_statement_and_lose_nothing() {
         (
             format!(
                 "SELECT length(max('', {}))",
-                ["hex(zeroblob(15000000 + random() % 2))"; 50].join(", ")
+                ["hex(zeroblob(15000000 + random()::int))"; 50].join(", ")
             ),
             "53200",
             "1073741824",

@@ -34,7 +34,7 @@ async fn tokio_postgres_round_trips_each_type_and_rolls_back() {
     let (cluster, database) = start_default_shop().await;
     let mut client = cluster.connect(&database).await;
     client
-        .batch_execute("CREATE TABLE kinds (i INTEGER UNIQUE, r REAL, t TEXT, b BLOB, f BOOLEAN)")
+        .batch_execute("CREATE TABLE kinds (i BIGINT UNIQUE, r FLOAT8, t TEXT, b BLOB, f BOOLEAN)")
         .await
         .unwrap();
     let expected = (i64::MIN, 0.1f64, "naïve".to_owned(), vec![0u8, 255], true);

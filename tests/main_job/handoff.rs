@@ -135,7 +135,7 @@ async fn migrate_moves_temp_tables_pragmas_and_the_last_rowid() {
         .await
         .unwrap();
     client
-        .batch_execute("CREATE TEMP TABLE scratch (n INTEGER)")
+        .batch_execute("CREATE TEMP TABLE scratch (n BIGINT)")
         .await
         .unwrap();
     let insert = client
@@ -149,7 +149,7 @@ async fn migrate_moves_temp_tables_pragmas_and_the_last_rowid() {
             .await;
         cluster.wait_for_handoff_state(&path, "completed").await;
         assert_eq!(
-            query_integer(&client, "SELECT sum(n) FROM scratch")
+            query_integer(&client, "SELECT sum(n)::bigint FROM scratch")
                 .await
                 .unwrap(),
             10 * row_count

@@ -28,7 +28,7 @@ impl Ledger {
             uncertain_ids: BTreeSet::new(),
         };
         let session = ledger.connect(cluster).await;
-        let sql = "CREATE TABLE entries (id INTEGER PRIMARY KEY, padding BLOB)";
+        let sql = "CREATE TABLE entries (id BIGINT PRIMARY KEY, padding BLOB)";
         session.batch_execute(sql).await.unwrap();
         ledger.insert_rows(&session, 10).await;
         ledger

@@ -10,26 +10,19 @@ const SCHEMA: &str = "
     CREATE TABLE events (
         id uuid DEFAULT gen_random_uuid(),
         created timestamptz DEFAULT now() CHECK (created::date > date '2000-01-01'),
-        code text CHECK (code::integer > 0 AND CAST(code AS INTEGER) < 100),
-        amount real, flag text, data bytea DEFAULT '\\x00ff'::bytea,
-        rounded integer GENERATED ALWAYS AS (amount::integer) VIRTUAL);
+        code varchar(3) CHECK (code::integer > 0 AND left(code, 1) <> '5'),
+        price numeric(20, 2) UNIQUE CHECK (price > 2), body jsonb UNIQUE, note text,
+        day date GENERATED ALWAYS AS (json_extract(body, '$.at')::date) VIRTUAL);
     CREATE UNIQUE INDEX events_by_code ON events ((code::integer));
-    CREATE INDEX events_by_time ON events ((created::timestamp)) WHERE flag::boolean;
-    CREATE INDEX events_by_rounded ON events (rounded);
+    CREATE INDEX events_by_note ON events (lower(note)) WHERE price > 9.5;
+    CREATE INDEX events_by_day ON events (day);
     CREATE TRIGGER copy_event AFTER INSERT ON events BEGIN
         INSERT INTO items (payload) VALUES (new.code::bytea);
     END;
-    CREATE VIEW casts AS SELECT code::bigint a, amount::integer b, code::float8 c, code::numeric d,
-        amount::numeric(5, 1) e, amount::text f, flag::boolean g, created::date h, upper(id)::uuid i,
-        substr(created, 1, 23)::timestamp j, substr(created, 1, 23)::time k, data l, '{}'::jsonb m,
-        EXTRACT(year FROM created) n, EXTRACT(quarter FROM created) o, EXTRACT(week FROM created) p,
-        EXTRACT(dow FROM created) q, EXTRACT(doy FROM created) r, EXTRACT(month FROM created) s,
-        EXTRACT(day FROM created) t, EXTRACT(hour FROM created) u, EXTRACT(minute FROM created) v,
-        EXTRACT(second FROM created::timestamp(0)::date) w, date_part('epoch', substr(created, 1, 21)) x
-        FROM events;
-    INSERT INTO events (created, code, amount, flag) VALUES
-        ('2021-01-03 23:59:10.500001', '7', 2.5, 'yes'), ('2024-12-30 00:00:00', '8', -1.75, 'F'),
-        (NULL, NULL, NULL, NULL)";
+    CREATE VIEW summary AS SELECT code::int + 1 AS next_code, day, created::date FROM events ORDER BY price;
+    INSERT INTO events (code, price, body, note) VALUES
+        ('7', 123456789012345678.91, '{\"at\": \"2024-05-06T23:00:00-05:00\"}', 'ÉMILE'),
+        ('8', 9, '10', NULL), (NULL, NULL, '9', NULL)";
 
 fn read_rows(connection: &Connection, sql: &str) -> Vec<Vec<SqliteValue>> {
     let mut statement = connection.prepare(sql).unwrap();
@@ -39,35 +32,96 @@ fn read_rows(connection: &Connection, sql: &str) -> Vec<Vec<SqliteValue>> {
     rows.collect::<Result<_, _>>().unwrap()
 }
 
+async fn import_copy(cluster: &TestCluster, name: &str, path: &Path) -> Client {
+    let copy = create_with_cli(cluster, &["import", name, path.to_str().unwrap()]).await;
+    cluster.connect(&copy).await
+}
+
 #[tokio::test]
-async fn plain_sqlite_checks_reads_and_writes_an_export() {
+async fn plain_sqlite_checks_reads_and_writes_an_export_that_imports_as_the_same_schema() {
     let (cluster, _, client) = start_shop(&[], json!({})).await;
     client.batch_execute(SCHEMA).await.unwrap();
     let get_path = |name| cluster.get_data_path().join(name);
     let stderr = export_database(&cluster, "shop", &get_path("plain.db"), &[]).await;
-    assert!(stderr.contains("Rewrote view \"casts\""), "{stderr}");
-    assert!(!stderr.contains("warning"), "{stderr}");
+    assert!(stderr.contains("Rewrote view \"summary\""), "{stderr}");
+    assert!(
+        !stderr.contains("warning") && !stderr.contains("\"items\""),
+        "{stderr}"
+    );
     export_database(&cluster, "shop", &get_path("exact.db"), &["--exact-schema"]).await;
 
-    let [plain, exact] = ["plain.db", "exact.db"].map(|name| Connection::open(get_path(name)));
-    let (plain, exact) = (plain.unwrap(), exact.unwrap());
-    assert!(exact.execute_batch("SELECT * FROM casts").is_err());
+    let [plain, exact] =
+        ["plain.db", "exact.db"].map(|name| Connection::open(get_path(name)).unwrap());
+    assert!(exact.execute_batch("SELECT * FROM summary").is_err());
     tenure_engine::register_dialect_functions(&exact).unwrap();
-    let sql = "SELECT * FROM casts";
-    assert_eq!(read_rows(&plain, sql), read_rows(&exact, sql));
-    let insert_code = |code| plain.execute("INSERT INTO events (code) VALUES (?1)", [code]);
-    assert!(insert_code("0").is_err() && insert_code("07").is_err());
-    insert_code("9").unwrap();
+    for sql in ["SELECT * FROM summary", "SELECT * FROM events"] {
+        assert_eq!(read_rows(&plain, sql), read_rows(&exact, sql));
+    }
+    let attached = Connection::open_in_memory().unwrap();
+    attached
+        .execute("ATTACH ?1 AS other", [get_path("plain.db").to_str()])
+        .unwrap();
+    assert_eq!(read_rows(&attached, "SELECT * FROM other.summary").len(), 3);
+    let insert_event = |values| {
+        plain.execute(
+            &format!("INSERT INTO events (code, price) VALUES ({values})"),
+            [],
+        )
+    };
+    for values in ["0, 3", "'07', 3", "55, 3", "1234, 3", "9, 1.5"] {
+        assert!(insert_event(values).is_err(), "{values}");
+    }
+    insert_event("9, 10.5").unwrap();
     let result = read_rows(&plain, "PRAGMA integrity_check");
     assert_eq!(result, [[SqliteValue::Text("ok".into())]]);
 
-    let path = get_path("plain.db");
-    let copy = create_with_cli(&cluster, &["import", "copy", path.to_str().unwrap()]).await;
-    let client = cluster.connect(&copy).await;
-    assert_eq!(count_items(&client).await, 4);
-    let sql = "SELECT id FROM events WHERE code = '9' AND created <= now()";
-    let rows = client.query_typed(sql, &[]).await.unwrap();
-    assert_eq!(rows[0].get::<_, uuid::Uuid>(0).get_version_num(), 4);
+    let copy = import_copy(&cluster, "copy", &get_path("plain.db")).await;
+    assert_eq!(count_items(&copy).await, 4);
+    let sql = "SELECT string_agg(sql, '; ' ORDER BY name) FROM sqlite_schema";
+    assert_eq!(query_text(&copy, sql).await, query_text(&client, sql).await);
+    let sql = "SELECT price || ' ' || substr(id::text, 15, 1) FROM events WHERE price = 10.500 AND created <= now()";
+    assert_eq!(query_text(&copy, sql).await, "10.50 4");
+
+    // A table that was changed in SQLite keeps the types of its columns.
+    let sql = "ALTER TABLE events ADD extra; ALTER TABLE events RENAME price TO cost";
+    plain.execute_batch(sql).unwrap();
+    let copy = import_copy(&cluster, "altered", &get_path("plain.db")).await;
+    assert_eq!(count_items(&copy).await, 4);
+    let sql = "SELECT min(cost) || ' ' || max(cost) FROM events WHERE extra IS NULL";
+    assert_eq!(query_text(&copy, sql).await, "9.00 123456789012345678.91");
+}
+
+#[tokio::test]
+async fn a_released_schema_is_exported_and_imported_unchanged() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let [source_path, export_path] =
+        ["source.db", "export.db"].map(|name| cluster.get_data_path().join(name));
+    let source = Connection::open(&source_path).unwrap();
+    tenure_engine::register_dialect_functions(&source).unwrap();
+    let sql = "CREATE TABLE t (s text CHECK (left(s, 1) = '2'), day date AS (tenure_cast(s, 'date'))); \
+               INSERT INTO t VALUES ('2024-05-06T23:00:00-05:00')";
+    source.execute_batch(sql).unwrap();
+    let client = import_copy(&cluster, "first", &source_path).await;
+    export_database(&cluster, "first", &export_path, &[]).await;
+    let plain = Connection::open(&export_path).unwrap();
+    for sql in ["SELECT * FROM t", "PRAGMA integrity_check"] {
+        assert_eq!(read_rows(&plain, sql), read_rows(&source, sql));
+    }
+    let copy = import_copy(&cluster, "second", &export_path).await;
+    assert!(sql.starts_with(&query_text(&copy, "SELECT sql FROM sqlite_schema").await));
+
+    client
+        .batch_execute("INSERT INTO t VALUES ('2024-5-6')")
+        .await
+        .unwrap();
+    let path = cluster.get_data_path().join("refused.db");
+    let output = cluster
+        .run_cli(&["db", "export", "first", path.to_str().unwrap()])
+        .await;
+    assert_refusal(
+        &output,
+        "a generated column of table \"t\" would have other values",
+    );
 }
 
 #[tokio::test]

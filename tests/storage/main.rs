@@ -7,6 +7,7 @@ mod branches;
 mod exported_schemas;
 mod formats;
 mod handoffs;
+mod imported_values;
 mod outages;
 mod retention;
 mod s3;
@@ -51,6 +52,10 @@ async fn count_items(client: &Client) -> i64 {
     query_integer(client, "SELECT count(*) FROM items")
         .await
         .unwrap()
+}
+
+async fn query_text(client: &Client, sql: &str) -> String {
+    client.query_typed(sql, &[]).await.unwrap()[0].get(0)
 }
 
 /// Wakes the stopped `database`, so that its pages come from a page server, and stops it again.

@@ -217,7 +217,7 @@ async fn an_export_is_consistent_while_writes_go_on() {
         loop {
             let sql = "DELETE FROM items WHERE id = (SELECT min(id) FROM items); \
                        INSERT INTO items (payload) VALUES (randomblob(1000)); \
-                       UPDATE items SET payload = randomblob(500 + abs(random() % 2000)) WHERE id % 499 = 0";
+                       UPDATE items SET payload = randomblob(500 + (random() * 2000)::int) WHERE id % 499 = 0";
             client.batch_execute(sql).await.unwrap();
         }
     };

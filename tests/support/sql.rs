@@ -36,11 +36,13 @@ impl TestCluster {
     }
 }
 
-/// Returns the only value of a query. It uses the unnamed statement, so the session does not pin.
+/// Returns the only value of a query, an `int4` or an `int8`.
+/// It uses the unnamed statement, so the session does not pin.
 pub async fn query_integer(client: &Client, sql: &str) -> Result<i64, Error> {
     let rows = client.query_typed(sql, &[]).await?;
     assert_eq!(rows.len(), 1, "{sql}");
-    rows[0].try_get(0)
+    let narrow_value = rows[0].try_get::<_, i32>(0).map(i64::from);
+    narrow_value.or_else(|_| rows[0].try_get(0))
 }
 
 /// Returns `None` for success, and for an error that did not come from the server.

@@ -256,11 +256,7 @@ async fn prepare_database(
         let open = |config| Connection::open(config, Statements::Unnamed);
         let connection = connection::retry_on_endpoints(&database, 0, open).await?;
         table
-            .create_and_load(
-                &connection,
-                target.get_key_type(),
-                table.get_loaded_row_count(options),
-            )
+            .create_and_load(&connection, table.get_loaded_row_count(options))
             .await?;
         if options.is_indexed && table == Table::Item {
             let sql = "CREATE INDEX item_payload ON item (payload)";

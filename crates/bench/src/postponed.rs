@@ -179,8 +179,8 @@ async fn check_snapshot(
 /// Returns a sum that every write of the load increases.
 async fn count_changes(reader: &mut Connection, table: Table) -> Result<i64, Failure> {
     let sql = match table {
-        Table::Item => "SELECT coalesce(sum(version + 1), 0) AS total FROM item",
-        Table::Tree { .. } => "SELECT coalesce(sum(version + 1), 0) AS total FROM item_0",
+        Table::Item => "SELECT coalesce(sum(version + 1), 0)::bigint AS total FROM item",
+        Table::Tree { .. } => "SELECT coalesce(sum(version + 1), 0)::bigint AS total FROM item_0",
         Table::List => "SELECT coalesce(sum(length(elements)), 0) AS total FROM list",
     };
     let rows = tokio::time::timeout(REQUEST_TIMEOUT, reader.query_rows(sql, &[])).await??;

@@ -135,10 +135,10 @@ impl Table {
     }
 
     /// Returns the statements that create the table of the row `id`.
-    fn format_definition(self, id: u64, key_type: &str) -> String {
+    fn format_definition(self, id: u64) -> String {
         const ITEM_COLUMNS: &str = "version BIGINT NOT NULL, payload TEXT NOT NULL";
         let name = self.format_name(id);
-        let start = format!("CREATE TABLE {name} (id {key_type} PRIMARY KEY");
+        let start = format!("CREATE TABLE {name} (id BIGINT PRIMARY KEY");
         match self {
             Self::Item => format!("{start}, {ITEM_COLUMNS})"),
             Self::List => format!("{start}, elements TEXT NOT NULL)"),
@@ -154,12 +154,11 @@ impl Table {
     pub async fn create_and_load(
         self,
         connection: &Connection,
-        key_type: &str,
         row_count: u64,
     ) -> Result<(), Failure> {
         let table_count = self.get_table_count();
         for first_id in 1..=table_count {
-            (connection.execute_script(&self.format_definition(first_id, key_type))).await?;
+            (connection.execute_script(&self.format_definition(first_id))).await?;
             let parent = match self {
                 Self::Tree { .. } => format!(", {}", self.get_parent_id(first_id)),
                 Self::Item | Self::List => String::new(),

@@ -125,14 +125,6 @@ impl Target {
         }
     }
 
-    /// Returns the 64-bit column type on which the target clusters or indexes a table best.
-    pub(crate) fn get_key_type(&self) -> &'static str {
-        match self {
-            Self::Tenure { .. } => "INTEGER",
-            Self::Postgres(_) => "BIGINT",
-        }
-    }
-
     pub(crate) async fn create_database(
         &self,
         name: String,

@@ -1,14 +1,13 @@
 //! Statements, values and `COPY` data.
 
-use std::sync::Arc;
-
 use bytes::Bytes;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
+use tenure_sql::schema::{self, Schema, SchemaCache, SchemaSource};
 use tenure_sql::{
-    CopyDecoder, CopyEncoder, CopyOptions, Environment, FUNCTIONS, NoEnvironment, Relation,
-    RelationColumn, RowWriter, Schema, Statement, Value, bind_arguments, classify_statement,
-    decode_parameter, map_error, split_statements, translate,
+    CopyDecoder, CopyEncoder, CopyOptions, Environment, FUNCTIONS, NoEnvironment, RowWriter,
+    Statement, Value, bind_arguments, classify_statement, decode_parameter, map_error,
+    split_statements, translate,
 };
 
 use crate::Target;
@@ -100,29 +99,26 @@ pub const COPY_DATA: Target = Target {
 /// Has the table `t`, the view `v`, and a view `w` that refers to itself.
 struct TestSchema;
 
-impl Schema for TestSchema {
-    fn find_relation(&self, name: &str) -> Option<Arc<Relation>> {
-        let view_sql = match name {
-            "t" => None,
-            "v" => Some("CREATE VIEW v AS SELECT id + 1 AS id, a, s, at FROM t"),
-            "w" => Some("CREATE VIEW w AS SELECT * FROM w"),
-            _ => return None,
+impl SchemaSource for TestSchema {
+    /// Answers only the search of `sqlite_schema` for one relation.
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<schema::Row>, SqlError> {
+        let (kind, definition) = match parameters {
+            _ if !sql.starts_with("SELECT type, name, tbl_name, sql FROM main.") => {
+                return Ok(Vec::new());
+            }
+            ["t"] => (
+                "table",
+                "CREATE TABLE t (id INTEGER PRIMARY KEY, a int, s text, at timestamp)",
+            ),
+            ["v"] => (
+                "view",
+                "CREATE VIEW v AS SELECT id + 1 AS id, a, s, at FROM t",
+            ),
+            ["w"] => ("view", "CREATE VIEW w AS SELECT * FROM w"),
+            _ => return Ok(Vec::new()),
         };
-        let columns = [
-            ("id", "INTEGER"),
-            ("a", "int"),
-            ("s", "text"),
-            ("at", "timestamp"),
-        ];
-        let columns = columns.map(|(name, declared_type)| RelationColumn {
-            name: name.to_owned(),
-            declared_type: declared_type.to_owned(),
-            hidden: 0,
-        });
-        Some(Arc::new(Relation {
-            columns: columns.into(),
-            view_sql: view_sql.map(str::to_owned),
-        }))
+        let fields = [kind, parameters[0], parameters[0], definition];
+        Ok(vec![fields.map(|text| Value::from(text.to_owned())).into()])
     }
 }
 
@@ -136,8 +132,10 @@ fn process_statements(input: &[u8]) -> bool {
     for sql in split_statements(script) {
         is_valid |= classify_statement(sql).is_ok();
         let _ = bind_arguments(&Bytes::from_static(b"SELECT $1"), &[], &[sql]);
-        if let Ok(translation) = translate(sql, &[], &TestSchema) {
-            translation.describe_columns(&[("a", None)]);
+        if let Ok(translation) =
+            translate(sql, &[], Schema::new(&TestSchema, &SchemaCache::default()))
+        {
+            translation.describe_columns(&["a"]);
             is_valid = true;
         }
     }

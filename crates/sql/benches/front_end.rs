@@ -1,12 +1,11 @@
 //! Times the front end on pgbench's statements: `cargo bench -p tenure-sql`.
 
 use std::hint::black_box;
-use std::sync::Arc;
 use std::time::Instant;
 
-use tenure_sql::{
-    Relation, RelationColumn, Schema, classify_statement, split_statements, translate,
-};
+use tenure_protocol::SqlError;
+use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql::{Value, classify_statement, split_statements, translate};
 
 const STATEMENTS: [&str; 3] = [
     "UPDATE pgbench_accounts SET abalance = abalance + -4213 WHERE aid = 73912;",
@@ -14,11 +13,24 @@ const STATEMENTS: [&str; 3] = [
     "INSERT INTO pgbench_accounts (aid, bid, abalance, filler) VALUES (73912, 1, -4213, 'filler');",
 ];
 
-struct SingleTable(Arc<Relation>);
+const CREATE_TABLE: &str =
+    "CREATE TABLE pgbench_accounts (aid int PRIMARY KEY, bid int, abalance int, filler char(84))";
 
-impl Schema for SingleTable {
-    fn find_relation(&self, _name: &str) -> Option<Arc<Relation>> {
-        Some(self.0.clone())
+struct SingleTable;
+
+impl SchemaSource for SingleTable {
+    fn query_rows(&self, _sql: &str, _parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        let fields = [
+            "table",
+            "pgbench_accounts",
+            "pgbench_accounts",
+            CREATE_TABLE,
+        ];
+        Ok(vec![fields.map(Value::from).into()])
+    }
+
+    fn has_temp_database(&self) -> bool {
+        false
     }
 }
 
@@ -34,24 +46,10 @@ fn measure_nanos(mut call: impl FnMut()) -> u128 {
 }
 
 fn main() {
-    let columns = [
-        ("aid", "int"),
-        ("bid", "int"),
-        ("abalance", "int"),
-        ("filler", "char(84)"),
-    ];
-    let columns = columns.map(|(name, declared_type)| RelationColumn {
-        name: name.into(),
-        declared_type: declared_type.into(),
-        hidden: 0,
-    });
-    let schema = SingleTable(Arc::new(Relation {
-        columns: columns.into(),
-        view_sql: None,
-    }));
+    let cache = SchemaCache::default();
+    let schema = Schema::new(&SingleTable, &cache);
     let connection = rusqlite::Connection::open_in_memory().unwrap();
-    let create_table = "CREATE TABLE pgbench_accounts (aid int PRIMARY KEY, bid int, abalance int, filler char(84))";
-    connection.execute(create_table, []).unwrap();
+    connection.execute(CREATE_TABLE, []).unwrap();
 
     println!("split+classify  translate  SQLite's prepare  (ns)");
     for query in STATEMENTS {
@@ -60,7 +58,7 @@ fn main() {
             "{:>14}  {:>9}  {:>16}  {query}",
             measure_nanos(|| split_statements(black_box(query))
                 .for_each(|sql| _ = black_box(classify_statement(sql)))),
-            measure_nanos(|| _ = black_box(translate(black_box(sql), &[], &schema))),
+            measure_nanos(|| _ = black_box(translate(black_box(sql), &[], schema))),
             measure_nanos(|| _ = black_box(connection.prepare(sql))),
         );
     }

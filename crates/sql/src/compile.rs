@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
+use crate::errors::create_unsupported_error;
 use crate::generate::Naming;
 use crate::parse::{parse_data_statement, parse_expression, parse_query};
 use crate::resolve::Resolver;
@@ -18,8 +19,6 @@ pub(crate) struct CompiledExpression {
     pub volatility: Volatility,
     /// `sql` is a literal.
     pub is_constant: bool,
-    /// The columns that it reads, in ascending order.
-    pub column_indexes: Vec<usize>,
 }
 
 pub(crate) struct CompiledQuery {
@@ -45,23 +44,13 @@ pub(crate) fn compile_table_expression(
     let expression = resolver.resolve_standalone(&parse_expression(source)?, target)?;
     if expression.has_subquery() {
         let feature = "a subquery in a table's definition";
-        return Err(crate::errors::create_unsupported_error(
-            feature,
-            "Use a trigger.",
-        ));
+        return Err(create_unsupported_error(feature, "Use a trigger."));
     }
-    let mut column_indexes = std::collections::BTreeSet::new();
-    expression.visit(&mut |part| {
-        column_indexes.extend(part.as_column().map(|reference| reference.index));
-        true
-    });
-    column_indexes.remove(&crate::tree::ROWID_INDEX);
     Ok(CompiledExpression {
         sql: resolver.generate_sql(|generator| generator.render_expression(&expression))?,
         data_type: expression.data_type,
         volatility: expression.get_volatility(),
         is_constant: expression.as_constant().is_some(),
-        column_indexes: column_indexes.into_iter().collect(),
     })
 }
 
@@ -75,7 +64,7 @@ pub(crate) fn compile_stored_query(
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
     if !resolver.parameter_types.is_empty() {
         let hint = "Create the table, and then run INSERT ... SELECT.";
-        return Err(crate::errors::create_unsupported_error(
+        return Err(create_unsupported_error(
             "a parameter in CREATE TABLE AS",
             hint,
         ));

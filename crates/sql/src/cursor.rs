@@ -199,20 +199,14 @@ impl<'a> Cursor<'a> {
     }
 
     /// Consumes a PostgreSQL type name with its modifiers, such as `timestamp(3) with time zone`.
-    pub fn take_type(&mut self) -> Result<TypeName, SqlError> {
+    pub fn take_type(&mut self) -> Result<TypeOid, SqlError> {
         self.accept_any(&["pg_catalog .", "\"pg_catalog\" ."]);
         let mut name = self.take_name()?;
         self.accept("PRECISION");
         if self.accept("VARYING") {
             name.push_str(" varying");
         }
-        let modifiers = self.take_optional_list(|cursor| {
-            let number = cursor.take_if(|token| token.kind == Kind::Number)?;
-            number
-                .text
-                .parse()
-                .map_err(|_| create_syntax_error(Some(number.text)))
-        })?;
+        self.take_optional_list(|cursor| cursor.take_if(|token| token.kind == Kind::Number))?;
         if self.accept("WITH TIME ZONE") {
             name.push_str("tz");
         }
@@ -222,15 +216,6 @@ impl<'a> Cursor<'a> {
             name.push_str("[]");
             type_oid = type_oid.and_then(find_array_type);
         }
-        Ok(TypeName {
-            oid: type_oid.ok_or_else(|| create_type_error(&name))?,
-            modifiers,
-        })
+        type_oid.ok_or_else(|| create_type_error(&name))
     }
-}
-
-pub(crate) struct TypeName {
-    pub oid: TypeOid,
-    /// The length, or the precision and scale.
-    pub modifiers: Vec<u32>,
 }

@@ -1,12 +1,14 @@
 //! Binds the arguments of SQL's `EXECUTE` to a prepared statement.
 //!
 //! Literals become parameter values, so that the engine reuses its compiled statement. If any
-//! argument is an expression, all of them replace their parameters in the text instead.
+//! argument is an expression, all of them replace their parameters in the text instead. One that calls a
+//! function moves into a `WITH` clause, so that it is evaluated once however often it is used.
 
 use bytes::Bytes;
 use tenure_protocol::statement::{Execution, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::cursor::Cursor;
 use crate::lexer::{Kind, Lexer};
 use crate::parameters::ParameterNumbering;
 use crate::quoting::decode_string;
@@ -60,6 +62,15 @@ pub fn bind_arguments(
         return Ok(execution);
     }
 
+    let mut definitions = Vec::new();
+    let format_value = |(index, argument): (usize, &&str)| {
+        if !has_call(argument) {
+            return format!("{ARGUMENT_FUNCTION}({argument})");
+        }
+        definitions.push(format!("{argument} AS argument{index}"));
+        format!("{ARGUMENT_FUNCTION}((SELECT argument{index} FROM tenure_arguments))")
+    };
+    let values = Vec::from_iter(arguments.iter().enumerate().map(format_value));
     let mut substituted = String::new();
     let mut offset = 0;
     for (token, index) in uses {
@@ -67,9 +78,8 @@ pub fn bind_arguments(
             get_declared_type(index).map(|type_oid| format!("::{}", get_type_name(type_oid)));
         substituted.extend([
             &sql[offset..token.start],
-            "((",
-            arguments[index],
-            ")",
+            "(",
+            &values[index],
             &cast.unwrap_or_default(),
             ")",
         ]);
@@ -80,14 +90,29 @@ pub fn bind_arguments(
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
     }
-    execution.sql = (substituted + &sql[offset..]).into();
+    substituted += &sql[offset..];
+    if !definitions.is_empty() {
+        let table = format!("tenure_arguments AS (SELECT {})", definitions.join(", "));
+        let mut cursor = Cursor::new(&substituted);
+        let clause = match cursor.accept_any(&["WITH RECURSIVE", "WITH"]) {
+            true => format!(" {table},"),
+            false => format!("WITH {table} "),
+        };
+        substituted.insert_str(cursor.get_consumed_end(), &clause);
+    }
+    execution.sql = substituted.into();
     Ok(execution)
+}
+
+fn has_call(argument: &str) -> bool {
+    let mut pairs = Lexer::new(argument).zip(Lexer::new(argument).skip(1));
+    pairs.any(|(name, next)| name.is_name() && next.text == "(")
 }
 
 /// Returns a literal's own type, if it has one, and its value in text format.
 fn parse_literal(argument: &str) -> Option<(TypeOid, Option<Bytes>)> {
     let (type_oid, text) = match Lexer::new(argument).collect::<Vec<_>>()[..] {
-        _ if argument.parse::<i64>().is_ok() => (oid::INT8, argument.into()),
+        _ if argument.parse::<i64>().is_ok() => (TypeOid::UNSPECIFIED, argument.into()),
         [token] if token.matches_text("NULL") => return Some((TypeOid::UNSPECIFIED, None)),
         [token] if token.is_any(&["TRUE", "FALSE"]) => (oid::BOOL, token.text.into()),
         [token] if token.is_string() => (TypeOid::UNSPECIFIED, decode_string(&token).ok()?),

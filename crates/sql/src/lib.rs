@@ -10,7 +10,6 @@
 mod catalog;
 mod classify;
 mod codec;
-#[allow(dead_code)]
 mod compile;
 mod copy;
 mod cursor;
@@ -22,17 +21,15 @@ mod errors;
 mod execute;
 mod functions;
 mod generate;
-mod infer;
 mod insert;
 mod json;
 mod lexer;
 mod parameters;
 mod parse;
-pub mod pipeline;
 pub mod portable;
+mod pragma;
 mod quoting;
 mod resolve;
-mod rewrite;
 pub mod routines;
 mod row_access;
 pub mod schema;
@@ -61,7 +58,6 @@ pub use functions::{
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
-pub use rewrite::old_schema::{Relation, RelationColumn, Schema};
 pub use row_access::{TableFilter, has_subquery, is_schema_statement};
 pub use split::split_statements;
 pub use table_scan::{

@@ -2,52 +2,12 @@
 
 use std::borrow::Cow;
 
-use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
-use crate::functions::parse_text;
 use crate::lexer::{Kind, Token};
-use crate::types::{oid, widen_type};
-use crate::value::Value;
 
 pub(crate) fn quote_string(value: &str) -> String {
     format!("'{}'", value.replace('\'', "''"))
-}
-
-/// Returns the SQLite literal for `value`, which is not an infinite real.
-pub(crate) fn format_literal(value: &Value<'_>) -> String {
-    match value {
-        Value::Null => "NULL".to_owned(),
-        // The parentheses keep a minus sign from joining a preceding one into a comment.
-        Value::Integer(integer) => format!("({integer})"),
-        Value::Real(real) => format!("({real:?})"),
-        Value::Text(text) => quote_string(text),
-        Value::Blob(blob) => format!("x'{}'", hex::encode(blob)),
-    }
-}
-
-/// Returns the stored form of the string literal `text`, which is compared with or assigned to a value
-/// of `type_oid`. SQLite's own types keep SQLite's treatment of text that does not convert.
-pub(crate) fn convert_string_value(text: &str, type_oid: TypeOid) -> Result<Value<'_>, SqlError> {
-    match widen_type(type_oid) {
-        oid::TEXT => Ok(text.into()),
-        oid::BYTEA if !text.starts_with("\\x") => Ok(text.into()),
-        oid::BOOL | oid::INT8 | oid::FLOAT8 | oid::NUMERIC => {
-            Ok(parse_text(type_oid, text).unwrap_or(text.into()))
-        }
-        _ => parse_text(type_oid, text),
-    }
-}
-
-/// Returns the literal for [`convert_string_value`], or `None` if the string stays as it is.
-pub(crate) fn convert_string_literal(
-    text: &str,
-    type_oid: TypeOid,
-) -> Result<Option<String>, SqlError> {
-    Ok(match convert_string_value(text, type_oid)? {
-        Value::Real(real) if real.is_infinite() => Some(format!("({}e999)", real.signum())),
-        value => (value != Value::from(text)).then(|| format_literal(&value)),
-    })
 }
 
 pub(crate) fn quote_name(name: &str) -> String {

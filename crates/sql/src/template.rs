@@ -13,19 +13,15 @@ use tenure_protocol::statement::{Format, TypeOid};
 use crate::codec::decode_parameter;
 use crate::environment::{Environment, NoEnvironment};
 use crate::lexer::{Kind, Lexer, Token};
-use crate::quoting::{convert_string_value, unquote_text};
-use crate::rewrite::old_schema::Schema;
-use crate::routines::{CastContext, convert_constant};
+use crate::quoting::unquote_text;
+use crate::routines::{CastContext, convert_constant, parse_number_literal};
+use crate::schema::Schema;
 use crate::translate::{ParameterSource, Translation, translate};
-use crate::types::oid;
 use crate::value::Value;
 
 /// Extraction cannot yield, and its memory is not accounted.
 const MAX_SQL_SIZE: usize = 256 << 10;
 const MAX_TOKEN_COUNT: usize = 32_000;
-/// SQLite rounds correctly, as Rust does, only up to 19 digits.
-const MAX_REAL_LENGTH: usize = 19;
-
 const MAX_NUMBER_LENGTH: usize = 64;
 
 const COMPARISONS: &[&str] = &["=", "<", ">", "<=", ">=", "<>", "!="];
@@ -96,11 +92,12 @@ impl<'a> Template<'a> {
                 Kind::Word | Kind::Symbol => update_contexts(&mut contexts, &tokens, token),
                 Kind::Number | Kind::String if lexer.peek().is_none_or(is_term_end) => {
                     let (preceding, start) = split_sign(&tokens, token);
-                    if let Some(value) = parse_literal(&sql[start..token.get_end_offset()], context)
+                    if let Some((type_oid, value)) =
+                        parse_literal(&sql[start..token.get_end_offset()], context)
                         && is_value_position(context, preceding, token.kind)
                     {
                         template.sql.push_str(&sql[copied_end..start]);
-                        template.push_literal(value, token.kind, context);
+                        template.push_literal(type_oid, value, context);
                         copied_end = token.get_end_offset();
                     }
                 }
@@ -112,19 +109,9 @@ impl<'a> Template<'a> {
         (!template.literals.is_empty()).then_some(template)
     }
 
-    fn push_literal(&mut self, value: Value<'a>, kind: Kind, context: Context) {
+    fn push_literal(&mut self, type_oid: TypeOid, value: Value<'a>, context: Context) {
         self.has_condition |= matches!(context, Context::Condition | Context::Candidates);
-        self.parameter_types.push(match value {
-            Value::Integer(integer)
-                if crate::pipeline::is_enabled() && i32::try_from(integer).is_ok() =>
-            {
-                oid::INT4
-            }
-            Value::Integer(_) => oid::INT8,
-            _ if crate::pipeline::is_enabled() && kind == Kind::Number => oid::NUMERIC,
-            Value::Real(_) => oid::FLOAT8,
-            _ => TypeOid::UNSPECIFIED,
-        });
+        self.parameter_types.push(type_oid);
         self.literals.push(value);
         let mut buffer = itoa::Buffer::new();
         (self.sql).extend([" $", buffer.format(self.literals.len()), " "]);
@@ -136,23 +123,12 @@ impl<'a> Template<'a> {
         names.map(|token| unquote_text(token.text))
     }
 
-    /// Returns the translation of the template, unless it differs in more than the literals from
-    /// `original`, which is that of the statement itself.
-    pub fn translate(&self, original: &Translation, schema: &dyn Schema) -> Option<Translation> {
-        let mut translation = translate(&self.sql, &self.parameter_types, schema).ok()?;
-        translation.parameter_source = ParameterSource::Literals;
-        let ([generic_sql], [original_sql]) =
-            (&translation.statements[..], &original.statements[..])
-        else {
-            return None;
-        };
-        is_instance(original_sql, generic_sql).then_some(translation)
-    }
-
-    pub fn translate_typed(&self, schema: crate::schema::Schema<'_>) -> Option<Translation> {
+    /// A number's parameter has that literal's type, and a string's takes its type from its context as
+    /// the literal would. So the translation means what that of the statement itself does.
+    pub fn translate(&self, schema: Schema<'_>) -> Option<Translation> {
         Some(Translation {
             parameter_source: ParameterSource::Literals,
-            ..crate::pipeline::translate(&self.sql, &self.parameter_types, schema).ok()?
+            ..translate(&self.sql, &self.parameter_types, schema).ok()?
         })
     }
 
@@ -183,10 +159,9 @@ impl<'a> Template<'a> {
         let pairs = self.literals.iter().zip(parameter_types);
         pairs.map(|(literal, &type_oid)| match literal {
             Value::Text(text) if type_oid == TypeOid::UNSPECIFIED => Ok(Value::from(&**text)),
-            Value::Text(text) if crate::pipeline::is_enabled() => {
+            Value::Text(text) => {
                 decode_parameter(type_oid, Format::Text, Some(text.as_bytes()), environment)
             }
-            Value::Text(text) => convert_string_value(text, type_oid),
             number => Ok(number.clone()),
         })
     }
@@ -247,23 +222,23 @@ fn split_sign<'t, 'a>(preceding: &'t [Token<'a>], literal: Token<'_>) -> (&'t [T
     }
 }
 
-fn parse_literal(text: &str, context: Context) -> Option<Value<'_>> {
+fn parse_literal(text: &str, context: Context) -> Option<(TypeOid, Value<'_>)> {
     if text.starts_with('\'') {
-        return (!text.contains('\0')).then(|| Value::Text(unquote_text(text)));
+        return (!text.contains('\0'))
+            .then(|| (TypeOid::UNSPECIFIED, Value::Text(unquote_text(text))));
     }
-    match text.parse() {
+    // An exponent can stand for very many digits.
+    if text.len() > MAX_NUMBER_LENGTH || text.contains(['e', 'E']) {
+        return None;
+    }
+    match parse_number_literal(text).ok()? {
         // SQLite's planner assumes that a column that is compared with one of these is a flag.
-        Ok(-1..=1) if matches!(context, Context::Condition | Context::Candidates) => None,
-        Ok(integer) => Some(Value::Integer(integer)),
-        Err(_) if crate::pipeline::is_enabled() => (text.len() <= MAX_NUMBER_LENGTH
-            && !text.contains(['e', 'E']))
-        .then(|| crate::routines::parse_number_literal(text))?
-        .ok()
-        .map(|(_, value)| value),
-        Err(_) if text.len() <= MAX_REAL_LENGTH && !text.contains(['e', 'E']) => text
-            .contains('.')
-            .then_some(Value::Real(text.parse().ok()?)),
-        Err(_) => None,
+        (_, Value::Integer(-1..=1))
+            if matches!(context, Context::Condition | Context::Candidates) =>
+        {
+            None
+        }
+        (data_type, value) => Some((data_type.get_oid(), value)),
     }
 }
 
@@ -303,22 +278,4 @@ fn strip_column<'t, 'a>(tokens: &'t [Token<'a>]) -> Option<&'t [Token<'a>]> {
         [rest @ .., column] => column.is_name().then_some(rest),
         [] => None,
     }
-}
-
-/// Returns whether `sql` has the tokens of `generic_sql`, with a constant for each parameter.
-fn is_instance(sql: &str, generic_sql: &str) -> bool {
-    let mut tokens = Lexer::new(sql).peekable();
-    let is_match = Lexer::new(generic_sql).all(|expected| {
-        let mut accept = |text| tokens.next_if(|token| token.text == text).is_some();
-        if expected.kind != Kind::Parameter {
-            return accept(expected.text);
-        }
-        // A string that was converted to a number is in parentheses.
-        let is_parenthesized = accept("(");
-        accept("-");
-        let kind = tokens.next().map(|token| token.kind);
-        matches!(kind, Some(Kind::Number | Kind::String | Kind::Blob))
-            && (!is_parenthesized || tokens.next().is_some_and(|token| token.text == ")"))
-    });
-    is_match && tokens.next().is_none()
 }

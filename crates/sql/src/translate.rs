@@ -1,15 +1,29 @@
-//! Translates one statement into SQLite's dialect and types its parameters and result columns.
+//! Translates one statement into SQLite's dialect, and types its parameters and result columns.
 //!
-//! There are two passes. [`rewrite_sql`] replaces PostgreSQL's syntax token by token, which leaves
-//! text that SQLite's grammar accepts. [`infer_types`] then parses that text and infers the types.
+//! [`crate::parse`] builds its syntax tree, [`crate::resolve`] binds every name and type, and
+//! [`crate::generate`] writes SQLite's text. A definition goes through [`crate::ddl`], which does the
+//! same for the expressions and queries inside it.
 
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, TypeOid};
+use tenure_protocol::{SqlError, SqlState};
 
-use crate::infer::{ResultShape, find_pragma_column_type, infer_types};
-use crate::rewrite::old_schema::Schema;
-use crate::rewrite::{declare_derived_table, rewrite_sql};
-use crate::types::{UNKNOWN, find_column_type, oid};
+use crate::catalog::adapt_client_query;
+use crate::copy::{CopyTarget, build_statement};
+use crate::cursor::Cursor;
+use crate::ddl::translate_definition;
+use crate::errors::create_unsupported_error;
+use crate::parse::parse_data_statement;
+use crate::pragma::find_pragma_column_type;
+use crate::resolve::{ParameterCast, Resolver};
+use crate::schema::Schema;
+use crate::split::split_statements;
+use crate::table_scan::RowAccess;
+use crate::tree::Statement;
+use crate::types::{Type, oid};
+
+const DATA_COMMANDS: &[&str] = &[
+    "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "VALUES", "TABLE", "REPLACE", "(",
+];
 
 /// Where an execution has the values of a translation's parameters.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -22,6 +36,16 @@ pub enum ParameterSource {
     CopyRows,
 }
 
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) enum ResultShape {
+    /// SQLite names the columns, and only their values have types.
+    #[default]
+    Untyped,
+    /// The columns depend on the PRAGMA, and their names tell their types.
+    Pragma,
+    Resolved(Vec<Column>),
+}
+
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Translation {
     /// Usually one statement. Several run atomically, each prepared after the previous one has run,
@@ -31,11 +55,11 @@ pub struct Translation {
     pub parameter_types: Vec<TypeOid>,
     /// The statement locks rows, as `SELECT ... FOR UPDATE` does.
     pub needs_write_lock: bool,
-    pub row_access: crate::RowAccess,
+    pub row_access: RowAccess,
     pub parameter_source: ParameterSource,
     /// In the order of the parameters.
-    pub(crate) parameter_casts: Vec<crate::resolve::ParameterCast>,
-    pub(crate) copy_target: Option<Box<crate::copy::CopyTarget>>,
+    pub(crate) parameter_casts: Vec<ParameterCast>,
+    pub(crate) copy_target: Option<Box<CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }
 
@@ -52,70 +76,149 @@ impl Translation {
         }
     }
 
-    /// Returns the result columns, given the name and declared type that SQLite reports for each.
+    /// Returns the result columns, given the name that SQLite reports for each.
     /// An unknown type is [`TypeOid::UNSPECIFIED`]; any value can be sent as `text`.
-    pub fn describe_columns(&self, prepared_columns: &[(&str, Option<&str>)]) -> Vec<Column> {
-        if let ResultShape::Inferred(columns) = &self.result_shape
-            && columns.len() == prepared_columns.len()
-        {
-            return columns.clone();
-        }
-        let describe = |&(name, declared_type): &(&str, Option<&str>)| {
-            let type_oid = match self.result_shape {
-                ResultShape::Pragma => find_pragma_column_type(name),
-                _ => declared_type.and_then(find_column_type),
-            };
-            Column {
-                name: name.to_owned(),
-                type_oid: type_oid.unwrap_or(TypeOid::UNSPECIFIED),
-            }
+    pub fn describe_columns(&self, sqlite_names: &[&str]) -> Vec<Column> {
+        let find_type = match &self.result_shape {
+            ResultShape::Resolved(columns) => return columns.clone(),
+            ResultShape::Pragma => find_pragma_column_type,
+            ResultShape::Untyped => |_: &str| Type::Any,
         };
-        prepared_columns.iter().map(describe).collect()
+        let describe = |name: &&str| Column {
+            name: (*name).to_owned(),
+            type_oid: find_static_oid(find_type(name)),
+        };
+        sqlite_names.iter().map(describe).collect()
     }
 }
 
-/// Translates a statement that [`crate::classify_statement`] assigns to the engine, or a `COPY`.
-///
-/// Unknown names and most syntax errors are left for SQLite to report. The result is valid until the
-/// schema changes.
+/// Translates a statement that [`crate::classify_statement`] assigns to the engine, or a `COPY`. The
+/// result is valid until the schema changes.
 pub fn translate(
     sql: &str,
     declared_types: &[TypeOid],
-    schema: &dyn Schema,
+    schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
-    let mut rewritten = rewrite_sql(sql, schema)?;
-    let mut parameter_types: Vec<TypeOid> = declared_types
-        .iter()
-        .map(|declared| {
-            if *declared == UNKNOWN {
-                TypeOid::UNSPECIFIED
-            } else {
-                *declared
-            }
-        })
-        .collect();
-    parameter_types.resize(
-        rewritten.parameter_count.max(declared_types.len()),
-        TypeOid::UNSPECIFIED,
-    );
-    let result_shape = match rewritten.statements.last_mut() {
-        Some(statement) => infer_types(statement, &mut parameter_types, schema)?,
-        None => ResultShape::Unknown,
-    };
-    if let (ResultShape::Inferred(columns), [statement]) =
-        (&result_shape, &rewritten.statements[..])
-        && let Some(statements) = declare_derived_table(statement, columns, schema)
-    {
-        rewritten.statements = statements;
+    let mut statements = split_statements(sql);
+    let sql = adapt_client_query(statements.next().unwrap_or_default());
+    if statements.next().is_some() {
+        let message = "cannot insert multiple commands into a prepared statement";
+        return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     }
+    let mut cursor = Cursor::new(&sql);
+    let (statements, result_shape) = match cursor.advance() {
+        None => Default::default(),
+        Some(command) if command.is_any(DATA_COMMANDS) => {
+            return translate_data_statement(&sql, declared_types, schema);
+        }
+        Some(command) => match command.fold_case(&mut [0; 24]) {
+            b"explain" => {
+                return translate_explain(&sql[command.get_end_offset()..], declared_types, schema);
+            }
+            b"copy" => {
+                let (sql, copy_target) = build_statement(&sql, schema)?;
+                let translation = translate_data_statement(&sql, &[], schema)?;
+                return Ok(Translation {
+                    parameter_source: match copy_target {
+                        Some(_) => ParameterSource::CopyRows,
+                        None => ParameterSource::Client,
+                    },
+                    copy_target,
+                    ..translation
+                });
+            }
+            b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
+            _ => (translate_definition(&sql, schema)?, ResultShape::default()),
+        },
+    };
     Ok(Translation {
-        statements: rewritten.statements,
-        parameter_types,
-        needs_write_lock: rewritten.needs_write_lock,
-        row_access: Default::default(),
-        parameter_casts: Vec::new(),
-        copy_target: None,
-        parameter_source: rewritten.parameter_source,
+        statements,
+        parameter_types: declared_types.to_vec(),
         result_shape,
+        ..Translation::default()
     })
+}
+
+/// `sql` is what follows `EXPLAIN`. The result is SQLite's.
+fn translate_explain(
+    sql: &str,
+    declared_types: &[TypeOid],
+    schema: Schema<'_>,
+) -> Result<Translation, SqlError> {
+    let mut cursor = Cursor::new(sql);
+    let prefix = if cursor.accept("QUERY PLAN") {
+        "EXPLAIN QUERY PLAN "
+    } else {
+        "EXPLAIN "
+    };
+    let create_error = || {
+        create_unsupported_error(
+            "this form of EXPLAIN",
+            "Use EXPLAIN QUERY PLAN on a query, INSERT, UPDATE or DELETE.",
+        )
+    };
+    if cursor
+        .peek()
+        .is_some_and(|command| command.is_any(&["(", "ANALYZE", "VERBOSE", "EXPLAIN", "COPY"]))
+    {
+        return Err(create_error());
+    }
+    let mut translation = translate(&sql[cursor.get_consumed_end()..], declared_types, schema)?;
+    let [statement] = &mut translation.statements[..] else {
+        return Err(create_error());
+    };
+    statement.insert_str(0, prefix);
+    Ok(Translation {
+        statements: translation.statements,
+        parameter_types: translation.parameter_types,
+        ..Translation::default()
+    })
+}
+
+fn translate_data_statement(
+    sql: &str,
+    declared_types: &[TypeOid],
+    schema: Schema<'_>,
+) -> Result<Translation, SqlError> {
+    let mut resolver = Resolver::new(schema, None, sql.len());
+    for &type_oid in declared_types {
+        resolver
+            .parameter_types
+            .push(Type::from_oid(type_oid).ok_or_else(|| {
+                let feature = format!("a parameter of the type with OID {}", type_oid.0);
+                create_unsupported_error(&feature, "Send the value as text.")
+            })?);
+    }
+    let statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
+    let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
+    resolver.parameter_casts.sort_by_key(|cast| cast.index);
+    let columns = match statement {
+        Statement::Query(query) => query.columns,
+        Statement::Change(change) => change.columns,
+    };
+    let columns = columns.into_iter().map(|column| Column {
+        name: column.name,
+        type_oid: find_static_oid(column.data_type),
+    });
+    Ok(Translation {
+        statements: vec![sql],
+        parameter_types: resolver
+            .parameter_types
+            .into_iter()
+            .map(find_static_oid)
+            .collect(),
+        parameter_casts: resolver.parameter_casts,
+        needs_write_lock: !resolver.row_access.locking_clauses.is_empty(),
+        row_access: resolver.row_access,
+        result_shape: ResultShape::Resolved(columns.collect()),
+        ..Translation::default()
+    })
+}
+
+/// Returns [`TypeOid::UNSPECIFIED`] if only the values have types.
+fn find_static_oid(data_type: Type) -> TypeOid {
+    match data_type {
+        Type::Any | Type::Unknown => TypeOid::UNSPECIFIED,
+        _ => data_type.get_oid(),
+    }
 }

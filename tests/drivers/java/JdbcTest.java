@@ -195,7 +195,7 @@ final class JdbcTest {
 
   void testResultMetadataNamesTypes() throws Exception {
     var metadata = connection.prepareStatement("SELECT id, n > 0 AS f FROM items").getMetaData();
-    assertEquals(Types.BIGINT, metadata.getColumnType(1));
+    assertEquals(Types.INTEGER, metadata.getColumnType(1));
     assertEquals("bool", metadata.getColumnTypeName(2));
     assertEquals("public", connection.getSchema());
   }

@@ -66,7 +66,7 @@ testWithClient("untyped parameters take the type of their context", async (_, cl
   const query = "SELECT $1::int, $2::text, count(*) > $3 FROM items WHERE n + 0 = ANY($4)";
   assert.deepEqual(await queryRow(client, query, [1, 1, 1, [9, 10]]), [1, "1", true]);
   const page = "SELECT n FROM items ORDER BY id LIMIT $1 OFFSET $2";
-  assert.deepEqual(await queryRow(client, page, [1, 1]), ["10"]);
+  assert.deepEqual(await queryRow(client, page, [1, 1]), [10]);
 });
 
 testWithClient("a script is atomic and returns each result", async (_, client) => {
@@ -92,8 +92,8 @@ testWithClient("a named statement pins until its policy is overridden", async (d
 
 testWithClient("a cursor reads part of an endless result", async (database, client) => {
   const cursor = client.query(new Cursor(`${ENDLESS_QUERY} n * $1 AS n FROM r`, [2]));
-  assert.deepEqual(await cursor.read(2), [{ n: "2" }, { n: "4" }]);
-  assert.deepEqual((await cursor.read(5000)).at(-1), { n: "10004" });
+  assert.deepEqual(await cursor.read(2), [{ n: 2 }, { n: 4 }]);
+  assert.deepEqual((await cursor.read(5000)).at(-1), { n: 10004 });
   await cursor.close();
   await database.moveWriter();
 });
@@ -132,6 +132,6 @@ testWithClient("a pool loses no insert through handoffs", async (database, clien
   const workers = Array.from({ length: 20 }, insertItems);
   await Promise.all([...workers, moveWriter().finally(() => (isStopping = true))]);
   await pool.end();
-  const expected = [`${rowCount}`, `${rowCount}`];
+  const expected = [`${rowCount}`, rowCount];
   assert.deepEqual(await queryRow(client, "SELECT count(*), max(n) FROM items"), expected);
 });

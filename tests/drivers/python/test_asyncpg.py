@@ -77,7 +77,7 @@ async def test_parameter_types_are_inferred(_: Database, connection: Connection)
     query = "SELECT $2::text, n + $1, $3::int FROM items WHERE id = ANY($4) LIMIT $5 OFFSET $6"
     statement = await connection.prepare(query)
     types = [parameter.name for parameter in statement.get_parameters()]
-    assert types == ["int8", "text", "int4", "int8[]", "int8", "int8"]
+    assert types == ["int4", "text", "int4", "int4[]", "int8", "int8"]
     await connection.executemany("INSERT INTO items (n) VALUES ($1)", [(10,), (20,)])
     assert tuple(await statement.fetchrow(1, "a", 3, [1, 2], 1, 1)) == ("a", 21, 3)
     query = "SELECT count(*) FROM items WHERE id::text = ANY($1::text[])"

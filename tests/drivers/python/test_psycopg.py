@@ -67,7 +67,8 @@ def test_values_round_trip_through_a_handoff_and_a_wake(
             rows = connection.execute("SELECT * FROM kinds", binary=binary).fetchall()
             assert rows == [expected, (None,) * len(values)]
         for index, value in enumerate(values):
-            query = f"SELECT count(*) FROM kinds WHERE c{index} = {placeholder}"
+            cast = "::jsonb" if isinstance(value, Json) else ""
+            query = f"SELECT count(*) FROM kinds WHERE c{index}{cast} = {placeholder}{cast}"
             assert connection.execute(query, [value]).fetchone() == (1,), value
 
 

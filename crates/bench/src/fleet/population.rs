@@ -162,8 +162,8 @@ impl Population {
     pub async fn fill_database(&self, index: usize) -> Result<(), Failure> {
         let (row_count, blob_size) = (self.members[index].row_count, NOTE_LENGTH / 2);
         let script = format!(
-            "CREATE TABLE orders (id INTEGER PRIMARY KEY, customer INTEGER, note TEXT);
-             CREATE TABLE counter (write_count INTEGER);
+            "CREATE TABLE orders (id BIGINT PRIMARY KEY, customer BIGINT, note TEXT);
+             CREATE TABLE counter (write_count BIGINT);
              INSERT INTO counter VALUES (0);
              WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {row_count})
              INSERT INTO orders

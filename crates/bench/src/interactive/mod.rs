@@ -189,7 +189,7 @@ impl Run {
         let create_tables = async {
             let session = run.open_session(0).await?;
             let InteractiveOptions { script, scale, .. } = run.options;
-            for sql in script.list_setup_statements(target.get_key_type(), scale.get()) {
+            for sql in script.list_setup_statements(scale.get()) {
                 session.execute_script(&sql).await?;
             }
             Ok(())

@@ -76,11 +76,11 @@ pub fn get_account_count(scale: u32) -> u64 {
 }
 
 impl Script {
-    pub fn list_setup_statements(self, key_type: &str, scale: u32) -> Vec<String> {
+    pub fn list_setup_statements(self, scale: u32) -> Vec<String> {
         let create_balances = |table: &str, row_count: u64| {
             [
                 format!(
-                    "CREATE TABLE {table} (id {key_type} PRIMARY KEY, balance BIGINT NOT NULL, filler TEXT)"
+                    "CREATE TABLE {table} (id BIGINT PRIMARY KEY, balance BIGINT NOT NULL, filler TEXT)"
                 ),
                 format!(
                     "INSERT INTO {table} SELECT i, 0, '{:84}' FROM generate_series(1, {row_count}) AS i",

@@ -5,7 +5,6 @@
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
 mod lock_targets;
-mod old_translation;
 mod plan;
 mod pool;
 mod row_access;
@@ -253,26 +252,8 @@ impl Connection {
                 format!("the statement is not UTF-8: {error}"),
             )
         })?;
-        let (translation, _reservation) = match tenure_sql::pipeline::is_enabled() {
-            true => {
-                translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?
-            }
-            false => {
-                let (translation, reservation) =
-                    old_translation::translate_statement(sql, parameter_types, &self.get_schema())?;
-                let typed = (sql.len() < 1000).then(|| {
-                    translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)
-                        .ok()
-                });
-                (
-                    old_translation::add_typed_row_access(
-                        translation,
-                        typed.flatten().map(|it| it.0),
-                    ),
-                    reservation,
-                )
-            }
-        };
+        let (translation, _reservation) =
+            translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?;
         self.compile_translation(translation).map(Rc::new)
     }
 

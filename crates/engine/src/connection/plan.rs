@@ -57,10 +57,10 @@ impl Plan {
         }
         let sqlite_columns = statement
             .as_ref()
-            .map(Statement::list_columns)
+            .map(Statement::list_column_names)
             .unwrap_or_default();
         // The authorizer must allow it, because full-text search uses it.
-        if effects.has_pragma && sqlite_columns == [("data_version", None)] {
+        if effects.has_pragma && sqlite_columns == ["data_version"] {
             let message = "PRAGMA data_version is not allowed, because sessions share connections";
             return Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         }

@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 use std::rc::Rc;
 
-use tenure_protocol::statement::{Column, Execution, Format};
+use tenure_protocol::statement::{Column, Execution, Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{CopyRow, ParameterSource, RowWriter, Template, Value, decode_parameter};
 
@@ -91,16 +91,17 @@ impl Plan {
             );
             return Err(SqlError::new(SqlState::PROTOCOL_VIOLATION, message));
         }
-        let Some(types) = &execution.result_types else {
-            return Ok(());
+        let has_types = |types: &Vec<TypeOid>| {
+            let has_type = |index: usize| {
+                self.columns[index].type_oid == types[index]
+                    || self.untyped_column_indexes.contains(&index)
+            };
+            types.len() == self.columns.len() && (0..types.len()).all(has_type)
         };
-        let has_type = |index: usize| {
-            self.columns[index].type_oid == types[index]
-                || self.untyped_column_indexes.contains(&index)
-        };
-        let has_names =
-            (execution.result_name_checksum).is_none_or(|checksum| checksum == self.name_checksum);
-        if !has_names || types.len() != self.columns.len() || !(0..types.len()).all(has_type) {
+        if !execution.result_types.as_ref().is_none_or(has_types)
+            || (execution.result_name_checksum)
+                .is_some_and(|checksum| checksum != self.name_checksum)
+        {
             let error = SqlError::new(
                 SqlState::FEATURE_NOT_SUPPORTED,
                 "cached plan must not change result type",

@@ -1,22 +1,20 @@
-//! The tables and views of a connection, as type inference and rowid sequences need them.
+//! The tables and views of a connection, as translation and rowid sequences need them.
 
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
-use std::sync::Arc;
 
 use rusqlite::OptionalExtension;
 use tenure_protocol::SqlError;
-use tenure_sql::schema::{Row, SchemaSource};
-use tenure_sql::{Relation, RelationColumn, RowidTable, Schema, has_insert_into};
+use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
+use tenure_sql::{RowidTable, has_insert_into};
 
 use crate::sqlite::{Handle, read_rows};
 
 /// What was found since the schema last changed, by lowercase name.
 #[derive(Default)]
 pub(super) struct RelationCache {
-    pub schema: tenure_sql::schema::SchemaCache,
-    relations: RefCell<HashMap<String, Arc<Relation>>>,
+    pub schema: SchemaCache,
     rowid_kinds: RefCell<HashMap<String, RowidKind>>,
 }
 
@@ -124,76 +122,4 @@ impl SchemaSource for Handle {
     fn has_temp_database(&self) -> bool {
         self.get_temp_version().is_some()
     }
-}
-
-impl Schema for ConnectionSchema<'_> {
-    fn list_referenced_tables(&self, table: &str) -> Vec<String> {
-        let names = self.handle.run_trusted(|connection| {
-            let sql = "SELECT DISTINCT \"table\" FROM pragma_foreign_key_list(?1)";
-            let mut statement = connection.prepare_cached(sql)?;
-            statement.query_map([table], |row| row.get(0))?.collect()
-        });
-        names.unwrap_or_default()
-    }
-
-    fn find_relation(&self, name: &str) -> Option<Arc<Relation>> {
-        let name = name.to_ascii_lowercase();
-        if let Some(relation) = self.relations.relations.borrow().get(&name) {
-            return Some(relation.clone());
-        }
-        let has_temp_database = self.handle.get_temp_version().is_some();
-        // A view that no longer compiles is an error only for statements that read it, and SQLite
-        // reports that itself. A failed page read fails the task regardless.
-        let relation = self
-            .handle
-            .run_trusted(|connection| load_relation(connection, &name, has_temp_database));
-        let relation = Arc::new(relation.ok().flatten()?);
-        self.relations
-            .relations
-            .borrow_mut()
-            .insert(name, relation.clone());
-        Some(relation)
-    }
-}
-
-fn load_relation(
-    connection: &rusqlite::Connection,
-    name: &str,
-    has_temp_database: bool,
-) -> rusqlite::Result<Option<Relation>> {
-    let columns: Vec<_> = connection
-        .prepare_cached("SELECT name, type, hidden FROM pragma_table_xinfo(?1)")?
-        .query_map([name], |row| {
-            Ok(RelationColumn {
-                name: row.get(0)?,
-                declared_type: row.get(1)?,
-                hidden: row.get(2)?,
-            })
-        })?
-        .collect::<Result<_, _>>()?;
-    if columns.is_empty() {
-        return Ok(None);
-    }
-    let schemas = if has_temp_database {
-        &["temp", "main"][..]
-    } else {
-        &["main"]
-    };
-    for schema in schemas {
-        let sql = format!(
-            "SELECT iif(type = 'view', sql, NULL) FROM {schema}.sqlite_schema \
-             WHERE type IN ('table', 'view') AND name = ?1 COLLATE NOCASE"
-        );
-        if let Some(view_sql) = connection
-            .prepare_cached(&sql)?
-            .query_row([name], |row| row.get(0))
-            .optional()?
-        {
-            return Ok(Some(Relation { columns, view_sql }));
-        }
-    }
-    Ok(Some(Relation {
-        columns,
-        view_sql: None,
-    }))
 }

@@ -8,6 +8,7 @@ use std::collections::HashSet;
 use std::rc::Rc;
 
 use tenure_sql::Template;
+use tenure_sql::schema::Schema;
 
 use super::plan::StatementCache;
 use super::{Connection, Plan};
@@ -57,19 +58,7 @@ impl Connection {
         if template.has_condition && self.may_plan_by_value(template) {
             return None;
         }
-        let translation = match tenure_sql::pipeline::is_enabled() {
-            true => template.translate_typed(tenure_sql::schema::Schema::new(
-                &*self.handle,
-                &self.relations.schema,
-            ))?,
-            false => super::old_translation::add_typed_row_access(
-                template.translate(&original.translation, &self.get_schema())?,
-                template.translate_typed(tenure_sql::schema::Schema::new(
-                    &*self.handle,
-                    &self.relations.schema,
-                )),
-            ),
-        };
+        let translation = template.translate(Schema::new(&*self.handle, &self.relations.schema))?;
         let plan = self.compile_translation(translation).ok()?;
         (plan.columns == original.columns
             && plan.untyped_column_indexes == original.untyped_column_indexes)

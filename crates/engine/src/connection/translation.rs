@@ -6,9 +6,8 @@ use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::pipeline::translate;
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
-use tenure_sql::{Translation, count_tokens};
+use tenure_sql::{Translation, count_tokens, translate};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::coroutine::{suspend_until, with_current_task};

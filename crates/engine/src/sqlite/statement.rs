@@ -86,18 +86,13 @@ impl Statement {
         unsafe { ffi::sqlite3_bind_parameter_count(self.raw.as_ptr()) as usize }
     }
 
-    /// Returns each column's name and declared type.
-    pub fn list_columns(&self) -> Vec<(&str, Option<&str>)> {
+    pub fn list_column_names(&self) -> Vec<&str> {
         let raw = self.raw.as_ptr();
-        let describe_column = |index| unsafe {
-            let name = convert_string(ffi::sqlite3_column_name(raw, index));
-            (
-                name.unwrap_or_default(),
-                convert_string(ffi::sqlite3_column_decltype(raw, index)),
-            )
+        let get_name = |index| unsafe {
+            convert_string(ffi::sqlite3_column_name(raw, index)).unwrap_or_default()
         };
         (0..unsafe { ffi::sqlite3_column_count(raw) })
-            .map(describe_column)
+            .map(get_name)
             .collect()
     }
 

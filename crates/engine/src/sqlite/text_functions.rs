@@ -228,3 +228,6 @@ fn trim_text<'a>(
     }
     Ok(Output::Text(text.into()))
 }
+
+#[cfg(test)]
+mod tests;

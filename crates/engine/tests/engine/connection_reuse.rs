@@ -63,7 +63,7 @@ async fn integrity_check_sees_the_full_text_index_of_its_snapshot() {
 
 #[tokio::test]
 async fn session_setting_does_not_change_a_stored_expression() {
-    let schema = "CREATE TABLE t(n TEXT CHECK (NOT like('x%', n)));; CREATE INDEX i ON t(n) WHERE like('a%', n);;\
+    let schema = "CREATE TABLE t(n TEXT CHECK (NOT like('x%', n, '!')));; CREATE INDEX i ON t(n) WHERE like('a%', n, '!');;\
         INSERT INTO t VALUES ('Abc')";
     let fixture = Fixture::create(schema).await;
     let [mut client, mut other] = fixture.connect();

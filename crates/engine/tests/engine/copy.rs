@@ -37,7 +37,7 @@ async fn small_and_large_batches_commit_beside_another_writer() {
         assert_eq!(copy_rows(&mut client, pack_rows(1..=count)).await, None);
         assert_eq!(other.query("SELECT count(*) FROM t").await, ["1"]);
         client.query("COMMIT").await;
-        let sql = "SELECT count(*), count(name), sum(name = 'name ' || id) FROM t";
+        let sql = "SELECT count(*), count(name), sum((name = 'name ' || id)::int) FROM t";
         let expected = format!("{}|{}|{}", count + 1, count / 2 + 1, count / 2);
         assert_eq!(other.query(sql).await, [expected]);
     }

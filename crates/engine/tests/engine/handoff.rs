@@ -28,7 +28,7 @@ async fn warmed_candidate_serves_without_a_fetch() {
         .prepare_statements(old.database.list_hot_statements(10))
         .await;
     client
-        .query("INSERT INTO t VALUES (NULL, 5, zeroblob(9000));; UPDATE t SET value = value + 1")
+        .query("INSERT INTO t VALUES (DEFAULT, 5, zeroblob(9000));; UPDATE t SET value = value + 1")
         .await;
     for record in &old.storage.records.borrow()[2..] {
         candidate.apply_record(record).unwrap();

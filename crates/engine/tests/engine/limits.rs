@@ -84,7 +84,7 @@ async fn size_limits_refuse_the_statement_and_keep_the_data() {
         format_series(10_000)
     );
     let sort = format!(
-        "SELECT max(x) FROM (SELECT randomblob(900) x FROM {} GROUP BY 1)",
+        "SELECT max(x) FROM (SELECT x FROM (SELECT hex(randomblob(450)) x FROM {}) GROUP BY 1)",
         format_series(10_000)
     );
     let wide_row = format!(
@@ -249,9 +249,9 @@ async fn deep_nesting_gives_an_error_and_no_stack_overflow() {
     let [mut client] = fixture.connect();
     assert_eq!(
         client
-            .query(&format!("SELECT 0{}", " + 1".repeat(900)))
+            .query(&format!("SELECT 0{}", " + 1".repeat(450)))
             .await,
-        ["900"]
+        ["450"]
     );
     let chain: String = (1..30_000)
         .map(|index| format!(", c{index} AS (SELECT * FROM c{})", index - 1))
@@ -271,7 +271,7 @@ async fn deep_nesting_gives_an_error_and_no_stack_overflow() {
         assert!(client.try_query(&sql).await.is_err(), "{sql:.50}");
     }
     // Each of these is within SQLite's limits on expression depth and on subquery depth.
-    let terms = " + 1".repeat(900);
+    let terms = " + 1".repeat(450);
     let mut result = client.try_query("CREATE VIEW v0 AS SELECT 1").await;
     for index in 1..400 {
         let view = format!(

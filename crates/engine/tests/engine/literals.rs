@@ -151,7 +151,7 @@ async fn conditions_keep_their_literals_where_those_can_select_an_index() {
     ] {
         let schema = format!("{SCHEMA};; CREATE TABLE plain(n);; {change}");
         for (statement, expected_count) in [
-            ("SELECT * FROM \"T\" WHERE n = #", 20),
+            ("SELECT * FROM \"t\" WHERE n = #", 20),
             ("SELECT * FROM v WHERE n = #", 20),
             ("SELECT * FROM plain WHERE n = #", 2),
             ("INSERT INTO t(n) VALUES (#)", 2),

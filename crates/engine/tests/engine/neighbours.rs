@@ -58,7 +58,7 @@ async fn chain_of_calls_without_a_jump_yields() {
     let fixture = Fixture::create_with_config(config, "CREATE TABLE t(x)").await;
     let [mut client] = fixture.connect();
     let calls =
-        "upper(lower(".repeat(40) + "hex(zeroblob(50000 + random() % 2))" + &"))".repeat(40);
+        "upper(lower(".repeat(40) + "hex(zeroblob(50000 + random()::int))" + &"))".repeat(40);
     let sql = format!("SELECT length({calls})");
     let mut query = pin!(client.query(&sql));
     let mut poll_count = 0;

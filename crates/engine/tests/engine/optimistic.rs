@@ -10,7 +10,7 @@ use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE account(id INTEGER PRIMARY KEY, value INTEGER CHECK (value >= 0));;\
                       INSERT INTO account VALUES (1, 10), (2, 20), (3, 30);;\
-                      CREATE TABLE event(id INTEGER PRIMARY KEY, body TEXT UNIQUE);;\
+                      CREATE TABLE event(id INTEGER PRIMARY KEY AUTOINCREMENT, body TEXT UNIQUE);;\
                       CREATE TABLE file(id INTEGER PRIMARY KEY, data BLOB)";
 pub const INCREMENT: &str = "UPDATE account SET value = value + 1 WHERE id = 1";
 pub const SELECT_FIRST: &str = "SELECT value FROM account WHERE id = 1";

@@ -111,7 +111,7 @@ async fn temp_id_changes_exactly_when_the_temp_database_does() {
         ),
         ("INSERT INTO t VALUES (1);; SELECT * FROM audit", false),
         (
-            "CREATE TEMP TRIGGER on_delete AFTER DELETE ON t BEGIN INSERT INTO audit VALUES (NULL); END",
+            "CREATE TEMP TRIGGER on_delete AFTER DELETE ON t BEGIN INSERT INTO audit VALUES (DEFAULT); END",
             true,
         ),
         ("DELETE FROM t", true),

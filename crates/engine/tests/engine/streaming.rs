@@ -101,7 +101,7 @@ async fn untyped_column_takes_the_type_of_a_small_uniform_result() {
     }
     client
         .expect_error(
-            "INSERT INTO t VALUES (CAST(x'ff' AS TEXT)) RETURNING x",
+            "INSERT INTO t VALUES (printf('%s', x'ff')) RETURNING x",
             SqlState::CHARACTER_NOT_IN_REPERTOIRE,
         )
         .await;

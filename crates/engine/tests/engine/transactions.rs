@@ -8,8 +8,8 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SqlState};
 
 use crate::support::*;
 
-const TWO_TABLES: &str = "CREATE TABLE a(id INTEGER PRIMARY KEY, value INTEGER);; INSERT INTO a VALUES (1, 0);;\
-                          CREATE TABLE b(id INTEGER PRIMARY KEY, value INTEGER);; INSERT INTO b VALUES (1, 0)";
+const TWO_TABLES: &str = "CREATE TABLE a(id INTEGER PRIMARY KEY, value);; INSERT INTO a VALUES (1, 0);;\
+                          CREATE TABLE b(id INTEGER PRIMARY KEY, value);; INSERT INTO b VALUES (1, 0)";
 const GROW_DATABASE: &str = "INSERT INTO b(value) VALUES (zeroblob(20000))";
 
 #[tokio::test]
@@ -289,12 +289,10 @@ async fn failed_commit_rolls_back() {
 async fn write_whose_rows_cannot_be_encoded_does_not_commit() {
     let fixture = Fixture::create(TWO_TABLES).await;
     let [mut client] = fixture.connect();
-    assert!(
-        client
-            .try_query("UPDATE a SET value = 'text' RETURNING value")
-            .await
-            .is_err()
-    );
+    let sql = "UPDATE a SET value = x'ff' RETURNING printf('%s', value)";
+    client
+        .expect_error(sql, SqlState::CHARACTER_NOT_IN_REPERTOIRE)
+        .await;
     assert_eq!(client.query("SELECT value FROM a").await, ["0"]);
 }
 

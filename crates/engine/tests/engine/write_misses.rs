@@ -81,7 +81,7 @@ async fn cached_write_does_not_wait_for_a_miss_and_discarded_changes_leave_no_tr
 async fn write_to_a_random_row_fetches_only_that_rows_page() {
     let fixture = create_cold_fixture(&format_filled_table("t", 1200), 1000).await;
     let [mut client] = fixture.connect();
-    let sql = "UPDATE t SET value = 1 WHERE id = (SELECT 100 + abs(random()) % 1000)";
+    let sql = "UPDATE t SET value = 1 WHERE id = (SELECT 100 + (random() * 999)::int)";
     assert_eq!(count_round_trips(client.query(sql)).await, 1);
     assert_eq!(client.query(SUM).await, ["1"]);
 }

@@ -169,7 +169,10 @@ impl Session {
                 message,
             ));
         };
-        let execution = bind_arguments(&statement.sql, &statement.declared_types, arguments)?;
+        let execution = Execution {
+            result_name_checksum: statement.get_name_checksum(),
+            ..bind_arguments(&statement.sql, &statement.declared_types, arguments)?
+        };
         self.push_execution(execution, engine_statement, options);
         Ok(())
     }

@@ -162,7 +162,6 @@ const ADAPTATIONS: &[(&str, Adaptation)] = &[
         "SELECT attr.conrelid, array_agg(",
         Adaptation::Sequence(&[
             JSON_AGGREGATE,
-            replace_text("bool_and(", "min("),
             Adaptation::ReplaceRange("unnest(", "AS ord", "k.attnum AS attnum, k.position AS ord"),
             replace_text(
                 "JOIN pg_catalog.pg_index ON",
@@ -207,7 +206,7 @@ const ADAPTATIONS: &[(&str, Adaptation)] = &[
         Adaptation::Replace(
             "SELECT t.oid, 'pg_catalog' AS ns, t.typname AS name, t.typtype AS kind, NULL AS basetype, \
              t.typelem AS elemtype, ',' AS elemdelim, NULL AS range_subtype, NULL AS attrtypoids, \
-             NULL AS attrnames, 0 AS depth, NULL AS basetype_name, format_type(t.typelem) AS elemtype_name, \
+             NULL AS attrnames, 0 AS depth, NULL AS basetype_name, format_type(t.typelem, NULL) AS elemtype_name, \
              NULL AS range_subtype_name FROM pg_catalog.pg_type t WHERE t.oid = ANY($1::oid[])",
         ),
     ),

@@ -6,7 +6,6 @@
 
 mod client_queries;
 mod describe;
-mod old;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
@@ -15,7 +14,6 @@ use tenure_protocol::SqlError;
 
 pub(crate) use self::client_queries::adapt_client_query;
 pub(crate) use self::describe::{describe_constraints, describe_indexes, describe_relation};
-pub(crate) use self::old::*;
 use crate::lexer::Lexer;
 use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};

@@ -197,7 +197,7 @@ fn parse_prepare<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     if name == "transaction" && cursor.peek().is_some_and(|token| token.is_string()) {
         return Err(create_two_phase_commit_error());
     }
-    let parameter_types = cursor.take_optional_list(|cursor| Ok(cursor.take_type()?.oid))?;
+    let parameter_types = cursor.take_optional_list(Cursor::take_type)?;
     cursor.expect("AS")?;
     let mut body = cursor.clone();
     let command = body.take_if(|token| {

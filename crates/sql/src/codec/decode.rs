@@ -30,28 +30,7 @@ pub fn decode_parameter<'a>(
 ) -> Result<Value<'a>, SqlError> {
     match (bytes, format, Type::from_oid(type_oid)) {
         (None, ..) => Ok(Value::Null),
-        // Until the typed pipeline is switched on.
-        (
-            Some(bytes),
-            _,
-            Some(
-                data_type @ (Type::Numeric(_)
-                | Type::Jsonb
-                | Type::Float4
-                | Type::Array(Type::Numeric(_))),
-            ),
-        ) if std::env::var_os("TENURE_NEW_SQL").is_none() => {
-            let text = match (format, data_type) {
-                (Format::Text, _) => decode_text(bytes)?.to_owned(),
-                (_, Type::Jsonb) if bytes.starts_with(&[1]) => decode_text(&bytes[1..])?.to_owned(),
-                _ => super::format_text(
-                    &parse_binary(data_type, bytes, environment)?,
-                    data_type,
-                    environment,
-                )?,
-            };
-            crate::functions::parse_text(type_oid, &text).map(Value::into_owned)
-        }
+
         (Some(bytes), Format::Text, data_type) => parse_text(
             data_type.unwrap_or(Type::Text),
             decode_text(bytes)?,

@@ -17,7 +17,6 @@ mod view;
 
 use tenure_protocol::SqlError;
 
-pub(crate) use self::script::SCHEMA_EDIT_PREFIX;
 use self::script::Script;
 pub use self::script::is_schema_edit;
 use crate::schema::Schema;

@@ -178,7 +178,7 @@ pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression
 /// SQLite would replace NULL in an `INTEGER PRIMARY KEY` with the next rowid.
 fn refuse_null_rowid(value: Expression, relation: &Relation, column: &Column) -> Expression {
     if !column.is_rowid
-        || column.is_legacy
+        || column.is_generated_from_null
         || matches!(value.as_constant(), Some(Value::Integer(_)))
     {
         return value;

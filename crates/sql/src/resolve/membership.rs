@@ -8,10 +8,13 @@ use super::coercion::list_types;
 use super::comparisons::{check_field_counts, find_comparable_types};
 use super::expressions::ARRAY_HINT;
 use super::names::strip_parentheses;
-use super::{Resolver, Result, fail, refuse};
+use super::{NODE_WORK, Resolver, Result, fail, refuse};
+use crate::codec::array::visit_elements;
+use crate::environment::NoEnvironment;
 use crate::routines::{CastContext, find_common_type, render_array_elements};
 use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;
+use crate::value::Value;
 
 /// A longer list of rows becomes a subquery, because a chain of `OR` counts as depth.
 const MAX_EXPANDED_ROW_COUNT: usize = 100;
@@ -187,6 +190,21 @@ impl Resolver<'_> {
         };
         let array = self.coerce_expression(array, array_type)?;
         // A NULL array makes the result NULL, as one NULL element does.
+        if let Some(constant) = array.as_constant() {
+            let mut elements = Vec::new();
+            let mut add_element = |element: &Value<'_>| {
+                elements.push(Expression::from_constant(
+                    element.clone().into_owned(),
+                    element_type,
+                ));
+                self.charge_work(NODE_WORK)
+            };
+            match constant {
+                Value::Null => add_element(&Value::Null)?,
+                _ => visit_elements(constant, element_type, &NoEnvironment, add_element)?,
+            }
+            return self.search_list(subject, elements, element_type);
+        }
         let array = Expression::from_syntax(&["ifnull(", ", '[null]')"], [array], array_type);
         let [subject_type, candidate_type] =
             find_comparable_types(subject.data_type, element_type)?;

@@ -71,6 +71,11 @@ pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError
         "#>" | "#>>" | "@>" | "<@" | "?" | "?|" | "?&" | "@?" | "@@" => {
             "Use ->, ->>, json_extract, json_type or json_each."
         }
+        "%" if has_operand(Type::is_float) => {
+            let hint =
+                "Cast to numeric. For a random integer below n, use floor(random() * n)::int.";
+            return create_undefined_error(&call).with_hint(hint);
+        }
         "#" => "Use (a | b) - (a & b).",
         "@" => "Use abs.",
         "^@" => "Use starts_with.",

@@ -104,18 +104,17 @@ impl Schema<'_> {
             is_hidden: row[2] == Value::Integer(1),
             ..Column::new(
                 get_text(&row[0]),
-                Type::from_legacy_declaration(get_text(&row[1])),
+                match kind == RelationKind::Virtual && name.starts_with("pragma_") {
+                    true => crate::pragma::find_pragma_column_type(get_text(&row[0])),
+                    false => Type::from_legacy_declaration(get_text(&row[1])),
+                },
             )
         };
+        let columns = rows.iter().map(create_column).collect();
         Ok(Relation {
             is_legacy: true,
             has_rowid: !matches!(kind, RelationKind::View { .. }),
-            ..Relation::new(
-                namespace,
-                name,
-                kind,
-                rows.iter().map(create_column).collect(),
-            )
+            ..Relation::new(namespace, name, kind, columns)
         })
     }
 }

@@ -39,6 +39,8 @@ pub struct Column {
     pub generation: Generation,
     /// SQLite replaces NULL in this column with the next rowid, whatever `generation` is.
     pub is_rowid: bool,
+    /// A statement may rely on that: the column is legacy, or was declared with `AUTOINCREMENT`.
+    pub is_generated_from_null: bool,
     /// `*` omits it.
     pub is_hidden: bool,
     /// A declared collation, other than that of `data_type`.
@@ -77,6 +79,7 @@ impl Column {
             default_sql: None,
             generation: Generation::None,
             is_rowid: false,
+            is_generated_from_null: false,
             is_hidden: false,
             collation: None,
         }
@@ -154,6 +157,9 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
                 None => Generation::None,
             },
             is_rowid,
+            is_generated_from_null: is_rowid
+                && (column.is_legacy
+                    || (column.identity == Some(Identity::Rowid) && table.is_autoincrement())),
             collation: column.collation.clone(),
             ..Column::new(&column.name, column.data_type)
         }

@@ -86,17 +86,6 @@ pub(crate) fn find_type_or_array(name: &str) -> Option<TypeOid> {
     }
 }
 
-pub(crate) fn is_temporal(type_oid: TypeOid) -> bool {
-    matches!(
-        type_oid,
-        oid::TIMESTAMP | oid::TIMESTAMPTZ | oid::DATE | oid::TIME
-    )
-}
-
-pub(crate) fn is_numeric(type_oid: TypeOid) -> bool {
-    matches!(widen_type(type_oid), oid::INT8 | oid::FLOAT8 | oid::NUMERIC)
-}
-
 pub(crate) fn find_array_type(element_type: TypeOid) -> Option<TypeOid> {
     find_type_info(element_type).map(|info| info.array_oid)
 }

@@ -40,7 +40,7 @@ fn answers_psql() {
             "SELECT a.attname, pg_catalog.format_type(a.atttypid, a.atttypmod), (SELECT pg_catalog.pg_get_expr(d.adbin, d.adrelid, true)
              FROM pg_catalog.pg_attrdef d WHERE d.adrelid = a.attrelid AND d.adnum = a.attnum AND a.atthasdef), a.attnotnull
              FROM pg_catalog.pg_attribute a WHERE a.attrelid = '16386' AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum",
-            "id|bigint|NULL|f; name|text|'x'|t; parent_id|bigint|NULL|f",
+            "id|bigint|NULL|t; name|text|'x'::text|t; parent_id|integer|NULL|f",
         ),
         (
             "SELECT c2.relname, i.indisprimary, i.indisunique, pg_catalog.pg_get_indexdef(i.indexrelid, 0, true), contype
@@ -54,7 +54,7 @@ fn answers_psql() {
         (
             "SELECT r.conname, pg_catalog.pg_get_constraintdef(r.oid, true) FROM pg_catalog.pg_constraint r
              WHERE r.conrelid = '16386' AND r.contype = 'c'",
-            "child_check|CHECK (id > 0)",
+            "child_id_check|CHECK (id > 0)",
         ),
         (
             "SELECT conname, conrelid::pg_catalog.regclass AS ontable, pg_catalog.pg_get_constraintdef(oid, true) AS condef
@@ -86,9 +86,9 @@ fn answers_drivers() {
         ("SELECT to_regclass('public.CHILD'), to_regclass('missing')", "16386|NULL"),
         ("WITH t AS (SELECT tablename FROM pg_tables WHERE schemaname = 'public') SELECT count(*) FROM t", "2"),
         ("SELECT table_type FROM information_schema.tables WHERE table_name = 'names'", "VIEW"),
-        ("SELECT data_type, is_nullable FROM information_schema.columns WHERE table_name = 'parent'", "bigint|NO"),
+        ("SELECT data_type, is_nullable FROM information_schema.columns WHERE table_name = 'parent'", "integer|NO"),
         ("CREATE TABLE pg_class (a); SELECT count(*) FROM pg_class", "0"),
-        ("SELECT * FROM pg_catalog.pg_proc", "42P01: no such table: pg_proc"),
+        ("SELECT * FROM pg_catalog.pg_proc", "42P01: relation \"pg_catalog.pg_proc\" does not exist"),
     ];
     check_cases(&cases, get_rows);
 }

@@ -192,11 +192,9 @@ proptest! {
     #[test]
     fn numbers_round_trip(integer: i64, real in prop::num::f64::NORMAL) {
         assert_round_trip(&Value::Integer(integer), oid::INT8);
-        assert_round_trip(&Value::Integer(integer), oid::NUMERIC);
+        assert_round_trip(&integer.to_string().into(), oid::NUMERIC);
         assert_round_trip(&Value::Real(real), oid::FLOAT8);
-        if real.fract() != 0.0 {
-            assert_round_trip(&Value::Real(real), oid::NUMERIC);
-        }
+            assert_round_trip(&real.to_string().into(), oid::NUMERIC);
     }
 
     #[test]

@@ -1,17 +1,14 @@
 //! A minimal engine: the front end on an in-memory SQLite database.
 
-use std::sync::Arc;
-
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as StoredValue, ValueRef};
-use rusqlite::{Connection, OptionalExtension, config::DbConfig};
+use rusqlite::{Connection, config::DbConfig};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Column, Format, TypeOid};
-use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
+use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
 use tenure_sql::{
-    Environment, FUNCTIONS, NoEnvironment, Relation, RelationColumn, RowWriter, Schema,
-    Translation, Value, classify_statement, decode_parameter, encode_function_error, map_error,
-    split_statements, translate,
+    Environment, FUNCTIONS, NoEnvironment, RowWriter, Translation, Value, classify_statement,
+    decode_parameter, encode_function_error, map_error, split_statements, translate,
 };
 
 pub struct Database {
@@ -81,13 +78,10 @@ impl Database {
         sql: &str,
         declared_types: &[TypeOid],
     ) -> Result<Translation, SqlError> {
-        if !tenure_sql::pipeline::is_enabled() {
-            return translate(sql, declared_types, self);
-        }
-        tenure_sql::pipeline::translate(
+        translate(
             sql,
             declared_types,
-            tenure_sql::schema::Schema::new(self, &SchemaCache::default()),
+            Schema::new(self, &SchemaCache::default()),
         )
     }
 
@@ -111,7 +105,7 @@ impl Database {
         for sql in &translation.statements {
             if tenure_sql::is_schema_edit(sql) {
                 let script =
-                    format!("PRAGMA writable_schema = ON; {sql}; PRAGMA writable_schema = RESET");
+                    format!("PRAGMA writable_schema = ON; {sql}; PRAGMA writable_schema = OFF");
                 self.connection
                     .execute_batch(&script)
                     .map_err(convert_error)?;
@@ -144,12 +138,7 @@ impl Database {
                 .raw_bind_parameter(index + 1, convert_to_sqlite(value))
                 .map_err(convert_error)?;
         }
-        let prepared_columns = statement.columns().collect::<Vec<_>>();
-        let prepared_columns: Vec<_> = prepared_columns
-            .iter()
-            .map(|column| (column.name(), column.decl_type()))
-            .collect();
-        let columns = translation.describe_columns(&prepared_columns);
+        let columns = translation.describe_columns(&Vec::from_iter(statement.column_names()));
         let mut rendered_rows = Vec::new();
         let mut rows = statement.raw_query();
         while let Some(row) = rows.next().map_err(convert_error)? {
@@ -191,31 +180,6 @@ impl SchemaSource for Database {
             Ok(indexes.clone().map(read_value).collect())
         });
         rows.and_then(Iterator::collect).map_err(convert_error)
-    }
-}
-
-impl Schema for Database {
-    fn find_relation(&self, name: &str) -> Option<Arc<Relation>> {
-        let mut statement = self
-            .connection
-            .prepare_cached("SELECT name, type, hidden FROM pragma_table_xinfo(?1)")
-            .ok()?;
-        let rows = statement.query_map([name], |row| {
-            Ok(RelationColumn {
-                name: row.get(0)?,
-                declared_type: row.get(1)?,
-                hidden: row.get(2)?,
-            })
-        });
-        let columns: Vec<_> = rows.ok()?.collect::<Result<_, _>>().ok()?;
-        let view_query =
-            "SELECT sql FROM sqlite_schema WHERE type = 'view' AND name = ?1 COLLATE NOCASE";
-        let view_sql = self
-            .connection
-            .query_row(view_query, [name], |row| row.get(0))
-            .optional()
-            .ok()?;
-        (!columns.is_empty()).then(|| Arc::new(Relation { columns, view_sql }))
     }
 }
 

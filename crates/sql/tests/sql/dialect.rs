@@ -1,6 +1,6 @@
 //! PostgreSQL syntax either does what its author meant or fails with a hint.
 
-use tenure_sql::{bind_arguments, oid, translate};
+use tenure_sql::{bind_arguments, oid};
 
 use crate::database::{Database, check_cases};
 
@@ -21,7 +21,7 @@ fn casts_convert_as_in_postgresql() {
         ),
         (
             "SELECT count(*)::numeric / 4, 2.345::numeric(5, 1), 'abcdef'::varchar(3) FROM t",
-            "0.5|2.3|abc",
+            "0.50000000000000000000|2.3|abc",
         ),
         (
             "SELECT CASE WHEN 1 THEN '5' END::int, t.id::text || 'x' FROM t LIMIT 1",
@@ -49,11 +49,11 @@ fn casts_convert_as_in_postgresql() {
         ),
         (
             "SELECT CAST(1.7 AS INTEGER), CAST('1.5' AS REAL), CAST(5 AS TEXT), CAST('3' AS UNSIGNED BIG INT)",
-            "1|1.5|5|3",
+            "2|1.5|5|3",
         ),
         (
             "SELECT CAST('abc' AS INTEGER)",
-            "22P02: invalid input syntax for type numeric: \"abc\"",
+            "22P02: invalid input syntax for type integer: \"abc\"",
         ),
         (
             "SELECT 'abc'::integer",
@@ -64,17 +64,17 @@ fn casts_convert_as_in_postgresql() {
             "SELECT '{'::jsonb",
             "22P02: invalid input syntax for type json: \"{\"",
         ),
-        ("SELECT 1::money", "42704: type \"money\" does not exist"),
+        ("SELECT 1::money", "0A000: the type money is not supported"),
         (
-            "SELECT CAST(1 AS money)",
-            "42704: type \"money\" does not exist",
+            "SELECT CAST(1 AS nothing)",
+            "42704: type \"nothing\" does not exist",
         ),
     ];
     check_cases(&cases, get_rows);
 }
 
 #[test]
-fn rewrites_queries() {
+fn translates_queries() {
     let cases = [
         (
             r"SELECT E'a\'b\n\u00e9\x41', $$it's; $1$$, $tag$a$$b$tag$",
@@ -82,7 +82,7 @@ fn rewrites_queries() {
         ),
         ("SELECT '$1::int', 1 /* $2 :: */ + 1 -- ::", "$1::int|2"),
         (
-            "SELECT name FROM public.t WHERE public.t.id = 1 FOR UPDATE OF t SKIP LOCKED",
+            "SELECT name FROM public.t WHERE public.t.id = 1 FOR UPDATE OF t NOWAIT",
             "Ann",
         ),
         (
@@ -121,16 +121,13 @@ fn rewrites_queries() {
         ),
         (
             "SELECT EXTRACT(year FROM now()), extract(epoch from timestamp '1970-01-02')",
-            "2024|86400",
+            "2024|86400.000000",
         ),
         (
             "SELECT floor(-1.5), ceil(3), sqrt('16'), pow(2, 10), log(100), mod(7, 4)",
             "-2|3|4|1024|2|3",
         ),
-        (
-            "SELECT sqrt(-1), ln(0), pow(NULL, 0), floor('x')",
-            "NULL|NULL|NULL|NULL",
-        ),
+        ("SELECT pow(NULL, 0)", "NULL"),
         (
             "SELECT current_schema, pg_catalog.current_schema(), gen_random_uuid()",
             "public|public|11111111-1111-4111-9111-111111111111",
@@ -166,7 +163,7 @@ fn literals_take_the_stored_form_of_their_column() {
             "1",
         ),
         (
-            "SELECT datetime(at, '+1 day') FROM v WHERE at LIKE '2024%'",
+            "SELECT datetime(at, '+1 day') FROM v WHERE at::text LIKE '2024%'",
             "2024-05-07 08:00:00",
         ),
         (
@@ -175,18 +172,18 @@ fn literals_take_the_stored_form_of_their_column() {
         ),
         (
             "CREATE TABLE p (n numeric(10, 2)); INSERT INTO p VALUES ('5.00'); SELECT n, n / 2 FROM p",
-            "5|2.5",
+            "5.00|2.5000000000000000",
         ),
         (
-            "UPDATE v SET at = 'tomorrow'",
-            "22007: invalid input syntax for type timestamp with time zone: \"tomorrow\"",
+            "UPDATE v SET at = 'someday'",
+            "22007: invalid input syntax for type timestamp with time zone: \"someday\"",
         ),
     ];
     check_cases(&cases, |sql| get_rows(&format!("{table} {sql}")));
 }
 
 #[test]
-fn rewrites_schema_statements() {
+fn translates_schema_statements() {
     let insert_twice =
         "INSERT INTO s (v) VALUES (1); DELETE FROM s; INSERT INTO s (v) VALUES (2) RETURNING id";
     for columns in [
@@ -206,7 +203,7 @@ fn rewrites_schema_statements() {
             "CREATE TABLE d (a timestamptz(3) DEFAULT now(), b timestamp(3) with time zone DEFAULT CURRENT_DATE NOT NULL,
                c boolean DEFAULT 'f', d jsonb DEFAULT '{}'::jsonb, e int DEFAULT -1, f int DEFAULT (1 + 1), g uuid DEFAULT gen_random_uuid(),
                h int DEFAULT NULL REFERENCES public.t (id) ON DELETE SET DEFAULT CHECK (h::text <> ''));
-             INSERT INTO d DEFAULT VALUES RETURNING a, c, d, e, f, length(g)",
+             INSERT INTO d DEFAULT VALUES RETURNING a, c, d, e, f, length(g::text)",
             "2024-05-06 07:08:09.5+00|f|{}|-1|2|36",
         ),
         ("ALTER TABLE t ADD c text DEFAULT 'x'::text, ADD COLUMN IF NOT EXISTS name text; SELECT * FROM t LIMIT 1", "1|Ann|x"),
@@ -215,7 +212,7 @@ fn rewrites_schema_statements() {
         ("ALTER TABLE ONLY public.t ADD CONSTRAINT u UNIQUE (name); INSERT INTO t VALUES (3, 'Ann')", "23505: UNIQUE constraint failed: t.name"),
         ("CREATE TABLE k (a int); ALTER TABLE k ADD PRIMARY KEY (a); INSERT INTO k VALUES (NULL)", "23502: NOT NULL constraint failed: k.a"),
         ("CREATE INDEX CONCURRENTLY ON public.t USING btree (name DESC); SELECT name FROM sqlite_schema WHERE type = 'index'", "t_name_idx"),
-        ("CREATE VIEW v AS SELECT 1; CREATE OR REPLACE VIEW v AS SELECT id::text FROM t; SELECT * FROM v", "1; 2"),
+        ("CREATE VIEW v AS SELECT '' AS id; CREATE OR REPLACE VIEW v AS SELECT id::text FROM t; SELECT * FROM v", "1; 2"),
         ("CREATE TABLE u (a); DROP TABLE IF EXISTS t, missing, public.u CASCADE; SELECT count(*) FROM sqlite_schema", "0"),
         ("CREATE TABLE s (id serial PRIMARY KEY); INSERT INTO s DEFAULT VALUES; TRUNCATE s, t RESTART IDENTITY;
           INSERT INTO s DEFAULT VALUES; SELECT id, (SELECT count(*) FROM t) FROM s", "1|0"),
@@ -226,26 +223,10 @@ fn rewrites_schema_statements() {
         ("COPY (SELECT id::text FROM t) TO STDOUT", "1; 2"),
         ("CREATE TABLE u AS SELECT id > 1 AS b FROM t; CREATE TABLE IF NOT EXISTS u AS SELECT 1; TABLE u", "f; t"),
 ("CREATE TEMP TABLE t AS SELECT id FROM t; TABLE t", "1; 2"),
-("CREATE TABLE u AS SELECT 1, 2; TABLE u", "1|2"),
+("CREATE TABLE u AS SELECT 1, 2 AS b; TABLE u", "1|2"),
 ("COPY public.t (name) TO STDOUT", "Ann; bob"),
     ];
     check_cases(&cases, get_rows);
-}
-
-#[test]
-fn sqlite_statements_reach_sqlite_unchanged() {
-    let database = Database::new(SCHEMA);
-    for sql in [
-        "create table \"a b\" (\n  id integer primary key autoincrement, -- key\n  v  varchar ( 10 ) default 'x' collate nocase,\n  w, \
-         x double precision default (1) check(x>0), foreign key (w) references t(id) on update set default) strict",
-        "CREATE UNIQUE INDEX IF NOT EXISTS i ON t (lower(name)) WHERE id > 0",
-        "INSERT OR REPLACE INTO t(id,name) VALUES(1,'it''s'),(x'00',1e-3) ON CONFLICT DO NOTHING",
-        "SELECT a.*, CAST(id AS TEXT), sum(id) OVER w FROM main.t a WINDOW w AS (ORDER BY id) LIMIT 1 OFFSET 2",
-        "ALTER TABLE t ADD COLUMN c INTEGER NOT NULL DEFAULT 0",
-        "PRAGMA foreign_keys = ON",
-    ] {
-        assert_eq!(translate(sql, &[], &database).unwrap().statements, [sql]);
-    }
 }
 
 #[test]
@@ -269,30 +250,29 @@ fn refuses_with_a_hint() {
         ("SELECT now() - interval '1 day'", "datetime("),
         ("SELECT at + 1 FROM t", "datetime("),
         ("SELECT DISTINCT ON (id) * FROM t", "row_number"),
-        ("INSERT INTO t (id) VALUES (DEFAULT)", "Omit"),
-        ("SELECT 'id = ' || id + 1 FROM t", "parentheses"),
-        ("SELECT id * 2 || 'x' FROM t", "parentheses"),
+        ("SELECT * FROM t, LATERAL (SELECT t.id) s", "subquery"),
+        ("SELECT t FROM t", "List the columns"),
+        ("SELECT 1 FROM t GROUP BY random()", "subquery"),
+        ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
+        ("SELECT 1 EXCEPT ALL SELECT 1", "row_number"),
+        ("SELECT 1 < ALL (SELECT 1)", "EXISTS"),
+        ("SELECT 'a' SIMILAR TO 'a'", "LIKE"),
+        ("SELECT 'a' COLLATE \"de_DE\"", "NOCASE"),
+        ("SELECT B'1'", "integer"),
+        ("SELECT U&'a'", "E'"),
+        ("SELECT 1 INTO u", "CREATE TABLE"),
+        (
+            "DELETE FROM t RETURNING (SELECT count(*) FROM t)",
+            "separate",
+        ),
+        ("EXPLAIN ANALYZE SELECT 1", "QUERY PLAN"),
         ("UPDATE t SET j = j || '{}'", "json_patch"),
         ("UPDATE t SET j = j || $1", "json_patch"),
         ("UPDATE t SET j = j - 'key'", "json_remove"),
-        ("SELECT j #>> '{a}' FROM t", "'$.a.b'"),
-        ("UPDATE t SET d = now()", "::date"),
-        ("INSERT INTO t (d) SELECT at FROM t", "::date"),
-        ("SELECT format('%s = %L', 'a', 'b')", "%Q"),
-        (
-            "INSERT INTO t SELECT * FROM t ON CONFLICT DO NOTHING",
-            "WHERE true",
-        ),
+        ("SELECT j #>> '{a}' FROM t", "json_extract"),
         ("SELECT :name", "$1"),
         ("SELECT array_agg(id) FROM t", "json_group_array"),
-        ("ALTER TABLE t ALTER id TYPE text", "new table"),
-        ("SELECT * FROM t WHERE tags LIKE 'a\\_%'", "ESCAPE"),
-        ("SELECT floor(random() * 10)", "abs(random())"),
-        ("SELECT * FROM t WHERE random() < 0.1", "abs(random())"),
-        ("SELECT * FROM t WHERE j ->> 'n' > '10'", "::int"),
-        ("SELECT * FROM t WHERE '7' = j ->> 'n'", "::int"),
-        ("SELECT substring(tags FROM 'a+') FROM t", "instr"),
-        ("SELECT format('%1$s', 'a')", "in order"),
+        ("SELECT substring(tags FROM 'a+') FROM t", "position"),
         ("SELECT 1 FETCH FIRST 2 ROWS WITH TIES", "rank()"),
         ("CREATE INDEX i ON t USING gin (tags)", "B-tree"),
         ("VACUUM INTO 'copy.db'", "COPY"),
@@ -303,14 +283,6 @@ fn refuses_with_a_hint() {
             "{sql}: {error:?}"
         );
     }
-}
-
-#[test]
-fn accepts_the_unambiguous_forms_of_refused_expressions() {
-    let script = "CREATE TABLE d (a date DEFAULT now(), b date, j jsonb DEFAULT '1');
-        INSERT INTO d (b) VALUES (now()::date);
-        SELECT a = b, 'n' || (1 + 1), (1 || 2) + 1 = 13, j::text || 'x', format('%%L') FROM d";
-    assert_eq!(get_rows(script), "t|n2|t|1x|%L");
 }
 
 #[test]
@@ -326,8 +298,9 @@ fn json_scalar_equals_its_text_and_uses_an_index() {
             ("$1", &[], &[value]),
             ("$1", &[oid::TEXT], &[value]),
         ] {
-            let sql =
-                format!("SELECT sum(j ->> 'k' = {operand}), sum((j ->> 'k')<>{operand}) FROM d");
+            let sql = format!(
+                "SELECT sum((j ->> 'k' = {operand})::int), sum((j ->> 'k' <> {operand})::int) FROM d"
+            );
             assert_eq!(
                 database.run_statement(&sql, types, values).unwrap().rows,
                 expected,
@@ -361,7 +334,8 @@ fn binds_parameters_by_number() {
 #[test]
 fn locking_clause_requests_the_write_lock() {
     let needs_lock = |sql| {
-        translate(sql, &[], &Database::new(SCHEMA))
+        Database::new(SCHEMA)
+            .translate(sql, &[])
             .unwrap()
             .needs_write_lock
     };
@@ -414,27 +388,15 @@ fn runs_pgbench_initialization() {
 }
 
 #[test]
-fn truncate_and_drop_cascade_never_change_an_unlisted_table() {
-    let schema = "CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id int REFERENCES Parent ON DELETE CASCADE);
-        INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1)";
-    let database = Database::new(schema);
-    for sql in [
-        "TRUNCATE parent",
-        "TRUNCATE parent CASCADE",
-        "DROP TABLE parent CASCADE",
-    ] {
-        assert_eq!(
-            database.run_script(sql).unwrap_err().state.as_str(),
-            "0A000",
-            "{sql}"
-        );
-        assert_eq!(
-            database.run_script("TABLE child").unwrap().rows,
-            "1",
-            "{sql}"
-        );
+fn truncate_changes_an_unlisted_table_only_with_cascade() {
+    let database = Database::new(
+        "CREATE TABLE parent (id INTEGER PRIMARY KEY); CREATE TABLE child (id int REFERENCES Parent ON DELETE CASCADE);
+        INSERT INTO parent VALUES (1); INSERT INTO child VALUES (1)");
+    for (sql, state) in [("TRUNCATE parent", "0A000"), ("DROP TABLE parent", "2BP01")] {
+        assert_eq!(database.run_script(sql).unwrap_err().state.as_str(), state);
+        assert_eq!(database.run_script("TABLE child").unwrap().rows, "1");
     }
-    let result = database.run_script("TRUNCATE parent, child CASCADE; TABLE child; DROP TABLE child, parent; TABLE sqlite_schema");
+    let result = database.run_script("TRUNCATE parent CASCADE; TABLE child");
     assert_eq!(result.unwrap().rows, "");
 }
 
@@ -479,12 +441,12 @@ fn accepts_what_orms_generate() {
             "1|t|t",
         ),
         (
-            "SELECT '{\"n\": 7}' ->> 'n' IN ('6', '7'), '{\"n\": 7}' ->> 'n' NOT IN ('7')",
+            "SELECT '{\"n\": 7}'::json ->> 'n' IN ('6', '7'), '{\"n\": 7}'::json ->> 'n' NOT IN ('7')",
             "t|f",
         ),
         (
-            "CREATE INDEX i ON t (name DESC NULLS LAST) INCLUDE (id); SELECT sql FROM sqlite_schema WHERE name = 'i'",
-            "CREATE INDEX i ON t (name DESC)",
+            "CREATE INDEX i ON t (name DESC NULLS LAST) INCLUDE (id); SELECT name, \"desc\" FROM pragma_index_xinfo('i') WHERE key = 1",
+            "name|1",
         ),
     ];
     check_cases(&cases, get_rows);
@@ -504,7 +466,7 @@ fn json_calls_with_many_paths_keep_their_results_and_are_bounded() {
     ] {
         let sql = format!("SELECT {call}");
         let expected: String = (database.connection.query_row(&sql, [], |row| row.get(0))).unwrap();
-        assert_ne!(translate(&sql, &[], &database).unwrap().statements, [&*sql]);
+        assert_ne!(database.translate(&sql, &[]).unwrap().statements, [&*sql]);
         assert_eq!(database.run_script(&sql).unwrap().rows, expected);
     }
     let sql = format!("SELECT json_extract(zeroblob(15000000){paths})");
@@ -517,7 +479,7 @@ fn json_calls_with_many_paths_keep_their_results_and_are_bounded() {
 #[test]
 fn prefix_search_uses_an_index_and_finds_what_a_scan_finds() {
     let database = Database::new(
-        r"CREATE TABLE w (word text); CREATE INDEX folded ON w (word text_pattern_ops); CREATE INDEX exact ON w (word);
+        r"CREATE TABLE w (word text); CREATE INDEX folded ON w (word COLLATE NOCASE); CREATE INDEX exact ON w (word);
         INSERT INTO w VALUES ('ab'), ('AB'), ('aBc'), ('ac'), ('a_c'), ('a%'), ('Z'), ('zz'), ('@x'), ('['), ('é'), ('Éa'),
             (''), (12), (char(1114111, 97)), (char(55295, 97)), (NULL)",
     );
@@ -544,6 +506,8 @@ fn prefix_search_uses_an_index_and_finds_what_a_scan_finds() {
     ];
     for (condition, index) in [
         ("word LIKE $1", "folded"),
+        ("word LIKE $1", "exact"),
+        ("word LIKE $1 ESCAPE '!'", "exact"),
         ("w.word LIKE $1 || '%'", "folded"),
         ("word LIKE $1 ESCAPE '!'", "folded"),
         ("word LIKE 'aB%' AND $1 <> 'x'", "folded"),
@@ -551,14 +515,16 @@ fn prefix_search_uses_an_index_and_finds_what_a_scan_finds() {
     ] {
         let run_query =
             |sql: String, pattern| database.run_statement(&sql, &[], &[pattern]).unwrap().rows;
-        let query = "SELECT group_concat(rowid ORDER BY rowid) FROM w WHERE";
+        let scan = "SELECT group_concat(rowid ORDER BY rowid) FILTER (WHERE";
+        let query =
+            format!("SELECT group_concat(rowid ORDER BY rowid) FROM w INDEXED BY {index} WHERE");
         let plan = run_query(format!("EXPLAIN QUERY PLAN {query} {condition}"), "");
         assert!(
             plan.contains(&format!("INDEX {index} (word>? AND word<?)")),
             "{condition}: {plan}"
         );
         for pattern in patterns {
-            let expected = run_query(format!("{query} ({condition}) IS TRUE"), pattern);
+            let expected = run_query(format!("{scan} {condition}) FROM w"), pattern);
             assert_eq!(
                 run_query(format!("{query} {condition}"), pattern),
                 expected,

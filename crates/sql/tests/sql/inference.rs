@@ -1,5 +1,5 @@
 use tenure_protocol::statement::TypeOid;
-use tenure_sql::{oid, translate};
+use tenure_sql::oid;
 
 use crate::database::{Database, check_cases};
 
@@ -7,7 +7,7 @@ const SCHEMA: &str = "
     CREATE TABLE users (id INTEGER PRIMARY KEY, name varchar(20), score REAL, active BOOLEAN, photo BLOB,
                         created timestamp with time zone, token uuid, profile jsonb, anything);
     CREATE TABLE orders (id int, user_id smallint, price numeric(10, 2), day date, total int AS (id * 2), note text);
-    CREATE VIEW totals (who, order_count) AS SELECT name, count(*) FROM users JOIN orders ON user_id = users.id;
+    CREATE VIEW totals (who, order_count) AS SELECT name, count(*) FROM users JOIN orders ON user_id = users.id GROUP BY name;
     CREATE VIEW nested AS SELECT order_count + 0.5 AS ratio, 'x' AS label FROM totals";
 
 #[test]
@@ -16,11 +16,11 @@ fn infers_parameter_types() {
     let cases = [
         (
             "SELECT * FROM users WHERE name = $2 AND $1 < id",
-            "int8 text",
+            "int4 text",
         ),
         (
             "SELECT * FROM users u WHERE u.score BETWEEN $1 AND $2 LIMIT $3 OFFSET $4",
-            "float8 float8 int8 int8",
+            "float4 float4 int8 int8",
         ),
         (
             "SELECT 1 FROM users WHERE token IN ($1, $2) OR name LIKE $3 OR $4",
@@ -32,23 +32,23 @@ fn infers_parameter_types() {
         ),
         (
             "SELECT 1 FROM users WHERE (name, id) > ($1, $2) AND rowid = $3",
-            "text int8 int8",
+            "text int4 int4",
         ),
         (
-            "SELECT 1 FROM users WHERE (name, id) IN (VALUES ($1, $2))",
-            "text int8",
+            "SELECT 1 FROM users WHERE (name, id) IN (($1, $2))",
+            "text int4",
         ),
         (
             "SELECT 1 FROM users WHERE $1 IN (SELECT day FROM orders WHERE user_id = users.id + $2)",
-            "date int8",
+            "date int4",
         ),
         (
             "SELECT 1 FROM users WHERE id = ANY($1) AND name <> ALL($2)",
-            "_int8 _text",
+            "_int4 _text",
         ),
         (
-            "SELECT 1 FROM users WHERE id = $1 + $2 AND name = coalesce($3, $4)",
-            "int8 int8 text text",
+            "SELECT 1 FROM users WHERE id = $1 + 1 + $2 AND name = coalesce($3, $4)",
+            "int4 int4 text text",
         ),
         (
             "SELECT count(*) AS n FROM users GROUP BY name HAVING n > $1",
@@ -56,15 +56,15 @@ fn infers_parameter_types() {
         ),
         (
             "SELECT CASE active WHEN $1 THEN score ELSE $2 END FROM users",
-            "bool float8",
+            "bool float4",
         ),
         (
             "SELECT substr($1, $2), round($3, $4), lower($5)",
-            "text int8 float8 int8 text",
+            "text int4 numeric int4 text",
         ),
         (
             "SELECT $1::int, $2::bigint, CAST($3 AS INTEGER), $4::text, CAST($5 AS uuid)",
-            "int4 int8 int8 text uuid",
+            "int4 int8 int4 text uuid",
         ),
         (
             "SELECT $1, $3 FROM users WHERE anything = $2",
@@ -74,11 +74,11 @@ fn infers_parameter_types() {
             "SELECT 1 FROM totals WHERE order_count = $1 AND who = $2",
             "int8 text",
         ),
-        ("SELECT id FROM users UNION SELECT $1", "int8"),
+        ("SELECT id FROM users UNION SELECT $1", "int4"),
         ("SELECT * FROM generate_series($1, $2)", "int8 int8"),
         (
             "INSERT INTO orders VALUES ($1, $2, $3, $4, $5)",
-            "int8 int8 numeric date text",
+            "int4 int2 numeric date text",
         ),
         (
             "INSERT INTO users (photo, active) VALUES ($1, $2), ($3, NULL)",
@@ -86,15 +86,15 @@ fn infers_parameter_types() {
         ),
         (
             "INSERT INTO users (profile, score) SELECT $1, $2 WHERE true",
-            "jsonb float8",
+            "jsonb float4",
         ),
         (
             "INSERT INTO users (id) VALUES ($1) ON CONFLICT (id) DO UPDATE SET score = excluded.score + $2 WHERE name = $3",
-            "int8 float8 text",
+            "int4 float4 text",
         ),
         (
             "UPDATE users SET (name, score) = ($1, $2), id = id - $3 WHERE token = $4",
-            "text float8 int8 uuid",
+            "varchar float4 int4 uuid",
         ),
         (
             "UPDATE users AS u SET active = $1 FROM orders o WHERE o.day = $2 AND u.id = o.user_id",
@@ -104,11 +104,14 @@ fn infers_parameter_types() {
             "WITH old AS (SELECT id, day FROM orders) DELETE FROM users WHERE id IN (SELECT id FROM old WHERE day < $1)",
             "date",
         ),
-        ("SELECT 1 FROM users WHERE id = ? AND name = ?", "int8 text"),
-        ("COPY orders FROM STDIN", "int8 int8 numeric date text"),
+        ("SELECT 1 FROM users WHERE id = ? AND name = ?", "int4 text"),
+        ("COPY orders FROM STDIN", "int4 int2 numeric date text"),
     ];
     check_cases(&cases, |sql| {
-        let translation = translate(sql, &[], &database).unwrap();
+        let translation = match database.translate(sql, &[]) {
+            Ok(translation) => translation,
+            Err(error) => return error.to_string(),
+        };
         database
             .connection
             .prepare(&translation.statements[0])
@@ -123,10 +126,10 @@ fn infers_parameter_types() {
 fn declared_parameter_types_take_precedence() {
     let declared = [oid::INT2, TypeOid::UNSPECIFIED, TypeOid(705), oid::BOOL];
     let sql = "SELECT 1 FROM users WHERE id = $1::bigint AND name = $2 AND score = $3";
-    let translation = translate(sql, &declared, &Database::new(SCHEMA)).unwrap();
+    let translation = Database::new(SCHEMA).translate(sql, &declared).unwrap();
     assert_eq!(
         translation.parameter_types,
-        [oid::INT2, oid::TEXT, oid::FLOAT8, oid::BOOL]
+        [oid::INT2, oid::TEXT, oid::FLOAT4, oid::BOOL]
     );
 }
 
@@ -135,10 +138,11 @@ fn infers_parameters_of_long_operator_chains() {
     let conditions: Vec<_> = (1..=900).map(|number| format!("id = ${number}")).collect();
     let sql = format!("SELECT 1 FROM users WHERE {}", conditions.join(" OR "));
     assert_eq!(
-        translate(&sql, &[], &Database::new(SCHEMA))
+        Database::new(SCHEMA)
+            .translate(&sql, &[])
             .unwrap()
             .parameter_types,
-        [oid::INT8; 900]
+        [oid::INT4; 900]
     );
 }
 
@@ -148,19 +152,19 @@ fn infers_result_names_and_types() {
     let cases = [
         (
             "SELECT * FROM users",
-            "id:int8 name:text score:float8 active:bool photo:bytea created:timestamptz token:uuid profile:jsonb anything:?",
+            "id:int4 name:varchar score:float4 active:bool photo:bytea created:timestamptz token:uuid profile:jsonb anything:?",
         ),
         (
             "SELECT count(*), sum(id), avg(id), min(name), max(created) FROM users",
-            "count:int8 sum:int8 avg:float8 min:text max:timestamptz",
+            "count:int8 sum:int8 avg:numeric min:text max:timestamptz",
         ),
         (
             "SELECT 1, 1.5, 'a', x'00', NULL, true",
-            "?column?:int8 ?column?:float8 ?column?:text ?column?:bytea ?column?:? ?column?:bool",
+            "?column?:int4 ?column?:numeric ?column?:text ?column?:bytea ?column?:text ?column?:bool",
         ),
         (
-            "SELECT id + 1 a, id / score b, id > 1 c, name || id d, -active e FROM users",
-            "a:int8 b:float8 c:bool d:text e:int8",
+            "SELECT id + 1 a, id / score b, id > 1 c, name || id d, -id e FROM users",
+            "a:int4 b:float8 c:bool d:text e:int4",
         ),
         (
             "SELECT sum(price) / count(*) AS mean, coalesce(sum(id), 0) FROM orders",
@@ -168,7 +172,7 @@ fn infers_result_names_and_types() {
         ),
         (
             "SELECT 9223372036854775808000 a, -9223372036854775808 b, 0x10 c, 1e3 d",
-            "a:float8 b:int8 c:int8 d:float8",
+            "a:numeric b:int8 c:int4 d:numeric",
         ),
         (
             "SELECT last_insert_rowid(), now(), gen_random_uuid()",
@@ -176,11 +180,11 @@ fn infers_result_names_and_types() {
         ),
         (
             "SELECT id::text, 1::int, CAST(score AS INTEGER), '1'::numeric(4, 1) n FROM users",
-            "id:text int4:int4 score:int8 n:numeric",
+            "id:text int4:int4 score:int4 n:numeric",
         ),
         (
-            "SELECT CASE WHEN 1 THEN 1 ELSE 2.5 END, CASE WHEN 1 THEN 1 ELSE 'x' END AS mixed",
-            "case:float8 mixed:?",
+            "SELECT CASE WHEN 1 THEN 1 ELSE 2.5 END, CASE WHEN 1 THEN anything ELSE 'x' END AS mixed FROM users",
+            "case:numeric mixed:?",
         ),
         (
             "SELECT EXISTS (SELECT 1), (SELECT max(day) FROM orders)",
@@ -188,43 +192,43 @@ fn infers_result_names_and_types() {
         ),
         (
             "SELECT o.*, U.NAME FROM orders o JOIN users u ON u.id = o.user_id",
-            "id:int8 user_id:int8 price:numeric day:date total:int8 note:text name:text",
+            "id:int4 user_id:int2 price:numeric day:date total:int4 note:text name:varchar",
         ),
         (
             "SELECT * FROM (SELECT 1 AS a, 'x' AS b) JOIN (SELECT 1 AS a, 2.0 AS c) USING (a)",
-            "a:int8 b:text c:float8",
+            "a:int4 b:text c:numeric",
         ),
         (
             "SELECT * FROM (SELECT 1 AS a, 'x' AS b) NATURAL JOIN (SELECT 2.0 AS c, 1 AS a)",
-            "a:int8 b:text c:float8",
+            "a:int4 b:text c:numeric",
         ),
         (
             "SELECT * FROM totals, nested",
-            "who:text order_count:int8 ratio:float8 label:text",
+            "who:varchar order_count:int8 ratio:numeric label:text",
         ),
         (
             "WITH RECURSIVE c(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM c WHERE n < 3) SELECT n FROM c",
-            "n:int8",
+            "n:int4",
         ),
         (
             "WITH users AS (SELECT 'x' AS id) SELECT id FROM users",
             "id:text",
         ),
         (
-            "SELECT id FROM users UNION ALL SELECT name FROM users",
+            "SELECT id FROM users UNION ALL SELECT anything FROM users",
             "id:?",
         ),
         (
             "SELECT NULL AS a UNION ALL SELECT score FROM users",
-            "a:float8",
+            "a:float4",
         ),
         (
             "VALUES (1, 'a'), (2.5, NULL)",
-            "column1:float8 column2:text",
+            "column1:numeric column2:text",
         ),
         (
             "SELECT 1 AS 'quoted alias', 2 AS \"a\"\"b\"",
-            "quoted alias:int8 a\"b:int8",
+            "quoted alias:int4 a\"b:int4",
         ),
         (
             "SELECT row_number() OVER (), lag(created) OVER (ORDER BY id) FROM users",
@@ -232,19 +236,19 @@ fn infers_result_names_and_types() {
         ),
         (
             "SELECT profile -> 'a' AS a, profile ->> 'a' AS b FROM users",
-            "a:json b:?",
+            "a:jsonb b:text",
         ),
         (
             "INSERT INTO users (name) VALUES ('a') RETURNING id, upper(name)",
-            "id:int8 upper:text",
+            "id:int4 upper:text",
         ),
         (
             "DELETE FROM orders RETURNING *",
-            "id:int8 user_id:int8 price:numeric day:date total:int8 note:text",
+            "id:int4 user_id:int2 price:numeric day:date total:int4 note:text",
         ),
         (
-            "CREATE TEMP TABLE derived AS SELECT 7 AS n, count(*), active, created, profile, anything FROM users; TABLE derived",
-            "n:int8 count:int8 active:bool created:timestamptz profile:jsonb anything:?",
+            "CREATE TEMP TABLE derived AS SELECT 7 AS n, count(*) OVER (), active, created, profile, anything FROM users; TABLE derived",
+            "n:int4 count:int8 active:bool created:timestamptz profile:jsonb anything:?",
         ),
         (
             "PRAGMA table_info(users)",
@@ -291,7 +295,7 @@ fn converts_parameters_declared_with_another_stored_form() {
     let database =
         Database::new("CREATE TABLE t (at timestamptz); INSERT INTO t VALUES ('2024-05-06')");
     for (declared, text) in [
-        (oid::VARCHAR, "2024-05-06T02:00:00+02:00"),
+        (oid::TIMESTAMP, "2024-05-06T00:00:00"),
         (oid::DATE, "2024-05-06"),
     ] {
         let result = database

@@ -1,12 +1,12 @@
-//! No input panics or overflows the stack, and translation preserves the meaning of SQLite's dialect.
+//! No input panics or overflows the stack, and every value fits the type of its column.
 
 use proptest::prelude::*;
-use tenure_sql::{bind_arguments, classify_statement, split_statements, translate};
+use tenure_sql::{bind_arguments, classify_statement, split_statements};
 
 use crate::database::Database;
 
-const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, a int, r real, s text, at timestamp);
-    INSERT INTO t VALUES (1, -3, 1.5, 'x', NULL), (2, NULL, -2.0, '12', NULL), (3, 7, NULL, NULL, NULL);
+const SCHEMA: &str = "CREATE TABLE t (id INTEGER PRIMARY KEY, a int, r real, s text, at timestamp, u);
+    INSERT INTO t VALUES (1, -3, 1.5, 'x', NULL, 1), (2, NULL, -2.0, '12', NULL, 'y'), (3, 7, NULL, NULL, NULL, 0.5);
     CREATE VIEW v AS SELECT a + 1 AS a FROM t";
 
 const STATEMENTS: [&str; 12] = [
@@ -27,7 +27,7 @@ const STATEMENTS: [&str; 12] = [
 fn process_text(sql: &str, database: &Database) {
     for statement in split_statements(sql).chain([sql]) {
         _ = classify_statement(statement);
-        _ = translate(statement, &[], database);
+        _ = database.translate(statement, &[]);
         _ = bind_arguments(&statement.to_owned().into(), &[], &[statement]);
     }
 }
@@ -59,10 +59,10 @@ fn generate_mutated_statement() -> impl Strategy<Value = String> {
         })
 }
 
-/// An expression in SQLite's dialect over the columns of `t`.
+/// An expression in a mixture of both dialects over the columns of `t`.
 fn generate_expression() -> impl Strategy<Value = String> {
     let leaves = [
-        "id", "a", "r", "s", "t.a", "NULL", "0", "2", "0.5", "'x'", "'it''s'", "true",
+        "id", "a", "r", "s", "u", "t.a", "NULL", "0", "2", "0.5", "'x'", "'it''s'", "true",
     ];
     let templates = [
         "(@ + #)",
@@ -118,51 +118,53 @@ proptest! {
         process_text(&text, &Database::new(""));
     }
 
-    /// The rewritten text is the original, and every value that SQLite computes fits the inferred type.
+    /// SQLite accepts whatever the resolver does, and each value that it computes fits its type.
     #[test]
-    fn inferred_types_admit_every_value(expression in generate_expression()) {
+    fn resolved_types_admit_every_value(expression in generate_expression()) {
         let database = Database::new(SCHEMA);
         let sql = format!("SELECT {expression} FROM t");
-        prop_assume!(database.connection.prepare(&sql).is_ok());
-        prop_assert_eq!(&translate(&sql, &[], &database).unwrap().statements, std::slice::from_ref(&sql));
-        database.run_script(&sql).unwrap();
+        if let (Ok(_), Err(error)) = (database.translate(&sql, &[]), database.run_script(&sql)) {
+            prop_assert!(error.state.as_str().starts_with("22"), "{sql}: {error}");
+        }
     }
 }
 
+/// The engine translates on stacks of 32 MiB.
 #[test]
-fn deep_nesting_fits_a_small_stack() {
+fn deep_nesting_fits_a_quarter_of_the_stack() {
     let patterns = [
         ("(", ")"),
         ("abs(", ")"),
-        ("- ", ""),
+        ("- 1 + - - - - (", ")"),
         ("NOT ", ""),
         ("", "::int"),
-        ("", " + $1"),
+        ("", " + 1"),
         ("", " COLLATE nocase"),
-        ("", " BETWEEN 1 AND 2"),
+        ("", " IS NULL"),
+        ("", " UNION SELECT 1"),
         ("CASE WHEN 1 THEN ", " END"),
         ("(SELECT ", ")"),
         ("1 FROM (SELECT ", ")"),
         ("1 IN (WITH c AS (SELECT ", ") SELECT 1)"),
         ("CAST(", " AS int)"),
-        ("1 = ANY(", ")"),
+        ("true = ANY(ARRAY[", "])"),
     ];
     let translate_patterns = move || {
         let database = Database::new("");
         for (prefix, suffix) in patterns {
-            for depth in [49, 98, 20_000] {
-                let sql = format!("SELECT {}1{}", prefix.repeat(depth), suffix.repeat(depth));
-                if let Err(error) = translate(&sql, &[], &database) {
-                    assert!(
-                        depth > 49 && error.state.as_str() == "54001",
-                        "{prefix}{suffix} at depth {depth}: {error}"
-                    );
-                }
+            for depth in [49, 98, 450, 990, 9000, 200_000] {
+                let sql = format!("SELECT {}$1{}", prefix.repeat(depth), suffix.repeat(depth));
+                let result = database.translate(&sql, &[]).map(drop);
+                let is_refused = result
+                    .as_ref()
+                    .is_err_and(|error| error.state.as_str().starts_with("54"));
+                assert!(depth > 49 || result.is_ok(), "{prefix}{suffix}: {result:?}");
+                assert!(depth < 9000 || is_refused, "{prefix}{suffix}: {result:?}");
             }
         }
     };
     std::thread::Builder::new()
-        .stack_size(512 << 10)
+        .stack_size(8 << 20)
         .spawn(translate_patterns)
         .unwrap()
         .join()
@@ -183,8 +185,16 @@ fn refuses_statements_whose_cost_outgrows_their_length() {
         ),
         (
             format!(
-                "SELECT 1 WHERE 1 IN ({}1)",
-                "(SELECT * FROM wide),".repeat(10_000)
+                "SELECT 1 WHERE true IN ({}1)",
+                "EXISTS (SELECT * FROM wide),".repeat(10_000)
+            ),
+            "54001",
+        ),
+        (
+            format!(
+                "SELECT {}true{}",
+                "(".repeat(90),
+                " BETWEEN false AND true)".repeat(90)
             ),
             "54001",
         ),
@@ -194,7 +204,7 @@ fn refuses_statements_whose_cost_outgrows_their_length() {
         ),
     ] {
         assert_eq!(
-            translate(&sql, &[], &database).unwrap_err().state.as_str(),
+            database.translate(&sql, &[]).unwrap_err().state.as_str(),
             state,
             "{}",
             &sql[..40]

@@ -1,7 +1,7 @@
 //! `tenure-bench wake`: compares the wakes, handoffs and cold scans of databases of different sizes.
 //!
 //! The databases take turns, so that noise affects them alike. Each needs the table
-//! `item (id INTEGER PRIMARY KEY, version BIGINT, payload TEXT)` with ids from 1 on, which it updates.
+//! `item (id BIGINT PRIMARY KEY, version BIGINT, payload TEXT)` with ids from 1 on, which it updates.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

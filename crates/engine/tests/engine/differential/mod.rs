@@ -273,6 +273,7 @@ async fn check_histories(mode: ConcurrencyControl) {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, run.storage.build_file()).unwrap();
         let actual = rusqlite::Connection::open(&file).unwrap();
+        tenure_engine::register_dialect_functions(&actual).unwrap();
         assert!(
             dump_database(&actual) == dump_database(&expected),
             "seed {seed}: the log has other contents"

@@ -21,10 +21,10 @@ pub fn create_schema() -> Vec<String> {
     for table in 0..TABLE_COUNT {
         statements.push(format!("CREATE TABLE t{table}(id INTEGER PRIMARY KEY, value INTEGER CHECK (value < 1000000), body TEXT)"));
         statements.push(format!(
-            "INSERT INTO t{table} SELECT 2 * i, i, format('%.300c', 'x') FROM {SERIES}"
+            "INSERT INTO t{table} SELECT 2 * i, i, printf('%.300c', 'x') FROM {SERIES}"
         ));
     }
-    statements.push("CREATE TRIGGER log_delete AFTER DELETE ON t0 BEGIN INSERT INTO audit VALUES (NULL, old.value); END".into());
+    statements.push("CREATE TRIGGER log_delete AFTER DELETE ON t0 BEGIN INSERT INTO audit(value) VALUES (old.value); END".into());
     statements.extend(VIRTUAL_SCHEMA.map(String::from));
     statements
 }
@@ -144,7 +144,7 @@ fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
     let table = format!("t{}", random.random_range(0..TABLE_COUNT));
     let (id, value) = (random.random_range(0..400), random.random_range(0..1000));
     let body = format!(
-        "format('%.{}c', '{}')",
+        "printf('%.{}c', '{}')",
         random.random_range(1..80_u32).pow(2),
         random.random_range('a'..='z')
     );
@@ -163,9 +163,9 @@ fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
         2 => format!("ALTER TABLE {table} ADD COLUMN extra INTEGER DEFAULT {value}"),
         3 => format!("ALTER TABLE {table} DROP COLUMN extra"),
         // These change more pages than SQLite's own cache holds, and the second fails midway.
-        4 => format!("UPDATE {table} SET body = format('%.{}c', 'y')", value * 3),
+        4 => format!("UPDATE {table} SET body = printf('%.{}c', 'y')", value * 3),
         5 => format!(
-            "UPDATE {table} SET body = format('%.2500c', 'z'), value = value + (id > 350) * 1000000"
+            "UPDATE {table} SET body = printf('%.2500c', 'z'), value = value + iif(id > 350, 1000000, 0)"
         ),
         6 => format!(
             "INSERT OR ROLLBACK INTO {table}(id, value, body) VALUES ({id}, {value}, {body})"

@@ -175,6 +175,7 @@ impl Run {
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, self.fixture.storage.build_file()).unwrap();
         let actual = rusqlite::Connection::open(&file).unwrap();
+        tenure_engine::register_dialect_functions(&actual).unwrap();
         let attempts = self.attempts.borrow();
         let select_orders =
             |table| run_query(&actual, &format!("SELECT tag, id, token FROM {table}"));

@@ -153,7 +153,10 @@ impl Generator<'_> {
             ),
             24..27 => (
                 "account",
-                vec![format!("INSERT INTO account VALUES ({key}, {value})")],
+                vec![match value % 3 {
+                    0 => format!("INSERT INTO account VALUES ({key}, {value}, 8)"),
+                    _ => format!("INSERT INTO account(id, value) VALUES ({key}, {value})"),
+                }],
             ),
             27 | 28 => (
                 "account",
@@ -220,9 +223,11 @@ impl Generator<'_> {
         let table = ORDER_TABLES[self.random.random_range(0..2)];
         let tag = format!("{}_{:02}", self.name, transaction.actions.len());
         let sql = match self.random.random_range(0..8) {
-            0 => format!("INSERT INTO {table} VALUES (NULL, '{tag}', {TOKEN})"),
+            0 if table == "serial_order" => {
+                format!("INSERT INTO {table} VALUES (NULL, '{tag}', {TOKEN})")
+            }
             1 => format!("INSERT INTO {table}(tag, token) SELECT '{tag}', {TOKEN}"),
-            2 => format!("REPLACE INTO {table}(token, id, tag) VALUES ({TOKEN}, NULL, '{tag}')"),
+            2 => format!("REPLACE INTO {table}(token, tag) VALUES ({TOKEN}, '{tag}')"),
             _ => format!("INSERT INTO {table}(tag, token) VALUES ('{tag}', {TOKEN})"),
         };
         self.add_tagged_insert(transaction, sql, table, &tag);

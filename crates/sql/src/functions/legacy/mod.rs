@@ -10,10 +10,10 @@ mod text;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
-pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST, parse_text};
+pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST};
 use self::math::{apply_function, apply_logarithm, apply_rounding};
 use super::{Function, FunctionResult, define_deterministic, define_volatile};
-use crate::catalog::{self, FIRST_ARGUMENT_FUNCTION};
+use crate::catalog;
 use crate::codec::{format_value, parse_untyped};
 use crate::datetime::{EPOCH_UNIX_MICROS, create_value};
 use crate::environment::Environment;
@@ -133,7 +133,6 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
     // The catalog holds expressions as text, and a table is its own only partition ancestor.
     define_deterministic("pg_get_expr", -1, get_first_argument),
     define_deterministic("pg_partition_ancestors", 1, get_first_argument),
-    define_deterministic(FIRST_ARGUMENT_FUNCTION, -1, get_first_argument),
     define_deterministic("format_type", -1, format_type),
     define_deterministic("to_regtype", 1, |arguments, _| {
         Ok(find_type_or_array(&format_value(&arguments[0]))
@@ -142,12 +141,6 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
     define_deterministic("tenure_column_type", 1, |arguments, _| {
         let type_oid = find_column_type(&format_value(&arguments[0])).unwrap_or(oid::TEXT);
         Ok(Value::Integer(type_oid.0.into()))
-    }),
-    define_deterministic("tenure_index_parts", 1, |arguments, _| {
-        Ok(catalog::describe_index(&format_value(&arguments[0])).into())
-    }),
-    define_deterministic("tenure_check_constraints", 1, |arguments, _| {
-        Ok(catalog::list_check_constraints(&format_value(&arguments[0])).into())
     }),
 ];
 

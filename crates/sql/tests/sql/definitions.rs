@@ -1,0 +1,330 @@
+//! Definitions in SQLite's own syntax, legacy objects, and the plans that keys and indexes allow.
+//!
+//! The root suite `postgres` compares the definitions that PostgreSQL also has with PostgreSQL itself.
+
+use crate::database::{Database, check_cases};
+
+/// Runs the statements in order. Each expects its rows, or a SQLSTATE.
+#[track_caller]
+fn check_steps(legacy_schema: &str, steps: &[(&str, &str)]) {
+    let database = Database::new("");
+    database.connection.execute_batch(legacy_schema).unwrap();
+    check_cases(steps, |sql| get_outcome(&database, sql));
+    assert_eq!(get_outcome(&database, "PRAGMA integrity_check"), "ok");
+}
+
+fn get_outcome(database: &Database, sql: &str) -> String {
+    let result = database
+        .run_script(sql)
+        .inspect_err(|error| println!("{sql}: {error}"));
+    result.map_or_else(|error| error.state.to_string(), |result| result.rows)
+}
+
+/// Later releases must read this text.
+#[test]
+fn the_stored_text_has_markers() {
+    let expected = r#"CREATE TABLE "t" /*tenure {}*/ (
+  "id" /*tenure {"type":"bigint","identity":"serial"}*/ INTEGER NOT NULL CONSTRAINT tenure_type CHECK (pg_check("id", 20, -1)),
+  "price" /*tenure {"type":"numeric(5,2)"}*/ numeric TEXT(5, 2) COLLATE decimal DEFAULT /*tenure {"source":"1"}*/ '1.00' CONSTRAINT tenure_type CHECK (pg_check("price", 1700, 327686)),
+  CONSTRAINT "t_pkey" PRIMARY KEY ("id" AUTOINCREMENT)
+); CREATE UNIQUE INDEX "t_price_key" /*tenure {"constraint":"unique"}*/ ON "t" ("price")"#;
+    check_steps(
+        "",
+        &[
+            (
+                "CREATE TABLE t (id bigserial PRIMARY KEY, price numeric(5, 2) DEFAULT 1); ALTER TABLE t ADD UNIQUE (price)",
+                "",
+            ),
+            (
+                "SELECT sql FROM sqlite_schema WHERE tbl_name = 't'",
+                expected,
+            ),
+            (
+                r#"CREATE TABLE u (a /*tenure {"type":"text"}*/ int); INSERT INTO u VALUES ('x')"#,
+                "22P02",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn keys_and_indexes_serve_lookups_and_ordered_scans() {
+    let database = Database::new(
+        "CREATE TABLE t (id bigint PRIMARY KEY, owner int, at timestamp, price numeric, email text, active boolean);
+         CREATE INDEX by_time ON t (at);
+         CREATE INDEX by_owner ON t (owner, at DESC);
+         CREATE INDEX by_price ON t (price);
+         CREATE INDEX by_double ON t ((price * 2));
+         CREATE UNIQUE INDEX by_email ON t (lower(email)) WHERE active = 't'",
+    );
+    let cases = [
+        ("WHERE id = 1", "SEARCH USING INTEGER PRIMARY KEY (rowid=?)"),
+        (
+            "WHERE id > $1 ORDER BY id DESC",
+            "SEARCH USING INTEGER PRIMARY KEY (rowid>?)",
+        ),
+        ("ORDER BY at LIMIT 1", "SCAN USING INDEX by_time"),
+        ("ORDER BY at DESC LIMIT 1", "SCAN USING INDEX by_time"),
+        (
+            "ORDER BY at DESC, id DESC LIMIT 1",
+            "SCAN USING INDEX by_time",
+        ),
+        (
+            "WHERE owner = 1 ORDER BY at DESC",
+            "SEARCH USING INDEX by_owner (owner=?)",
+        ),
+        (
+            "WHERE owner = 1 ORDER BY at",
+            "SEARCH USING INDEX by_owner (owner=?)",
+        ),
+        (
+            "WHERE price > 9 ORDER BY price",
+            "SEARCH USING INDEX by_price (price>?)",
+        ),
+        (
+            "WHERE price * 2 = 9",
+            "SEARCH USING INDEX by_double (<expr>=?)",
+        ),
+        (
+            "WHERE lower(email) = $1 AND active = true",
+            "SEARCH USING INDEX by_email (<expr>=?)",
+        ),
+    ];
+    check_cases(&cases, |clauses| {
+        let plan = get_outcome(
+            &database,
+            &format!("EXPLAIN QUERY PLAN SELECT * FROM t {clauses}"),
+        );
+        // A step's second word is the table's alias.
+        let steps = plan.split("; ").map(|row| {
+            let words = Vec::from_iter(row.rsplit('|').next().unwrap().splitn(3, ' '));
+            format!("{} {}", words[0], words[words.len() - 1])
+        });
+        Vec::from_iter(steps).join("; ")
+    });
+}
+
+#[test]
+fn sqlite_syntax_keeps_its_meaning() {
+    check_steps(
+        "",
+        &[
+            (
+                "CREATE TABLE a (id INTEGER PRIMARY KEY AUTOINCREMENT, x, big UNSIGNED BIG INT, name NVARCHAR(2) COLLATE NOCASE UNIQUE ON CONFLICT REPLACE, n int NOT NULL ON CONFLICT IGNORE DEFAULT 0, twice AS (big * 2))",
+                "",
+            ),
+            (
+                "INSERT INTO a (x, big, name) VALUES (1, 1, 'abc'), ('x', 5000000000, 'ABC'); INSERT INTO a (n) VALUES (NULL)",
+                "",
+            ),
+            (
+                "ALTER TABLE a ALTER n TYPE smallint; INSERT INTO a (n) VALUES (NULL); SELECT * FROM a",
+                "2|x|5000000000|ABC|0|10000000000",
+            ),
+            (
+                "CREATE TABLE b (k text PRIMARY KEY, n integer, x any) STRICT, WITHOUT ROWID; INSERT INTO b VALUES ('k', '1', '1')",
+                "",
+            ),
+            (
+                "ALTER TABLE b ADD c int DEFAULT 1 + 1; SELECT typeof(x), c FROM b",
+                "text|2",
+            ),
+            ("CREATE TABLE c (k text PRIMARY KEY AUTOINCREMENT)", "42000"),
+            ("CREATE TABLE c (a int, \"A\" int)", "0A000"),
+            ("CREATE TABLE \"A\" (a int)", "0A000"),
+            ("CREATE TABLE c (a int[])", "0A000"),
+            ("CREATE TABLE c (a serial)", "0A000"),
+            ("CREATE TABLE c (a int UNIQUE DEFERRABLE)", "0A000"),
+            (
+                "CREATE VIRTUAL TABLE Docs USING fts5(Body); INSERT INTO docs VALUES ('a b'); SELECT body FROM docs WHERE docs MATCH 'b'",
+                "a b",
+            ),
+            ("ALTER TABLE docs ADD c int", "42809"),
+            (
+                "ALTER TABLE docs RENAME TO pages; TRUNCATE pages; SELECT count(*) FROM pages",
+                "0",
+            ),
+            (
+                "DROP TABLE pages; REINDEX; REINDEX TABLE a; ANALYZE a, main.b; VACUUM",
+                "",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn sqlites_procedure_for_rebuilding_a_table_works() {
+    check_steps(
+        "",
+        &[
+            (
+                "PRAGMA foreign_keys = OFF; CREATE TABLE c (p_id int REFERENCES p ON DELETE CASCADE); CREATE TABLE p (id int PRIMARY KEY)",
+                "",
+            ),
+            (
+                "INSERT INTO c VALUES (1); CREATE TABLE q (id bigint PRIMARY KEY); INSERT INTO q VALUES (1)",
+                "",
+            ),
+            (
+                "DROP TABLE p; ALTER TABLE q RENAME TO p; PRAGMA foreign_keys = ON; SELECT * FROM c",
+                "1",
+            ),
+            ("DELETE FROM p; SELECT count(*) FROM c", "0"),
+        ],
+    );
+}
+
+#[test]
+fn a_trigger_converts_and_checks_what_it_writes() {
+    check_steps("", &[
+        ("CREATE TABLE t (id int PRIMARY KEY, active boolean, note text, n int); CREATE TABLE log (price numeric(4, 2), at timestamp, note varchar(2))", ""),
+        ("CREATE TEMP TABLE log (other text)", ""),
+        ("CREATE TRIGGER g AFTER UPDATE OF note ON t FOR EACH ROW WHEN new.active = 't' BEGIN
+            SELECT RAISE(ABORT, 'no') WHERE new.note LIKE 'X%';
+            INSERT INTO log VALUES (new.id / 3.0, '2024-05-06', new.note);
+          END; DROP TABLE log", ""),
+        ("INSERT INTO t VALUES (1, true, '', 1); UPDATE t SET note = 'x'; SELECT * FROM log", "0.33|2024-05-06 00:00:00|x"),
+        ("UPDATE t SET note = 'X'", "P0001"),
+        ("UPDATE t SET note = 'long'", "22001"),
+        ("ALTER TABLE t DROP active", "2BP01"),
+        ("ALTER TABLE log ALTER price TYPE int", "0A000"),
+        ("ALTER TABLE t ALTER n TYPE text; SELECT count(*) FROM log", "1"),
+        ("UPDATE t SET note = 'y'; SELECT count(*) FROM log", "2"),
+        ("CREATE VIEW v AS SELECT id FROM t; CREATE TRIGGER i INSTEAD OF INSERT ON v BEGIN INSERT INTO t (id) VALUES (new.id); END", ""),
+        ("CREATE OR REPLACE VIEW v AS SELECT id FROM t WHERE id > 1; INSERT INTO v VALUES (1.5); SELECT * FROM v", "2"),
+        ("CREATE TRIGGER h AFTER INSERT ON t FOR EACH ROW EXECUTE FUNCTION f()", "0A000"),
+        ("DROP TRIGGER G; DROP TRIGGER g", "42704"),
+    ]);
+}
+
+#[test]
+fn a_legacy_trigger_cannot_store_a_value_that_does_not_fit() {
+    let cases = [
+        ("integer|'abc'", "22P02"),
+        ("integer|3.3", "42804"),
+        ("integer|'7'", "7"),
+        ("smallint|40000", "22003"),
+        ("boolean|2", "22P02"),
+        ("varchar(2)|'abc'", "22001"),
+        ("numeric(4, 2)|1.234", "42804"),
+        ("timestamp|'2024-05-06'", "42804"),
+        ("timestamp|datetime('2024-05-06')", "2024-05-06 00:00:00"),
+        ("uuid|'x'", "22P02"),
+        ("jsonb|'{'", "22P02"),
+        ("bytea|'text'", "42804"),
+    ];
+    check_cases(&cases, |case| {
+        let (type_name, value) = case.split_once('|').unwrap();
+        let database = Database::new(&format!("CREATE TABLE target (c {type_name})"));
+        let sql = format!(
+            "CREATE TABLE t (a); CREATE TRIGGER g AFTER INSERT ON t BEGIN INSERT INTO target VALUES ({value}); END"
+        );
+        database.connection.execute_batch(&sql).unwrap();
+        get_outcome(&database, "INSERT INTO t VALUES (1); SELECT * FROM target")
+    });
+}
+
+#[test]
+fn an_altered_legacy_table_keeps_its_meaning() {
+    const DESCRIPTION_QUERIES: [&str; 4] = [
+        "SELECT name, \"notnull\", pk, hidden FROM pragma_table_xinfo('t')",
+        "SELECT i.name, i.origin, k.name, k.coll, k.\"desc\" FROM pragma_index_list('t') i, pragma_index_xinfo(i.name) k ORDER BY 1, k.seqno",
+        "SELECT * FROM pragma_foreign_key_list('t')",
+        "SELECT * FROM t",
+    ];
+    for body in [
+        "(a INTEGER PRIMARY KEY DESC DEFAULT 5, b DEFAULT abc, c DEFAULT \"x y\", d DEFAULT -1.5 NOT NULL, e DEFAULT x'00')",
+        "('a' \"INTEGER\" CONSTRAINT k PRIMARY KEY ASC ON CONFLICT FAIL AUTOINCREMENT, [b c] VARYING CHARACTER(-1, +2) NULL DEFAULT (1 / 0))",
+        "(`a` text UNIQUE COLLATE nocase DEFAULT 'x', b REFERENCES t (a) ON INSERT CASCADE MATCH FULL NOT DEFERRABLE, c AS (a || 1) STORED)",
+        "(a DEFAULT 1, b DEFAULT 2, -- A comment.\n UNIQUE (b COLLATE RTRIM DESC) PRIMARY KEY ('a', b) CHECK (a) ON CONFLICT FAIL) WITHOUT ROWID",
+        "(key int DEFAULT true, like numeric(2) DEFAULT 1.234, exclude, end, CONSTRAINT unused)",
+    ] {
+        let database = Database::new("");
+        let sql = format!("CREATE TABLE T {body}; INSERT INTO t DEFAULT VALUES");
+        database.connection.execute_batch(&sql).unwrap();
+        let describe_table =
+            || DESCRIPTION_QUERIES.map(|sql| database.run_script(sql).unwrap().rows);
+        let expected = describe_table();
+        // The first edits the stored text, and the second rebuilds the table.
+        for default in ["1", "abs(1)"] {
+            let sql = format!(
+                "ALTER TABLE t ADD z int DEFAULT {default}; ALTER TABLE t DROP z; PRAGMA integrity_check"
+            );
+            assert_eq!(get_outcome(&database, &sql), "ok", "{body}");
+            assert_eq!(describe_table(), expected, "{body}");
+        }
+    }
+}
+
+#[test]
+fn legacy_objects_have_dependencies_and_can_be_given_new_types() {
+    let schema = "CREATE TABLE P (Id INTEGER NOT NULL, Price numeric, At datetime DEFAULT CURRENT_TIMESTAMP, N int CHECK (N / 2));
+        CREATE UNIQUE INDEX P_pkey ON P (Id);
+        CREATE TABLE C (p_id REFERENCES [p] (id) ON DELETE CASCADE);
+        CREATE VIEW V AS SELECT n FROM c, `p`;
+        INSERT INTO P VALUES (1, 0.1 + 0.2, '2024-05-06', 2)";
+    check_steps(
+        schema,
+        &[
+            ("DROP TABLE c", "2BP01"),
+            ("DROP INDEX p_pkey", "2BP01"),
+            ("ALTER TABLE p DROP n", "2BP01"),
+            (
+                "CREATE TABLE d (p_id int REFERENCES \"p\"); INSERT INTO d VALUES (1), (2)",
+                "23503",
+            ),
+            (
+                "ALTER TABLE p ALTER price TYPE numeric(4, 2), ALTER at TYPE timestamp, ALTER id TYPE integer",
+                "",
+            ),
+            ("SELECT price FROM p WHERE at = '2024-05-06'", "0.30"),
+            ("INSERT INTO p (id) VALUES (5000000000)", "22003"),
+            ("DROP VIEW v; ALTER TABLE p ALTER n TYPE numeric", "0A000"),
+            (
+                "ALTER TABLE p DROP CONSTRAINT p_n_check, ALTER n TYPE numeric; DROP TABLE p",
+                "2BP01",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_legacy_view_keeps_the_types_that_were_inferred_for_it() {
+    let cases = [
+        (
+            "SELECT name, count(*), sum(n), avg(n), max(at), n / 2.0, n > 1 FROM t",
+            "text int8 int8 float8 timestamp float8 bool",
+        ),
+        (
+            "SELECT sum(price), coalesce(at, 'infinity'), CASE WHEN n THEN 1 END, name || 1, CAST(name AS INT) FROM t WHERE n",
+            "numeric timestamp int8 text int8",
+        ),
+        (
+            "SELECT tenure_cast(name, 'int4'), json_extract(name, '$'), iif(n, 1, 'x'), (SELECT min(price) FROM t), rowid FROM t",
+            "int4 ? ? numeric int8",
+        ),
+        (
+            "SELECT * FROM (SELECT n, -n AS m FROM t) JOIN (SELECT n, round(n) FROM t) USING (n)",
+            "int8 int8 float8",
+        ),
+        (
+            "WITH RECURSIVE r (x) AS (SELECT 1 UNION ALL SELECT x + 0.5 FROM r WHERE x < 2) SELECT r.* FROM r",
+            "float8",
+        ),
+        (
+            "SELECT length(NAME), substr(name, 2), trim(name), n IN (1), CURRENT_DATE FROM T",
+            "int8 text text bool date",
+        ),
+    ];
+    check_cases(&cases, |query| {
+        let database = Database::new("");
+        let sql = format!(
+            "CREATE TABLE t (name varchar(9), n int, price numeric, at datetime); CREATE VIEW v AS {query}; CREATE VIEW w AS SELECT * FROM v"
+        );
+        database.connection.execute_batch(&sql).unwrap();
+        let columns = database.run_script("SELECT * FROM w").unwrap().columns;
+        database
+            .get_type_names(columns.iter().map(|column| column.type_oid))
+            .join(" ")
+    });
+}
