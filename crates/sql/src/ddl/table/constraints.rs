@@ -1,5 +1,7 @@
 //! Adds, drops and renames constraints and indexes.
 
+use std::collections::HashSet;
+
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
@@ -13,6 +15,9 @@ use crate::schema::definition::{
 };
 use crate::schema::{Relation, matches_name};
 use crate::types::Type;
+
+/// Choosing their names takes quadratic time, and the catalog has OIDs for about this many.
+const MAX_CONSTRAINT_COUNT: usize = 1000;
 
 impl TableEditor<'_, '_> {
     pub(super) fn add_constraints(
@@ -32,18 +37,21 @@ impl TableEditor<'_, '_> {
         mut constraint: Constraint,
         checks_rows: bool,
     ) -> Result<(), SqlError> {
-        let relation = self.build_relation();
+        if self.current.table.constraints.len() >= MAX_CONSTRAINT_COUNT {
+            let message = format!("a table may have at most {MAX_CONSTRAINT_COUNT} constraints");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
         match &mut constraint.kind {
-            ConstraintKind::Key(key) => self.resolve_key(key, &relation)?,
+            ConstraintKind::Key(key) => self.resolve_key(key)?,
             ConstraintKind::Check(condition) => {
-                translate_source(
+let relation = self.build_relation();                translate_source(
                     condition,
                     Some(&relation),
                     Some(Type::Bool),
                     self.script.schema,
                 )?;
             }
-            ConstraintKind::Foreign(key) => self.resolve_foreign_key(key, &relation)?,
+            ConstraintKind::Foreign(key) => self.resolve_foreign_key(key, &self.build_relation())?,
         }
         match constraint.name.is_empty() {
             true => {
@@ -71,8 +79,8 @@ impl TableEditor<'_, '_> {
         Ok(())
     }
 
-    fn resolve_key(&mut self, key: &mut Key, relation: &Relation) -> Result<(), SqlError> {
-        if key.kind == KeyKind::Primary && relation.get_primary_key().is_some() {
+    fn resolve_key(&mut self, key: &mut Key) -> Result<(), SqlError> {
+        if key.kind == KeyKind::Primary && self.build_relation().get_primary_key().is_some() {
             let message = format!("multiple primary keys for {} are not allowed", self.object);
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
@@ -84,7 +92,7 @@ impl TableEditor<'_, '_> {
             if key.kind == KeyKind::Primary {
                 self.set_not_null(self.get_column_index(name)?);
             }
-            self.resolve_index_key(column, relation)?;
+            self.resolve_index_key(column)?;
         }
         Ok(())
     }
@@ -127,26 +135,25 @@ impl TableEditor<'_, '_> {
     }
 
     pub(super) fn resolve_index(&self, index: &mut IndexDefinition) -> Result<(), SqlError> {
-        let relation = self.build_relation();
-        if let Some(predicate) = &mut index.predicate {
+        if let Some(predicate) = &mut index.predicate {let relation = self.build_relation();
             translate_immutable_source(predicate, &relation, Some(Type::Bool), self.script.schema)?;
         }
         index
             .keys
             .iter_mut()
-            .try_for_each(|key| self.resolve_index_key(key, &relation))
+            .try_for_each(|key| self.resolve_index_key(key))
     }
 
-    fn resolve_index_key(&self, key: &mut IndexKey, relation: &Relation) -> Result<(), SqlError> {
+    fn resolve_index_key(&self, key: &mut IndexKey) -> Result<(), SqlError> {
         let data_type = match &mut key.operand {
             KeyOperand::Column(name) => {
-                let column = &relation.columns[self.get_column_index(name)?];
+                let column = &self.current.table.columns[self.get_column_index(name)?];
                 name.clone_from(&column.name);
                 column.data_type
             }
             KeyOperand::Expression(expression) => {
                 let data_type =
-                    translate_immutable_source(expression, relation, None, self.script.schema)?;
+                    translate_immutable_source(expression, &self.build_relation(), None, self.script.schema)?;
                 expression.sql = data_type.collate(std::mem::take(&mut expression.sql));
                 // SQLite would take a string for the name of a column.
                 if expression.sql.trim_start_matches('(').starts_with('\'') {
@@ -272,7 +279,10 @@ impl TableEditor<'_, '_> {
     }
 
     fn choose_name(&self, candidates: impl Iterator<Item = String>) -> Result<String, SqlError> {
-        for name in candidates.filter(|name| !self.has_name(name)) {
+        let constraint_names = self.current.table.constraints.iter().map(|it| &it.name);
+        let names = constraint_names.chain(self.current.indexes.iter().map(|it| &it.name));
+        let names: HashSet<_> = names.map(|name| name.to_ascii_lowercase()).collect();
+        for name in candidates.filter(|name| !names.contains(&name.to_ascii_lowercase())) {
             if self.is_name_released(&name)
                 || !is_name_taken(self.script.schema, self.get_namespace(), &name)?
             {
