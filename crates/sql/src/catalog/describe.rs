@@ -6,6 +6,7 @@ use serde_json::{Value as Json, json};
 use tenure_protocol::SqlError;
 
 use crate::codec::format_value;
+use crate::cursor::Cursor;
 use crate::environment::Environment;
 use crate::functions::FunctionResult;
 use crate::lexer::Lexer;
@@ -187,4 +188,16 @@ fn describe_index(index: &IndexDefinition, table: &TableDefinition) -> Json {
             predicate.map_or_else(String::new, |predicate| format!(" WHERE {predicate}"))
         ),
     })
+}
+
+/// Converts the text of a `regclass` to its schema, which may be empty, a dot and its name.
+pub(crate) fn fold_name(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    let text = format_value(&arguments[0]);
+    let mut cursor = Cursor::new(&text);
+    let name = match (cursor.take_name(), cursor.accept(".").then(|| cursor.take_name())) {
+        (Ok(schema), Some(Ok(name))) => format!("{schema}.{name}"),
+        (Ok(name), None) => format!(".{name}"),
+        _ => format!(".{text}"),
+    };
+    Ok(name.into())
 }

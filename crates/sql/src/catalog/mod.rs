@@ -13,7 +13,7 @@ use std::sync::{Arc, LazyLock};
 use tenure_protocol::SqlError;
 
 pub(crate) use self::client_queries::adapt_client_query;
-pub(crate) use self::describe::{describe_constraints, describe_indexes, describe_relation};
+pub(crate) use self::describe::{describe_constraints, describe_indexes, describe_relation, fold_name};
 use crate::lexer::Lexer;
 use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};
@@ -23,16 +23,17 @@ use crate::types::{TYPES, Type};
 /// The one role, which owns every object.
 pub(crate) const OWNER_NAME: &str = "tenure";
 
-/// The functions that read the catalog, each with its result type and its relation. That has the
-/// columns `tenure_key` and `tenure_value`, which cannot hide a column of the calling query.
-const LOOKUP_FUNCTIONS: [(&str, Type, &str); 7] = [
-    ("pg_get_constraintdef", Type::Text, "tenure_definitions"),
-    ("pg_get_indexdef", Type::Text, "tenure_definitions"),
-    ("pg_get_triggerdef", Type::Text, "tenure_definitions"),
-    ("pg_get_viewdef", Type::Text, "tenure_definitions"),
-    ("to_regclass", Type::Oid, "tenure_references"),
-    ("regclass", Type::Oid, "tenure_references"),
-    ("regclassout", Type::Text, "tenure_names"),
+/// The functions that read the catalog, each with its result type, its relation and its key. The relation
+/// has the columns `tenure_key` and `tenure_value`, which cannot hide a column of the calling query.
+#[rustfmt::skip]
+const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 7] = [
+    ("pg_get_constraintdef", Type::Text, "tenure_definitions", "$1"),
+    ("pg_get_indexdef", Type::Text, "tenure_definitions", "$1"),
+    ("pg_get_triggerdef", Type::Text, "tenure_definitions", "$1"),
+    ("pg_get_viewdef", Type::Text, "tenure_definitions", "$1"),
+    ("to_regclass", Type::Oid, "tenure_references", "tenure_fold_name($1)"),
+    ("regclass", Type::Oid, "tenure_references", "tenure_fold_name($1)"),
+    ("regclassout", Type::Text, "tenure_names", "$1"),
 ];
 
 #[allow(dead_code)]
@@ -148,10 +149,10 @@ pub(crate) fn find_relation(schema_name: Option<&str>, name: &str) -> Option<Cat
 
 #[allow(dead_code)]
 pub(crate) fn find_function(name: &str) -> Option<CatalogFunction> {
-    let (_, result_type, relation) = LOOKUP_FUNCTIONS
+    let (_, result_type, relation, key) = LOOKUP_FUNCTIONS
         .into_iter()
         .find(|(other, ..)| *other == name)?;
     let (_, with_clause) = find_definition(relation)?;
-    let sql = format!("({with_clause} SELECT tenure_value FROM {relation} WHERE tenure_key = $1)");
+    let sql = format!("({with_clause} SELECT tenure_value FROM {relation} WHERE tenure_key = {key})");
     Some(CatalogFunction { result_type, sql })
 }

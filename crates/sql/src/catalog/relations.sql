@@ -2,8 +2,8 @@
 -- One that clients can read lists its columns with their PostgreSQL types.
 --
 -- An object's OID is its rowid in sqlite_schema plus 16384, plus 2^19 in the temp schema. What has no
--- row there adds a multiple of 2^20 to its table's OID: 3n + 2 for the index of the nth key, and 3n + 4
--- for the nth check or foreign key. A key's constraint adds 2^20 to the OID of its index.
+-- row there adds a multiple of 2^20 to its table's OID: 1 for its sequence, 3n + 2 for the index of the
+-- nth key, and 3n + 4 for the nth check or foreign key. A key's constraint adds 2^20 to its index's OID.
 
 tenure_objects AS (
   SELECT rowid + 16384 + (1 << 19) AS oid, 2201 AS namespace, 'temp' AS schema_name, type, name,
@@ -69,11 +69,20 @@ pg_tenure_foreign_keys(
     LEFT JOIN tenure_indexes i ON i.table_oid = p.oid AND i.kind = 'p'
 );
 
+-- The sequence that PostgreSQL would have for a serial or identity column. No statement can name it.
+tenure_sequences AS (
+  SELECT oid + (1 << 20) AS oid, oid AS table_oid, namespace, s.key AS name, s.value AS column_number
+  FROM tenure_objects CROSS JOIN json_each(tenure_describe_relation(sql), '$.sequences') s
+  WHERE tenure_objects.type = 'table' AND instr(sql, 'AUTOINCREMENT')
+);
+
 tenure_relations AS (
   SELECT oid, name, namespace, iif(type = 'table', 'r', 'v') AS kind
   FROM tenure_objects WHERE type IN ('table', 'view')
   UNION ALL
   SELECT oid, name, namespace, 'i' FROM tenure_indexes
+  UNION ALL
+  SELECT oid, name, namespace, 'S' FROM tenure_sequences
 );
 
 tenure_names AS (
@@ -81,12 +90,14 @@ tenure_names AS (
   FROM tenure_relations
 );
 
--- Each text that denotes a relation in a cast to regclass.
+-- Each result of tenure_fold_name that denotes a relation, temp relations first.
 tenure_references AS (
-  SELECT s.value COLLATE NOCASE AS tenure_key, r.oid AS tenure_value
-  FROM (SELECT *, iif(namespace = 2200, 'public', 'pg_temp') AS prefix FROM tenure_relations) r,
-    json_each(json_array(r.name, printf('"%w"', r.name), prefix || '.' || r.name,
-      printf('%s."%w"', prefix, r.name), printf('"%s"."%w"', prefix, r.name), CAST(r.oid AS TEXT))) s
+  SELECT s.value || '.' || n.value AS tenure_key, r.oid AS tenure_value
+  FROM tenure_relations r, json_each(iif(namespace = 2200, '["", "public"]', '["", "pg_temp"]')) s,
+    json_each(json_array(r.oid, r.name, iif(
+      r.oid IN (SELECT oid FROM tenure_objects WHERE NOT instr(sql, '/*tenure ')), lower(r.name), NULL))) n
+  UNION ALL
+  VALUES ('.pg_class', 1259), ('pg_catalog.pg_class', 1259)
 );
 
 tenure_definitions AS (
@@ -122,7 +133,7 @@ pg_class(
     iif(r.namespace = 2200, 'p', 't'), ifnull(c.check_count, 0),
     r.oid IN (SELECT table_oid FROM tenure_indexes),
     -- psql lists foreign keys only for a table with triggers, which implement them in PostgreSQL.
-    r.kind <> 'i',
+    r.kind IN ('r', 'v'),
     false, false, false, false, false, 0, 0, 0, 'd', -1.0, 0, NULL, NULL, NULL
   FROM tenure_relations r LEFT JOIN (
     SELECT table_oid, count(*) AS check_count FROM tenure_constraints WHERE kind = 'c' GROUP BY table_oid
@@ -191,6 +202,10 @@ pg_trigger(oid oid, tgname name, tgrelid oid, tgenabled text, tgisinternal bool,
   SELECT g.oid, g.name, t.oid, 'O', false, 0
   FROM tenure_objects g JOIN tenure_objects t USING (table_key)
   WHERE g.type = 'trigger' AND t.type IN ('table', 'view')
+);
+
+pg_depend(classid oid, objid oid, refclassid oid, refobjid oid, refobjsubid int4, deptype text) AS (
+  SELECT 1259, oid, 1259, table_oid, column_number, 'a' FROM tenure_sequences
 );
 
 pg_collation(oid oid, collname name) AS (SELECT 0, '' WHERE false);

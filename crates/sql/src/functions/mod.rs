@@ -166,6 +166,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("tenure_describe_relation", 1, catalog::describe_relation),
     define_deterministic("tenure_describe_constraints", 1, catalog::describe_constraints),
     define_deterministic("tenure_describe_indexes", 2, catalog::describe_indexes),
+    define_deterministic("tenure_fold_name", 1, strict!(catalog::fold_name)),
 ];
 
 /// Decodes an argument that [`Type::get_code`] produced.
