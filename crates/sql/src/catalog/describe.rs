@@ -69,14 +69,28 @@ pub(crate) fn describe_relation(
             "is_generated": column.generated.is_some(),
         })
     });
-    Ok(json!({ "columns": Json::from_iter(columns) })
-        .to_string()
-        .into())
+    let has_sequence = |index: &usize| {
+        table.columns[*index]
+            .identity
+            .is_some_and(|it| it != Identity::Rowid)
+    };
+    let sequences = rowid_index
+        .filter(has_sequence)
+        .map(|index| (get_sequence_name(&table, &table.columns[index]), index + 1));
+    Ok(
+        json!({ "columns": Json::from_iter(columns), "sequences": Json::from_iter(sequences) })
+            .to_string()
+            .into(),
+    )
+}
+
+fn get_sequence_name(table: &TableDefinition, column: &ColumnDefinition) -> String {
+    format!("{}_{}_seq", table.name, column.name)
 }
 
 fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Option<String> {
     if column.identity == Some(Identity::Serial) {
-        let sequence = format_name(&format!("{}_{}_seq", table.name, column.name));
+        let sequence = format_name(&get_sequence_name(table, column));
         return Some(format!("nextval({}::regclass)", quote_string(&sequence)));
     }
     let text = column
@@ -194,7 +208,10 @@ fn describe_index(index: &IndexDefinition, table: &TableDefinition) -> Json {
 pub(crate) fn fold_name(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
     let text = format_value(&arguments[0]);
     let mut cursor = Cursor::new(&text);
-    let name = match (cursor.take_name(), cursor.accept(".").then(|| cursor.take_name())) {
+    let name = match (
+        cursor.take_name(),
+        cursor.accept(".").then(|| cursor.take_name()),
+    ) {
         (Ok(schema), Some(Ok(name))) => format!("{schema}.{name}"),
         (Ok(name), None) => format!(".{name}"),
         _ => format!(".{text}"),

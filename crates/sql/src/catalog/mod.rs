@@ -13,7 +13,9 @@ use std::sync::{Arc, LazyLock};
 use tenure_protocol::SqlError;
 
 pub(crate) use self::client_queries::adapt_client_query;
-pub(crate) use self::describe::{describe_constraints, describe_indexes, describe_relation, fold_name};
+pub(crate) use self::describe::{
+    describe_constraints, describe_indexes, describe_relation, fold_name,
+};
 use crate::lexer::Lexer;
 use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};
@@ -153,6 +155,7 @@ pub(crate) fn find_function(name: &str) -> Option<CatalogFunction> {
         .into_iter()
         .find(|(other, ..)| *other == name)?;
     let (_, with_clause) = find_definition(relation)?;
-    let sql = format!("({with_clause} SELECT tenure_value FROM {relation} WHERE tenure_key = {key})");
+    let sql =
+        format!("({with_clause} SELECT tenure_value FROM {relation} WHERE tenure_key = {key})");
     Some(CatalogFunction { result_type, sql })
 }

@@ -1,5 +1,7 @@
 //! The grammar of `ALTER TABLE`, and the order in which its actions apply.
 
+use std::collections::HashSet;
+
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
@@ -10,6 +12,8 @@ use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::find_object;
 use crate::ddl::script::Script;
 use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::lexer::{Lexer, Token};
+use crate::quoting::unquote_text;
 use crate::schema::ObjectKind;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser,
@@ -92,22 +96,62 @@ pub(in crate::ddl) fn alter_table(
     }
     let mut actions = parser.take_list(take_action)?;
     actions.sort_by_key(Action::get_pass);
-    let (mut actions, mut type_changes) = (actions.into_iter().peekable(), Vec::new());
-    while let Some(action) = actions.next() {
-        editor.apply_action(action, &mut type_changes)?;
-        if !type_changes.is_empty() && !matches!(actions.peek(), Some(Action::ChangeType(_))) {
-            editor.change_types(std::mem::take(&mut type_changes))?;
+    check_dropped_operands(&actions)?;
+    while let Some(pass) = actions.first().map(Action::get_pass) {
+        let mut deferred = DeferredChanges::default();
+        for action in actions.extract_if(.., |action| action.get_pass() == pass) {
+            editor.apply_action(action, &mut deferred)?;
         }
+        editor.change_types(deferred.types)?;
+        (deferred.column_constraints.into_iter())
+            .try_for_each(|constraints| editor.add_constraints(constraints))?;
     }
     editor.finish()
 }
 
+/// Columns are dropped before any `USING` expression is evaluated.
+fn check_dropped_operands(actions: &[Action]) -> Result<(), SqlError> {
+    let (mut dropped_names, mut operand_names) = (HashSet::new(), HashSet::new());
+    for action in actions {
+        match action {
+            Action::Drop {
+                name,
+                is_constraint: false,
+                ..
+            } => dropped_names.extend([name.to_ascii_lowercase()]),
+            Action::ChangeType(TypeChange {
+                using: Some(expression),
+                ..
+            }) => {
+                let names = Lexer::new(&expression.sql).filter(Token::is_name);
+                operand_names
+                    .extend(names.map(|token| unquote_text(token.text).to_ascii_lowercase()));
+            }
+            _ => {}
+        }
+    }
+    match dropped_names.is_disjoint(&operand_names) {
+        true => Ok(()),
+        false => Err(create_unsupported_error(
+            "reading a column in USING that the same statement drops",
+            "Drop it in a second statement.",
+        )),
+    }
+}
+
+/// What applies at the end of a pass, because it involves several of that pass's actions.
+#[derive(Default)]
+struct DeferredChanges {
+    types: Vec<TypeChange>,
+    /// The constraints of each added column.
+    column_constraints: Vec<Vec<Constraint>>,
+}
+
 impl TableEditor<'_, '_> {
-    /// A change of type is only added to `type_changes`, because those apply together.
     fn apply_action(
         &mut self,
         action: Action,
-        type_changes: &mut Vec<TypeChange>,
+        deferred: &mut DeferredChanges,
     ) -> Result<(), SqlError> {
         match action {
             Action::Drop {
@@ -127,7 +171,7 @@ impl TableEditor<'_, '_> {
                 Err(_) if is_optional => {}
                 index => self.drop_column(index?, cascades)?,
             },
-            Action::ChangeType(change) => type_changes.push(change),
+            Action::ChangeType(change) => deferred.types.push(change),
             Action::AddColumn {
                 column,
                 constraints,
@@ -135,7 +179,7 @@ impl TableEditor<'_, '_> {
             } => {
                 if !is_optional || self.get_column_index(&column.name).is_err() {
                     self.add_columns(vec![column])?;
-                    self.add_constraints(constraints)?;
+                    deferred.column_constraints.push(constraints);
                 }
             }
             Action::AddConstraint {

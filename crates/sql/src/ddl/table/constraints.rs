@@ -13,7 +13,7 @@ use crate::schema::definition::{
     Constraint, ConstraintKind, Expression, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand,
     Parser, generate_names,
 };
-use crate::schema::{Relation, matches_name};
+use crate::schema::matches_name;
 use crate::types::Type;
 
 /// Choosing their names takes quadratic time, and the catalog has OIDs for about this many.
@@ -25,10 +25,23 @@ impl TableEditor<'_, '_> {
         mut constraints: Vec<Constraint>,
     ) -> Result<(), SqlError> {
         // A foreign key may reference a key of its own table.
-        constraints.sort_by_key(|constraint| constraint.get_foreign_key().is_some());
-        constraints
+        constraints.sort_by_key(|constraint| match &constraint.kind {
+            ConstraintKind::Key(key) if key.kind == KeyKind::Primary => 0,
+            ConstraintKind::Key(_) | ConstraintKind::Check(_) => 1,
+            ConstraintKind::Foreign(_) => 2,
+        });
+        self.check_constraint_count(constraints.len())?;
+        merge_redundant_keys(constraints)
             .into_iter()
             .try_for_each(|constraint| self.add_constraint(constraint, true))
+    }
+
+    fn check_constraint_count(&self, added_count: usize) -> Result<(), SqlError> {
+        if self.current.table.constraints.len() + added_count > MAX_CONSTRAINT_COUNT {
+            let message = format!("a table may have at most {MAX_CONSTRAINT_COUNT} constraints");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        Ok(())
     }
 
     /// Without `checks_rows`, a foreign key applies only to later changes.
@@ -37,21 +50,21 @@ impl TableEditor<'_, '_> {
         mut constraint: Constraint,
         checks_rows: bool,
     ) -> Result<(), SqlError> {
-        if self.current.table.constraints.len() >= MAX_CONSTRAINT_COUNT {
-            let message = format!("a table may have at most {MAX_CONSTRAINT_COUNT} constraints");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
+        self.check_constraint_count(1)?;
         match &mut constraint.kind {
             ConstraintKind::Key(key) => self.resolve_key(key)?,
             ConstraintKind::Check(condition) => {
-let relation = self.build_relation();                translate_source(
+                let relation = self.build_relation();
+                translate_source(
                     condition,
                     Some(&relation),
                     Some(Type::Bool),
                     self.script.schema,
                 )?;
             }
-            ConstraintKind::Foreign(key) => self.resolve_foreign_key(key, &self.build_relation())?,
+            ConstraintKind::Foreign(key) => {
+                self.resolve_foreign_key(key, &self.build_relation())?
+            }
         }
         match constraint.name.is_empty() {
             true => {
@@ -135,7 +148,8 @@ let relation = self.build_relation();                translate_source(
     }
 
     pub(super) fn resolve_index(&self, index: &mut IndexDefinition) -> Result<(), SqlError> {
-        if let Some(predicate) = &mut index.predicate {let relation = self.build_relation();
+        if let Some(predicate) = &mut index.predicate {
+            let relation = self.build_relation();
             translate_immutable_source(predicate, &relation, Some(Type::Bool), self.script.schema)?;
         }
         index
@@ -152,8 +166,12 @@ let relation = self.build_relation();                translate_source(
                 column.data_type
             }
             KeyOperand::Expression(expression) => {
-                let data_type =
-                    translate_immutable_source(expression, &self.build_relation(), None, self.script.schema)?;
+                let data_type = translate_immutable_source(
+                    expression,
+                    &self.build_relation(),
+                    None,
+                    self.script.schema,
+                )?;
                 expression.sql = data_type.collate(std::mem::take(&mut expression.sql));
                 // SQLite would take a string for the name of a column.
                 if expression.sql.trim_start_matches('(').starts_with('\'') {
@@ -291,6 +309,28 @@ let relation = self.build_relation();                translate_source(
         }
         unreachable!("the candidates are infinite")
     }
+}
+
+/// Within one definition, PostgreSQL omits a unique constraint that repeats an earlier key.
+fn merge_redundant_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
+    let mut merged: Vec<Constraint> = Vec::new();
+    for constraint in constraints {
+        let unique_key = constraint
+            .get_key()
+            .filter(|key| key.kind == KeyKind::Unique && key.is_plain());
+        let is_same = |earlier: &&mut Constraint| {
+            earlier
+                .get_key()
+                .zip(unique_key)
+                .is_some_and(|(first, second)| first.columns == second.columns)
+        };
+        match merged.iter_mut().find(is_same) {
+            Some(earlier) if earlier.name.is_empty() => earlier.name = constraint.name,
+            Some(_) => {}
+            None => merged.push(constraint),
+        }
+    }
+    merged
 }
 
 pub(super) fn create_missing_constraint_error(name: &str) -> SqlError {

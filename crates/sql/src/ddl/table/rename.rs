@@ -64,7 +64,7 @@ impl TableEditor<'_, '_> {
             self.list_column_dependents(ObjectKind::View, &name)?,
         )?;
         let update_source =
-            |source: &mut String| *source = replace_column_name(source, &name, new_name);
+            |source: &mut String| *source = replace_column(source, &name, &format_name(new_name));
         for index in self
             .current
             .indexes
@@ -104,7 +104,7 @@ impl TableEditor<'_, '_> {
 
 /// `source` is an expression over one table. A name before a parenthesis or a string, or after `::`
 /// or `AS`, is a function or a type, and the first word in `EXTRACT` is a field.
-fn replace_column_name(source: &str, name: &str, new_name: &str) -> String {
+pub(super) fn replace_column(source: &str, name: &str, replacement: &str) -> String {
     let tokens = Vec::from_iter(Lexer::new(source));
     let (mut output, mut copied_end) = (String::new(), 0);
     for (index, token) in tokens.iter().enumerate() {
@@ -117,7 +117,7 @@ fn replace_column_name(source: &str, name: &str, new_name: &str) -> String {
                 .get(index + 1)
                 .is_none_or(|next| !next.is_any(&["(", "."]) && !next.is_string());
         if is_column && unquote_text(token.text).eq_ignore_ascii_case(name) {
-            output.extend([&source[copied_end..token.start], &format_name(new_name)]);
+            output.extend([&source[copied_end..token.start], replacement]);
             copied_end = token.get_end_offset();
         }
     }

@@ -5,11 +5,13 @@ use std::mem;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
+use super::rename::replace_column;
 use crate::ddl::expressions::{render_conversion, translate_source};
 use crate::ddl::script::render_error;
 use crate::errors::create_unsupported_error;
 use crate::quoting::{quote_name, quote_string};
-use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName};
+use crate::routines::{CastContext, find_cast};
+use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName, format_name};
 use crate::schema::{ObjectKind, Relation, truncate_name};
 use crate::types::Type;
 
@@ -28,7 +30,7 @@ impl TableEditor<'_, '_> {
             .into_iter()
             .map(|change| self.change_type(change, &old_relation));
         for index in changes.collect::<Result<Vec<_>, _>>()? {
-            self.translate_dependents(index)?;
+            self.translate_dependents(index, old_relation.columns[index].data_type)?;
             self.check_foreign_key_types(&self.current.table.columns[index].name)?;
             if self.needs_rebuild {
                 self.validate_foreign_keys(index);
@@ -77,7 +79,14 @@ impl TableEditor<'_, '_> {
         if column.name.eq_ignore_ascii_case(name) {
             name.clone_into(&mut column.name);
         }
-        self.column_values.insert(column.name.clone(), value.sql);
+        if self
+            .column_values
+            .insert(column.name.clone(), value.sql)
+            .is_some()
+        {
+            let feature = format!("changing the type of column \"{name}\" twice in one statement");
+            return Err(create_unsupported_error(&feature, "Use two statements."));
+        }
         column
             .identity
             .take_if(|identity| *identity == Identity::Rowid && !data_type.is_integer());
@@ -90,23 +99,37 @@ impl TableEditor<'_, '_> {
     }
 
     /// Translates again each expression of the table that was typed with the column's old type.
-    fn translate_dependents(&mut self, index: usize) -> Result<(), SqlError> {
+    fn translate_dependents(&mut self, index: usize, old_type: Type) -> Result<(), SqlError> {
         let (table, relation) = (self.current.table.clone(), self.build_relation());
         let is_dependent = |sql: &str| table.list_referenced_columns(sql).contains(&index);
         let mut indexes = mem::take(&mut self.current.indexes);
-        let mut expressions = (self.current.table.iter_expressions_mut()).chain(
-            indexes
-                .iter_mut()
-                .flat_map(|index| index.iter_expressions_mut()),
+        let column = &table.columns[index];
+        let operand = format!(
+            "({}::{})",
+            format_name(&column.name),
+            old_type.without_modifier()
         );
-        let name = table.columns[index].name.to_ascii_lowercase();
-        if expressions.any(|it| it.source.is_none() && it.sql.to_ascii_lowercase().contains(&name))
+        let index_expressions = indexes
+            .iter_mut()
+            .flat_map(|index| index.iter_expressions_mut());
+        for expression in self
+            .current
+            .table
+            .iter_expressions_mut()
+            .chain(index_expressions)
         {
-            return Err(create_dependent_error(
-                "a check, index or generated column of Tenure 0.1.0 or of an imported file",
-            ));
+            match &mut expression.source {
+                Some(source) if keeps_old_arithmetic(old_type, column.data_type) => {
+                    *source = replace_column(source, &column.name, &operand)
+                }
+                None if replace_column(&expression.sql, &column.name, "") != expression.sql => {
+                    let dependent =
+                        "a check, index or generated column of Tenure 0.1.0 or of an imported file";
+                    return Err(create_dependent_error(dependent));
+                }
+                _ => {}
+            }
         }
-        drop(expressions);
         for dependent in indexes
             .iter_mut()
             .filter(|it| !it.is_legacy && is_dependent(&it.render_target()))
@@ -171,6 +194,14 @@ impl TableEditor<'_, '_> {
             format!("SELECT {error} FROM pragma_foreign_key_check({child}, '{namespace}') WHERE parent = {parent} COLLATE NOCASE")
         }));
     }
+}
+
+/// PostgreSQL keeps the casts that an expression got for a column's old type, so `n / 2` still divides
+/// exactly after `n` has changed from `numeric` to `integer`.
+fn keeps_old_arithmetic(old_type: Type, new_type: Type) -> bool {
+    !(old_type.is_integer() || old_type.is_string() || old_type == Type::Any)
+        && old_type.get_oid() != new_type.get_oid()
+        && find_cast(new_type, old_type, CastContext::Implicit).is_some()
 }
 
 /// Returns whether every stored value of `source` is also the stored form of `target`.
