@@ -117,7 +117,9 @@ pub(super) fn has_column_reference(
     let has_bare_columns = dependent.is_legacy();
     let tokens = Vec::from_iter(Lexer::new(&dependent.sql));
     tokens.windows(3).any(|window| {
-        is_identifier(&window[2], column_name)
+        // Only a legacy view has a star that is not expanded.
+        let is_star = window[2].matches_text("*") && window[1].is_any(&["SELECT", "DISTINCT", ",", "."]);
+        (is_identifier(&window[2], column_name) || is_star && dependent.kind == ObjectKind::View)
             && match window[1].matches_text(".") {
                 true => qualifiers
                     .iter()

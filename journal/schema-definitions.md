@@ -1,0 +1,68 @@
+# Storing and changing typed definitions
+
+## Problem
+
+The resolver needs each column's PostgreSQL type, and must tell a new `integer` (`int4`) from one that
+0.1.0 stored (`int8`). SQLite stores neither. `ALTER TABLE` was rewritten token by token, without a look at the
+schema: `DROP TABLE` ran `ON DELETE CASCADE`, a foreign key found its parent by an index's name, and the
+actions of one statement did not see each other.
+
+## Where the types live
+
+- **A metadata table** (not built). Every statement that SQLite runs by itself, such as a rename in an
+  exported file, would leave it stale. It would also show up in `sqlite_schema` and need a twin for temp objects.
+- **A word in the declared type** (not built). The rowid must be declared as exactly `INTEGER`, and views and
+  indexes have no declared types.
+- **Comments in the stored text.** Chosen. They move with the definition through a transaction, a branch, a
+  handoff and `VACUUM`. Each column has its own, so a column that is added to an old table is typed.
+
+Each typed column also has `CHECK (pg_check(...))`. Translated statements convert their values anyway; the
+check catches `ON UPDATE CASCADE` and old triggers. `STRICT` tables were the alternative, but they check only
+the storage class, and not a range, a length or a date.
+
+## The grammar of definitions
+
+`sqlparser` parses every expression and query. The clauses around them have a grammar of their own, because
+`ALTER TABLE` must also read what SQLite stored, including the comments, and write it back with the same
+meaning. A foreign file may have `DEFAULT abc`, constraints without commas, or `INTEGER PRIMARY KEY DESC`,
+which is not the rowid although the equivalent table constraint is.
+
+## Changing a table
+
+SQLite's manual rebuilds a table with `foreign_keys` off, which a transaction cannot set. Instead the
+foreign keys to the table are removed from their definitions, and put back afterwards. `DROP` and `TRUNCATE`
+do the same, which also replaced the ordering of tables by their keys and its failure on cycles.
+
+`SET DEFAULT` looks like an edit of the text. It is not: rows that are older than an added column store no value
+for it and read the current default. So such a column is marked, and changing its default rebuilds the table.
+
+The fixed cases passed before seeded migrations were compared with PostgreSQL. Those found four more differences:
+
+| Found | Resolution |
+| --- | --- |
+| PostgreSQL omits a `UNIQUE` that repeats a key of the same definition | The same |
+| After `numeric` becomes `integer`, `CHECK (n / 2 <> 1)` still divides exactly, because PostgreSQL keeps the cast of `2`. Translating the source again, which was my assumption of what it does, truncated | The column is cast to its old type |
+| A new column's check may read a column that the same statement adds later | Constraints apply at the end of their pass |
+| `USING` may read a column that the same statement drops | Refused |
+
+## NULL order in indexes
+
+An index on `(a IS NULL, a)` has PostgreSQL's order, but SQLite would not use it for `a = 1`. Indexes stay
+plain. SQLite reads the NULLs of the first sort column in a second pass, so only a later nullable column
+needs a sort, within each group of the earlier ones.
+
+## Views of 0.1.0
+
+Their types were inferred at each use. Passing their text through the resolver would have changed them: it
+makes `sum(bigint)` a `numeric`, and rejects a column that is missing from `GROUP BY`. So the result rules of
+0.1.0 remain, frozen, in `schema/legacy_view`.
+
+## Export and import
+
+An export replaces Tenure's functions and collations, and keeps the original text in a comment with a
+checksum of the replacement. A comment for each replaced call would survive more edits in SQLite, but nested calls
+make it unreadable. A `numeric` column stays text in an export, because a real would lose digits.
+
+An import refuses Unix times in a `datetime` column: seconds, milliseconds and Julian days cannot be told apart
+without guessing. It lets SQLite respell double-quoted strings, by renaming a column in an empty copy of the
+schema, since only name resolution tells a string from a column.
