@@ -21,7 +21,10 @@ pub(crate) struct Cursor<'a> {
 impl<'a> Cursor<'a> {
     /// Starts at the first token of `sql` that is not a semicolon.
     pub fn new(sql: &'a str) -> Self {
-        let mut lexer = Lexer::new(sql);
+        Self::with_lexer(sql, Lexer::new(sql))
+    }
+
+    fn with_lexer(sql: &'a str, mut lexer: Lexer<'a>) -> Self {
         let current = lexer.find(|token| !token.matches_text(";"));
         Self {
             sql,
@@ -37,6 +40,14 @@ impl<'a> Cursor<'a> {
         Self {
             stops_at_semicolon: false,
             ..Self::new(sql)
+        }
+    }
+
+    /// Like [`Self::for_single_statement`], for text from `sqlite_schema`.
+    pub fn for_stored(sql: &'a str) -> Self {
+        Self {
+            stops_at_semicolon: false,
+            ..Self::with_lexer(sql, Lexer::for_stored(sql))
         }
     }
 

@@ -146,7 +146,7 @@ impl RowidTable {
 
 /// Returns whether a statement in the body of `trigger_sql` inserts into `table`.
 pub fn has_insert_into(trigger_sql: &str, table: &str) -> bool {
-    let mut cursor = Cursor::for_single_statement(trigger_sql);
+    let mut cursor = Cursor::for_stored(trigger_sql);
     while cursor.peek().is_some() {
         match take_target(&mut cursor) {
             Some(target) if target.eq_ignore_ascii_case(table) => return true,

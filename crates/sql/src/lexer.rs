@@ -75,11 +75,24 @@ impl Token<'_> {
 pub(crate) struct Lexer<'a> {
     sql: &'a str,
     offset: usize,
+    is_stored: bool,
 }
 
 impl<'a> Lexer<'a> {
     pub fn new(sql: &'a str) -> Self {
-        Self { sql, offset: 0 }
+        Self {
+            sql,
+            offset: 0,
+            is_stored: false,
+        }
+    }
+
+    /// For text from `sqlite_schema`, in which comments do not nest and a carriage return ends none.
+    pub fn for_stored(sql: &'a str) -> Self {
+        Self {
+            is_stored: true,
+            ..Self::new(sql)
+        }
     }
 
     fn skip_whitespace_and_comments(&mut self) {
@@ -88,6 +101,10 @@ impl<'a> Lexer<'a> {
             self.offset += match rest.as_bytes() {
                 [b' ' | b'\t' | b'\n' | b'\r' | 0x0c, ..] => 1,
                 [0xef, 0xbb, 0xbf, ..] => 3, // A byte order mark.
+                [b'-', b'-', ..] if self.is_stored => rest.find('\n').unwrap_or(rest.len()),
+                [b'/', b'*', ..] if self.is_stored => {
+                    rest[2..].find("*/").map_or(rest.len(), |length| length + 4)
+                }
                 [b'-', b'-', ..] => rest.find(['\n', '\r']).unwrap_or(rest.len()),
                 [b'/', b'*', ..] => match scan_comment(rest.as_bytes()) {
                     Some(length) => length,

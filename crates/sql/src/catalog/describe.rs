@@ -50,7 +50,7 @@ pub(crate) fn describe_relation(
                 .into(),
         );
     }
-    let Some(table) = TableDefinition::parse_stored(sql)? else {
+    let Ok(Some(table)) = TableDefinition::parse_stored(sql) else {
         return Ok(Value::Null);
     };
     let rowid_index = table.find_rowid_column();
@@ -110,7 +110,7 @@ pub(crate) fn describe_constraints(
     environment: &dyn Environment,
 ) -> FunctionResult {
     let table_sql = &read_definition(&arguments[0], environment)?;
-    let Some(table) = TableDefinition::parse_stored(table_sql)? else {
+    let Ok(Some(table)) = TableDefinition::parse_stored(table_sql) else {
         return Ok(Value::Null);
     };
     let constraints = table.constraints.iter().filter_map(|constraint| {
@@ -154,12 +154,12 @@ pub(crate) fn describe_indexes(
 ) -> FunctionResult {
     let sql = &read_definition(&arguments[0], environment)?;
     let table_sql = &read_definition(&arguments[1], environment)?;
-    let Some(table) = TableDefinition::parse_stored(table_sql)? else {
+    let Ok(Some(table)) = TableDefinition::parse_stored(table_sql) else {
         return Ok(Value::Null);
     };
     let indexes = match sql == table_sql {
         true => table.list_constraint_indexes(),
-        false => vec![IndexDefinition::parse_stored(sql)?],
+        false => Vec::from_iter(IndexDefinition::parse_stored(sql)),
     };
     let descriptions = indexes.iter().map(|index| describe_index(index, &table));
     Ok(Json::from_iter(descriptions).to_string().into())

@@ -115,10 +115,11 @@ pub(super) fn has_column_reference(
     }
     // Generated queries qualify every column. Triggers also name the columns that they write.
     let has_bare_columns = dependent.is_legacy();
-    let tokens = Vec::from_iter(Lexer::new(&dependent.sql));
+    let tokens = Vec::from_iter(Lexer::for_stored(&dependent.sql));
     tokens.windows(3).any(|window| {
         // Only a legacy view has a star that is not expanded.
-        let is_star = window[2].matches_text("*") && window[1].is_any(&["SELECT", "DISTINCT", ",", "."]);
+        let is_star =
+            window[2].matches_text("*") && window[1].is_any(&["SELECT", "DISTINCT", ",", "."]);
         (is_identifier(&window[2], column_name) || is_star && dependent.kind == ObjectKind::View)
             && match window[1].matches_text(".") {
                 true => qualifiers

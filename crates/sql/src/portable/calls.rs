@@ -42,7 +42,7 @@ pub(super) fn rewrite_nodes(
     let (mut output, mut groups) = (String::new(), Vec::<Group>::new());
     // `name_start` is the offset of the previous token, if a parenthesis would make that a function.
     let (mut copied_end, mut operand_start, mut name_start) = (0, 0, None);
-    let (mut tokens, mut previous_text) = (Lexer::new(sql), "");
+    let (mut tokens, mut previous_text) = (Lexer::for_stored(sql), "");
     while let Some(token) = tokens.next() {
         let previous_end = output.len();
         output.push_str(&sql[copied_end..token.get_end_offset()]);
@@ -75,7 +75,7 @@ pub(super) fn rewrite_nodes(
                     .windows(2)
                     .map(|ends| output[ends[0] + 1..ends[1]].trim_start());
                 let arguments = &Vec::from_iter(
-                    arguments.filter(|argument| Lexer::new(argument).next().is_some()),
+                    arguments.filter(|argument| Lexer::for_stored(argument).next().is_some()),
                 );
                 let text = group.function_name.and_then(|name| {
                     replace(Node::Call {

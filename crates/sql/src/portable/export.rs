@@ -30,7 +30,7 @@ pub struct PortableSql {
 /// `sql` is the text of one row of `sqlite_schema`.
 pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
     let (mut remaining_functions, mut has_substitutes) = (BTreeSet::new(), false);
-    if Lexer::new(sql).any(|token| token.matches_text("REGEXP")) {
+    if Lexer::for_stored(sql).any(|token| token.matches_text("REGEXP")) {
         remaining_functions.insert("regexp".to_owned());
     }
     let mut portable = rewrite_nodes(sql, |node| match node {
@@ -59,7 +59,9 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
     if portable != sql {
         let json = serde_json::json!([crc32fast::hash(portable.as_bytes()), sql]).to_string();
         // `VACUUM` drops what follows the last token.
-        let offset = Lexer::new(&portable).last().map_or(0, |token| token.start);
+        let offset = Lexer::for_stored(&portable)
+            .last()
+            .map_or(0, |token| token.start);
         portable.insert_str(
             offset,
             &format!("{COMMENT_PREFIX}{}*/", json.replace('/', "\\u002f")),
@@ -87,7 +89,7 @@ pub fn restore_exported_sql(sql: &str) -> Result<String, SqlError> {
     let parse_comment = || {
         let (head, rest) = sql.rsplit_once(COMMENT_PREFIX)?;
         let (json, tail) = rest.split_once("*/")?;
-        let is_in_token = Lexer::new(sql)
+        let is_in_token = Lexer::for_stored(sql)
             .any(|token| (token.start..token.get_end_offset()).contains(&head.len()));
         let (checksum, original): (u32, String) =
             serde_json::from_str(json).ok().filter(|_| !is_in_token)?;

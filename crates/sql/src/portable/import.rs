@@ -74,7 +74,7 @@ impl TypedTable {
         else {
             return;
         };
-        let is_constant = Lexer::new(&default.sql).all(|token| !token.is_name());
+        let is_constant = Lexer::for_stored(&default.sql).all(|token| !token.is_name());
         default.sql = match find_cast(Type::Any, data_type, CastContext::Assignment)
             .filter(|_| !is_constant)
         {
@@ -129,7 +129,7 @@ pub fn convert_imported_value(
 /// Returns a string that the definition `sql` compares with `column` or assigns to it, and that is not
 /// in the stored form. Converting the column's values would change what that definition does.
 pub fn find_stale_literal<'a>(sql: &'a str, column: &TypedColumn) -> Option<&'a str> {
-    let tokens = Vec::from_iter(Lexer::new(sql));
+    let tokens = Vec::from_iter(Lexer::for_stored(sql));
     let is_column = |token: &Token<'_>| {
         token.is_name() && unquote_text(token.text).eq_ignore_ascii_case(&column.name)
     };

@@ -36,7 +36,7 @@ pub(super) fn find_substitute(name: &str, arguments: &[&str]) -> Option<String> 
         let argument = arguments
             .get(index.parse::<usize>().ok()?)
             .filter(|it| it.len() <= MAX_OPERAND_SIZE)?;
-        match Lexer::new(argument).nth(1) {
+        match Lexer::for_stored(argument).nth(1) {
             None => sql.extend([argument, text]),
             Some(_) => sql.extend(["(", argument, ")", text]),
         }
@@ -55,7 +55,7 @@ fn find_aggregate(name: &str) -> Option<&'static str> {
 }
 
 fn parse_constant(argument: &str) -> Option<Value<'_>> {
-    let mut tokens = Lexer::new(argument).filter(|token| !token.is_any(&["(", ")"]));
+    let mut tokens = Lexer::for_stored(argument).filter(|token| !token.is_any(&["(", ")"]));
     match (tokens.next()?, tokens.next()) {
         (token, None) if token.kind == Kind::String => Some(Value::Text(unquote_text(token.text))),
         _ => argument

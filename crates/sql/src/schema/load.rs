@@ -52,13 +52,21 @@ impl Schema<'_> {
         object: &StoredObject,
         related_objects: &[StoredObject],
     ) -> Result<Relation, SqlError> {
-        let Some(table) = TableDefinition::parse_stored(&object.sql)? else {
-            return self.load_from_pragma(object.namespace, &object.name, RelationKind::Virtual);
+        let table = match TableDefinition::parse_stored(&object.sql) {
+            Ok(Some(table)) => table,
+            Ok(None) => {
+                return self.load_from_pragma(object.namespace, &object.name, RelationKind::Virtual);
+            }
+            // A gap in the grammar must not make stored rows unreadable.
+            Err(_) if object.is_legacy() => {
+                return self.load_from_pragma(object.namespace, &object.name, RelationKind::Table);
+            }
+            Err(error) => return Err(error),
         };
         let indexes: Vec<_> = (related_objects.iter())
             .filter(|index| index.kind == ObjectKind::Index && index.namespace == object.namespace)
-            .map(|index| IndexDefinition::parse_stored(&index.sql))
-            .collect::<Result<_, _>>()?;
+            .filter_map(|index| IndexDefinition::parse_stored(&index.sql).ok())
+            .collect();
         Ok(Relation::from_table(object.namespace, &table, &indexes))
     }
 

@@ -236,7 +236,7 @@ fn an_altered_legacy_table_keeps_its_meaning() {
         "(a INTEGER PRIMARY KEY DESC DEFAULT 5, b DEFAULT abc, c DEFAULT \"x y\", d DEFAULT -1.5 NOT NULL, e DEFAULT x'00')",
         "('a' \"INTEGER\" CONSTRAINT k PRIMARY KEY ASC ON CONFLICT FAIL AUTOINCREMENT, [b c] VARYING CHARACTER(-1, +2) NULL DEFAULT (1 / 0))",
         "(`a` text UNIQUE COLLATE nocase DEFAULT 'x', b REFERENCES t (a) ON INSERT CASCADE MATCH FULL NOT DEFERRABLE, c AS (a || 1) STORED)",
-        "(a DEFAULT 1, b DEFAULT 2, -- A comment.\n UNIQUE (b COLLATE RTRIM DESC) PRIMARY KEY ('a', b) CHECK (a) ON CONFLICT FAIL) WITHOUT ROWID",
+        "(a DEFAULT 1, b DEFAULT 2, -- A\r comment.\n /* Not /* nested. */ UNIQUE (b COLLATE RTRIM DESC) PRIMARY KEY ('a', b) CHECK (a) ON CONFLICT FAIL) WITHOUT ROWID",
         "(key int DEFAULT true, like numeric(2) DEFAULT 1.234, exclude, end, CONSTRAINT unused)",
     ] {
         let database = Database::new("");
@@ -284,6 +284,17 @@ fn legacy_objects_have_dependencies_and_can_be_given_new_types() {
                 "ALTER TABLE p DROP CONSTRAINT p_n_check, ALTER n TYPE numeric; DROP TABLE p",
                 "2BP01",
             ),
+        ],
+    );
+}
+
+#[test]
+fn a_legacy_table_outside_the_grammar_stays_usable() {
+    check_steps(
+        "CREATE TABLE t (a array[1], b int)",
+        &[
+            ("INSERT INTO t VALUES (1, '2'); SELECT * FROM t", "1|2"),
+            ("SELECT column_name FROM information_schema.columns", "a; b"),
         ],
     );
 }

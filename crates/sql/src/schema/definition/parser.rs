@@ -46,15 +46,16 @@ impl DerefMut for Parser<'_> {
 impl<'a> Parser<'a> {
     pub fn for_client(sql: &'a str) -> Self {
         Self {
+            sql,
+            cursor: Cursor::for_single_statement(sql),
             is_stored: false,
-            ..Self::for_stored(sql)
         }
     }
 
     pub fn for_stored(sql: &'a str) -> Self {
         Self {
             sql,
-            cursor: Cursor::for_single_statement(sql),
+            cursor: Cursor::for_stored(sql),
             is_stored: true,
         }
     }

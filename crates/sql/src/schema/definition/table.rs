@@ -108,7 +108,7 @@ impl TableDefinition {
 
     /// Returns the indexes of the columns that `sql`, in SQLite's dialect, names.
     pub fn list_referenced_columns(&self, sql: &str) -> Vec<usize> {
-        let (mut indexes, mut tokens) = (Vec::new(), Lexer::new(sql).peekable());
+        let (mut indexes, mut tokens) = (Vec::new(), Lexer::for_stored(sql).peekable());
         while let Some(token) = tokens.next() {
             if token.is_any(&["COLLATE", "AS"]) {
                 tokens.next();
