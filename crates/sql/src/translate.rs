@@ -19,7 +19,7 @@ use crate::schema::Schema;
 use crate::split::split_statements;
 use crate::table_scan::RowAccess;
 use crate::tree::Statement;
-use crate::types::{Type, oid};
+use crate::types::Type;
 
 const DATA_COMMANDS: &[&str] = &[
     "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "VALUES", "TABLE", "REPLACE", "(",
@@ -64,15 +64,11 @@ pub struct Translation {
 }
 
 impl Translation {
-    /// Returns the parameter types to tell the client, with `text` for the unknown ones.
+    /// Returns the types of the parameters that the client supplies.
     pub fn describe_parameters(&self) -> Vec<TypeOid> {
-        let describe = |type_oid: &TypeOid| match *type_oid {
-            TypeOid::UNSPECIFIED => oid::TEXT,
-            known => known,
-        };
         match self.parameter_source {
             ParameterSource::Literals => Vec::new(),
-            _ => self.parameter_types.iter().map(describe).collect(),
+            _ => self.parameter_types.clone(),
         }
     }
 

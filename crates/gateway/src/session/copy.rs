@@ -111,7 +111,7 @@ impl Session {
             return;
         }
         let step = Step::Execute(Execution {
-            parameter_types: statement.get_parameter_types().to_vec(),
+            parameter_types: statement.get_parameter_types(),
             parameter_formats: vec![format],
             parameters: vec![Some(rows.into())],
             result_types: Some(Vec::new()),

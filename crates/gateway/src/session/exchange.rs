@@ -258,7 +258,7 @@ impl Session {
 }
 
 fn write_statement_description(buffer: &mut Vec<u8>, statement: &Prepared) {
-    backend::write_parameter_description(buffer, statement.get_parameter_types());
+    backend::write_parameter_description(buffer, &statement.get_parameter_types());
     backend::write_row_description(buffer, statement.get_columns(), &[]);
 }
 

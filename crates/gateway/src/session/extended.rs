@@ -126,6 +126,7 @@ impl Session {
         let (statement, response) = match target {
             Target::Statement(name) => {
                 let statement = self.statements.get(&name)?;
+                statement.are_parameters_described.set(true);
                 if statement.description.get().is_none()
                     && !self.batch.is_describing(&statement)
                     && self.is_executed_next("")
@@ -210,7 +211,7 @@ impl Session {
             types: statement.get_result_types(),
             row_limit: cursor.map(|cursor| RowLimit { cursor, row_count }),
         };
-        let parameter_types = statement.get_parameter_types().to_vec();
+        let parameter_types = statement.get_execution_types();
         let Some(mut engine_statement) = statement.engine_statement else {
             return match classify_statement(decode_sql(&statement.sql)?)? {
                 Statement::Declare { name, sql } => {

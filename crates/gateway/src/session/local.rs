@@ -27,7 +27,7 @@ impl Session {
             }
             Statement::Declare { sql, .. } => {
                 let query = Box::pin(self.describe_query(sql, parameter_types)).await?;
-                parameter_types = query.get_parameter_types().to_vec();
+                parameter_types = query.get_parameter_types();
                 Vec::new()
             }
             Statement::Fetch(fetch) if fetch.tag == CommandTag::FETCH => {

@@ -1,7 +1,7 @@
 //! A session's prepared statements. The gateway keeps their text and types, and no writer keeps
 //! anything for them, which is what lets them outlive a writer.
 
-use std::cell::OnceCell;
+use std::cell::{Cell, OnceCell};
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -27,6 +27,8 @@ pub(super) struct Prepared {
     pub declared_types: Vec<TypeOid>,
     /// Fixed once the client may have seen it. The writer refuses a result of any other shape.
     pub description: OnceCell<Description>,
+    /// The client has sent `Describe` for this statement.
+    pub are_parameters_described: Cell<bool>,
     description_charge: OnceCell<MemoryCharge>,
     name_checksum: OnceCell<u32>,
 }
@@ -43,6 +45,7 @@ impl Prepared {
             engine_statement,
             declared_types,
             description: OnceCell::new(),
+            are_parameters_described: Cell::new(false),
             description_charge: OnceCell::new(),
             name_checksum: OnceCell::new(),
         })
@@ -60,7 +63,25 @@ impl Prepared {
         Ok(())
     }
 
-    pub fn get_parameter_types(&self) -> &[TypeOid] {
+    /// Returns the types to tell the client, with `text` for a parameter that has none.
+    pub fn get_parameter_types(&self) -> Vec<TypeOid> {
+        let describe = |type_oid: &TypeOid| match *type_oid {
+            TypeOid::UNSPECIFIED => tenure_sql::oid::TEXT,
+            known => known,
+        };
+        self.get_inferred_types().iter().map(describe).collect()
+    }
+
+    /// A parameter without a type becomes text only if the client was told so. Otherwise a statement
+    /// would change its meaning when a driver starts to prepare it.
+    pub fn get_execution_types(&self) -> Vec<TypeOid> {
+        match self.are_parameters_described.get() {
+            true => self.get_parameter_types(),
+            false => self.get_inferred_types().to_vec(),
+        }
+    }
+
+    fn get_inferred_types(&self) -> &[TypeOid] {
         (self.description.get()).map_or(&self.declared_types, |it| &it.parameter_types)
     }
 

@@ -10,6 +10,7 @@ use crate::tree::{
     CommonTable, Expression, FromItem, IndexHint, JoinKind, Origin, Query, QueryBody, Select,
     SourceId,
 };
+use crate::types::Type;
 
 /// The aliases of a query's result columns.
 #[derive(Clone, Copy)]
@@ -158,6 +159,7 @@ impl Generator<'_> {
             Origin::Subquery(query) => {
                 format!("({})", self.render_table_query(query, Naming::Positional))
             }
+            Origin::Elements(arrays) => self.render_elements(arrays),
             Origin::Catalog(sql) => format!("({sql})"),
             Origin::Series(arguments, addition) => self.render_series(arguments, addition),
         };
@@ -168,6 +170,33 @@ impl Generator<'_> {
             append_index_hint(&mut sql, index_hint.as_ref());
         }
         self.charge_text(sql)
+    }
+
+    /// Groups the elements by their position, because a join of `json_each` takes quadratic time.
+    fn render_elements(&self, arrays: &[Expression]) -> String {
+        let names = Vec::from_iter((0..arrays.len()).map(format_derived_name));
+        let render_term = |(array, own_name): (&Expression, &String)| {
+            let element = match array.data_type {
+                Type::Array(Type::Bytea) => "unhex(value)",
+                _ => "value",
+            };
+            let fields = join_list(&names, |name| {
+                format!(
+                    "{} AS {name}",
+                    if name == own_name { element } else { "NULL" }
+                )
+            });
+            format!(
+                "SELECT key, {fields} FROM json_each({})",
+                self.render_expression(array)
+            )
+        };
+        format!(
+            "(SELECT {}, key + 1 AS {} FROM ({}) GROUP BY key)",
+            join_list(&names, |name| format!("max({name}) AS {name}")),
+            format_derived_name(arrays.len()),
+            Vec::from_iter(arrays.iter().zip(&names).map(render_term)).join(" UNION ALL ")
+        )
     }
 
     /// Both columns hold the value: the second is SQLite's name for it.

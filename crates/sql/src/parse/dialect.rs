@@ -108,10 +108,6 @@ impl Dialect for UnionDialect {
             && POSTGRESQL.is_table_alias(keyword, parser)
     }
 
-    fn is_table_factor(&self, keyword: &Keyword, parser: &mut Parser<'_>) -> bool {
-        SQLiteDialect {}.is_table_factor(keyword, parser)
-    }
-
     fn is_custom_type_typed_string(&self, first_keyword: Keyword, is_qualified: bool) -> bool {
         POSTGRESQL.is_custom_type_typed_string(first_keyword, is_qualified)
     }
@@ -155,12 +151,17 @@ impl Dialect for UnionDialect {
             (Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_), _) => {
                 return Some(parser.parse_value().map(Expr::Value));
             }
+            (Token::Word(word), Token::LParen) if word.keyword == Keyword::VALUES => {
+                return Some(parser.parse_query().map(Expr::Subquery));
+            }
             (_, Token::LParen | Token::SingleQuotedString(_))
                 if matches!(parser.peek_token_ref().token, Token::Word(_)) =>
             {
                 return None;
             }
-            (Token::Word(word), _) if word.keyword == Keyword::NoKeyword => {
+            (Token::Word(word), _)
+                if matches!(word.keyword, Keyword::NoKeyword | Keyword::INTERVAL) =>
+            {
                 return Some(parser.parse_identifier().map(Expr::Identifier));
             }
             (Token::Word(word), _) if starts_clause(word.keyword) => {

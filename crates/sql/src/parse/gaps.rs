@@ -11,11 +11,15 @@ const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
 
 /// Respells the clause that ends `tokens`, if it is one of them.
 pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
-    use Keyword::{FETCH, FOR, INTO, KEY, NO, OFFSET, OR, REPLACE, SELECT, SHARE, UPDATE, WINDOW};
+    use Keyword::{
+        FETCH, FOR, INTO, KEY, NO, OFFSET, ONLY, OR, REPLACE, ROW, ROWS, SELECT, SHARE, UPDATE,
+        WINDOW,
+    };
     let end = tokens.len();
     match (&tokens[end - 1].token, get_last_keywords(tokens)) {
         (Token::Comma, _) => join_locked_tables(tokens),
         (Token::RParen, _) => move_frame_exclusion(tokens),
+        (_, [_, _, ROW | ROWS, ONLY]) => replace_fetch_clause(tokens),
         (_, [FOR, NO, KEY, UPDATE]) => drop(tokens.drain(end - 3..end - 1)),
         (_, [_, FOR, KEY, SHARE]) => drop(tokens.remove(end - 2)),
         // SQLite allows these names, which `sqlparser` takes for the end of an empty select list.
@@ -44,6 +48,30 @@ fn get_last_keywords<const COUNT: usize>(tokens: &[TokenWithSpan]) -> [Keyword; 
         Some(index) => get_keyword(&tokens[index]),
         None => Keyword::NoKeyword,
     })
+}
+
+/// `FETCH FIRST count ROWS ONLY` becomes `LIMIT count`, whose count can be any expression.
+fn replace_fetch_clause(tokens: &mut Vec<TokenWithSpan>) {
+    let is_start = |end: &usize| {
+        matches!(
+            get_last_keywords(&tokens[..*end]),
+            [Keyword::FETCH, Keyword::FIRST | Keyword::NEXT]
+        )
+    };
+    let count_end = tokens.len() - 2;
+    let Some(count_start) = (0..=count_end)
+        .rev()
+        .take(MAX_CLAUSE_TOKEN_COUNT)
+        .find(is_start)
+    else {
+        return;
+    };
+    tokens.truncate(count_end);
+    tokens[count_start - 2].token = Token::make_keyword("LIMIT");
+    match count_start == count_end {
+        true => tokens[count_start - 1].token = Token::Number("1".to_owned(), false),
+        false => drop(tokens.remove(count_start - 1)),
+    }
 }
 
 /// `FOR UPDATE OF a, b` becomes `FOR UPDATE OF a.b`, which PostgreSQL's grammar leaves unused.

@@ -13,6 +13,19 @@ use crate::lexer::{self, Kind, Lexer};
 use crate::parameters::ParameterNumbering;
 use crate::quoting::{decode_string, unquote_text};
 
+/// `sqlparser` knows the keywords of many other dialects, some of which it parses in every one. Here
+/// they are ordinary names, so the syntax tree cannot hold those clauses.
+#[rustfmt::skip]
+const FOREIGN_KEYWORDS: &[Keyword] = {
+    use Keyword::*;
+    &[
+        ANTI, APPLY, ASOF, CEIL, CLUSTER, CONNECT, CONNECT_BY_ROOT, CONVERT, DIRECTORY, DISTRIBUTE, DIV,
+        FLOOR, FORMAT, LOCAL, MATCH_RECOGNIZE, MEMBER, MINUS, OUTPUT, OVERWRITE, PIVOT, PREWHERE, QUALIFY,
+        RLIKE, SAFE_CAST, SAMPLE, SEMI, SETTINGS, SORT, STRAIGHT_JOIN, STRUCT, TOP, TRY_CAST, UNNEST,
+        UNPIVOT, XOR,
+    ]
+};
+
 pub(super) fn tokenize(sql: &str) -> Result<Vec<TokenWithSpan>, SqlError> {
     if sql.contains('\0') {
         let message = "invalid byte sequence for encoding \"UTF8\": 0x00";
@@ -200,36 +213,12 @@ impl Tokenizer<'_> {
     }
 }
 
-/// `sqlparser` knows the keywords of many other dialects, some of which it parses in every one.
-/// Here they are ordinary names, so the syntax tree cannot hold those clauses.
 fn convert_word(text: &str, is_qualified: bool) -> Token {
-    use Keyword::*;
     let mut token = Token::make_word(text, None);
     if let Token::Word(word) = &mut token
-        && (is_qualified
-            || matches!(
-                word.keyword,
-                ANTI | APPLY | ASOF | CLUSTER | CONNECT | CONNECT_BY_ROOT
-            )
-            || matches!(
-                word.keyword,
-                CONVERT | DIRECTORY | DISTRIBUTE | DIV | FORMAT | MEMBER
-            )
-            || matches!(
-                word.keyword,
-                MINUS | OUTPUT | OVERWRITE | PIVOT | PREWHERE | QUALIFY
-            )
-            || matches!(
-                word.keyword,
-                RLIKE | SAFE_CAST | SAMPLE | SEMI | SETTINGS | SORT
-            )
-            || matches!(word.keyword, STRAIGHT_JOIN | TOP | TRY_CAST | UNPIVOT | XOR)
-            || matches!(
-                word.keyword,
-                CEIL | FLOOR | UNNEST | STRUCT | MATCH_RECOGNIZE
-            ))
+        && (is_qualified || FOREIGN_KEYWORDS.contains(&word.keyword))
     {
-        word.keyword = NoKeyword;
+        word.keyword = Keyword::NoKeyword;
     }
     token
 }

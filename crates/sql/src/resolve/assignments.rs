@@ -166,7 +166,7 @@ pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression
     let null = Expression::from_constant(Value::Null, column.data_type);
     match &column.default_sql {
         Some(sql) => Expression::new(
-            ExpressionKind::Stored(sql.clone()),
+            ExpressionKind::Stored(sql.as_str().into()),
             Vec::new(),
             column.data_type,
         ),

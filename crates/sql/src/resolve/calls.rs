@@ -6,6 +6,7 @@ use sqlparser::ast::{
 };
 use tenure_protocol::SqlState;
 
+use super::casts::refuse_ascii_collation;
 use super::coercion::{check_comparable, list_types};
 use super::expressions::{ARRAY_HINT, refuse_expression};
 use super::names::fold_builtin_name;
@@ -106,7 +107,7 @@ impl Resolver<'_> {
             };
             self.charge_work(function.sql.len())?;
             return Ok(Expression::new(
-                ExpressionKind::Stored(function.sql),
+                ExpressionKind::Stored(function.sql.into()),
                 vec![key],
                 function.result_type,
             ));
@@ -126,6 +127,7 @@ impl Resolver<'_> {
                 let target = time.data_type.with_modifier(precision.min(6) as i32);
                 return self.cast_expression(time, target, CastContext::Explicit);
             }
+            ("lower" | "upper", _) => refuse_ascii_collation(&arguments)?,
             ("coalesce" | "ifnull" | "nullif", _) => arguments = self.adapt_flags(arguments)?,
             _ => {}
         }

@@ -7,8 +7,11 @@ use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::routines::CastContext;
-use crate::tree::Expression;
+use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
+
+/// PostgreSQL's `"C"` collation. The quotes tell it from SQLite's `BINARY`.
+const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];
 
 impl Resolver<'_> {
     pub(super) fn resolve_cast(
@@ -67,7 +70,8 @@ impl Resolver<'_> {
             return fail(SqlState::DATATYPE_MISMATCH, message);
         }
         let syntax: &[&str] = match &*fold_builtin_name(collation).to_ascii_lowercase() {
-            "default" | "c" | "posix" | "ucs_basic" | "c.utf8" | "c.utf-8" => return Ok(operand),
+            "c" | "posix" | "ucs_basic" => ASCII_COLLATION,
+            "default" | "c.utf8" | "c.utf-8" => return Ok(operand),
             "binary" => &["(", " COLLATE binary)"],
             "nocase" => &["(", " COLLATE nocase)"],
             "rtrim" => &["(", " COLLATE rtrim)"],
@@ -77,6 +81,21 @@ impl Resolver<'_> {
             }
         };
         Ok(Expression::from_syntax(syntax, [operand], data_type))
+    }
+}
+
+/// Under the `"C"` collation PostgreSQL converts the case of ASCII letters only.
+pub(super) fn refuse_ascii_collation(operands: &[Expression]) -> Result<()> {
+    let is_collation = |part: &Expression| part.kind == ExpressionKind::Syntax(ASCII_COLLATION);
+    match operands
+        .iter()
+        .any(|operand| operand.contains(is_collation))
+    {
+        true => refuse(
+            "a case conversion under COLLATE \"C\"",
+            "Apply the collation to the result.",
+        ),
+        false => Ok(()),
     }
 }
 

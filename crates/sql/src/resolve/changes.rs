@@ -7,6 +7,8 @@ use tenure_protocol::SqlState;
 
 use super::expressions::create_existence_test;
 use super::from::{create_relation_error, find_index_hint};
+use super::joins::create_cross_join;
+use super::membership::create_membership_test;
 use super::names::{fold_alias, fold_path};
 use super::scope::{Clause, Output};
 use super::select::split_outputs;
@@ -182,19 +184,40 @@ impl Resolver<'_> {
         let tables = delete.using.as_deref().unwrap_or_default();
         let filter = match self.resolve_search(target.source, tables, delete.selection.as_ref())? {
             (None, filter) => filter,
-            (from, filter) => {
-                let select = Select {
-                    from,
-                    filter,
-                    ..Select::default()
-                };
-                Some(create_existence_test(Query::from_select(
-                    select,
-                    Vec::new(),
-                )))
-            }
+            (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };
         Ok((target, Action::Delete { filter }))
+    }
+
+    /// Returns the condition that a row of `target` has a match in `from`.
+    fn create_semi_join(
+        &self,
+        target: SourceId,
+        from: FromItem,
+        filter: Option<Expression>,
+    ) -> Expression {
+        let create_query = |outputs, from| {
+            Query::from_select(
+                Select {
+                    outputs,
+                    from: Some(from),
+                    filter,
+                    ..Select::default()
+                },
+                Vec::new(),
+            )
+        };
+        let Some(rowid) = self.create_rowid_reference(target) else {
+            return create_existence_test(create_query(Vec::new(), from));
+        };
+        // A second use of the target, under the same name, lets SQLite start with any table.
+        let origin = Origin::Relation {
+            arguments: Vec::new(),
+            index_hint: None,
+        };
+        let from = create_cross_join(FromItem::Source(target, origin.into()), from);
+        let rowids = create_query(vec![rowid.clone()], from);
+        create_membership_test(rowid, Expression::from_query(rowids))
     }
 
     fn resolve_returning(
@@ -223,9 +246,29 @@ impl Resolver<'_> {
             output.column.data_type = output.value.data_type;
             outputs.push(output);
         }
+        if !outputs.is_empty()
+            && let Action::Delete { filter } = action
+            && !self.is_unique_search(target, filter.as_ref())
+        {
+            self.refuse_own_cascade(target)?;
+        }
         let can_cascade = !matches!(action, Action::Insert { upserts, .. } if upserts.is_empty());
         self.refuse_changed_reads(target, read_start, can_cascade, "RETURNING")?;
         Ok(outputs)
+    }
+
+    /// SQLite runs a foreign key's action after each row, so it could remove or change a row before the
+    /// statement has returned it.
+    fn refuse_own_cascade(&self, target: SourceId) -> Result<()> {
+        const QUERY: &str = "SELECT 1 FROM pragma_foreign_key_list(?1, ?2) \
+            WHERE \"table\" = ?1 COLLATE NOCASE AND on_delete NOT IN ('NO ACTION', 'RESTRICT')";
+        let table = &self.sources[target].relation;
+        let name = [&*table.name, table.namespace.get_sqlite_name()];
+        if !self.schema.query_rows(QUERY, &name)?.is_empty() {
+            let feature = "RETURNING in a DELETE of several rows that cascades to its own table";
+            return refuse(feature, "Select the rows first, in the same transaction.");
+        }
+        Ok(())
     }
 
     /// Refuses the reads from `read_start` onward if they could see the statement's own changes, as

@@ -4,6 +4,7 @@ use sqlparser::ast::Expr;
 use tenure_protocol::SqlState;
 
 use super::calls::list_plain_arguments;
+use super::membership::is_json_scalar;
 use super::names::{fold_builtin_name, strip_parentheses};
 use super::{Resolver, Result, fail};
 use crate::routines::{CastContext, find_common_type, resolve_operator};
@@ -22,7 +23,7 @@ impl Resolver<'_> {
         operator: &'static str,
         right: &Expr,
     ) -> Result<Expression> {
-        let left = self.resolve_row(left)?;
+        let (left_source, mut left) = (left, self.resolve_row(left)?);
         if let ([_, _, ..], Expr::Subquery(query)) = (&left[..], strip_parentheses(right)) {
             let query = self.resolve_query(query)?;
             let (row, query) = self.make_comparable_with_query(left, query)?;
@@ -34,6 +35,11 @@ impl Resolver<'_> {
             ));
         }
         let right = self.resolve_row(right)?;
+        if matches!(operator, "=" | "<>") && right.len() == 1 && is_json_scalar(left_source, &left)
+        {
+            let test = self.search_json_scalar(left.remove(0), right)?;
+            return Ok(test.negate_if(operator == "<>"));
+        }
         self.compare_rows(left, operator, right)
     }
 

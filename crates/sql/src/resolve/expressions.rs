@@ -148,7 +148,7 @@ impl Resolver<'_> {
                 ..
             } => self.resolve_case(operand.as_deref(), conditions, else_result.as_deref()),
             Expr::Exists { subquery, negated } => self.resolve_exists(subquery, *negated),
-            Expr::Subquery(query) => self.resolve_scalar_subquery(query),
+            Expr::Subquery(query) => self.resolve_subquery(query, Self::create_scalar_subquery, ""),
             Expr::Function(function) => self.resolve_function(function),
             _ => self.resolve_keyword_call(source),
         }
@@ -260,11 +260,12 @@ impl Resolver<'_> {
     }
 
     fn resolve_exists(&mut self, query: &ast::Query, is_negated: bool) -> Result<Expression> {
-        Ok(create_existence_test(self.resolve_query(query)?).negate_if(is_negated))
+        let test =
+            self.resolve_subquery(query, |_, query| Ok(create_existence_test(query)), "EXISTS")?;
+        Ok(test.negate_if(is_negated))
     }
 
-    fn resolve_scalar_subquery(&mut self, query: &ast::Query) -> Result<Expression> {
-        let query = self.resolve_query(query)?;
+    fn create_scalar_subquery(&mut self, query: Query) -> Result<Expression> {
         if query.columns.len() != 1 {
             return fail(
                 SqlState::SYNTAX_ERROR,

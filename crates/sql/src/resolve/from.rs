@@ -6,17 +6,27 @@ use sqlparser::ast::{self, TableAlias, TableFactor, TableIndexDirective};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::list_argument_values;
-use super::names::{fold_alias, fold_path};
+use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
 use crate::catalog;
 use crate::errors::abbreviate_text;
 use crate::parse::fold_identifier;
 use crate::schema::{Column, Namespace, Relation, truncate_name};
-use crate::tree::{FromItem, IndexHint, Origin};
+use crate::tree::{Expression, FromItem, IndexHint, Origin};
 
 impl Resolver<'_> {
     pub(super) fn resolve_table_factor(&mut self, factor: &TableFactor) -> Result<FromItem> {
         match factor {
+            TableFactor::Table {
+                name,
+                alias,
+                args: Some(list),
+                with_ordinality,
+                ..
+            } if fold_builtin_name(name) == "unnest" => {
+                let arrays = self.resolve_each(list_argument_values(&list.args)?)?;
+                self.resolve_unnest(arrays, *with_ordinality, alias.as_ref())
+            }
             TableFactor::Table {
                 name,
                 alias,
@@ -122,7 +132,11 @@ impl Resolver<'_> {
         };
         if let Some(found) = catalog_relation {
             self.charge_work(found.sql.len())?;
-            return self.add_relation_item(found.relation, Origin::Catalog(found.sql), alias);
+            return self.add_relation_item(
+                found.relation,
+                Origin::Catalog(found.sql.into()),
+                alias,
+            );
         }
         self.find_common_table(&path, alias, false)?
             .ok_or_else(|| create_relation_error(&path))
@@ -184,7 +198,7 @@ impl Resolver<'_> {
     }
 
     /// Returns whether `expression` reads a column of the current query's own tables.
-    pub(super) fn reads_current_level(&self, expression: &crate::tree::Expression) -> bool {
+    pub(super) fn reads_current_level(&self, expression: &Expression) -> bool {
         expression.contains(|part| {
             part.as_column()
                 .is_some_and(|it| self.sources[it.source].level == self.get_level())

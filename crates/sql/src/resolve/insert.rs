@@ -11,9 +11,12 @@ use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
+use crate::lexer::{Lexer, Token};
 use crate::parse::{self, ConflictTarget, fold_identifier};
+use crate::quoting::unquote_text;
 use crate::schema::{Generation, Relation, matches_name};
-use crate::tree::{Action, Expression, Query, QueryBody, SourceId, Target, Upsert};
+use crate::tree::{Action, Expression, ExpressionKind, Query, QueryBody, SourceId, Target, Upsert};
+use crate::types::Type;
 
 type Row = ast::Parens<Vec<Expr>>;
 
@@ -187,6 +190,22 @@ impl Resolver<'_> {
     ) -> Result<(Vec<Expression>, Option<Expression>)> {
         match source {
             ConflictTarget::AnyKey => Ok((Vec::new(), None)),
+            // An index without a marker has SQLite's meaning, and SQLite finds it by its own text.
+            ConflictTarget::Index { keys, predicate }
+                if is_legacy_target(&self.sources[table].relation, keys, predicate.as_deref()) =>
+            {
+                let copy_text = |source: &Expr| {
+                    Expression::new(
+                        ExpressionKind::Stored(source.to_string().into()),
+                        Vec::new(),
+                        Type::Any,
+                    )
+                };
+                Ok((
+                    keys.iter().map(|key| copy_text(&key.expr)).collect(),
+                    predicate.as_deref().map(copy_text),
+                ))
+            }
             ConflictTarget::Index { keys, predicate } => Ok((
                 self.resolve_each(keys.iter().map(|key| &key.expr))?,
                 predicate
@@ -216,6 +235,33 @@ impl Resolver<'_> {
             }
         }
     }
+}
+
+/// Returns whether a partial or expression index of a legacy table is spelled like this conflict target.
+fn is_legacy_target(
+    relation: &Relation,
+    keys: &[ast::OrderByExpr],
+    predicate: Option<&Expr>,
+) -> bool {
+    fn list_words(sql: &str) -> Vec<String> {
+        let normalize = |token: Token<'_>| match token.is_name() {
+            true => unquote_text(token.text).to_ascii_lowercase(),
+            false => token.text.to_owned(),
+        };
+        Lexer::new(sql).map(normalize).collect()
+    }
+    let mut indexes = relation
+        .unique_keys
+        .iter()
+        .filter(|key| key.column_indexes.is_empty())
+        .peekable();
+    if !relation.is_legacy || indexes.peek().is_none() {
+        return false;
+    }
+    let keys = Vec::from_iter(keys.iter().map(ToString::to_string)).join(", ");
+    let clause = predicate.map(|condition| format!(" WHERE {condition}"));
+    let words = list_words(&format!("({keys}){}", clause.unwrap_or_default()));
+    indexes.any(|index| list_words(&index.target_sql) == words)
 }
 
 /// Returns the rows of a `VALUES` without other clauses, whose fields take their columns' types.

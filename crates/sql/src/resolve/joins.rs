@@ -34,7 +34,10 @@ impl Resolver<'_> {
     pub(super) fn resolve_joins(&mut self, source: &ast::TableWithJoins) -> Result<FromItem> {
         let start = self.get_scope().get_end();
         let mut left = self.resolve_table_factor(&source.relation)?;
+        let mut lacks_condition = false;
         for join in &source.joins {
+            // PostgreSQL gives the condition of `a JOIN b CROSS JOIN c ON ...` to the first join.
+            let is_cross_join = matches!(join.join_operator, JoinOperator::CrossJoin(_));
             let (kind, constraint) = match &join.join_operator {
                 JoinOperator::Join(it) | JoinOperator::Inner(it) | JoinOperator::CrossJoin(it) => {
                     (JoinKind::Inner, it)
@@ -49,6 +52,13 @@ impl Resolver<'_> {
                     );
                 }
             };
+            match (is_cross_join, constraint) {
+                (_, JoinConstraint::None) => lacks_condition |= !is_cross_join,
+                (true, _) if lacks_condition => {
+                    return refuse("a nested join without parentheses", "Add them.");
+                }
+                _ => {}
+            }
             let right_start = self.get_scope().columns.len();
             let right = self.resolve_table_factor(&join.relation)?;
             for (side, preserving_kind) in [(&left, JoinKind::Left), (&right, JoinKind::Right)] {
@@ -166,7 +176,7 @@ impl Resolver<'_> {
 
 /// Joins two items of a `FROM` list. SQLite plans a join in parentheses by itself, so `left` moves
 /// inside `right` where that keeps the result.
-fn create_cross_join(left: FromItem, right: FromItem) -> FromItem {
+pub(super) fn create_cross_join(left: FromItem, right: FromItem) -> FromItem {
     FromItem::Join(match right {
         FromItem::Join(mut join) if matches!(join.kind, JoinKind::Inner | JoinKind::Left) => {
             join.left = create_cross_join(left, join.left);

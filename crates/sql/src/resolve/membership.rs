@@ -1,6 +1,6 @@
 //! `IN` and `= ANY`, over lists, subqueries and arrays.
 
-use sqlparser::ast::{Expr, InTarget};
+use sqlparser::ast::{BinaryOperator, Expr, InTarget};
 use tenure_protocol::SqlState;
 
 use super::casts::resolve_type;
@@ -21,14 +21,17 @@ const MAX_EXPANDED_ROW_COUNT: usize = 100;
 
 impl Resolver<'_> {
     pub(super) fn resolve_in(&mut self, subject: &Expr, target: &InTarget) -> Result<Expression> {
-        let mut subject = self.resolve_row(subject)?;
+        let (subject_source, mut subject) = (subject, self.resolve_row(subject)?);
         let query = match target {
             InTarget::List(list) if list.is_empty() => {
                 return Ok(Expression::from_constant(false.into(), Type::Bool));
             }
             InTarget::List(list) if subject.len() == 1 => {
                 let candidates = self.resolve_each(list)?;
-                return self.search_values(subject.remove(0), candidates);
+                return match is_json_scalar(subject_source, &subject) {
+                    true => self.search_json_scalar(subject.remove(0), candidates),
+                    false => self.search_values(subject.remove(0), candidates),
+                };
             }
             InTarget::List(list) => return self.search_rows(subject, list),
             InTarget::Subquery(query) => self.resolve_query(query)?,
@@ -73,6 +76,31 @@ impl Resolver<'_> {
             terms.push(self.compare_rows(subject, "=", vec![candidate])?);
         }
         Ok(Expression::from_terms(ExpressionKind::Or, terms))
+    }
+
+    /// SQLite's `->>` yields a number for a JSON number or boolean, where PostgreSQL's yields text. A
+    /// string or parameter matches both, in a list, which unlike a cast can still use an index.
+    pub(super) fn search_json_scalar(
+        &mut self,
+        subject: Expression,
+        candidates: Vec<Expression>,
+    ) -> Result<Expression> {
+        let mut forms = Vec::new();
+        for candidate in candidates {
+            let has_two_forms = candidate.data_type == Type::Unknown
+                || matches!(candidate.kind, ExpressionKind::Parameter(_));
+            let candidate = self.coerce_expression(candidate, Type::Any)?;
+            if has_two_forms {
+                let syntax = &["tenure_json_alternative(", ")"];
+                forms.push(Expression::from_syntax(
+                    syntax,
+                    [candidate.clone()],
+                    Type::Any,
+                ));
+            }
+            forms.push(candidate);
+        }
+        self.search_list(subject, forms, Type::Any)
     }
 
     /// All `candidates` have `candidate_type`.
@@ -225,11 +253,26 @@ impl Resolver<'_> {
         let subject = vec![self.coerce_expression(subject, subject_type)?];
         Ok(create_membership_test(
             Expression::new(ExpressionKind::Row, subject, Type::Any),
-            Expression::new(ExpressionKind::Stored(sql), vec![array], candidate_type),
+            Expression::new(
+                ExpressionKind::Stored(sql.into()),
+                vec![array],
+                candidate_type,
+            ),
         ))
     }
 }
 
-fn create_membership_test(row: Expression, subquery: Expression) -> Expression {
+/// Returns whether `source`, which resolved to `row`, is SQLite's `->>`.
+pub(super) fn is_json_scalar(source: &Expr, row: &[Expression]) -> bool {
+    matches!(
+        strip_parentheses(source),
+        Expr::BinaryOp {
+            op: BinaryOperator::LongArrow,
+            ..
+        }
+    ) && row[0].data_type == Type::Any
+}
+
+pub(super) fn create_membership_test(row: Expression, subquery: Expression) -> Expression {
     Expression::from_syntax(&["(", " IN ", ")"], [row, subquery], Type::Bool)
 }

@@ -42,8 +42,9 @@ use crate::generate::Generator;
 use crate::parse::{DataStatement, create_depth_error};
 use crate::schema::{Namespace, Relation, Schema};
 use crate::table_scan::RowAccess;
-use crate::tree::{Expression, Source, Statement};
+use crate::tree::{Expression, ExpressionKind, Source, Statement};
 use crate::types::Type;
+use crate::value::Value;
 
 /// SQLite's limit on the depth of an expression. It also bounds the stack.
 const MAX_DEPTH: usize = 1000;
@@ -185,13 +186,13 @@ impl<'a> Resolver<'a> {
 
 /// Returns the work of copying `expression`.
 fn measure_expression(expression: &Expression) -> usize {
-    use crate::value::Value;
     let mut work = 0;
     expression.visit(&mut |part| {
         work += NODE_WORK
-            + match part.as_constant() {
-                Some(Value::Text(text)) => text.len(),
-                Some(Value::Blob(blob)) => blob.len(),
+            + match &part.kind {
+                ExpressionKind::Constant(Value::Text(text)) => text.len(),
+                ExpressionKind::Constant(Value::Blob(blob)) => blob.len(),
+                ExpressionKind::Subquery(query) => NODE_WORK * query.count_parts(),
                 _ => 0,
             };
         true

@@ -2,6 +2,7 @@
 
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
+use super::casts::refuse_ascii_collation;
 use super::coercion::list_types;
 use super::expressions::{is_keyword, resolve_number};
 use super::names::strip_parentheses;
@@ -153,6 +154,9 @@ impl Resolver<'_> {
         escape: Option<&Expr>,
     ) -> Result<Expression> {
         let operands = self.resolve_each(operands.into_iter().chain(escape))?;
+        if symbol.ends_with("~*") {
+            refuse_ascii_collation(&operands)?;
+        }
         let call = self.call_operator(symbol, operands)?;
         let terminators = match (symbol, call.operands.get(2).map(Expression::as_constant)) {
             _ if is_negated => return Ok(call.negate_if(true)),

@@ -13,15 +13,13 @@ use crate::routines::{CastContext, find_common_type};
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
 use crate::types::Type;
-use crate::value::Value;
 
 /// The clauses of a query. As in PostgreSQL, those outside parentheses join those inside.
 #[derive(Default)]
 struct Clauses<'a> {
     with: Option<&'a ast::With>,
     order: Option<&'a [OrderByExpr]>,
-    /// `FETCH FIRST ROW ONLY` has no count.
-    limit: Option<Option<&'a Expr>>,
+    limit: Option<&'a Expr>,
     offset: Option<&'a Expr>,
     locks: Vec<&'a ast::LockClause>,
 }
@@ -44,11 +42,7 @@ impl<'a> Clauses<'a> {
         if query.for_clause.is_some() {
             return Err(create_syntax_error(Some("FOR")));
         }
-        if query
-            .fetch
-            .as_ref()
-            .is_some_and(|fetch| fetch.with_ties || fetch.percent)
-        {
+        if query.fetch.is_some() {
             return refuse(
                 "FETCH with TIES or PERCENT",
                 "Filter on rank() OVER (ORDER BY ...).",
@@ -56,12 +50,7 @@ impl<'a> Clauses<'a> {
         }
         set_once(&mut self.with, query.with.as_ref(), "WITH")?;
         set_once(&mut self.order, order, "ORDER BY")?;
-        set_once(&mut self.limit, limit.map(Some), "LIMIT")?;
-        set_once(
-            &mut self.limit,
-            query.fetch.as_ref().map(|it| it.quantity.as_ref()),
-            "LIMIT",
-        )?;
+        set_once(&mut self.limit, limit, "LIMIT")?;
         set_once(&mut self.offset, offset, "OFFSET")?;
         self.locks.extend(&query.locks);
         match &*query.body {
@@ -94,6 +83,31 @@ impl Resolver<'_> {
     pub(super) fn resolve_query(&mut self, source: &ast::Query) -> Result<Query> {
         let query = self.resolve_untyped_query(source, None)?;
         self.apply_default_types(query)
+    }
+
+    /// Gives equal trees for equal text, so that a subquery can match a key of `GROUP BY` or `DISTINCT`.
+    pub(super) fn resolve_subquery(
+        &mut self,
+        source: &ast::Query,
+        finish: fn(&mut Self, Query) -> Result<Expression>,
+        keyword: &str,
+    ) -> Result<Expression> {
+        let key = (self.get_scope().subqueries.as_ref()).map(|_| format!("{keyword} {source}"));
+        self.charge_work(key.as_ref().map_or(0, String::len))?;
+        let known = self.get_scope().subqueries.as_ref().zip(key.as_ref());
+        if let Some(expression) = known.and_then(|(known, key)| known.get(key).cloned()) {
+            return self.copy_expression(&expression);
+        }
+        let query = self.resolve_query(source)?;
+        let expression = finish(self, query)?;
+        if let Some(key) = key {
+            let copy = self.copy_expression(&expression)?;
+            self.get_scope()
+                .subqueries
+                .get_or_insert_default()
+                .insert(key, copy.into());
+        }
+        Ok(expression)
     }
 
     pub(super) fn apply_default_types(&mut self, query: Query) -> Result<Query> {
@@ -141,10 +155,7 @@ impl Resolver<'_> {
             query.offset = Some(self.resolve_row_count(offset, &["pg_offset(", ")"])?);
         }
         if let Some(limit) = clauses.limit {
-            query.limit = Some(match limit {
-                Some(count) => self.resolve_row_count(count, &["pg_limit(", ")"])?,
-                None => Expression::from_constant(Value::Integer(1), Type::Int8),
-            });
+            query.limit = Some(self.resolve_row_count(limit, &["pg_limit(", ")"])?);
         }
         query.common_tables.extend(common_tables);
         self.common_tables.truncate(outer_count);

@@ -1,5 +1,6 @@
 //! Which tables and columns a name can denote.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
 
@@ -32,6 +33,8 @@ pub(super) struct Scope {
     pub visible_start: ScopePosition,
     pub clause: Clause,
     pub has_aggregate: bool,
+    /// The subqueries so far, by their text. Only a query that groups its rows keeps them.
+    pub subqueries: Option<HashMap<String, Rc<Expression>>>,
     pub windows: Vec<(String, Window)>,
     /// The select list, once it is resolved.
     pub outputs: Rc<Vec<Output>>,

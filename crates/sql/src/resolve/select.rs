@@ -1,5 +1,6 @@
 //! One `SELECT`, with its clauses in the order in which PostgreSQL infers their parameters.
 
+use std::collections::HashMap;
 use std::rc::Rc;
 
 use sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
@@ -11,6 +12,7 @@ use super::names::{fold_alias, fold_path};
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
+use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
 
 /// SQLite's limit.
@@ -40,6 +42,11 @@ impl Resolver<'_> {
             }
         };
         let from = self.resolve_from(&source.from)?;
+        if is_distinct
+            || matches!(&source.group_by, ast::GroupByExpr::Expressions(keys, _) if !keys.is_empty())
+        {
+            self.get_scope().subqueries = Some(HashMap::new());
+        }
         self.define_windows(&source.named_window)?;
         self.set_clause(Clause::Output);
         let outputs = Rc::new(self.resolve_select_list(&source.projection)?);
@@ -184,7 +191,7 @@ impl Resolver<'_> {
     }
 }
 
-pub(super) fn split_outputs(outputs: Vec<Output>) -> (Vec<crate::schema::Column>, Vec<Expression>) {
+pub(super) fn split_outputs(outputs: Vec<Output>) -> (Vec<Column>, Vec<Expression>) {
     outputs
         .into_iter()
         .map(|output| (output.column, output.value))

@@ -1,4 +1,4 @@
-//! Functions in `FROM`: `generate_series`, `json_each` and SQLite's other table-valued functions.
+//! Functions in `FROM`: `generate_series`, `unnest` and SQLite's table-valued functions.
 
 use std::sync::Arc;
 
@@ -37,7 +37,7 @@ impl Resolver<'_> {
             let feature = format!("the function {} in FROM", abbreviate_text(&path.join(".")));
             return refuse(
                 &feature,
-                "Use generate_series, json_each, json_tree or a subquery.",
+                "Use generate_series, unnest, json_each, json_tree or a subquery.",
             );
         };
         self.read_relations.push(relation.clone());
@@ -111,6 +111,37 @@ impl Resolver<'_> {
         }
         let origin = Origin::Series(arguments, resolve_operator("+", &[data_type; 2])?);
         self.add_derived_item(origin, columns, Some(SERIES_FUNCTION), alias)
+    }
+
+    pub(super) fn resolve_unnest(
+        &mut self,
+        arrays: Vec<Expression>,
+        has_ordinality: bool,
+        alias: Option<&TableAlias>,
+    ) -> Result<FromItem> {
+        let name = match (alias, arrays.len()) {
+            (_, 0) => {
+                return fail(
+                    SqlState::UNDEFINED_FUNCTION,
+                    "unnest takes at least one array",
+                );
+            }
+            (Some(alias), 1) => fold_alias(&alias.name),
+            _ => "unnest".to_owned(),
+        };
+        let mut columns = Vec::new();
+        for array in &arrays {
+            let (Type::Array(element), false) = (array.data_type, self.reads_current_level(array))
+            else {
+                return refuse(
+                    "this argument of unnest",
+                    "Pass a parameter or literal with a cast, as in $1::int[].",
+                );
+            };
+            columns.push(Column::new(&name, *element));
+        }
+        columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
+        self.add_derived_item(Origin::Elements(arrays), columns, Some("unnest"), alias)
     }
 
     /// Returns PostgreSQL's `json_each`, which has two columns and whose values are JSON.

@@ -5,6 +5,7 @@
 
 mod traversal;
 
+use std::rc::Rc;
 use std::sync::Arc;
 
 use tenure_protocol::SqlState;
@@ -75,7 +76,7 @@ pub(crate) enum ExpressionKind {
     /// SQLite's syntax: the text before, between and after the operands.
     Syntax(&'static [&'static str]),
     /// SQLite's text from the schema or the catalog. `$1` stands for the operand, if there is one.
-    Stored(String),
+    Stored(Rc<str>),
     /// A query in parentheses.
     Subquery(Box<Query>),
 }
@@ -169,7 +170,9 @@ pub(crate) enum Origin {
     CommonTable(String),
     Subquery(Box<Query>),
     /// A query in SQLite's dialect.
-    Catalog(String),
+    Catalog(Rc<str>),
+    /// `unnest`: the elements of these arrays side by side, and their position.
+    Elements(Vec<Expression>),
     /// `generate_series`: its start, stop and step, and the addition of that type.
     Series(Vec<Expression>, Routine),
 }

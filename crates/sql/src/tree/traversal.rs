@@ -106,6 +106,29 @@ impl Query {
         visit_all(self.limit.iter().chain(&self.offset), visitor);
     }
 
+    /// Counts the queries and `FROM` items in this query, outside its expressions.
+    pub fn count_parts(&self) -> usize {
+        let count_source = |(_, origin): (SourceId, &Origin)| match origin {
+            Origin::Subquery(query) => query.count_parts(),
+            _ => 1,
+        };
+        let body_count: usize = match &self.body {
+            QueryBody::Select(select) => select
+                .from
+                .iter()
+                .flat_map(FromItem::list_sources)
+                .map(count_source)
+                .sum(),
+            QueryBody::Values(_) => 0,
+            QueryBody::SetOperation(_, operands) => operands.iter().map(Self::count_parts).sum(),
+        };
+        let common_tables = self.common_tables.iter();
+        1 + body_count
+            + common_tables
+                .map(|table| table.query.count_parts())
+                .sum::<usize>()
+    }
+
     /// Returns whether one of the query's outermost expressions satisfies `predicate`.
     pub fn has_expression(&self, predicate: impl Fn(&Expression) -> bool) -> bool {
         let mut is_found = false;
@@ -121,7 +144,9 @@ impl FromItem {
     fn visit<'a>(&'a self, visitor: Visitor<'_, 'a>) {
         match self {
             Self::Source(_, origin) => match &**origin {
-                Origin::Relation { arguments, .. } | Origin::Series(arguments, _) => {
+                Origin::Relation { arguments, .. }
+                | Origin::Series(arguments, _)
+                | Origin::Elements(arguments) => {
                     visit_all(arguments, visitor);
                 }
                 Origin::Subquery(query) => query.visit(visitor),

@@ -251,6 +251,15 @@ fn refuses_with_a_hint() {
         ("SELECT at + 1 FROM t", "datetime("),
         ("SELECT DISTINCT ON (id) * FROM t", "row_number"),
         ("SELECT * FROM t, LATERAL (SELECT t.id) s", "subquery"),
+        ("SELECT upper('é' COLLATE \"C\")", "result"),
+        (
+            "SELECT 1 FROM t a LEFT JOIN t b CROSS JOIN t c ON false",
+            "Add",
+        ),
+        (
+            "CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree ON DELETE CASCADE); DELETE FROM tree RETURNING id",
+            "Select",
+        ),
         ("SELECT t FROM t", "List the columns"),
         ("SELECT 1 FROM t GROUP BY random()", "subquery"),
         ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
@@ -311,6 +320,18 @@ fn json_scalar_equals_its_text_and_uses_an_index() {
     let sql = "EXPLAIN QUERY PLAN SELECT * FROM d WHERE j ->> 'k' = $1";
     let plan = database.run_statement(sql, &[], &["7"]).unwrap().rows;
     assert!(plan.contains("USING INDEX by_key"), "{plan}");
+}
+
+#[test]
+fn upsert_finds_a_legacy_index_by_its_text() {
+    let database = Database::new("");
+    let schema =
+        "CREATE TABLE Old (Email text, active boolean, n int); INSERT INTO old VALUES ('a', 1, 0);
+        CREATE UNIQUE INDEX i ON old (LOWER(email)) WHERE active = true";
+    database.connection.execute_batch(schema).unwrap();
+    let upsert = "INSERT INTO old VALUES ('A', true, 5), ('b', true, 6)
+        ON CONFLICT (lower(email)) WHERE active = true DO UPDATE SET n = excluded.n RETURNING email, n";
+    assert_eq!(database.run_script(upsert).unwrap().rows, "a|5; b|6");
 }
 
 #[test]
