@@ -55,6 +55,7 @@ Counted from the code, not measured.
 
 ## Not solved
 
-A copy of the store has the same owner as the original until a restore takes one of them over. A page server of the
-live cluster that is pointed at such a copy is accepted. Telling them apart needs a write that another page server
-then reads, which a cluster with one page server, or one that is moving its store on purpose, cannot do.
+A copy of the store has the same owner as the original until a restore takes one of them over. A page server that is
+pointed at such a copy is refused once the copy lacks the three most recent seals, and accepted before that. Telling
+them apart at once needs a write that another page server then reads, which a cluster with one page server, or one that
+is moving its store on purpose, cannot do.

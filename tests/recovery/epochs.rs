@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
-use crate::operator::wait_for_node_list;
+use crate::operator::{find_log_status, wait_for_node_list};
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate};
 
@@ -33,11 +33,9 @@ async fn page_servers_drop_the_records_of_the_previous_epoch() {
     ledger.stop(&cluster).await;
     create_backup(&cluster).await;
     insert_unrecorded_rows(&cluster, &ledger).await;
-    cluster.kill_node("compute-small-1").await;
     for role in ["controller", "acceptor"] {
         wipe_nodes(&cluster, role).await;
     }
-    cluster.start_node("compute-small-1");
     restore_backup(&cluster, ACCEPTORS).await;
     assert_complete_across_stop(&cluster, &mut ledger).await;
 }
@@ -53,7 +51,6 @@ async fn upload_of_the_previous_epoch_that_lands_after_the_restore_is_ignored() 
     copy_directory(&directory, &early_copy);
     insert_unrecorded_rows(&cluster, &ledger).await;
     ledger.stop(&cluster).await;
-    cluster.restart_node("compute-small-1").await;
     for role in ["controller", "acceptor", "page-server"] {
         wipe_nodes(&cluster, role).await;
     }
@@ -120,4 +117,19 @@ async fn storage_nodes_refuse_the_controllers_that_a_restore_has_replaced() {
     wait_for_node_list(&cluster, "this catalog is outdated").await;
     restart_with_disk(&old_disk, &new_disk).await;
     ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn writer_of_a_lost_cluster_creates_no_log_on_the_acceptors_of_another() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let snapshot = cluster.get("/v1/databases/ledger/snapshot").await;
+    let id = serde_json::from_value(snapshot.body["database_id"].clone()).unwrap();
+    let session = ledger.connect(&cluster).await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+    ledger.insert_row(&session).await.unwrap_err();
+    assert_eq!(find_log_status(&cluster, "acceptor-1", id).await, None);
 }

@@ -61,11 +61,19 @@ pub fn read_secret(cluster: &TestCluster) -> ClusterSecret {
 }
 
 pub async fn get_log_status(cluster: &TestCluster, id: &str, database: DatabaseId) -> LogStatus {
+    find_log_status(cluster, id, database).await.unwrap()
+}
+
+pub async fn find_log_status(
+    cluster: &TestCluster,
+    id: &str,
+    database: DatabaseId,
+) -> Option<LogStatus> {
     let endpoint = Endpoint::new(get_flag(cluster, id, "--listen"), 0);
     let client = Client::<AcceptorControlService>::new(endpoint, read_secret(cluster));
     let request = AcceptorRequest::GetLogStatus(database);
     match client.call(&request, TIMEOUT).await.unwrap() {
-        AcceptorResponse::LogStatus(Some(status)) => status,
+        AcceptorResponse::LogStatus(status) => status,
         response => panic!("unexpected {response:?}"),
     }
 }

@@ -102,3 +102,15 @@ async fn lost_owner_object_is_recreated_from_the_notice() {
     fs::write(owner_path, format!("\u{feff}{}\r\n", contents.await)).unwrap();
     ledger.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn page_server_does_not_join_with_an_outdated_copy_of_the_store() {
+    let cluster = start_cluster(&[]).await;
+    let copy_path = cluster.get_data_path().join("copy");
+    copy_directory(&get_store_path(&cluster), &copy_path);
+    for name in ["first", "second", "third"] {
+        Ledger::create(&cluster, name).await.stop(&cluster).await;
+    }
+    restart_on_store(&cluster, "page-server-1", &copy_path).await;
+    wait_for_node_list(&cluster, "the object store is an outdated copy").await;
+}

@@ -160,6 +160,7 @@ impl Node {
                     incarnation,
                     cluster_id,
                 }) => {
+                    self.shared.secret.set_cluster_id(cluster_id);
                     let epoch = incarnation.get_epoch();
                     *self.shared.catalog_id.lock() = Some(CatalogId { cluster_id, epoch });
                     tracing::info!(%incarnation, address = %self.shared.peer.address, "registered");

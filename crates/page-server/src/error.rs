@@ -31,6 +31,12 @@ pub(crate) enum OwnershipError {
     Refused(#[from] ControllerError),
     #[error("waiting for the controllers and acceptors to check the object store")]
     Undecided,
+    #[error(
+        "the object store is an outdated copy: it lacks recent uploads, such as LSN {lsn} of \
+         database {database}. Mount the store or correct --object-store. If only this copy is \
+         left, restore the catalog onto it"
+    )]
+    OutdatedCopy { database: DatabaseId, lsn: Lsn },
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -4,8 +4,9 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use tenure_node::NodeError;
-use tenure_protocol::StoreOwner;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
+use tenure_protocol::messages::page_server::StoredDatabase;
+use tenure_protocol::{DatabaseId, Lsn, StoreOwner};
 use tenure_rpc::Backoff;
 use tokio::time::{sleep, timeout};
 
@@ -80,15 +81,32 @@ impl PageServer {
             let status = self.storage.describe_store(owner).await?;
             let request = ControllerRequest::CheckObjectStore(status);
             let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
-            let Some(ControllerResponse::CatalogId(catalog)) = response.ok().transpose()? else {
+            let Some(ControllerResponse::StoreAccepted {
+                catalog,
+                recent_seals,
+            }) = response.ok().transpose()?
+            else {
                 return Err(OwnershipError::Undecided);
             };
+            self.check_recent_seals(&recent_seals).await?;
             if let Some(owner) = owner {
                 return Ok(owner);
             }
             let store_id = rand::random();
             (self.storage.create_owner(StoreOwner { catalog, store_id })).await?;
         }
+    }
+
+    /// A copy of the store has the same owner, and differs only in what was uploaded since.
+    async fn check_recent_seals(&self, seals: &[(DatabaseId, Lsn)]) -> Result<(), OwnershipError> {
+        let mut result = Ok(());
+        for &(database, lsn) in seals {
+            match self.storage.describe_database(database).await? {
+                StoredDatabase::Indexed(index) if index.end_lsn >= lsn => return Ok(()),
+                _ => result = Err(OwnershipError::OutdatedCopy { database, lsn }),
+            }
+        }
+        result
     }
 
     /// Keeps another cluster's restore from taking the store over while this catalog is alive.

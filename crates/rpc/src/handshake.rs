@@ -1,8 +1,8 @@
 //! Opens a connection, agrees on TLS, and proves that both ends know the cluster secret.
 //!
 //! ```text
-//! client: magic, wire version, service, shard, caller  (the preamble, which selects a thread)
-//! client: hello                                        (whether it requires TLS, and a nonce)
+//! client: the preamble: magic, wire version, cluster, service, shard, caller
+//! client: hello (whether it requires TLS, and a nonce)
 //! server: wire version, hello, HMAC(secret, "server", preamble, both hellos)
 //! both:   a TLS handshake, if either hello requires it
 //! client: HMAC(secret, "client", preamble, both hellos)
@@ -94,6 +94,8 @@ impl From<&WriterLocation> for Endpoint {
 /// The first bytes of a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Preamble {
+    /// 0 if the caller has not registered.
+    pub cluster_id: u64,
     pub service: ServiceKind,
     pub shard: u16,
     pub caller: CallerId,
@@ -105,6 +107,7 @@ impl Preamble {
         [
             &MAGIC[..],
             &version,
+            &self.cluster_id.to_le_bytes(),
             &[self.service as u8],
             &self.shard.to_le_bytes(),
             &self.caller.0,
@@ -121,9 +124,11 @@ impl Preamble {
             socket.write_u16_le(WIRE_VERSION).await?;
             return Err(RpcError::VersionMismatch(version));
         }
+        let cluster_id = socket.read_u64_le().await?;
         let service = postcard::from_bytes(&[socket.read_u8().await?])
             .map_err(|_| RpcError::UnknownProtocol)?;
         Ok(Self {
+            cluster_id,
             service,
             shard: socket.read_u16_le().await?,
             caller: CallerId(read_array(socket).await?),
@@ -155,6 +160,7 @@ pub(crate) async fn connect_socket(
     secret: &ClusterSecret,
 ) -> Result<Socket, RpcError> {
     let preamble = Preamble {
+        cluster_id: secret.get_cluster_id(),
         service,
         shard: endpoint.shard,
         caller: secret.caller,

@@ -91,6 +91,10 @@ impl Incoming {
         self.preamble.shard
     }
 
+    pub fn is_from_other_cluster(&self) -> bool {
+        ![0, self.secret.get_cluster_id()].contains(&self.preamble.cluster_id)
+    }
+
     /// Authenticates the peer and opens the stream service `S` on the current runtime.
     pub async fn accept_stream<S: Service>(
         self,

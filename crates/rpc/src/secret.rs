@@ -2,6 +2,7 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
@@ -25,12 +26,15 @@ pub struct ClusterSecret {
     pub(crate) tls_identity: TlsIdentity,
     tls_policy: TlsPolicy,
     pub(crate) caller: CallerId,
+    /// Clones share it. It is 0 until the node has registered.
+    cluster_id: Arc<AtomicU64>,
 }
 
 impl ClusterSecret {
     pub fn new(secret: impl AsRef<[u8]>) -> Self {
         let seed = start_mac(secret.as_ref(), "tls key").finalize();
         Self {
+            cluster_id: Arc::default(),
             key: secret.as_ref().into(),
             tls_identity: TlsIdentity::derive(&seed.into_bytes().into()),
             tls_policy: TlsPolicy::default(),
@@ -52,6 +56,16 @@ impl ClusterSecret {
             TlsPolicy::Always => true,
             TlsPolicy::Never => false,
         }
+    }
+
+    /// Sets the cluster that later connections name. A cluster that is created anew may have the
+    /// same key as its predecessor.
+    pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.cluster_id.store(cluster_id, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_cluster_id(&self) -> u64 {
+        self.cluster_id.load(Ordering::Relaxed)
     }
 
     pub(crate) fn compute_mac(&self, purpose: &str, message: &[u8]) -> Hmac<Sha256> {

@@ -41,6 +41,10 @@ pub async fn serve_connection(
 ) -> Result<(), JournalError> {
     let service = incoming.get_service();
     let Err(error) = match service {
+        ServiceKind::Append | ServiceKind::LogFeed if incoming.is_from_other_cluster() => {
+            tracing::debug!(?service, "refused a node of another cluster");
+            return Ok(());
+        }
         ServiceKind::Append => append::serve_appends(&acceptor, incoming).await,
         ServiceKind::LogFeed => feed::serve_feed(&acceptor, incoming).await,
         ServiceKind::AcceptorControl => {

@@ -97,8 +97,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             Ok(ControllerResponse::CatalogId(id))
         }
         ControllerRequest::CheckObjectStore(status) => {
-            let id = object_store::check_object_store(leader, &status).await?;
-            Ok(ControllerResponse::CatalogId(id))
+            object_store::check_object_store(leader, &status).await
         }
         _ if leader.read_catalog(Catalog::is_restoring) => Err(CatalogError::Restoring.into()),
         ControllerRequest::ListLogs { acceptor, after } => {

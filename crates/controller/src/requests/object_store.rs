@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
+use tenure_protocol::messages::controller::ControllerResponse;
 use tenure_protocol::messages::page_server::StoreStatus;
 use tenure_protocol::{CatalogId, DatabaseId, Lsn};
 
@@ -13,6 +14,8 @@ use crate::catalog::{Catalog, CatalogError, Command};
 use crate::planner::{Call, Reply, check_store};
 
 const MAX_CHECKED_LOG_COUNT: usize = 32;
+/// With fewer, damaged databases could keep every page server out.
+const RECENT_SEAL_COUNT: usize = 3;
 const ACCEPTOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId> {
@@ -21,10 +24,7 @@ pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId>
     id.ok_or(RequestError::Timeout("a controller to register"))
 }
 
-pub(super) async fn check_object_store(
-    leader: &impl Leader,
-    status: &StoreStatus,
-) -> Decision<CatalogId> {
+pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatus) -> Decision {
     let id = read_catalog_id(leader).await?;
     let trimmed_ids = find_missing_trimmed_logs(leader, status).await?;
     leader.read_catalog(|catalog| check_store(catalog, id, status, &trimmed_ids))?;
@@ -35,7 +35,20 @@ pub(super) async fn check_object_store(
             .commit_command(Command::BindObjectStore(*owner))
             .await?;
     }
-    Ok(id)
+    Ok(ControllerResponse::StoreAccepted {
+        catalog: id,
+        recent_seals: leader.read_catalog(list_recent_seals),
+    })
+}
+
+fn list_recent_seals(catalog: &Catalog) -> Vec<(DatabaseId, Lsn)> {
+    let mut seals = Vec::from_iter(catalog.iter_entries().filter_map(|database| {
+        let lsn = Some(database.get_last_sealed_lsn()).filter(|lsn| *lsn > Lsn::ZERO)?;
+        Some((database.history.changed_at?, (database.id, lsn)))
+    }));
+    seals.sort_unstable();
+    let recent = seals.last_chunk::<RECENT_SEAL_COUNT>();
+    Vec::from_iter(recent.into_iter().flatten().map(|(_, seal)| *seal))
 }
 
 /// The catalog does not know whether a database that has never stopped has uploaded anything.

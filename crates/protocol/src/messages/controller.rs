@@ -11,8 +11,8 @@ use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus};
 use crate::service::define_service;
 use crate::{
-    CatalogId, DatabaseId, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term, TermGrant,
-    WriterId,
+    CatalogId, DatabaseId, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term,
+    TermGrant, WriterId,
 };
 
 define_service! {
@@ -56,7 +56,7 @@ pub enum ControllerRequest {
     Register(Registration),
     /// The read is linearizable.
     GetCatalogId,
-    /// Returns the catalog's id if the store is this catalog's, or has no owner and may become so.
+    /// Accepts the store if it is this catalog's, or has no owner and may become so.
     /// [`ControllerError::Conflict`] says why not.
     CheckObjectStore(StoreStatus),
     /// The sender does not register. It repeats this for as long as the reason holds.
@@ -175,6 +175,11 @@ pub enum ControllerResponse {
         incarnation: Revision,
     },
     CatalogId(CatalogId),
+    StoreAccepted {
+        catalog: CatalogId,
+        /// The databases that were sealed last. A store that has none of these LSNs is a copy.
+        recent_seals: Vec<(DatabaseId, Lsn)>,
+    },
     /// The next logs as of `revision`, or none at the end of the list.
     Logs {
         revision: Revision,

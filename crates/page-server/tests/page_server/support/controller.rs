@@ -75,9 +75,10 @@ fn answer_request(
             });
             Ok(ControllerResponse::Validity(validity.collect()))
         }
-        ControllerRequest::CheckObjectStore(_) => {
-            Ok(ControllerResponse::CatalogId(super::OWNER.catalog))
-        }
+        ControllerRequest::CheckObjectStore(_) => Ok(ControllerResponse::StoreAccepted {
+            catalog: super::OWNER.catalog,
+            recent_seals: Vec::new(),
+        }),
         request => panic!("a page server sent {request:?}"),
     }
 }
