@@ -84,7 +84,7 @@ async fn full_acceptors_refuse_commits_until_they_have_space() {
 #[tokio::test]
 async fn full_controllers_exit_and_rejoin_once_they_have_space() {
     let cluster = start_cluster(&[]).await;
-    let ids = restart_limitable_nodes(&cluster, "controller").await;
+    let mut ids = restart_limitable_nodes(&cluster, "controller").await;
     let mut stopped = Ledger::create(&cluster, "stopped").await;
     stopped.stop(&cluster).await;
     let mut running = Ledger::create(&cluster, "running").await;
@@ -96,17 +96,32 @@ async fn full_controllers_exit_and_rejoin_once_they_have_space() {
         running.insert_rows(&session, 20)
     );
     assert_eq!(get_sqlstate(&attempt), Some("57P03"), "{attempt:?}");
-    for id in &ids {
-        wait_for_log(&cluster, id, "the catalog's storage failed").await;
+    let failure = "the catalog's storage failed";
+    let assert_exits_and_cannot_start = async |id: &str| {
+        wait_for_log(&cluster, id, failure).await;
         let has_exited = async || !is_process_alive(cluster.get_node(id).pid);
         wait_until("the controller exits", has_exited).await;
         start_limitable_node(&cluster, id, true);
         wait_for_log(&cluster, id, "cannot open the catalog").await;
         wait_until("the controller exits", has_exited).await;
+    };
+    // A controller without peers has nothing to write, so the last may fail only once they return.
+    let has_failed = |id: &String| cluster.read_log(id).contains(failure);
+    let count_failures = || ids.iter().filter(|id| has_failed(id)).count();
+    wait_until("two controllers have failed", async || {
+        count_failures() >= 2
+    })
+    .await;
+    let last_index = ids.iter().position(|id| !has_failed(id));
+    let last = ids.remove(last_index.unwrap_or_default());
+    for id in &ids {
+        assert_exits_and_cannot_start(id).await;
     }
     running.insert_rows(&session, 5).await;
 
     ids.iter().for_each(|id| cluster.start_node(id));
+    assert_exits_and_cannot_start(&last).await;
+    cluster.start_node(&last);
     stopped.assert_complete(&cluster).await;
     running.assert_complete(&cluster).await;
 }
