@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, FencedLog};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse, StoreStatus};
-use tenure_protocol::messages::probe::Probe;
+use tenure_protocol::messages::probe::{Probe, ProbeResponse};
 use tenure_protocol::{CatalogId, DatabaseId, Epoch, NodeId, Peer, Role, StoreOwner};
 use tokio::time::{Instant, sleep};
 
@@ -134,11 +134,7 @@ impl Controller {
         backup_id: CatalogId,
         nodes: &[NodeEntry],
     ) -> Result<StoreOwner, SurveyError> {
-        let probe_node = async |peer: Peer| {
-            let probe = Probe::default();
-            let response = self.clients.probes.call(&peer, &probe, PROBE_TIMEOUT).await;
-            response.ok()?.incarnation
-        };
+        let probe_node = async |peer: Peer| self.send_probe(&peer).await?.incarnation;
         let probes = Vec::from_iter(nodes.iter().map(NodeEntry::get_peer).map(probe_node));
         let incarnations = join_all(probes).await.into_iter().flatten();
         let revision = incarnations.fold(self.read_catalog(Catalog::get_revision), Ord::max);
@@ -166,7 +162,7 @@ impl Controller {
         Ok(())
     }
 
-    /// Fences every acceptor that answers, which must include `required_acceptors`, and then reads
+    /// Fences every acceptor that registers, which must include `required_acceptors`, and then reads
     /// the object store. Returns the fenced acceptors too.
     pub async fn survey_cluster(
         &self,
@@ -187,21 +183,18 @@ impl Controller {
         };
         let fences = Vec::from_iter(required_acceptors.iter().cloned().map(fence_required));
         let mut responses = try_join_all(fences).await?;
-        let other_acceptors: Vec<NodeId> = self.read_catalog(|catalog| {
-            let ids = catalog
-                .get_nodes()
-                .iter_role(Role::Acceptor)
-                .map(NodeEntry::get_id);
-            ids.filter(|id| !required_acceptors.contains(id))
-                .cloned()
-                .collect()
+        let other_acceptors = self.read_catalog(|catalog| {
+            let peers = iter_peers(catalog.get_nodes().iter(), Role::Acceptor);
+            Vec::from_iter(peers.filter(|peer| !required_acceptors.contains(&peer.id)))
         });
-        for id in other_acceptors {
-            if let Some(logs) = self.fence_acceptor(&id, epoch).await {
-                self.wait_for_registration(&id).await?;
-                responses.push((id, logs));
-            }
-        }
+        let fence_other = async |peer: Peer| {
+            self.send_probe(&peer).await?;
+            self.wait_for_registration(&peer.id).await.ok()?;
+            let logs = self.fence_acceptor(&peer.id, epoch).await?;
+            Some((peer.id, logs))
+        };
+        let fences = Vec::from_iter(other_acceptors.into_iter().map(fence_other));
+        responses.extend(join_all(fences).await.into_iter().flatten());
 
         let (mut survey, mut fenced_acceptors) = (Survey::default(), Vec::new());
         for (id, logs) in responses {
@@ -219,6 +212,15 @@ impl Controller {
         }
         self.read_object_store(page_server, &mut survey).await?;
         Ok((survey, fenced_acceptors))
+    }
+
+    async fn send_probe(&self, peer: &Peer) -> Option<ProbeResponse> {
+        let probe = Probe::default();
+        self.clients
+            .probes
+            .call(peer, &probe, PROBE_TIMEOUT)
+            .await
+            .ok()
     }
 
     async fn fence_acceptor(&self, id: &NodeId, epoch: Epoch) -> Option<Vec<FencedLog>> {

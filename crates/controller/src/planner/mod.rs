@@ -130,7 +130,7 @@ pub fn iter_unsettled_databases(catalog: &Catalog) -> impl Iterator<Item = &Data
     catalog.iter_entries().filter(move |database| {
         let is_stored_on =
             |id: &&NodeId| database.acceptors.contains(id) || database.page_servers.contains(id);
-        database.get_seal().is_none()
+        database.get_assignment().is_some()
             || database.next_acceptors.is_some()
             || !database.cleanups.is_empty()
             || replaced_nodes.iter().any(is_stored_on)

@@ -114,7 +114,11 @@ impl Storage {
             self.check_owner().await?;
             self.usage.lock().write_count += 1;
             let contents = PutPayload::from(format!("{name}\n"));
-            self.object_store.put(&path, contents).await?;
+            if let Err(error) = self.object_store.put(&path, contents).await {
+                // The store may be full, and the next attempt needs space.
+                self.shrink_reserve().await;
+                return Err(error.into());
+            }
         }
         self.check_owner().await
     }
