@@ -196,6 +196,41 @@ const ADAPTATIONS: &[(&str, Adaptation)] = &[
             "NULL AS access_method_name, NULL AS tablespace_name, NULL AS parent_table_names FROM pg_class",
         ),
     ),
+    // Django's introspection of constraints, indexes and relations.
+    (
+        "SELECT c.conname, array(SELECT attname FROM unnest(c.conkey)",
+        Adaptation::ReplaceRange(
+            "array(",
+            "c.confkey[1])",
+            "(SELECT column_names FROM pg_tenure_key_columns k WHERE k.oid = c.oid), c.contype, \
+             (SELECT parent_name || '.' || parent_column_name FROM pg_tenure_foreign_keys f \
+             WHERE f.oid = c.oid AND f.position = 1)",
+        ),
+    ),
+    (
+        "SELECT indexname, array_agg(attname ORDER BY arridx),",
+        Adaptation::Sequence(&[
+            Adaptation::ReplaceRange(
+                "indexname",
+                "attr.attnum = idx.key",
+                "c2.relname, column_names, indisunique, indisprimary, orderings, 'btree', \
+                 CASE WHEN has_expression THEN pg_get_indexdef(c2.oid) END, c2.reloptions \
+                 FROM pg_index JOIN pg_tenure_key_columns k ON k.oid = indexrelid \
+                 JOIN pg_class c2 ON c2.oid = indexrelid JOIN pg_class c ON c.oid = indrelid",
+            ),
+            Adaptation::ReplaceRange(") s2", "attoptions", ""),
+        ]),
+    ),
+    (
+        "SELECT a1.attname, c2.relname, a2.attname FROM pg_constraint con",
+        Adaptation::ReplaceRange(
+            "a1.attname",
+            "con.confkey[1]",
+            "f.column_name, c2.relname, f.parent_column_name FROM pg_constraint con \
+             JOIN pg_tenure_foreign_keys f ON f.oid = con.oid AND f.position = 1 \
+             JOIN pg_class c1 ON c1.oid = con.conrelid JOIN pg_class c2 ON c2.oid = con.confrelid",
+        ),
+    ),
     // asyncpg, the first time that it meets an array type. It turns JIT off around its query.
     (
         "SELECT current_setting('jit') AS cur, set_config('jit', 'off', false) AS new",

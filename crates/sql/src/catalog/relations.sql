@@ -198,6 +198,18 @@ pg_constraint(
     LEFT JOIN tenure_objects p ON (p.type, p.namespace, p.table_key) = ('table', c.namespace, c.parent_key)
 );
 
+-- Not in PostgreSQL: the columns of each constraint and index, as arrays.
+pg_tenure_key_columns(oid oid, column_names name[], orderings text[], has_expression bool) AS (
+  SELECT c.oid, json_group_array(a.name ORDER BY n.key) FILTER (WHERE a.name IS NOT NULL), NULL, false
+  FROM tenure_constraints c LEFT JOIN json_each(c.numbers) n
+    LEFT JOIN tenure_columns a ON a.table_oid = c.table_oid AND a.number = n.value
+  GROUP BY c.oid
+  UNION ALL
+  SELECT indexrelid, json_group_array(iif(attnum = 0, NULL, definition) ORDER BY position),
+    json_group_array(iif(is_descending, 'DESC', 'ASC') ORDER BY position), min(attnum) = 0
+  FROM pg_tenure_index_keys GROUP BY indexrelid
+);
+
 pg_trigger(oid oid, tgname name, tgrelid oid, tgenabled text, tgisinternal bool, tgparentid oid) AS (
   SELECT g.oid, g.name, t.oid, 'O', false, 0
   FROM tenure_objects g JOIN tenure_objects t USING (table_key)

@@ -55,7 +55,11 @@ impl Schema<'_> {
         let table = match TableDefinition::parse_stored(&object.sql) {
             Ok(Some(table)) => table,
             Ok(None) => {
-                return self.load_from_pragma(object.namespace, &object.name, RelationKind::Virtual);
+                return self.load_from_pragma(
+                    object.namespace,
+                    &object.name,
+                    RelationKind::Virtual,
+                );
             }
             // A gap in the grammar must not make stored rows unreadable.
             Err(_) if object.is_legacy() => {

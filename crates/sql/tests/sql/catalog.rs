@@ -102,6 +102,22 @@ fn lists_keys_and_indexes() {
              WHERE k.table_name = 'child' ORDER BY 1, ordinal_position",
             "FOREIGN KEY|parent_id; PRIMARY KEY|id; PRIMARY KEY|name; UNIQUE|name",
         ),
+        // Django's queries, without the parts that are replaced.
+        (
+            "SELECT c.conname, array(SELECT attname FROM unnest(c.conkey) ... c.confkey[1])
+             FROM pg_constraint AS c JOIN pg_class AS cl ON c.conrelid = cl.oid WHERE cl.relname = 'child' ORDER BY 1",
+            "child_id_check|{id}|c|NULL; child_name_key|{name}|u|NULL; \
+             child_parent_id_fkey|{parent_id}|f|parent.id; child_pkey|{id,name}|p|NULL",
+        ),
+        (
+            "SELECT indexname, array_agg(attname ORDER BY arridx), ... attr.attnum = idx.key
+             WHERE c2.relname = 'child_lower') s2 ... attoptions",
+            "child_lower|{NULL}|f|f|{ASC}|btree|CREATE INDEX child_lower ON child USING btree (lower(name)) WHERE id > 1|NULL",
+        ),
+        (
+            "SELECT a1.attname, c2.relname, a2.attname FROM pg_constraint con ... con.confkey[1] WHERE c1.relname = 'child'",
+            "parent_id|parent|id",
+        ),
         (
             "SELECT indexdef FROM pg_indexes WHERE tablename = 'parent'",
             "CREATE UNIQUE INDEX parent_pkey ON parent USING btree (id)",
