@@ -24,4 +24,4 @@ window, as a slow sync of the Raft log would. One run for each delay:
 
 So the symptom appears exactly when two connections bypass the relays, and every commit was then on a majority.
 With one such connection nothing committed. The original failure left no record of its connections, so this explains it
-by reproduction. The fault was in the benchmark, which must leave no path around its relays.
+by reproduction. The fault was in the benchmark, whose proxies now take over each node's old address, so that no path leads around them.

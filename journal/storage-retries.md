@@ -10,7 +10,10 @@ timeout is 30 s, so all failed and started over.
 A fixed limit is either too large for a slow link or too small for a fast one, and a longer timeout only moves the
 threshold. The bytes in flight now have a window that grows while writes take under 5 s and halves otherwise. On
 a simulated link with fair sharing, 32 parts at 100 Mbit/s never finish without it. With it, links of 5 Mbit/s,
-100 Mbit/s and 10 Gbit/s are over 90% used.
+100 Mbit/s and 10 Gbit/s are over 90% used. A first window of two parts timed out once at 5 Mbit/s, so it is one part.
+
+One run on a shared machine, with a debug build, SeaweedFS and a proxy that allowed 100 Mbit/s: after an outage, 24 databases of 35 MB
+were uploaded in 69 s, the first after 21 s. The proxy carried 847 MB, which takes 68 s.
 
 ## Index writes that fail
 
@@ -44,6 +47,7 @@ timestamp is replaced by the object's modification time instead, for that decisi
 Each writer counted from zero. Passing the count in a handoff would miss failovers, and page servers do not know
 it when they are down or have stopped ingesting. Acceptors do, so each vote carries the size of the untrimmed records.
 The first version read the clock after its caller had, and subtracting the two panicked; only tests on whole clusters showed that.
+With the store unmounted and a handoff every 480 MB, writes stopped at 2,144 MB, after four handoffs, and resumed with the store.
 
 ## A branch whose state expired
 

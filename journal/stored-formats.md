@@ -42,3 +42,9 @@ unwrap those errors, so they also check that no correct peer's reply is refused.
 
 "The commit LSN never decreases" is not an invariant of seals: a restored catalog's seal may end before the records of an
 acceptor that was left out of the restore.
+
+## An upgrade under load
+
+The released build ran its handoff benchmark and 18 inserting sessions for 20 s, and every node was killed. The new build started
+on that directory with every acknowledged row, and took 24 resizes under 18 more sessions without an error. All 37,359
+acknowledged rows were there after a stop and a wake.

@@ -144,6 +144,7 @@ async fn full_cache_and_object_store_delay_only_the_stop() {
         .await
         .expect_status(200);
     wait_for_node_list(&cluster, "cannot upload to the object store").await;
+    wait_for_node_list(&cluster, "cannot finish an operation: database").await;
     assert_eq!(cluster.get_database("ledger").await["state"], "stopping");
     ledger.assert_complete(&cluster).await;
 

@@ -237,3 +237,41 @@ async fn databases_rebalance_when_a_page_server_leaves_and_joins() {
     }
     assert_eq!(count_stored_items(&cluster, &stopped).await, 0);
 }
+
+#[tokio::test]
+async fn reads_and_feeds_that_keep_failing_post_notices_until_they_succeed() {
+    let (cluster, shop, client) = start_shop(&["--no-restart"], json!({})).await;
+    let wait_for_notice = async |text: &str, is_expected| {
+        wait_until(
+            &format!("the notice {text:?} is {is_expected}"),
+            async || {
+                let nodes = cluster.get("/v1/nodes").await.expect_status(200);
+                nodes.to_string().contains(text) == is_expected
+            },
+        )
+        .await;
+    };
+    // A branch causes an upload, whose trim goes to every acceptor.
+    cluster.kill_node("acceptor-1").await;
+    create_branch(&cluster, "child", json!({"name": "shop"})).await;
+    wait_for_notice("cannot reach an acceptor: acceptor-1", true).await;
+    cluster.start_node("acceptor-1");
+    wait_for_notice("cannot reach an acceptor", false).await;
+
+    drop(client);
+    stop_database(&cluster, "shop").await;
+    let directory = get_object_directory(&cluster, "shop").await;
+    let (path, moved_path) = (directory.join("indexes"), directory.join("moved"));
+    std::fs::rename(&path, &moved_path).unwrap();
+    for id in cluster.list_node_ids("page-server") {
+        cluster.restart_node(&id).await;
+    }
+    let restore_index = async {
+        wait_for_notice("cannot read pages: database", true).await;
+        std::fs::rename(&moved_path, &path).unwrap();
+    };
+    // The wake is refused if the index returns after its deadline.
+    drop(tokio::join!(cluster.try_connect(&shop, 0), restore_index));
+    wait_for_notice("cannot ", false).await;
+    assert_eq!(count_stored_items(&cluster, &shop).await, 0);
+}

@@ -40,10 +40,15 @@ impl ShardContext {
             gateways: GatewayLinks::default(),
             acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),
             candidates: CandidateLinks::default(),
-            pages: PageClient::new(node.get_secret(), node.get_links().clone(), {
-                let node = node.clone();
-                move || node.get_catalog_id()
-            }),
+            pages: PageClient::new(
+                node.get_secret(),
+                node.get_links().clone(),
+                node.get_operator_channel(),
+                {
+                    let node = node.clone();
+                    move || node.get_catalog_id()
+                },
+            ),
             next_prefetch_at: Cell::default(),
             record_counter: metrics::counter!("tenure_compute_records_total"),
             node,

@@ -9,6 +9,7 @@ use futures::future::{TryFutureExt, select_ok};
 use rustc_hash::FxHashSet;
 use tenure_engine::Prefetch;
 use tenure_node::links::Links;
+use tenure_node::{FailureTracker, OperatorChannel};
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService, ReadClass,
 };
@@ -52,6 +53,7 @@ impl From<ReadError> for SqlError {
 
 pub struct PageClient {
     links: Arc<Links>,
+    read_failures: FailureTracker,
     get_catalog_id: Box<dyn Fn() -> Option<CatalogId>>,
     clients: ClientPool<PageServerService>,
     /// Prefetches must not delay misses.
@@ -67,10 +69,12 @@ impl PageClient {
     pub fn new(
         secret: &ClusterSecret,
         links: Arc<Links>,
+        operator: &OperatorChannel,
         get_catalog_id: impl Fn() -> Option<CatalogId> + 'static,
     ) -> Self {
         Self {
             links,
+            read_failures: operator.track_failures("read pages"),
             get_catalog_id: Box::new(get_catalog_id),
             clients: ClientPool::new(secret),
             prefetch_clients: ClientPool::new(secret),
@@ -179,6 +183,7 @@ impl PageClient {
     ) -> Result<PageServerResponse, ReadError> {
         let deadline = Instant::now() + READ_TIMEOUT;
         let mut backoff = Backoff::default();
+        let mut failures = self.read_failures.create_sibling();
         loop {
             match self
                 .read_hedged(writer.get_page_servers(), &create_request())
@@ -192,7 +197,8 @@ impl PageClient {
                 ) => {
                     return Err(error);
                 }
-                Err(_) if Instant::now() < deadline && !writer.is_engine_closed() => {
+                Err(error) if Instant::now() < deadline && !writer.is_engine_closed() => {
+                    failures.record_failure(format!("database {}: {error}", writer.database));
                     backoff.wait().await
                 }
                 result => return result,

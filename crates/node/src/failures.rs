@@ -63,6 +63,11 @@ impl FailureTracker {
         }
     }
 
+    /// Returns a tracker for another retry loop of the same action.
+    pub fn create_sibling(&self) -> Self {
+        Self::new(&self.list, self.action)
+    }
+
     pub fn record_failure(&mut self, reason: String) {
         let attempt_count = {
             let Failures { by_action, last_id } = &mut *self.list.0.lock();

@@ -1,19 +1,25 @@
 //! One connection to each acceptor, shared by all databases.
 //!
 //! A link is never reopened. Its subscriptions end with it, and each database that finds its link
-//! closed picks another acceptor at the next tick.
+//! closed picks another acceptor at the next tick. The closed link stays in place during a backoff.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::log_feed::{FeedRequest, LogFeedService};
 use tenure_protocol::{DatabaseId, Peer};
-use tenure_rpc::{ClusterSecret, RpcError, Sender};
+use tenure_rpc::{Backoff, ClusterSecret, RpcError, Sender};
+use tokio::sync::Notify;
 
 use crate::context::Context;
+
+const RECONNECT_BACKOFF: Backoff =
+    Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
+/// After a failure, an acceptor that gets no request for this long is forgotten.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Feed {
@@ -25,6 +31,7 @@ pub struct Feed {
 pub struct Link {
     pub peer: Peer,
     outbox: Mutex<Outbox>,
+    request_queued: Notify,
     is_closed: AtomicBool,
 }
 
@@ -48,12 +55,7 @@ impl Feed {
 pub fn open_link(context: &Arc<Context>, peer: &Peer) -> Arc<Link> {
     let mut links = context.feed.links.lock();
     let link = links.entry(peer.clone()).or_insert_with(|| {
-        let outbox = Mutex::new(Outbox::Connecting(Vec::new()));
-        let link = Arc::new(Link {
-            peer: peer.clone(),
-            outbox,
-            is_closed: AtomicBool::new(false),
-        });
+        let link = Link::new(peer);
         tokio::spawn(run_link(Arc::clone(context), Arc::clone(&link)));
         link
     });
@@ -61,9 +63,22 @@ pub fn open_link(context: &Arc<Context>, peer: &Peer) -> Arc<Link> {
 }
 
 impl Link {
+    fn new(peer: &Peer) -> Arc<Self> {
+        Arc::new(Self {
+            peer: peer.clone(),
+            outbox: Mutex::new(Outbox::Connecting(Vec::new())),
+            request_queued: Notify::new(),
+            is_closed: AtomicBool::new(false),
+        })
+    }
+
     pub fn send_request(&self, database: DatabaseId, request: FeedRequest) {
         match &mut *self.outbox.lock() {
-            Outbox::Connecting(queue) => queue.push((database, request)),
+            _ if self.is_closed() => {}
+            Outbox::Connecting(queue) => {
+                queue.push((database, request));
+                self.request_queued.notify_one();
+            }
             Outbox::Open(sender) => sender.send(&(database, request)),
         }
     }
@@ -73,21 +88,42 @@ impl Link {
     }
 }
 
-async fn run_link(context: Arc<Context>, link: Arc<Link>) {
-    let shutdown = context.shutdown.clone();
-    if let Some(Err(error)) = shutdown.run_until(receive_messages(&context, &link)).await {
-        tracing::debug!(acceptor = %link.peer.id, %error, "the log feed closed");
+/// Runs `link` and its successors, for as long as they are used.
+async fn run_link(context: Arc<Context>, mut link: Arc<Link>) {
+    let (links, peer) = (&context.feed.links, link.peer.clone());
+    let operator = context.node.get_operator_channel();
+    let mut failures = operator.track_failures("reach an acceptor");
+    let mut backoff = RECONNECT_BACKOFF;
+    loop {
+        let connection = receive_messages(&context, &link, || {
+            failures.record_success();
+            backoff.reset();
+        });
+        let Some(Err(error)) = context.shutdown.clone().run_until(connection).await else {
+            break;
+        };
+        link.is_closed.store(true, Ordering::Relaxed);
+        failures.record_failure(format!("{}: {error}", peer.id));
+        backoff.wait().await;
+        link = Link::new(&peer);
+        links.lock().insert(peer.clone(), Arc::clone(&link));
+        let request = tokio::time::timeout(IDLE_TIMEOUT, link.request_queued.notified());
+        if request.await.is_err() {
+            break;
+        }
     }
-    context.feed.links.lock().remove(&link.peer);
+    links.lock().remove(&peer);
     link.is_closed.store(true, Ordering::Relaxed);
 }
 
 async fn receive_messages(
     context: &Context,
     link: &Arc<Link>,
+    handle_connected: impl FnOnce(),
 ) -> Result<std::convert::Infallible, RpcError> {
     let (sender, mut receiver) =
         tenure_rpc::connect::<LogFeedService>(&(&link.peer).into(), &context.feed.secret).await?;
+    handle_connected();
     {
         let mut outbox = link.outbox.lock();
         if let Outbox::Connecting(queue) = &*outbox {

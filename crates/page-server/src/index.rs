@@ -179,3 +179,61 @@ pub fn find_stack(sets: &[&LayerSet], mut lsn: Lsn) -> Option<Vec<Layer>> {
     stack.reverse();
     Some(stack)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::layer::Commit;
+    use crate::layer::tree::TreeRoot;
+
+    /// The fields are numbered in the order that version 1 stores them.
+    #[test]
+    fn an_index_has_its_golden_bytes() {
+        let build_version = |first| IndexVersion {
+            generation: Revision(first),
+            sequence: first + 1,
+        };
+        let build_object = |first| ObjectId {
+            owner: DatabaseId(first),
+            version: build_version(first + 1),
+            nonce: first + 3,
+        };
+        let build_pointer = |first: u32| BlockPointer {
+            offset: first.into(),
+            length: first + 1,
+            checksum: first + 2,
+        };
+        let build_tree = |first: u8| TreeRoot {
+            pointer: build_pointer(first.into()),
+            height: first + 3,
+        };
+        let layer = Layer {
+            object: build_object(14),
+            start_lsn: Lsn(18),
+            end_lsn: Lsn(19),
+            end_commit: Commit {
+                timestamp_us: 20,
+                page_count: 21,
+            },
+            net_size: 22,
+            page_tree: Some(build_tree(23)),
+            commit_tree: Some(build_tree(27)),
+        };
+        let index = Index {
+            version: build_version(10),
+            oldest_lsn: Lsn(12),
+            hot_pages: vec![13],
+            layers: LayerSet(vec![layer]),
+            archive: Some(Archive {
+                object: build_object(31),
+                pointer: build_pointer(35),
+                cached_layers: Arc::default(),
+            }),
+        };
+        let expected = [
+            10, 11, 12, 1, 13, 1, 14, 15, 16, 17, 18, 19, 20, 21, 22, 1, 23, 24, 25, 26, 1, 27, 28,
+            29, 30, 1, 31, 32, 33, 34, 35, 36, 37,
+        ];
+        assert_eq!(postcard::to_vec(&index).unwrap(), expected);
+    }
+}

@@ -23,7 +23,12 @@ async fn silent_page_server_is_asked_last_once_a_hedge_has_won() {
         incoming.serve_calls::<PageServerService, _>(answer).await
     });
 
-    let client = PageClient::new(&secret, Links::new(&secret), || None);
+    let client = PageClient::new(
+        &secret,
+        Links::new(&secret),
+        &OperatorChannel::default(),
+        || None,
+    );
     let request = PageServerRequest::GetProgress(Vec::new());
     client.read_hedged(peers.to_vec(), &request).await.unwrap();
     assert_eq!(

@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use tenure_node::FailureTracker;
 use tenure_protocol::{DatabaseId, NodeId};
 use tokio::sync::{Notify, Semaphore};
 use tokio::task::JoinSet;
@@ -70,6 +71,7 @@ struct Reconciler {
     scanned_stopped: Vec<DatabaseId>,
     subtasks: JoinSet<(DatabaseId, Completion)>,
     call_limits: FxHashMap<(NodeId, bool), Arc<Semaphore>>,
+    call_failures: FxHashMap<DatabaseId, FailureTracker>,
 }
 
 pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallible {
@@ -83,6 +85,7 @@ pub(super) async fn reconcile_databases(controller: Arc<Controller>) -> Infallib
         scanned_stopped: Vec::new(),
         subtasks: JoinSet::new(),
         call_limits: FxHashMap::default(),
+        call_failures: FxHashMap::default(),
     };
     loop {
         reconciler.collect_events();
@@ -182,6 +185,7 @@ impl Reconciler {
         let plan = self
             .controller
             .read_catalog(|catalog| planner.run_pass(catalog, now));
+        self.report_failing_call(id, planner.find_failing_call());
         if let Some(time) = old_deadline {
             self.deadlines.remove(&(time, id));
         }
@@ -195,6 +199,18 @@ impl Reconciler {
         for (call_id, call) in plan.calls {
             self.spawn_call(id, call_id, call);
         }
+    }
+
+    fn report_failing_call(&mut self, id: DatabaseId, call: Option<&Call>) {
+        let Some(call) = call else {
+            self.call_failures.remove(&id);
+            return;
+        };
+        let operator = self.controller.node.get_operator_channel();
+        let create_tracker = || operator.track_failures("finish an operation");
+        let failures = self.call_failures.entry(id).or_insert_with(create_tracker);
+        let node = &call.get_peer().id;
+        failures.record_failure(format!("database {id}: a call to {node} fails"));
     }
 
     fn spawn_command(&mut self, id: DatabaseId, command: DatabaseCommand) {

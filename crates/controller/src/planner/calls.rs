@@ -60,6 +60,7 @@ pub(super) struct CallEntry {
     state: CallState,
     retry_delay: Duration,
     is_stated: bool,
+    is_failing: bool,
 }
 
 impl CallEntry {
@@ -101,6 +102,7 @@ impl CallTable {
                 state: CallState::Due(Duration::ZERO),
                 retry_delay: INITIAL_RETRY_DELAY,
                 is_stated: true,
+                is_failing: false,
             });
             self.entries.len() - 1
         });
@@ -132,11 +134,17 @@ impl CallTable {
         let is_awaited =
             |entry: &&mut CallEntry| matches!(entry.state, CallState::InFlight(sent) if sent == id);
         if let Some(entry) = self.entries.iter_mut().find(is_awaited) {
+            entry.is_failing = reply.is_none();
             match reply {
                 Some(Reply::Compute(ComputeResponse::Busy)) | None => entry.schedule_retry(now),
                 Some(reply) => entry.state = CallState::Answered(reply),
             }
         }
+    }
+
+    pub fn find_failing_call(&self) -> Option<&Call> {
+        let entry = self.entries.iter().find(|entry| entry.is_failing)?;
+        Some(&entry.call)
     }
 
     pub fn is_empty(&self) -> bool {

@@ -103,6 +103,11 @@ impl Planner {
         self.calls.record_reply(id, reply, now);
     }
 
+    /// Returns a call that the plan still needs and whose last attempt failed.
+    pub fn find_failing_call(&self) -> Option<&Call> {
+        self.calls.find_failing_call()
+    }
+
     pub fn finish_command(&mut self) {
         self.is_command_in_flight = false;
     }

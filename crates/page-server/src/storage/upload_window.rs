@@ -12,7 +12,8 @@ use tokio::time::Instant;
 
 /// A sixth of the S3 client's request timeout.
 const TARGET_DURATION: Duration = Duration::from_secs(5);
-const INITIAL_WINDOW_SIZE: usize = 32 << 20;
+/// One part of an object.
+const INITIAL_WINDOW_SIZE: usize = 16 << 20;
 const MAX_WINDOW_SIZE: usize = 512 << 20;
 /// An index or a small layer, which a stop waits for, does not queue behind backlogs.
 const MAX_UNQUEUED_SIZE: usize = 256 << 10;
