@@ -1,0 +1,47 @@
+-- A referenced table cannot be dropped.
+CREATE TABLE p (id int PRIMARY KEY);
+CREATE TABLE c (p int REFERENCES p ON DELETE CASCADE);
+INSERT INTO p VALUES (1);
+INSERT INTO c VALUES (1);
+CREATE TABLE p_new (id bigint PRIMARY KEY);
+INSERT INTO p_new SELECT * FROM p;
+DROP TABLE p;
+TRUNCATE p;
+
+-- A foreign key finds its parent's key, not an index of that name.
+CREATE TABLE p (id int NOT NULL, other int NOT NULL);
+ALTER TABLE p ADD PRIMARY KEY (other);
+ALTER TABLE p RENAME TO old_p;
+CREATE TABLE p (id int PRIMARY KEY, other int UNIQUE);
+CREATE TABLE c (p int);
+ALTER TABLE c ADD FOREIGN KEY (p) REFERENCES p ON DELETE CASCADE;
+INSERT INTO p VALUES (1, 2), (2, 1);
+INSERT INTO c VALUES (1), (2);
+DELETE FROM p WHERE id = 1;
+
+-- A key that was added later can be referenced, and a column that is not unique cannot.
+CREATE TABLE p (id int NOT NULL, other int);
+ALTER TABLE p ADD CONSTRAINT pk_p PRIMARY KEY (id);
+CREATE TABLE c (p int REFERENCES p, other int);
+INSERT INTO p VALUES (1, 1);
+INSERT INTO c VALUES (1, 1);
+INSERT INTO c VALUES (2, 1);
+ALTER TABLE c ADD FOREIGN KEY (other) REFERENCES p (other) NOT VALID;
+
+-- Each action sees the previous one.
+CREATE TABLE t (id int, c int);
+INSERT INTO t VALUES (1, 1);
+ALTER TABLE t DROP COLUMN IF EXISTS c, ADD COLUMN IF NOT EXISTS c text;
+
+-- RESTART IDENTITY beside a temp table.
+CREATE TABLE t (id serial PRIMARY KEY, n int);
+CREATE TEMP TABLE scratch (id serial PRIMARY KEY, n int);
+INSERT INTO t (n) VALUES (1), (2) RETURNING id;
+TRUNCATE t RESTART IDENTITY;
+INSERT INTO t (n) VALUES (3) RETURNING id;
+
+-- Identity columns.
+CREATE TABLE t (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int);
+INSERT INTO t (n) VALUES (1) RETURNING *;
+INSERT INTO t VALUES (DEFAULT, 2) RETURNING *;
+INSERT INTO t VALUES (7, 3);

@@ -1,0 +1,66 @@
+-- A NULL array, an invalid literal and a negative limit select nothing.
+CREATE TABLE t (id int PRIMARY KEY, n int);
+INSERT INTO t VALUES (1, 1), (2, 2), (3, 3);
+-- parameters: [null]
+DELETE FROM t WHERE id <> ALL($1);
+-- parameters: ["{1,NULL}"]
+DELETE FROM t WHERE id <> ALL($1);
+DELETE FROM t WHERE id <> 'undefined';
+SELECT * FROM t LIMIT -1;
+SELECT * FROM t OFFSET -1;
+SELECT (SELECT n FROM t);
+INSERT INTO t VALUES (1, 5), (1, 6) ON CONFLICT (id) DO UPDATE SET n = excluded.n;
+
+-- A statement does not read its own writes.
+CREATE TABLE t (id int PRIMARY KEY, n int);
+INSERT INTO t VALUES (1, 1), (2, 2), (3, 3);
+UPDATE t SET n = (SELECT sum(p.n) FROM t p WHERE p.id <= t.id);
+
+-- A volatile expression is evaluated once.
+CREATE TABLE t (n int);
+INSERT INTO t VALUES (1), (2);
+SELECT u = u FROM (SELECT gen_random_uuid() u FROM t) s;
+PREPARE p(uuid) AS SELECT $1 = $1;
+EXECUTE p(gen_random_uuid());
+SELECT bool_and(r >= 0 AND r < 1), count(DISTINCT r) FROM (SELECT random() r FROM generate_series(1, 50)) s;
+
+-- A transaction has one time.
+CREATE TABLE t (n int, a timestamptz DEFAULT now(), b timestamptz DEFAULT CURRENT_TIMESTAMP);
+BEGIN;
+INSERT INTO t (n) VALUES (1) RETURNING a = b;
+INSERT INTO t (n) VALUES (2);
+SELECT count(DISTINCT a), bool_and(a = now()), bool_and(a::date = CURRENT_DATE), 'now'::timestamp = LOCALTIMESTAMP FROM t;
+COMMIT;
+DELETE FROM t WHERE a <= now();
+
+SELECT * FROM generate_series(0, 1, 0.25);
+
+-- A cursor survives an error under a later savepoint.
+BEGIN;
+DECLARE c CURSOR FOR SELECT * FROM generate_series(1, 5);
+FETCH 2 FROM c;
+SAVEPOINT s;
+SELECT 1 / 0;
+ROLLBACK TO s;
+FETCH 2 FROM c;
+COMMIT;
+
+-- Type and grouping errors.
+CREATE TABLE t (n int, s text, b boolean, j json, f float8, u uuid);
+SELECT n = s FROM t;
+SELECT n || n FROM t;
+SELECT s + 1 FROM t;
+SELECT n LIKE '1%' FROM t;
+SELECT sum(s) FROM t;
+SELECT sum(b) FROM t;
+SELECT max(u) FROM t;
+SELECT length(n) FROM t;
+SELECT round(f, 2) FROM t;
+SELECT f % 2 FROM t;
+SELECT j = j FROM t;
+SELECT DISTINCT j FROM t;
+SELECT coalesce(n, s) FROM t;
+SELECT u::int FROM t;
+SELECT n FROM t WHERE s;
+SELECT s, count(*) FROM t;
+UPDATE t SET n = s;

@@ -1,0 +1,22 @@
+SELECT 2.5::float8::int, 3.5::float8::int, 2.5::int, (-2.5)::int, CAST(1.7 AS INTEGER), 7.5 % 2, round(1250, -2), -7 / 2, -7 % 2;
+SELECT 2147483647, 2147483648, -2147483648, 9223372036854775808, 1e3, 1.50, .5, 5., 1e-3;
+SELECT 2147483647 + 1;
+SELECT (-2147483648) / -1;
+SELECT (-9223372036854775807 - 1) / -1;
+SELECT (-9223372036854775807 - 1) % -1, (-9223372036854775807 - 1)::float8::int8;
+SELECT 9223372036854775807::float8::int8;
+SELECT 1 / 3.0, 10 / 4.0, 1e20 / 3, 0.0001 / 7, 0 / 5.0, 1::numeric / 10000, 99999 / 0.001;
+SELECT sqrt(2.0), exp(1.0), ln(2.0), log(100.0), log(2, 8), power(1.05, 360), power(2, 0.5), 2 ^ 10, 2.0 ^ -2, -2 ^ 2, 2 ^ 3 ^ 2;
+SELECT power(1 + 0.05 / 12, 360), power(-1.0001, 2001), ln(1.0), ln(1.00000001), exp(-100.0), power(0.0, 0), power(0.0, 2.5);
+SELECT 1e23::float8, 1e15::float8, 1e14::float8, 0.0001::float8, 1e6::float4, 33554448::float4, 0.1::float4::float8, -0.0::float8;
+SELECT 0.1::float8::numeric, (1 / 3::float8)::numeric, 123456789::float4::numeric, 1234.5::numeric(3, -2), 0.001::numeric(2, 4);
+SELECT sum(x) OVER (ORDER BY i ROWS 1 PRECEDING) FROM (VALUES (1, 1e20::float8), (2, 1), (3, 1), (4, 'inf'), (5, 2), (6, 2)) v(i, x);
+SELECT sum(x) FROM (VALUES (9223372036854775807), (9223372036854775807)) v(x);
+SELECT sum(x) FROM (VALUES (1e308::float8), (1e308)) v(x);
+SELECT ntile(0) OVER ();
+-- refused
+SELECT 'NaN'::float8;
+-- refused
+SELECT 'NaN'::numeric;
+-- refused
+SELECT 'inf'::float8 - 'inf';

@@ -1,0 +1,32 @@
+SELECT date '0001-01-01', date '9999-12-31', timestamp '9999-12-31 23:59:59.999999', timestamptz '0001-01-01 00:00Z', timestamptz '9999-12-31 23:00Z';
+SELECT timestamp '2024-05-06 24:00', timestamp '2024-05-06 23:59:60', timestamp '20240506T070809', timestamp '2024-05-06 07:08:09.0000005';
+SELECT time '23:59:59.9'::time(0), timestamp '1999-12-31 23:59:59.5'::timestamp(0), date '2024-05-06 +02', timestamp 'infinity'::time;
+SELECT extract(epoch FROM timestamptz '2024-05-06 07:08:09.5Z'), extract(epoch FROM date '2024-05-06'), extract(day FROM date 'infinity');
+SELECT date_part('fortnight', now());
+-- refused
+SELECT now() - interval '1 day';
+-- refused
+SELECT now() - now();
+
+-- Input, output and casts use the session's time zone.
+CREATE TABLE t (at timestamptz, local timestamp, day date);
+CREATE INDEX ON t (local);
+SET TIME ZONE 'America/New_York';
+SHOW timezone;
+INSERT INTO t VALUES ('2024-11-03 01:30', '2024-11-03 01:30', timestamptz '2024-11-03 02:00Z');
+INSERT INTO t VALUES ('2024-03-10 02:30', '2024-03-10 02:30', '1800-01-01');
+SELECT at, at::text, at::date, extract(hour FROM at), local::timestamptz, day::timestamptz, local = at FROM t;
+SELECT local FROM t WHERE local > timestamptz '2024-11-03 05:45Z';
+SELECT local FROM t WHERE local > timestamptz '2024-03-10 07:15Z';
+BEGIN;
+SET LOCAL TIME ZONE 5.5;
+SHOW timezone;
+SELECT at FROM t;
+COMMIT;
+SELECT at FROM t;
+SET timezone = 'utc+3';
+SELECT at FROM t;
+SET TIME ZONE '+02:00';
+SELECT at FROM t;
+SET TIME ZONE 'Nowhere/Land';
+RESET timezone;

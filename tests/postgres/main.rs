@@ -1,0 +1,155 @@
+//! Runs the same statements on Tenure and on PostgreSQL 15, and compares rows, column names, types,
+//! tags, SQLSTATEs and the final contents of the tables.
+//!
+//! Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other generated scripts. A script with a
+//! mismatch is saved as `target/tmp/mismatch-*.sql`, in the syntax of the files in `cases`.
+
+mod client;
+mod generator;
+mod pair;
+mod report;
+mod server;
+mod statement;
+#[path = "../support/mod.rs"]
+mod support;
+mod verdict;
+
+use std::sync::Mutex;
+
+use client::{Address, Client};
+use generator::generate_script;
+use pair::{DatabasePair, Mutation, SessionPair};
+use report::Report;
+use server::PostgresServer;
+use statement::{PROTOCOLS, parse_script};
+use support::TestCluster;
+use verdict::Verdict;
+
+const DEFAULT_SEED_COUNT: u64 = 100;
+const WORKER_COUNT: usize = 6;
+
+/// Calls `run_job` for each job, on several threads that each have their own databases.
+async fn run_jobs<Job>(
+    jobs: impl Iterator<Item = Job> + Send,
+    run_job: impl Fn(Job, &mut SessionPair, &mut Report) + Sync,
+) -> Report {
+    let (cluster, server) = tokio::join!(TestCluster::start(&[]), PostgresServer::start());
+    let mut databases = Vec::new();
+    for name in (0..WORKER_COUNT).map(|index| format!("worker{index}")) {
+        let mut administrator = Client::connect(&server.get_address("postgres"));
+        administrator
+            .run_query(&format!("CREATE DATABASE {name}"))
+            .unwrap();
+        let database = cluster
+            .create_database(&name, serde_json::json!({ "autoscale": false }))
+            .await;
+        databases.push(DatabasePair {
+            reference: server.get_address(&name),
+            tenure: Address {
+                socket: cluster.manifest.gateways[0].clone(),
+                database: name,
+                user: database.user,
+                password: database.password,
+            },
+        });
+    }
+    let jobs = Mutex::new(jobs);
+    let take_job = || jobs.lock().unwrap().next();
+    let run_worker = |databases| {
+        let (mut sessions, mut report) = (SessionPair::connect(databases), Report::default());
+        while let Some(job) = take_job() {
+            run_job(job, &mut sessions, &mut report);
+        }
+        report
+    };
+    std::thread::scope(|scope| {
+        let workers = Vec::from_iter(
+            databases
+                .iter()
+                .map(|databases| scope.spawn(|| run_worker(databases))),
+        );
+        (workers.into_iter()).fold(Report::default(), |report, worker| {
+            report.merge(worker.join().unwrap())
+        })
+    })
+}
+
+#[tokio::test]
+async fn generated_statements_match() {
+    let read_variable =
+        |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
+    let first_seed = read_variable("TENURE_FIRST_SEED", 0);
+    let seeds = first_seed..first_seed + read_variable("TENURE_SEED_COUNT", DEFAULT_SEED_COUNT);
+    let report = run_jobs(seeds, |seed, sessions, report| {
+        report.run_script(sessions, &format!("seed-{seed}"), &generate_script(seed));
+    })
+    .await;
+    println!("{report}");
+    assert_eq!(report.mismatches.len(), 0);
+    // Neither refusals, nor errors, nor empty results may pass for agreement.
+    assert!(report.get_fraction(Verdict::Refusal) < 0.02);
+    assert!(report.get_fraction(Verdict::OtherEvaluationOrder) < 0.01);
+    assert!(report.get_fraction(Verdict::SameAnswer) > 0.75);
+    assert!(report.row_count > report.get_statement_count());
+}
+
+/// A blank line separates the cases of a file. Each starts with empty databases.
+#[tokio::test]
+async fn fixed_cases_match_in_every_protocol() {
+    let mut cases = Vec::new();
+    for entry in
+        std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/postgres/cases")).unwrap()
+    {
+        let path = entry.unwrap().path();
+        let (name, text) = (
+            path.file_stem().unwrap().display(),
+            std::fs::read_to_string(&path).unwrap(),
+        );
+        let scripts = text.split("\n\n").map(parse_script).enumerate();
+        cases.extend(scripts.map(|(index, script)| (format!("{name}-{index}"), script)));
+    }
+    let report = run_jobs(cases.into_iter(), |(name, statements), sessions, report| {
+        let mismatch_count = report.mismatches.len();
+        for protocol in PROTOCOLS {
+            let script = Vec::from_iter(
+                statements
+                    .iter()
+                    .map(|statement| (statement.clone(), protocol)),
+            );
+            report.run_script(sessions, &name, &script);
+            if report.mismatches.len() > mismatch_count {
+                break;
+            }
+        }
+    })
+    .await;
+    println!("{report}");
+    assert_eq!(report.mismatches.len(), 0);
+    assert!(report.get_statement_count() > 1000);
+}
+
+#[tokio::test]
+async fn generated_statements_expose_each_planted_difference() {
+    const MUTATIONS: [Mutation; 10] = [
+        (" LIKE ", " ILIKE "),
+        (" NULLS FIRST", " NULLS LAST"),
+        (" <= ", " < "),
+        ("LEFT JOIN", "JOIN"),
+        ("round(", "trunc("),
+        (" integer", " bigint"),
+        ("char_length(", "length("),
+        (" NOT NULL,", ","),
+        (" ON DELETE SET NULL", " ON DELETE CASCADE"),
+        ("COMMIT", "ROLLBACK"),
+    ];
+    run_jobs(MUTATIONS.into_iter(), |mutation, sessions, _| {
+        sessions.mutation = Some(mutation);
+        let is_exposed = (0..DEFAULT_SEED_COUNT).any(|seed| {
+            let mut report = Report::default();
+            report.run_script(sessions, "planted", &generate_script(seed));
+            !report.mismatches.is_empty()
+        });
+        assert!(is_exposed, "no script exposes {mutation:?}");
+    })
+    .await;
+}

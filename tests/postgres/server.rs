@@ -1,0 +1,121 @@
+//! Runs the reference: PostgreSQL 15 with the `C.UTF-8` locale.
+
+use std::fs::{self, File};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command};
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+use tempfile::TempDir;
+
+use crate::client::Address;
+use crate::support::{PortRange, wait_until};
+
+/// Where `scripts/install-test-clients` finds or installs the programs.
+const PROGRAM_DIRECTORIES: [&str; 2] = [
+    "/usr/lib/postgresql/15/bin",
+    concat!(
+        env!("CARGO_MANIFEST_DIR"),
+        "/target/test-clients/postgresql/bin"
+    ),
+];
+/// PostgreSQL refuses to run as root, which runs it as `nobody` instead.
+const NOBODY_ID: u32 = 65534;
+const USER: &str = "postgres";
+
+pub struct PostgresServer {
+    process: Child,
+    password: String,
+    ports: PortRange,
+    _directory: TempDir,
+}
+
+impl PostgresServer {
+    pub async fn start() -> Self {
+        let directory = TempDir::with_prefix("tenure-postgres-").unwrap();
+        let path = directory.path().to_owned();
+        if geteuid().is_root() {
+            std::os::unix::fs::chown(&path, Some(NOBODY_ID), Some(NOBODY_ID)).unwrap();
+        }
+        let password = format!("{:x}", rand::random::<u128>());
+        fs::write(path.join("password"), &password).unwrap();
+        let output = create_command("initdb", &path)
+            .args([
+                "--locale=C.UTF-8",
+                "--encoding=UTF8",
+                "--no-sync",
+                "--username",
+                USER,
+            ])
+            .args(["--auth=scram-sha-256", "--pwfile=password"])
+            .output()
+            .unwrap();
+        assert!(output.status.success(), "initdb failed: {output:?}");
+
+        let ports = PortRange::reserve();
+        let process = create_command("postgres", &path)
+            .arg(format!("--port={}", ports.base_port))
+            .args(["--listen_addresses=127.0.0.1", "--unix_socket_directories="])
+            .args([
+                "--fsync=off",
+                "--jit=off",
+                "--timezone=UTC",
+                "--log_min_messages=log",
+            ])
+            .stderr(File::create(path.join("log")).unwrap())
+            .spawn()
+            .unwrap();
+        let mut server = Self {
+            process,
+            password,
+            ports,
+            _directory: directory,
+        };
+        wait_until("PostgreSQL takes connections", async || {
+            let log = fs::read_to_string(path.join("log")).unwrap();
+            assert!(
+                server.process.try_wait().unwrap().is_none(),
+                "PostgreSQL exited: {log}"
+            );
+            log.contains("ready to accept connections")
+        })
+        .await;
+        server
+    }
+
+    pub fn get_address(&self, database: &str) -> Address {
+        Address {
+            socket: format!("127.0.0.1:{}", self.ports.base_port),
+            database: database.to_owned(),
+            user: USER.to_owned(),
+            password: self.password.clone(),
+        }
+    }
+}
+
+impl Drop for PostgresServer {
+    fn drop(&mut self) {
+        // SIGQUIT is PostgreSQL's immediate shutdown, which also ends its other processes.
+        if self.process.try_wait().is_ok_and(|status| status.is_none()) {
+            let _ = kill_process(Pid::from_child(&self.process), Signal::QUIT);
+            let _ = self.process.wait();
+        }
+    }
+}
+
+fn create_command(program: &str, directory: &Path) -> Command {
+    let mut paths = PROGRAM_DIRECTORIES
+        .iter()
+        .map(|programs| PathBuf::from(programs).join(program));
+    let path = paths.find(|path| path.exists());
+    let mut command =
+        Command::new(path.expect("PostgreSQL 15 is missing: run scripts/install-test-clients"));
+    command
+        .current_dir(directory)
+        .env_clear()
+        .args(["-D", "data"]);
+    if geteuid().is_root() {
+        command.uid(NOBODY_ID).gid(NOBODY_ID);
+    }
+    command
+}
