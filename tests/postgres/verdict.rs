@@ -27,7 +27,9 @@ pub fn judge_outcomes(statement: &Statement, expected: &Outcome, actual: &Outcom
         (SameOrRefused | AnyEvaluationOrder, _, Err(actual)) if is_unsupported(actual) => {
             Verdict::Refusal
         }
-        (AnyEvaluationOrder, Ok(_), Err(actual)) if is_early_error(statement, actual) => Verdict::Refusal,
+        (AnyEvaluationOrder, Ok(_), Err(actual)) if is_early_error(statement, actual) => {
+            Verdict::Refusal
+        }
         (AnyEvaluationOrder, Err(expected), Err(actual))
             if is_data_error(expected) && is_data_error(actual) =>
         {
@@ -49,10 +51,16 @@ fn is_data_error(error: &ServerError) -> bool {
 /// Returns whether `error` can come from a check that PostgreSQL skips. It does not evaluate the other
 /// operands beside a constant NULL, and it allows a repeated key in an upsert that updates no row.
 fn is_early_error(statement: &Statement, error: &ServerError) -> bool {
-    let has_null = ["NULL", "->", "nullif", "CASE", "infinity"].iter().any(|source| statement.sql.contains(source))
-        || statement.parameters.iter().any(|parameter| parameter.text.is_none());
+    let has_null = ["NULL", "->", "nullif", "CASE", "infinity"]
+        .iter()
+        .any(|source| statement.sql.contains(source))
+        || statement
+            .parameters
+            .iter()
+            .any(|parameter| parameter.text.is_none());
     let (_, conflict_action) = statement.sql.split_once("DO UPDATE").unwrap_or_default();
-    error.sqlstate.starts_with("22") && has_null || error.sqlstate == "21000" && conflict_action.contains("WHERE")
+    error.sqlstate.starts_with("22") && has_null
+        || error.sqlstate == "21000" && conflict_action.contains("WHERE")
 }
 
 /// An error in the data of `COPY` must also name the line and the column that PostgreSQL names.

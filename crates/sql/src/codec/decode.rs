@@ -30,7 +30,11 @@ pub fn decode_parameter<'a>(
 ) -> Result<Value<'a>, SqlError> {
     match (bytes, format, Type::from_oid(type_oid)) {
         (None, ..) => Ok(Value::Null),
-
+        // See `render_parameter`.
+        (Some(text), Format::Text, Some(Type::Jsonb))
+        | (Some([1, text @ ..]), Format::Binary, Some(Type::Jsonb)) => {
+            parse_text(Type::Json, decode_text(text)?, environment)
+        }
         (Some(bytes), Format::Text, data_type) => parse_text(
             data_type.unwrap_or(Type::Text),
             decode_text(bytes)?,

@@ -2,6 +2,7 @@
 
 use super::{Generator, Naming, append_clause, join_list};
 use crate::quoting::quote_name;
+use crate::routines::render_parameter;
 use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey, Window};
 
 impl Generator<'_> {
@@ -9,7 +10,7 @@ impl Generator<'_> {
         let operands = &expression.operands[..];
         self.charge_text(match &expression.kind {
             ExpressionKind::Constant(value) => value.to_sql_literal(),
-            ExpressionKind::Parameter(index) => format!("?{}", index + 1),
+            ExpressionKind::Parameter(index) => render_parameter(*index, expression.data_type),
             ExpressionKind::Argument => self.render_expression(&operands[0]),
             ExpressionKind::Column(reference) => {
                 let name = self.render_column_name(*reference);

@@ -123,7 +123,18 @@ impl Resolver<'_> {
         }
         check_writable(column, overrides_identity)?;
         let value = self.resolve_expression(source)?;
-        let value = self.convert_for_assignment(value, column.data_type, &column.name)?;
+        let keeps_text = column.is_legacy && column.data_type == Type::Jsonb;
+        let is_string_literal = value.data_type == Type::Unknown && value.as_constant().is_some();
+        let target = if keeps_text && is_string_literal {
+            Type::Json
+        } else {
+            column.data_type
+        };
+        let mut value = self.convert_for_assignment(value, target, &column.name)?;
+        // The indexes and generated columns of a legacy `jsonb` column see the text as it was sent.
+        if keeps_text && matches!(value.kind, ExpressionKind::Parameter(_)) {
+            value.data_type = Type::Json;
+        }
         Ok(refuse_null_rowid(value, relation, column))
     }
 

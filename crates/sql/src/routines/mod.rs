@@ -163,3 +163,16 @@ pub fn render_array_elements(array_sql: &str, element: Type) -> String {
         _ => format!("SELECT value FROM json_each({array_sql})"),
     }
 }
+
+/// A `jsonb` parameter is bound as it was sent, which a legacy column needs, and normalized here.
+pub fn render_parameter(index: usize, data_type: Type) -> String {
+    let parameter = format!("?{}", index + 1);
+    match data_type {
+        Type::Jsonb
+            if let Some(cast) = find_cast(Type::Json, data_type, CastContext::Assignment) =>
+        {
+            cast.render(&[parameter])
+        }
+        _ => parameter,
+    }
+}
