@@ -36,7 +36,7 @@ pub fn judge_outcomes(statement: &Statement, expected: &Outcome, actual: &Outcom
             Verdict::OtherEvaluationOrder
         }
         (AnyEvaluationOrder, Err(expected), Ok(actual))
-            if expected.sqlstate.starts_with("22") && actual.tag.ends_with(" 0") =>
+            if matches!(&expected.sqlstate[..2], "22" | "0A") && actual.tag.ends_with(" 0") =>
         {
             Verdict::OtherEvaluationOrder
         }

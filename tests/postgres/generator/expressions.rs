@@ -197,6 +197,10 @@ impl Generator {
                 let text = self.choose(&SECTIONS[form]).1.to_owned();
                 self.render_untyped(data_type, Some(text))
             }
+            "like_parts" | "regexp_parts" => {
+                let text = self.create_string(SECTIONS[form][0].1, 5);
+                self.render_untyped(data_type, Some(text))
+            }
             _ => panic!("unknown placeholder form {form}"),
         }
     }

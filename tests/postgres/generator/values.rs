@@ -102,6 +102,11 @@ impl Generator {
     pub(super) fn create_value(&mut self, data_type: Type) -> Option<String> {
         let is_random = self.draw_percent(60);
         let text = match data_type.name {
+            _ if self.draw_percent(15)
+                && let Some(text) = self.create_arbitrary_value(data_type) =>
+            {
+                text
+            }
             "int2" | "int4" | "int8" if is_random => self.random.random_range(-3..20).to_string(),
             "numeric" | "float4" | "float8" if is_random => {
                 let limit = 10_i64.pow(self.random.random_range(1..8));
@@ -114,6 +119,45 @@ impl Generator {
             _ => self.choose_word(data_type.valid_values, '|'),
         };
         self.draw_percent(93).then_some(text)
+    }
+
+    /// Draws from most of the type's range, where values rarely recur.
+    fn create_arbitrary_value(&mut self, data_type: Type) -> Option<String> {
+        const DIGITS: &str = "0 0 1 2 3 4 5 6 7 8 9 9";
+        let sign = self.choose(&["", "", "-"]);
+        Some(match data_type.name {
+            "int4" => self.random.random::<i32>().to_string(),
+            "int8" => (self.random.random::<i64>() >> self.random.random_range(0..40)).to_string(),
+            "float4" => format!(
+                "{sign}{:e}",
+                f32::from_bits(self.random.random_range(1..f32::MAX.to_bits()))
+            ),
+            "float8" => format!(
+                "{sign}{}e{}",
+                self.random.random_range(1.0..10.0),
+                self.random.random_range(-25..25)
+            ),
+            "numeric" => format!(
+                "{sign}{}.{}",
+                self.create_string(DIGITS, 19),
+                self.create_string(DIGITS, 22)
+            ),
+            "text" => self.create_string("a a b B é É ß % _ \\ , - 1 \t \n", 6),
+            "date" | "timestamp" | "timestamptz" => {
+                let micros = self.random.random_range(-1 << 50..1 << 52);
+                jiff::Timestamp::from_microsecond(micros)
+                    .unwrap()
+                    .to_string()
+                    .replace('Z', self.choose(&["", "Z", "-08"]))
+            }
+            _ => return None,
+        })
+    }
+
+    /// Concatenates up to `max_count` of `parts`, which are separated by spaces.
+    pub(super) fn create_string(&mut self, parts: &str, max_count: usize) -> String {
+        self.create_list(max_count, |generator| generator.choose_word(parts, ' '))
+            .concat()
     }
 
     /// Like [`Self::create_value`], but sometimes invalid.
