@@ -19,7 +19,7 @@ use crate::DatabaseConfig;
 use crate::cpu_share::{CpuShare, EXEMPT_TIME, MIN_LARGE_VALUE_SIZE};
 use crate::freeze::StepProgress;
 use crate::locks::{LockMode, LockTable, LockTarget, RowKey};
-use crate::memory::MemoryAccount;
+use crate::memory::{MemoryAccount, Reservation};
 use crate::pages::PageMiss;
 use crate::rowids::RowidSource;
 use crate::sqlite::TempSpace;
@@ -88,6 +88,8 @@ pub struct Task {
     pub rowid_source: RefCell<Option<RowidSource>>,
     /// Bounds the size of the values that one instruction can process.
     pub largest_allocation_size: Cell<usize>,
+    /// The last large value that a function built outside SQLite's memory, where it may yield.
+    pub value_reservation: Cell<Option<Reservation>>,
     pub cpu_time: Cell<Duration>,
     /// The miss that ended the last execution, for its request to fetch.
     pub deferred_miss: Cell<Option<PageMiss>>,
@@ -122,6 +124,7 @@ impl Task {
             waker: Cell::new(None),
             deadline: Cell::new(None),
             largest_allocation_size: Cell::new(0),
+            value_reservation: Cell::new(None),
             cpu_time: Cell::default(),
             deferred_miss: Cell::new(None),
             deferral_start: Cell::new(None),

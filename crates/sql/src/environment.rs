@@ -1,7 +1,10 @@
 //! What functions and codecs need from the engine that runs them.
 
 use jiff::tz::TimeZone;
-use tenure_protocol::SqlError;
+use tenure_protocol::{SqlError, SqlState};
+
+/// Applies where the engine sets no limit.
+const MAX_VALUE_SIZE: usize = 64 << 20;
 
 /// The sources of nondeterminism, which a replay must repeat, and the limits on time and memory.
 pub trait Environment {
@@ -26,9 +29,17 @@ pub trait Environment {
     }
 
     /// Fails if a value of `size` bytes would be too large, or memory has no room for it.
-    fn check_value_size(&self, _size: usize) -> Result<(), SqlError> {
-        Ok(())
+    fn check_value_size(&self, size: usize) -> Result<(), SqlError> {
+        check_size_limit(size, MAX_VALUE_SIZE)
     }
+}
+
+pub(crate) fn check_size_limit(size: usize, limit: usize) -> Result<(), SqlError> {
+    if size <= limit {
+        return Ok(());
+    }
+    let message = format!("a value exceeds the limit of {limit} bytes");
+    Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message))
 }
 
 /// For code whose result an index may store, and that therefore must not see a session.

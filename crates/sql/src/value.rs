@@ -36,6 +36,15 @@ impl<'a> Value<'a> {
         }
     }
 
+    /// Returns the bytes of a text or a blob.
+    pub fn get_size(&self) -> usize {
+        match self {
+            Self::Text(text) => text.len(),
+            Self::Blob(blob) => blob.len(),
+            Self::Null | Self::Integer(_) | Self::Real(_) => 0,
+        }
+    }
+
     pub(crate) fn to_exact_integer(&self) -> Option<i64> {
         match *self {
             Self::Integer(integer) => Some(integer),

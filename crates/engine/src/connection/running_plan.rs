@@ -323,7 +323,7 @@ fn add_value_size(
     value: &Value<'_>,
     buffered_size: usize,
 ) -> Result<(), SqlError> {
-    *row_size += get_value_size(value);
+    *row_size += size_of::<Value<'_>>() + value.get_size();
     if *row_size + buffered_size < MIN_RESERVED_SIZE {
         return Ok(());
     }
@@ -342,13 +342,4 @@ fn add_value_size(
         false => task.context.memory_account.check_growth(size),
     })
     .unwrap_or(Ok(()))
-}
-
-fn get_value_size(value: &Value<'_>) -> usize {
-    size_of::<Value<'_>>()
-        + match value {
-            Value::Text(text) => text.len(),
-            Value::Blob(blob) => blob.len(),
-            Value::Null | Value::Integer(_) | Value::Real(_) => 0,
-        }
 }

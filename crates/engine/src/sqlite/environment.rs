@@ -6,7 +6,7 @@ use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
 
 use crate::config::create_limit_error;
 use crate::coroutine::{record_work, with_current_task};
-use crate::memory::MIN_RESERVED_SIZE;
+use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::task::Task;
 
 /// The current task, or UTC without limits outside one.
@@ -38,7 +38,12 @@ impl Environment for SystemEnvironment {
                 "a value",
                 limit as u64,
             )),
-            _ if size >= MIN_RESERVED_SIZE => task.context.memory_account.check_growth(size),
+            _ if size >= MIN_RESERVED_SIZE => {
+                task.value_reservation.take();
+                let reservation = Reservation::try_new(&task.context.memory_account, size)?;
+                task.value_reservation.set(Some(reservation));
+                Ok(())
+            }
             _ => Ok(()),
         };
         with_current_task(check_size).unwrap_or(Ok(()))

@@ -22,6 +22,8 @@ const MAX_COST: usize = 1 << 35;
 /// The most states that a compiled regular expression has, and the cost of one for each byte.
 const MAX_REGEXP_STATE_COUNT: usize = 1000;
 const REGEXP_STATE_COST: usize = 32;
+/// The cost of translating and compiling one byte of a pattern.
+const REGEXP_BYTE_COST: usize = 256;
 
 /// The built-in functions to replace, all of two arguments.
 pub(super) const SLOW_BUILT_INS: [&str; 3] = ["json_patch", "jsonb_patch", "unhex"];
@@ -60,7 +62,10 @@ pub(super) fn estimate_cost(name: &str, [first, second]: [ValueRef<'_>; 2]) -> O
                 false => first_size.min(MAX_REGEXP_STATE_COUNT),
             };
             // The function itself refuses a long text.
-            Some((first_size + state_count * second_size * REGEXP_STATE_COST).min(MAX_COST))
+            Some(
+                (first_size * REGEXP_BYTE_COST + state_count * second_size * REGEXP_STATE_COST)
+                    .min(MAX_COST),
+            )
         }
         // Each key of the patch is searched for in the result.
         "json_patch" | "jsonb_patch" => {

@@ -93,7 +93,7 @@ pub(crate) fn parse_text<'a>(
             .ok_or_else(create_error)?
             .to_string()
             .into()),
-        Type::Json => json::validate_document(text).map(|()| text.into()),
+        Type::Json | Type::SqliteJson => json::validate_document(text).map(|()| text.into()),
         Type::Jsonb => json::normalize_document(text, environment).map(Value::from),
         Type::Date | Type::Time(_) | Type::Timestamp(_) | Type::Timestamptz(_) => {
             datetime::create_value(

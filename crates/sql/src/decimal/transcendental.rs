@@ -80,7 +80,11 @@ impl Decimal {
             );
         }
         let base = self.abs();
-        let exponent = estimate_exponent(base.compute_ln(0)?.multiply(power).to_real())?;
+        let exponent = estimate_exponent(
+            base.compute_ln(power.get_exponent())?
+                .multiply(power)
+                .to_real(),
+        )?;
         let scale = integer_power.map_or(select_scale(exponent, &[self, power]), |_| {
             integer_power_scale
         });
@@ -143,7 +147,7 @@ impl Decimal {
 
     /// The result is accurate well beyond `digit_count` significant digits.
     fn compute_exp(&self, digit_count: i64) -> Result<Self, SqlError> {
-        let exponent = (self.to_real() * LOG10_E) as i64;
+        let exponent = estimate_exponent(self.to_real())?;
         if exponent < -MAX_DIGIT_COUNT {
             return Ok(Self::default());
         }

@@ -288,10 +288,6 @@ impl Accumulator for SingleRow {
     }
 
     fn get_size(&self) -> usize {
-        match &self.0 {
-            Some(Value::Text(text)) => text.len(),
-            Some(Value::Blob(blob)) => blob.len(),
-            _ => 0,
-        }
+        self.0.as_ref().map_or(0, Value::get_size)
     }
 }

@@ -120,19 +120,16 @@ fn translate_pattern(source: &Source) -> Result<String, SqlError> {
 
 impl Member {
     fn contains(self, character: char, ignores_case: bool) -> bool {
-        let is_variant = |variant: &char| {
-            *variant == character
-                || ignores_case
-                    && [to_lower_case(*variant), to_upper_case(*variant)].contains(&character)
-        };
+        let is_other_case =
+            |other: &char| [to_lower_case(*other), to_upper_case(*other)].contains(&character);
         match self {
-            Self::Range(first, last) => [
-                character,
-                to_lower_case(character),
-                to_upper_case(character),
-            ]
-            .iter()
-            .any(|variant| (first..=last).contains(variant) && is_variant(variant)),
+            Self::Range(first, last) => {
+                (first..=last).contains(&character)
+                    || ignores_case
+                        && [to_lower_case(character), to_upper_case(character)]
+                            .iter()
+                            .any(|other| (first..=last).contains(other) && is_other_case(other))
+            }
             Self::Class(contains) => contains(character),
         }
     }

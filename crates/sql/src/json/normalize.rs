@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::{Tokens, decode_string};
+use super::{TOKEN_COST, Tokens, decode_string};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
 
@@ -37,7 +37,10 @@ pub(crate) fn normalize_document(
         } else if let Some(container) = containers.last_mut() {
             container.start_item(token, &mut output)?;
         }
+        let previous_size = output.len();
         write_token(token, &mut output)?;
+        let growth = (output.len() - previous_size).saturating_sub(token.len());
+        environment.record_work(growth * TOKEN_COST)?;
         if matches!(token, "{" | "[") {
             containers.push(Container {
                 start: output.len(),

@@ -7,10 +7,14 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{IDENTITY_TEMPLATE, Routine, Volatility};
 use crate::decimal::Decimal;
-use crate::environment::Environment;
+use crate::environment::{Environment, check_size_limit};
+use crate::errors::create_unsupported_error;
 use crate::functions::cast_value;
 use crate::types::Type;
 use crate::value::Value;
+
+/// Bounds the memory of a plan's constants. It admits the digits of any `double precision`.
+const MAX_CONSTANT_GROWTH: usize = 400;
 
 /// Each context also allows the casts of those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -35,7 +39,7 @@ pub(super) fn get_category(data_type: Type) -> Category {
     match data_type {
         Type::Array(_) => Category::Array,
         Type::Bool => Category::Boolean,
-        Type::Any | Type::Unknown => Category::Untyped,
+        Type::Any | Type::SqliteJson | Type::Unknown => Category::Untyped,
         _ if data_type.is_number() || data_type == Type::Oid => Category::Number,
         _ if data_type.is_string() => Category::String,
         _ if data_type.is_temporal() => Category::Temporal,
@@ -65,7 +69,7 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
     use {CastContext::*, Type::*};
     Some(match (source, target) {
         _ if source.without_modifier() == target.without_modifier() => Implicit,
-        (Unknown | Any, _) | (_, Any) | (Int2 | Int4 | Int8, Oid) => Implicit,
+        (Unknown | Any | SqliteJson, _) | (_, Any) | (Int2 | Int4 | Int8, Oid) => Implicit,
         (Array(source), Array(target)) => find_required_context(*source, *target)?,
         _ if source.is_string() && target.is_string() => Implicit,
         _ if target.is_string() => Assignment,
@@ -92,7 +96,8 @@ pub fn find_cast(source: Type, target: Type, context: CastContext) -> Option<Rou
     find_required_context(source, target).filter(|required| *required <= context)?;
     let source = match source {
         Type::Unknown => Type::Text,
-        known => known,
+        _ if source == target => source,
+        known => known.to_operand_type(),
     };
     let is_stable = depends_on_session(source, target);
     let template = find_simple_template(source, target).map_or_else(
@@ -166,6 +171,14 @@ pub fn find_common_type(construct: &str, types: &[Type]) -> Result<Type, SqlErro
     if types.iter().all(|next| *next == common) {
         return Ok(common);
     }
+    if types.contains(&Type::SqliteJson) {
+        let mut other_types = known_types().filter(|next| *next != Type::SqliteJson);
+        return Ok(match other_types.next() {
+            None => Type::SqliteJson,
+            Some(json @ (Type::Json | Type::Jsonb)) if other_types.all(|next| next == json) => json,
+            Some(_) => Type::Any,
+        });
+    }
     common = common.without_modifier();
     for next in known_types().map(Type::without_modifier) {
         if get_category(next) != get_category(common) {
@@ -187,9 +200,9 @@ pub fn find_common_type(construct: &str, types: &[Type]) -> Result<Type, SqlErro
     })
 }
 
-/// Records whether a conversion at plan time needed anything from a session.
-#[derive(Default)]
+/// Records whether a conversion at plan time needed a session, or the memory accounting of one.
 struct PlanEnvironment {
+    max_value_size: usize,
     is_used: Cell<bool>,
 }
 
@@ -207,18 +220,29 @@ impl Environment for PlanEnvironment {
     fn fill_random(&self, _: &mut [u8]) {
         self.is_used.set(true);
     }
+
+    fn check_value_size(&self, size: usize) -> Result<(), SqlError> {
+        check_size_limit(size, self.max_value_size).inspect_err(|_| self.is_used.set(true))
+    }
 }
 
-/// Casts a constant. Returns `None` if the result depends on the session.
+/// Casts a constant. Returns `None` if the result depends on the session, or is much larger than `value`.
 pub fn convert_constant(
     value: &Value<'_>,
     source: Type,
     target: Type,
     context: CastContext,
 ) -> Result<Option<Value<'static>>, SqlError> {
-    let environment = PlanEnvironment::default();
+    let environment = PlanEnvironment {
+        max_value_size: MAX_CONSTANT_GROWTH + 2 * value.get_size(),
+        is_used: Cell::new(false),
+    };
     let is_explicit = context == CastContext::Explicit;
-    let result = cast_value(value, source, target, is_explicit, &environment);
+    let result = cast_value(value, source, target, is_explicit, &environment).and_then(|value| {
+        environment
+            .check_value_size(value.get_size())
+            .map(|()| value)
+    });
     (!environment.is_used.get()).then_some(result).transpose()
 }
 
@@ -235,6 +259,16 @@ pub fn parse_number_literal(text: &str) -> Result<(Type, Value<'static>), SqlErr
     Ok(match text.parse::<i64>() {
         Ok(integer) if i32::try_from(integer).is_ok() => (Type::Int4, Value::Integer(integer)),
         Ok(integer) => (Type::Int8, Value::Integer(integer)),
-        Err(_) => (Type::NUMERIC, Decimal::parse(text)?.to_value()?),
+        Err(_) => match Decimal::parse(text)?.to_value()? {
+            value if value.get_size() <= MAX_CONSTANT_GROWTH + text.len() => (Type::NUMERIC, value),
+            _ => {
+                let feature =
+                    format!("a number literal with an exponent beyond {MAX_CONSTANT_GROWTH}");
+                return Err(create_unsupported_error(
+                    &feature,
+                    "Cast a string to numeric.",
+                ));
+            }
+        },
     })
 }

@@ -24,7 +24,7 @@ pub(super) fn find_sqlite_operator(symbol: &str) -> Option<&'static str> {
 /// Returns the operand types of the operator that PostgreSQL chooses.
 fn find_operand_types(left: Type, right: Type) -> Option<[Type; 2]> {
     use Type::*;
-    let types = [left, right].map(Type::without_modifier);
+    let types = [left, right].map(|operand| operand.to_operand_type().without_modifier());
     let are_all = |is_match: fn(Type) -> bool| types.into_iter().all(is_match);
     Some(match types {
         _ if !are_all(Type::is_comparable) && !types.contains(&Any) => return None,

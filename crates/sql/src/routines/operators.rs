@@ -79,7 +79,10 @@ pub(super) static OPERATORS: &[Signature] = &[
     define("->>", &[JSONB, TEXT], TEXT, "pg_json_get_text({*})"),
     define("->>", &[JSONB, INT4], TEXT, "pg_json_get_text(pg_jsonb_wrap({0}), {1})"),
     // PostgreSQL has neither operator on text, so these are SQLite's.
-    define("-> ->>", &[TEXT, ANY], ANY, "({0} {name} {1})"),
-    define("-> ->>", &[BYTEA, ANY], ANY, "({0} {name} {1})"),
-    define("-> ->>", &[Dynamic, ANY], ANY, "({0} {name} {1})"),
+    define("->", &[TEXT, ANY], SQLITE_JSON, "({0} -> {1})"),
+    define("->", &[BYTEA, ANY], SQLITE_JSON, "({0} -> {1})"),
+    define("->", &[Dynamic, ANY], SQLITE_JSON, "({0} -> {1})"),
+    define("->>", &[TEXT, ANY], ANY, "({0} ->> {1})"),
+    define("->>", &[BYTEA, ANY], ANY, "({0} ->> {1})"),
+    define("->>", &[Dynamic, ANY], ANY, "({0} ->> {1})"),
 ];

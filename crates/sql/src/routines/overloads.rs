@@ -14,13 +14,14 @@ pub(super) fn select_overload(
     table: &[Signature],
     arguments: &[Type],
 ) -> Result<Option<Routine>, SqlError> {
+    let operands = Vec::from_iter(arguments.iter().copied().map(Type::to_operand_type));
     let is_candidate = |signature: &&Signature| {
-        signature.matches_call(name, arguments.len()) && accepts_arguments(signature, arguments)
+        signature.matches_call(name, arguments.len()) && accepts_arguments(signature, &operands)
     };
     let mut candidates = Vec::from_iter(table.iter().filter(is_candidate));
     if candidates.len() > 1 {
         let is_operator = !name.starts_with(char::is_alphabetic);
-        narrow_candidates(&mut candidates, arguments, is_operator);
+        narrow_candidates(&mut candidates, &operands, is_operator);
     }
     match candidates[..] {
         [] => Ok(None),

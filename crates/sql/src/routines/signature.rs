@@ -23,7 +23,7 @@ pub(super) enum Pattern {
     CastToText,
     /// Any type, passed as the text that a client would receive.
     Printed,
-    /// Any type. SQLite's JSON functions embed a `json` or `jsonb` value instead of quoting it.
+    /// Any type. SQLite's JSON functions embed a `json`, `jsonb` or `numeric` value as it is.
     JsonValue,
 }
 
@@ -58,6 +58,7 @@ pub(super) mod patterns {
         TIMESTAMPTZ = Type::TIMESTAMPTZ,
         UUID = Type::Uuid,
         JSON = Type::Json,
+        SQLITE_JSON = Type::SqliteJson,
         JSONB = Type::Jsonb,
     }
 }
@@ -174,7 +175,7 @@ impl Signature {
             (Pattern::CommonArray, _) => common_type.to_array().unwrap_or(common_type),
             (Pattern::CastToText | Pattern::Printed, Type::Unknown) => Type::Text,
             (Pattern::CastToText | Pattern::Printed, _)
-            | (Pattern::JsonValue, Type::Json | Type::Jsonb) => argument,
+            | (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => argument,
             (Pattern::Dynamic | Pattern::JsonValue, _) => Type::Any,
         };
         let result_type = resolve_pattern(self.result, Type::Unknown);
@@ -222,7 +223,7 @@ impl Signature {
 /// Returns the template that passes a value of `argument_type` to a parameter with `pattern`.
 fn find_conversion(pattern: Pattern, argument_type: Type) -> (String, Volatility) {
     let template = match (pattern, argument_type) {
-        (Pattern::JsonValue, Type::Json | Type::Jsonb) => "json({0})",
+        (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => "json({0})",
         (Pattern::Printed, Type::Bool) => "substr('ft', {0} + 1, 1)",
         (Pattern::Printed, Type::Char(_)) => IDENTITY_TEMPLATE,
         (Pattern::Printed | Pattern::CastToText, _)

@@ -35,13 +35,13 @@ pub(super) static SQLITE_FUNCTIONS: &[Signature] = &[
     // The modifier 'subsec' makes the result a real.
     define_native("unixepoch", &[ANY, ANY, ANY], ANY).variadic(),
 
-    define_native("json", &[ANY], JSON),
+    define_native("json", &[ANY], SQLITE_JSON),
     define_native("jsonb", &[ANY], BYTEA),
-    define_native("json_array json_object json_quote", &[JsonValue], JSON).variadic(),
+    define_native("json_array json_object json_quote", &[JsonValue], SQLITE_JSON).variadic(),
     define_native("jsonb_array jsonb_object", &[JsonValue], BYTEA).variadic(),
-    define_native("json_set json_insert json_replace json_array_insert", &[ANY, JsonValue], JSON).variadic(),
+    define_native("json_set json_insert json_replace json_array_insert", &[ANY, JsonValue], SQLITE_JSON).variadic(),
     define_native("jsonb_set jsonb_insert jsonb_replace jsonb_array_insert", &[ANY, JsonValue], BYTEA).variadic(),
-    define_native("json_remove json_patch json_pretty", &[ANY, ANY], JSON).variadic(),
+    define_native("json_remove json_patch json_pretty", &[ANY, ANY], SQLITE_JSON).variadic(),
     define_native("jsonb_remove jsonb_patch", &[ANY, ANY], BYTEA).variadic(),
     define_native("json_extract jsonb_extract", &[ANY, TEXT], ANY),
     define("json_extract jsonb_extract", &[ANY, TEXT, TEXT, TEXT], ANY, "{name}(tenure_check_json_size({0}, {count} - 1), {1..})").variadic(),
@@ -52,8 +52,8 @@ pub(super) static SQLITE_FUNCTIONS: &[Signature] = &[
 
     define_native("total", &[ANY], FLOAT8).aggregate(),
     define_native("group_concat", &[ANY, TEXT], TEXT).variadic().aggregate(),
-    define_native("json_group_array", &[JsonValue], JSON).aggregate(),
-    define_native("json_group_object", &[ANY, JsonValue], JSON).aggregate(),
+    define_native("json_group_array", &[JsonValue], SQLITE_JSON).aggregate(),
+    define_native("json_group_object", &[ANY, JsonValue], SQLITE_JSON).aggregate(),
     define_native("jsonb_group_array", &[JsonValue], BYTEA).aggregate(),
     define_native("jsonb_group_object", &[ANY, JsonValue], BYTEA).aggregate(),
 

@@ -66,6 +66,8 @@ pub enum Type {
     LegacyNumeric,
     /// SQLite's dynamic type: a value of any storage class.
     Any,
+    /// The result of one of SQLite's JSON functions. Clients see `json`, and SQL sees `Any`.
+    SqliteJson,
     /// A string literal, NULL or parameter that has not been given a type yet.
     Unknown,
 }
@@ -131,7 +133,7 @@ impl Type {
             Self::Timestamp(_) => oid::TIMESTAMP,
             Self::Timestamptz(_) => oid::TIMESTAMPTZ,
             Self::Uuid => oid::UUID,
-            Self::Json => oid::JSON,
+            Self::Json | Self::SqliteJson => oid::JSON,
             Self::Jsonb => oid::JSONB,
             Self::Array(element) => find_array_type(element.get_oid()).unwrap_or(oid::TEXT),
         }
@@ -152,6 +154,14 @@ impl Type {
             ANY_CODE => Some(Self::Any),
             LEGACY_NUMERIC_CODE => Some(Self::LegacyNumeric),
             _ => Self::from_oid(TypeOid(code.try_into().ok()?)),
+        }
+    }
+
+    /// Returns the type by which an operand selects an overload or a cast.
+    pub(crate) fn to_operand_type(self) -> Self {
+        match self {
+            Self::SqliteJson => Self::Any,
+            other => other,
         }
     }
 

@@ -54,6 +54,8 @@ enum Kind {
     Encoding,
     DateStyle,
     TimeZone,
+    /// Values that all have the same effect.
+    Choice(&'static [&'static str]),
 }
 
 const fn define_parameter(name: &'static str, default: &'static str, kind: Kind) -> Definition {
@@ -83,7 +85,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_parameter("default_transaction_deferrable", "off", Kind::Boolean),
     define_parameter("default_transaction_isolation", "serializable", Kind::Fixed(ISOLATION_LEVELS)),
     define_reported(DEFAULT_READ_ONLY, "off", Kind::Boolean),
-    define_parameter("extra_float_digits", "1", Kind::Text),
+    define_parameter("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"])),
     define_parameter(IDLE_IN_TRANSACTION_TIMEOUT, "30s", Kind::Duration),
     define_reported("in_hot_standby", "off", Kind::Constant),
     define_reported("integer_datetimes", "on", Kind::Constant),
@@ -146,7 +148,10 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
         Kind::Duration => (parse_milliseconds(value).map(format_milliseconds))
             .ok_or_else(|| refuse_value("a duration such as 500ms, 30s or 5min")),
         Kind::Fixed(spellings) if is_any_of(value, spellings) => Ok(definition.default.into()),
-        Kind::Fixed(spellings) => Err(refuse_value(&spellings.join(" or "))),
+        Kind::Choice(spellings) if is_any_of(value, spellings) => Ok(value.into()),
+        Kind::Fixed(spellings) | Kind::Choice(spellings) => {
+            Err(refuse_value(&spellings.join(" or ")))
+        }
         Kind::Encoding => {
             let letters: String = value.chars().filter(char::is_ascii_alphanumeric).collect();
             match letters.to_ascii_uppercase().as_str() {
