@@ -17,7 +17,7 @@ mod verdict;
 use std::sync::Mutex;
 
 use client::{Address, Client};
-use generator::generate_script;
+use generator::{generate_script, list_overload_scripts};
 use pair::{DatabasePair, Mutation, SessionPair};
 use report::Report;
 use server::PostgresServer;
@@ -91,6 +91,18 @@ async fn generated_statements_match() {
     assert!(report.get_fraction(Verdict::OtherEvaluationOrder) < 0.01);
     assert!(report.get_fraction(Verdict::SameAnswer) > 0.75);
     assert!(report.row_count > report.get_statement_count());
+}
+
+#[tokio::test]
+async fn every_combination_of_types_resolves_alike() {
+    let scripts = list_overload_scripts().into_iter().enumerate();
+    let report = run_jobs(scripts, |(index, script), sessions, report| {
+        report.run_script(sessions, &format!("overloads-{index}"), &script);
+    })
+    .await;
+    println!("{report}");
+    assert_eq!(report.mismatches.len(), 0);
+    assert!(report.get_fraction(Verdict::SameAnswer) > 2.0 * report.get_fraction(Verdict::Refusal));
 }
 
 /// A blank line separates the cases of a file. Each starts with empty databases.

@@ -6,6 +6,7 @@
 
 mod changes;
 mod expressions;
+mod overloads;
 mod queries;
 mod schema;
 mod values;
@@ -14,6 +15,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
+pub use self::overloads::list_overload_scripts;
 use self::values::Type;
 use crate::statement::{Expectation, PROTOCOLS, Parameter, Protocol, Statement};
 

@@ -18,6 +18,12 @@ pub(super) struct TypeInfo {
     invalid_values: &'static str,
 }
 
+impl TypeInfo {
+    pub fn get_example(&self) -> &'static str {
+        self.valid_values.split('|').nth(2).unwrap()
+    }
+}
+
 pub(super) type Type = &'static TypeInfo;
 
 #[rustfmt::skip]
@@ -29,7 +35,7 @@ pub(super) static TYPES: [TypeInfo; 17] = [
     TypeInfo { name: "int4", oid: 23, array_oid: 1007, spellings: &["integer", "int", "int4"], narrow_spellings: &[],
         valid_values: "0|-1|007|1250|46341|65536|2147483647|-2147483648", invalid_values: "2147483648|1e3|undefined|1 2" },
     TypeInfo { name: "int8", oid: 20, array_oid: 1016, spellings: &["bigint", "int8"], narrow_spellings: &[],
-        valid_values: "0|-1|3037000500|4294967296|9007199254740993|9223372036854775807|-9223372036854775808",
+        valid_values: "0|-1|3|3037000500|4294967296|9007199254740993|9223372036854775807|-9223372036854775808",
         invalid_values: "9223372036854775808|100000000000000000000|0x10" },
     TypeInfo { name: "float4", oid: 700, array_oid: 1021, spellings: &["real", "float4", "float(10)"], narrow_spellings: &[],
         valid_values: "0|0.1|2.5|-3.5|1e-5|123456.7|1234567|16777217|3e38|Infinity", invalid_values: "1e39|1e-50|1,5" },

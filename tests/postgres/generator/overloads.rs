@@ -1,0 +1,65 @@
+//! Applies each operator, function and cast to every combination of types.
+
+use super::values::{TYPES, quote_string};
+use crate::statement::{Expectation, Parameter, Protocol, Statement};
+
+/// `@` stands for an operand, and `#` for a type's name.
+const TEMPLATES: &str = "
+    @ = @; @ < @; @ IS DISTINCT FROM @; @ IN (@, NULL); @ + @; @ - @; @ * @; @ / @; @ % @; @ ^ @; @ & @; @ << @
+    @ || @; @ LIKE @; @ ~* @; '[1]'::jsonb -> @; '[1]'::json ->> @; - @; + @; ~ @; CAST(@ AS #)
+    coalesce(@, @); nullif(@, @); greatest(@, @); CASE WHEN false THEN @ ELSE @ END; @ AS a UNION ALL SELECT @
+    abs(@); sign(@); floor(@); round(@); round(@, @); trunc(@); sqrt(@); ln(@); log(@); log(@, @); sin(@); power(@, @)
+    mod(@, @); length(@); char_length(@); octet_length(@); upper(@); trim(@); ltrim(@, @); left(@, @); substr(@, @)
+    substring(@ FROM @); position(@ IN @); replace(@, 'a', 'b'); quote_literal(@); concat('a', @); date(@)
+    extract(day FROM @); date_part('day', @); @ AT TIME ZONE 'UTC'; jsonb_array_length(@)
+    count(@); sum(@); avg(@); min(@); bool_or(@); string_agg(@, @); lag(@) OVER (); lag(@, 1, @) OVER ()";
+
+/// Returns one script for each template.
+pub fn list_overload_scripts() -> Vec<Vec<(Statement, Protocol)>> {
+    let mut operands = vec!["$".to_owned(), "'[1]'::json".to_owned()];
+    let mut type_names = vec!["json".to_owned()];
+    for data_type in &TYPES {
+        let name = data_type.spellings[0];
+        operands.push(format!("{}::{name}", quote_string(data_type.get_example())));
+        type_names.push(name.to_owned());
+    }
+    let expand_template = |template: &str| {
+        let mut queries = vec![format!("SELECT {template}")];
+        for placeholder in template.matches(['@', '#']) {
+            let choices = if placeholder == "@" {
+                &operands
+            } else {
+                &type_names
+            };
+            let substitute = |sql: String| {
+                choices.iter().map(move |choice| {
+                    let parameter = format!("${}", sql.matches('$').count() + 1);
+                    sql.replacen(placeholder, &choice.replace('$', &parameter), 1)
+                })
+            };
+            queries = queries.into_iter().flat_map(substitute).collect();
+        }
+        queries.into_iter().map(create_statement).collect()
+    };
+    TEMPLATES
+        .lines()
+        .skip(1)
+        .flat_map(|line| line.trim().split("; "))
+        .map(expand_template)
+        .collect()
+}
+
+fn create_statement(sql: String) -> (Statement, Protocol) {
+    let statement = Statement {
+        parameters: vec![
+            Parameter {
+                type_oid: 0,
+                text: None
+            };
+            sql.matches('$').count()
+        ],
+        expectation: Expectation::SameOrRefused,
+        ..Statement::new(sql)
+    };
+    (statement, Protocol::Prepared { is_binary: false })
+}
