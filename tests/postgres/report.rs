@@ -9,7 +9,7 @@ use crate::pair::SessionPair;
 use crate::statement::{Protocol, Statement};
 use crate::verdict::{Verdict, judge_outcomes};
 
-const MAX_PRINTED_MISMATCH_COUNT: usize = 400;
+const MAX_PRINTED_MISMATCH_COUNT: usize = 40;
 
 #[derive(Default)]
 pub struct Report {

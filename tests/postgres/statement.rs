@@ -27,6 +27,9 @@ pub enum Expectation {
     /// Like `SameOrRefused`, for a statement in which several expressions, rows or constraints can
     /// fail. SQL does not define which fails first, or whether an unneeded expression is evaluated.
     AnyEvaluationOrder,
+    /// Like `SameOrRefused`, for a statement that may be ill-typed. PostgreSQL has more types, so it
+    /// finds more calls ambiguous and resolves some to types that Tenure lacks.
+    AnyTypeError,
     /// `0A000` with a hint.
     Refused,
 }

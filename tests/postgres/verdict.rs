@@ -9,6 +9,8 @@ pub enum Verdict {
     SameError,
     /// Both refused the data with different errors, or PostgreSQL failed on a constant for no row.
     OtherEvaluationOrder,
+    /// Both found a type error with different SQLSTATEs, or only Tenure could infer a parameter's type.
+    OtherTypeError,
     /// Only Tenure gave an error.
     Refusal,
     Mismatch,
@@ -24,7 +26,9 @@ pub fn judge_outcomes(statement: &Statement, expected: &Outcome, actual: &Outcom
         (_, Err(expected), Err(actual)) if is_same_error(statement, expected, actual) => {
             Verdict::SameError
         }
-        (SameOrRefused | AnyEvaluationOrder, _, Err(actual)) if is_unsupported(actual) => {
+        (SameOrRefused | AnyEvaluationOrder | AnyTypeError, _, Err(actual))
+            if is_unsupported(actual) =>
+        {
             Verdict::Refusal
         }
         (AnyEvaluationOrder, Ok(_), Err(actual)) if is_early_error(statement, actual) => {
@@ -40,8 +44,25 @@ pub fn judge_outcomes(statement: &Statement, expected: &Outcome, actual: &Outcom
         {
             Verdict::OtherEvaluationOrder
         }
+        (AnyTypeError, Ok(_), Err(actual)) if actual.sqlstate == "42883" => Verdict::Refusal,
+        (AnyTypeError, Err(expected), Err(actual))
+            if [expected, actual]
+                .iter()
+                .all(|error| error.sqlstate.starts_with("42")) =>
+        {
+            Verdict::OtherTypeError
+        }
+        (AnyTypeError, Err(expected), Ok(_))
+            if is_ambiguity(expected) && !statement.parameters.is_empty() =>
+        {
+            Verdict::OtherTypeError
+        }
         _ => Verdict::Mismatch,
     }
+}
+
+fn is_ambiguity(error: &ServerError) -> bool {
+    error.sqlstate == "42725" || error.message.starts_with("could not determine")
 }
 
 fn is_data_error(error: &ServerError) -> bool {

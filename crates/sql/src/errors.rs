@@ -83,117 +83,15 @@ const MESSAGE_PATTERNS: &[(&str, SqlState)] = &[
     ),
 ];
 
-const UPSERT_HINT: &str = "Between INSERT ... SELECT ... FROM and ON CONFLICT, write WHERE true.";
-const DROP_CONSTRAINT_HINT: &str = "A key that ALTER TABLE added as UNIQUE or PRIMARY KEY is an index: use DROP INDEX. To drop any other key, copy the rows to a new table.";
-const JSON_OPERATOR_HINT: &str = "For JSON, use ->, ->> with a path such as '$.a.b', or json_each.";
-
-/// The alternatives to what PostgreSQL has and SQLite rejects by itself.
+/// Hints for the errors that SQLite raises after the resolver has accepted a statement.
 const HINT_PATTERNS: &[(&str, &str)] = &[
-    (
-        "no such function: greatest",
-        "Use max, which returns NULL if any argument is NULL.",
-    ),
-    (
-        "no such function: least",
-        "Use min, which returns NULL if any argument is NULL.",
-    ),
-    (
-        "incomplete input",
-        "psql ends a statement at each semicolon; write \\; inside the body of a trigger.",
-    ),
-    (
-        "no such function: nextval",
-        "Declare the column as serial PRIMARY KEY and omit it from INSERT.",
-    ),
-    (
-        "no such function: currval",
-        "Use RETURNING or last_insert_rowid().",
-    ),
-    (
-        "no such function: lastval",
-        "Use RETURNING or last_insert_rowid().",
-    ),
-    (
-        "no such function: generate_series",
-        "Call generate_series in FROM.",
-    ),
-    ("no such function: array_agg", "Use json_group_array."),
-    ("no such function: json*_agg", "Use json_group_array."),
-    ("no such function: json*_build_object", "Use json_object."),
-    ("no such function: to_char", "Use strftime or format."),
-    (
-        "no such function: date_trunc",
-        "Use strftime, or datetime with a modifier such as 'start of day'.",
-    ),
-    ("no such function: bool_and", "Use min."),
-    ("no such function: bool_or", "Use max."),
-    (
-        "no such function: to_timestamp",
-        "Use datetime(seconds, 'unixepoch').",
-    ),
-    ("no such function: json*_build_array", "Use json_array."),
-    (
-        "no such function: jsonb_array_length",
-        "Use json_array_length.",
-    ),
-    ("no such function: json*_typeof", "Use json_type."),
-    ("no such table: json*_array_elements*", "Use json_each."),
-    ("no such function: strpos", "Use instr."),
-    ("no such function: btrim", "Use trim."),
-    (
-        "no such function: *pad",
-        "Use format, as in format('%05d', n).",
-    ),
-    ("no such function: *_timestamp", "Use now()."),
-    ("no such column: localtimestamp", "Use now()."),
-    (
-        "no such function: setval",
-        "Update the table's row in sqlite_sequence.",
-    ),
     (
         "bad JSON path*",
         "Write a path as '$.a[0]', and prefer json_set to jsonb_set, which returns a blob.",
     ),
     (
-        "Cannot add a UNIQUE column",
-        "Add the column, then ADD UNIQUE.",
-    ),
-    ("no such constraint*", DROP_CONSTRAINT_HINT),
-    ("constraint may not be dropped*", DROP_CONSTRAINT_HINT),
-    (
         "foreign key mismatch*",
         "Name the referenced columns, which need a primary key or a unique index.",
-    ),
-    (
-        "near \"using\": syntax error",
-        "For DELETE ... USING, write WHERE EXISTS (SELECT ...).",
-    ),
-    (
-        "near \"USING\": syntax error",
-        "For DELETE ... USING, write WHERE EXISTS (SELECT ...).",
-    ),
-    ("no such function: set_config", "Use SET."),
-    ("no such function: current_setting", "Use SHOW."),
-    (
-        "no such function: pg_*advisory_*",
-        "Start the transaction with BEGIN IMMEDIATE to take the write lock.",
-    ),
-    (
-        "no such function: *",
-        "The functions are SQLite's, with the additions that docs/sql.md lists.",
-    ),
-    ("near \"do\": syntax error", UPSERT_HINT),
-    ("near \"DO\": syntax error", UPSERT_HINT),
-    ("unrecognized token: \"^\"", "Use pow."),
-    ("unrecognized token: \"#\"", JSON_OPERATOR_HINT),
-    ("unrecognized token: \"@\"", JSON_OPERATOR_HINT),
-    (
-        "Cannot add a column with non-constant default",
-        "Add the column with a constant default, then UPDATE it.",
-    ),
-    (
-        "near *: syntax error",
-        "The dialect is SQLite's, with the additions that docs/sql.md lists.",
     ),
 ];
 

@@ -2,6 +2,9 @@ SELECT date '0001-01-01', date '9999-12-31', timestamp '9999-12-31 23:59:59.9999
 SELECT timestamp '2024-05-06 24:00', timestamp '2024-05-06 23:59:60', timestamp '20240506T070809', timestamp '2024-05-06 07:08:09.0000005';
 SELECT time '23:59:59.9'::time(0), timestamp '1999-12-31 23:59:59.5'::timestamp(0), date '2024-05-06 +02', timestamp 'infinity'::time;
 SELECT extract(epoch FROM timestamptz '2024-05-06 07:08:09.5Z'), extract(epoch FROM date '2024-05-06'), extract(day FROM date 'infinity');
+-- parameters: ["2024-05-06 23:00-05"]
+SELECT date($1), date('2024-05-06 23:00-05');
+SELECT 1 WHERE date('2024-05-06 23:00-05') = '2024-05-06';
 SELECT date_part('fortnight', now());
 -- refused
 SELECT now() - interval '1 day';

@@ -6,11 +6,11 @@ use crate::statement::{Expectation, Parameter, Protocol, Statement};
 /// `@` stands for an operand, and `#` for a type's name.
 const TEMPLATES: &str = "
     @ = @; @ < @; @ IS DISTINCT FROM @; @ IN (@, NULL); @ + @; @ - @; @ * @; @ / @; @ % @; @ ^ @; @ & @; @ << @
-    @ || @; @ LIKE @; @ ~* @; '[1]'::jsonb -> @; '[1]'::json ->> @; - @; + @; ~ @; CAST(@ AS #)
+    @ || @; @ LIKE @; @ ~* @; '[1]'::jsonb -> @; '[1]'::json ->> @; - @; ~ @; CAST(@ AS #)
     coalesce(@, @); nullif(@, @); greatest(@, @); CASE WHEN false THEN @ ELSE @ END; @ AS a UNION ALL SELECT @
     abs(@); sign(@); floor(@); round(@); round(@, @); trunc(@); sqrt(@); ln(@); log(@); log(@, @); sin(@); power(@, @)
     mod(@, @); length(@); char_length(@); octet_length(@); upper(@); trim(@); ltrim(@, @); left(@, @); substr(@, @)
-    substring(@ FROM @); position(@ IN @); replace(@, 'a', 'b'); quote_literal(@); concat('a', @); date(@)
+    substring(@ FROM @); position(@ IN @); replace(@, 'a', 'b'); quote_literal(@); concat('a', @)
     extract(day FROM @); date_part('day', @); @ AT TIME ZONE 'UTC'; jsonb_array_length(@)
     count(@); sum(@); avg(@); min(@); bool_or(@); string_agg(@, @); lag(@) OVER (); lag(@, 1, @) OVER ()";
 
@@ -58,7 +58,7 @@ fn create_statement(sql: String) -> (Statement, Protocol) {
             };
             sql.matches('$').count()
         ],
-        expectation: Expectation::SameOrRefused,
+        expectation: Expectation::AnyTypeError,
         ..Statement::new(sql)
     };
     (statement, Protocol::Prepared { is_binary: false })

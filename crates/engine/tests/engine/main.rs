@@ -22,4 +22,5 @@ mod session_state;
 mod streaming;
 mod support;
 mod transactions;
+mod values;
 mod write_misses;

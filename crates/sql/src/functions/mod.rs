@@ -133,8 +133,6 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_format", -1, text::format_arguments),
     define_deterministic("pg_format_type", 2, text::format_type),
     define_deterministic("pg_glob", 2, strict!(like::convert_to_glob)),
-    define_deterministic("pg_like_lower", 2, strict!(like::find_lower_bound)),
-    define_deterministic("pg_like_upper", 2, strict!(like::find_upper_bound)),
     define_deterministic("pg_regexp", 2, strict!(|arguments, _| regexp::match_pattern(arguments, false))),
     define_deterministic("pg_iregexp", 2, strict!(|arguments, _| regexp::match_pattern(arguments, true))),
 

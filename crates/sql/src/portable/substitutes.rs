@@ -142,8 +142,6 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
         "pg_substring" => "substr($0, max($1, 1), max($2 + min($1, 1) - 1, 0))",
         "pg_replace" => "replace($0, $1, $2)",
         "pg_glob" => LIKE_TO_GLOB,
-        "pg_like_lower" => "''",
-        "pg_like_upper" => "x''",
         "pg_regexp" => "regexp($0, $1)",
         "left" => "substr($0, 1, iif($1 < 0, max(length($0) + $1, 0), $1))",
         "right" => "substr($0, 1 + iif($1 < 0, 0 - $1, max(length($0) - $1, 0)))",

@@ -128,6 +128,12 @@ impl Resolver<'_> {
                 return self.cast_expression(time, target, CastContext::Explicit);
             }
             ("lower" | "upper", _) => refuse_ascii_collation(&arguments)?,
+            // Only a literal makes this call a cast from text.
+            ("date", [argument])
+                if argument.data_type == Type::Unknown && argument.as_constant().is_none() =>
+            {
+                arguments = self.coerce_each(arguments, Type::TIMESTAMPTZ)?;
+            }
             ("coalesce" | "ifnull" | "nullif", _) => arguments = self.adapt_flags(arguments)?,
             _ => {}
         }

@@ -140,6 +140,9 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlEr
     let routine = match (name, arguments) {
         ("nullif", &[left, right]) => comparisons::resolve_nullif(left, right)?,
         ("iif" | "if", [_, _, ..]) => Some(sqlite_functions::resolve_iif(arguments)),
+        ("greatest" | "least", _) if !arguments.iter().all(|argument| argument.is_comparable()) => {
+            None
+        }
         // PostgreSQL reads these calls as casts.
         ("date" | "json" | "jsonb", &[source])
             if source != Type::Any

@@ -13,3 +13,4 @@ mod plans;
 mod portable;
 mod results;
 mod robustness;
+mod routines;

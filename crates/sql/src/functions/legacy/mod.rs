@@ -14,7 +14,7 @@ pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST};
 use self::math::{apply_function, apply_logarithm, apply_rounding};
 use super::{Function, FunctionResult, define_deterministic, define_volatile};
 use crate::catalog;
-use crate::codec::{format_value, parse_untyped};
+use crate::codec::format_value;
 use crate::datetime::{EPOCH_UNIX_MICROS, create_value};
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
@@ -30,20 +30,9 @@ pub(crate) const CAST_FUNCTION: &str = "tenure_cast";
 /// `tenure_check_number(value)`. Stored schemas contain this name, so it cannot change.
 pub(crate) const CHECK_NUMBER_FUNCTION: &str = "tenure_check_number";
 
-/// `tenure_refuse_reference(parent, child)`, which always fails.
-pub(crate) const REFUSE_REFERENCE_FUNCTION: &str = "tenure_refuse_reference";
-
-/// `tenure_refuse_violation(child, parent)`, which always fails.
-pub(crate) const REFUSE_VIOLATION_FUNCTION: &str = "tenure_refuse_violation";
-/// `tenure_refuse(feature, hint)`, which always fails.
-pub(crate) const REFUSE_FUNCTION: &str = "tenure_refuse";
-
 /// `tenure_lower_bound(pattern, wildcards)` and its counterpart enclose the text that can match.
 pub(crate) const LOWER_BOUND_FUNCTION: &str = "tenure_lower_bound";
 pub(crate) const UPPER_BOUND_FUNCTION: &str = "tenure_upper_bound";
-
-/// `tenure_json_alternative(parameter)`, which calls [`get_json_alternative`].
-pub(crate) const JSON_ALTERNATIVE_FUNCTION: &str = "tenure_json_alternative";
 
 /// `tenure_check_json_size(document, path_count)`. Stored schemas contain this name too.
 pub(crate) const CHECK_JSON_SIZE_FUNCTION: &str = "tenure_check_json_size";
@@ -59,12 +48,6 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
         casts::check_number(&arguments[0])
     }),
     define_deterministic(CHECK_JSON_SIZE_FUNCTION, 2, check_json_size),
-    define_deterministic(REFUSE_REFERENCE_FUNCTION, 2, refuse_reference),
-    define_deterministic(JSON_ALTERNATIVE_FUNCTION, 1, |arguments, _| Ok(get_json_alternative(&arguments[0]))),
-    define_deterministic(REFUSE_VIOLATION_FUNCTION, 2, refuse_violation),
-    define_deterministic(REFUSE_FUNCTION, 2, |arguments, _| {
-        Err(create_unsupported_error(&abbreviate_text(&format_value(&arguments[0])), &abbreviate_text(&format_value(&arguments[1]))))
-    }),
     define_deterministic(LOWER_BOUND_FUNCTION, 2, |arguments, _| text::find_lower_bound(arguments)),
     define_deterministic(UPPER_BOUND_FUNCTION, 2, |arguments, _| text::find_upper_bound(arguments)),
     define_deterministic("left", 2, |arguments, _| text::take_left(arguments)),
@@ -144,16 +127,6 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
     }),
 ];
 
-/// Converts between what PostgreSQL's and SQLite's `->>` yield for the same JSON scalar.
-pub(crate) fn get_json_alternative(value: &Value<'_>) -> Value<'static> {
-    match value {
-        Value::Integer(_) | Value::Real(_) => Value::Text(format_value(value)).into_owned(),
-        Value::Text(text) if text == "true" || text == "false" => (text == "true").into(),
-        Value::Text(text) => parse_untyped(text).into_owned(),
-        Value::Null | Value::Blob(_) => value.clone().into_owned(),
-    }
-}
-
 fn check_json_size(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
     let search_size = match arguments {
         [Value::Text(text), Value::Integer(count)] => text.len().saturating_mul(*count as usize),
@@ -168,26 +141,6 @@ fn check_json_size(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResu
             .with_hint("Extract at most four paths in one call."));
     }
     Ok(arguments[0].clone().into_owned())
-}
-
-fn refuse_reference(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    let (parent, child) = (format_value(&arguments[0]), format_value(&arguments[1]));
-    Err(create_unsupported_error(
-        &format!(
-            "dropping or truncating \"{}\" while \"{}\" references it",
-            abbreviate_text(&parent),
-            abbreviate_text(&child)
-        ),
-        "List the referencing tables too.",
-    ))
-}
-
-fn refuse_violation(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    let (child, parent) = (format_value(&arguments[0]), format_value(&arguments[1]));
-    let (child, parent) = (abbreviate_text(&child), abbreviate_text(&parent));
-    let message = format!("a row of \"{child}\" references no row of \"{parent}\"");
-    Err(SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message)
-        .with_hint("Correct the rows, or add NOT VALID to check only later changes."))
 }
 
 fn get_first_argument(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
