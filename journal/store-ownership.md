@@ -53,6 +53,9 @@ Counted from the code, not measured.
 | A restore | 1 GET and 1 PUT for each database, and 5 s of waiting for objections |
 | A stopped database | None |
 
+With 40,000 empty databases and a directory store, `tenure up --restore` took 24 s, and 44 s when each database had an
+index to read: one run each of a test build, at a load average of about 90 on 32 cores. S3 was not measured at that size.
+
 ## Not solved
 
 A copy of the store has the same owner as the original until a restore takes one of them over. A page server that is

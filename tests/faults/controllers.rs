@@ -61,7 +61,7 @@ async fn change_leader(cluster: &FaultCluster, paused_ids: &[String]) {
 /// Each of these operations needs a page server, so pausing those holds it up.
 #[tokio::test]
 async fn new_leader_resumes_a_wake_a_stop_and_a_delete() {
-    let cluster = FaultCluster::start(&[]).await;
+    let cluster = FaultCluster::start(&["--deletion-grace-seconds=0"]).await;
     let quiet = QuietDatabase::create(&cluster, "quiet").await;
     let page_servers = cluster.list_node_ids("page-server");
     let pause_page_servers = || page_servers.iter().for_each(|id| cluster.pause_node(id));
@@ -80,16 +80,23 @@ async fn new_leader_resumes_a_wake_a_stop_and_a_delete() {
     quiet.wait_for_state("stopped").await;
     quiet.wake_and_stop().await;
 
-    // One file is the store's marker.
-    let count_objects = || read_files(&cluster.get_data_path().join("object-store")).len() - 1;
-    assert!(count_objects() > 0);
-    pause_page_servers();
+    let snapshot = cluster.get("/v1/databases/quiet/snapshot").await;
+    let id = snapshot.expect_status(200)["database_id"].to_string();
+    let store_path = cluster.get_data_path().join("object-store");
+    let (objects, tombstones) = (store_path.join(&id), store_path.join("deleted"));
+    assert!(!read_files(&objects).is_empty());
+    // A file in place of this directory fails the tombstone, so the deletion is not acknowledged.
+    std::fs::write(&tombstones, "").unwrap();
     cluster
         .delete("/v1/databases/quiet")
         .await
-        .expect_status(204);
+        .expect_status(503);
+    cluster.get("/v1/databases/quiet").await.expect_status(404);
+    pause_page_servers();
+    std::fs::remove_file(&tombstones).unwrap();
     change_leader(&cluster, &page_servers).await;
-    wait_until("the objects are deleted", async || count_objects() == 0).await;
+    wait_until("the objects are deleted", async || !objects.exists()).await;
+    assert!(tombstones.join(id).exists());
     QuietDatabase::create(&cluster, "quiet").await;
 }
 
