@@ -44,3 +44,28 @@ async fn rollback_to_a_savepoint_closes_only_later_cursors() {
     ];
     assert_outcomes(&cluster.connect(&database).await, &script).await;
 }
+
+#[tokio::test]
+async fn cursor_does_not_see_a_write_that_precedes_its_first_fetch() {
+    let (cluster, database) = start_shop().await;
+    let mut client = cluster.connect(&database).await;
+    let script = [
+        ("INSERT INTO items (n) VALUES (1), (2), (3)", ""),
+        (
+            "BEGIN; DECLARE c CURSOR FOR SELECT n FROM items ORDER BY n",
+            "",
+        ),
+        ("UPDATE items SET n = n + 3", ""),
+        ("FETCH 1 FROM c", "1"),
+        ("FETCH ALL FROM c; COMMIT", "23"),
+    ];
+    assert_outcomes(&client, &script).await;
+
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind("SELECT n FROM items", &[]).await.unwrap();
+    transaction
+        .batch_execute("DELETE FROM items")
+        .await
+        .unwrap();
+    assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 3);
+}

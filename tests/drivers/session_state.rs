@@ -206,17 +206,19 @@ async fn statement_that_ends_sqlites_transaction_leaves_the_block_failed() {
         crate::ENDLESS_QUERY
     );
     let duplicate = "INSERT OR ROLLBACK INTO items (n) VALUES (1)";
-    // An optimistic transaction outlives an interrupted write, because its log can be replayed.
-    for (begin, sql, state) in [
-        ("BEGIN", duplicate, "23505"),
-        ("BEGIN IMMEDIATE", duplicate, "23505"),
-        ("BEGIN IMMEDIATE", &endless_write, "57014"),
-    ] {
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
         client
             .batch_execute(&format!("{begin}; {prefix}"))
             .await
             .unwrap();
-        assert_eq!(get_sqlstate(&client.batch_execute(sql).await), Some(state));
+        // A transaction outlives an interrupted write, because its log can be replayed.
+        let write = client.batch_execute(&endless_write).await;
+        assert_eq!(get_sqlstate(&write), Some("57014"));
+        client.batch_execute("ROLLBACK TO s").await.unwrap();
+        assert_eq!(
+            get_sqlstate(&client.batch_execute(duplicate).await),
+            Some("23505")
+        );
         assert_eq!(
             get_sqlstate(&client.batch_execute("ROLLBACK TO s").await),
             Some("3B001")

@@ -47,6 +47,8 @@ pub(crate) struct Mobility {
 #[derive(Default)]
 pub(crate) struct StepProgress {
     pub mobility: Cell<Mobility>,
+    /// A freeze has let it finish. Its transaction may then move without locks, also after a thaw.
+    pub is_late: Cell<bool>,
     /// It has started to change anything but its outputs.
     pub is_writing: Cell<bool>,
     pub is_waiting_for_lock: Cell<bool>,
@@ -117,7 +119,10 @@ impl Database {
         let mut late_readers = Vec::new();
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             match (self.choose_freeze_action(session, slot), slot) {
-                (FreezeAction::FinishHere, _) => late_readers.push(session),
+                (FreezeAction::FinishHere, SessionSlot::Running(task)) => {
+                    task.progress.is_late.set(true);
+                    late_readers.push(session);
+                }
                 (_, SessionSlot::Running(task)) => task.interrupt(Interrupt::Suspend),
                 (_, SessionSlot::Idle(_)) => {}
             }

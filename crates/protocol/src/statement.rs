@@ -86,7 +86,7 @@ pub struct SessionState {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timeouts {
     pub statement_ms: u32,
-    /// For each wait for the write lock.
+    /// For each wait for a lock.
     pub lock_ms: u32,
     pub idle_in_transaction_ms: u32,
 }
@@ -126,7 +126,7 @@ pub enum Step {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionMode {
-    /// Takes the write lock at the first write.
+    /// Takes locks as its statements need them.
     Deferred,
     /// Takes the write lock at once.
     Immediate,
@@ -181,12 +181,17 @@ impl Execution {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CursorId(pub u32);
 
-/// Suspends a statement after `row_count` rows (zero: no limit). Inside a transaction it stays
+/// Suspends a statement after `row_count` rows, which may be zero. Inside a transaction it stays
 /// open as `cursor`; outside one, the remaining rows are discarded and the statement commits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RowLimit {
     pub cursor: CursorId,
     pub row_count: u32,
+}
+
+impl RowLimit {
+    /// The `row_count` that fetches all remaining rows.
+    pub const UNLIMITED: u32 = u32::MAX;
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -16,7 +16,7 @@ use super::{LockMode, LockPurpose, LockRequest, LockTarget, RowWrite, TableKey, 
 /// A session that has not waited for a lock for this long loses a predicted lock to any waiter.
 pub const PREDICTED_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
 /// A read goes on without its predicted lock once the queue has not moved for this long.
-const PREDICTED_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+const PREDICTED_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
 /// How often a waiter checks those timeouts, unless one is about to expire.
 const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(25);
 
@@ -218,12 +218,15 @@ impl LockTable {
         Some(self.0.borrow().owners.get(&session)?.number)
     }
 
+    /// Leaves out expired predictions, whose timeout would start again on the successor.
     pub fn export_locks(&self, session: SessionId) -> Vec<HeldLock> {
+        let is_expired = self.has_expired_prediction(session);
         let (state, mut held_locks) = (self.0.borrow(), Vec::new());
         let owner = state.owners.get(&session);
         for target in owner.iter().flat_map(|owner| &owner.held_targets) {
             let holders = (state.locks.get(target).into_iter()).flat_map(|lock| &lock.holders);
-            let holders = holders.filter(|holder| holder.session == session);
+            let holders =
+                holders.filter(|it| it.session == session && !(it.is_predicted && is_expired));
             held_locks.extend(holders.map(|holder| HeldLock {
                 target: target.clone(),
                 mode: holder.mode,

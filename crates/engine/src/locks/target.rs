@@ -124,6 +124,17 @@ impl LockTarget {
         }
     }
 
+    /// Returns whether it would cover `insert` with some rowid that is at least the present one.
+    pub fn may_cover_later_rowid(&self, insert: &RowWrite) -> bool {
+        match self {
+            Self::Row(row) => row.table == insert.row.table && row.rowid >= insert.row.rowid,
+            Self::Range(table, filters) if filters.iter().any(|it| it.column_index.is_none()) => {
+                *table == insert.row.table
+            }
+            _ => self.covers_write(insert),
+        }
+    }
+
     pub fn covers_write(&self, write: &RowWrite) -> bool {
         self.get_table() == Some(write.row.table)
             && match self {

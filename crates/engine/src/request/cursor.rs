@@ -29,7 +29,7 @@ impl RunningRequest<'_> {
         limit: Option<RowLimit>,
         sink: &mut impl OutputSink,
     ) -> Result<(), SqlError> {
-        let limit = limit.filter(|limit| limit.row_count > 0);
+        let limit = limit.filter(|limit| limit.row_count != RowLimit::UNLIMITED);
         let max_row_count = limit.map_or(u64::MAX, |limit| limit.row_count.into());
         let mut row_count = 0;
         while row_count < max_row_count {
@@ -69,7 +69,6 @@ impl RunningRequest<'_> {
                 let message = format!("a transaction may have at most {max_count} open cursors");
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
             }
-            transaction.workspace.has_had_cursor = true;
             transaction.workspace.cursors.push((limit.cursor, cursor));
         }
         self.outputs.push(Output::Suspended);

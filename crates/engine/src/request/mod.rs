@@ -217,8 +217,7 @@ impl<'a> RunningRequest<'a> {
         timeout_ms: u32,
         sink: &mut impl OutputSink,
     ) -> Result<bool, SqlError> {
-        let opens_cursor =
-            matches!(step, Step::Execute(it) if it.row_limit.is_some_and(|it| it.row_count > 0));
+        let opens_cursor = matches!(step, Step::Execute(it) if it.row_limit.is_some());
         let was_in_transaction = self.session.transaction.is_some();
         let mobility =
             (self.session.get_mobility()).with_cursor(opens_cursor && was_in_transaction);
@@ -282,7 +281,7 @@ impl<'a> RunningRequest<'a> {
 
     /// A long read that the freeze let finish may not go on to another step, or to a lock.
     fn suspend_if_frozen(&self) -> Result<(), SqlError> {
-        if !self.shared.is_frozen.get() {
+        if !self.shared.is_frozen.get() && !self.task.progress.is_late.get() {
             return Ok(());
         }
         self.task.interrupt(Interrupt::Suspend);

@@ -5,7 +5,6 @@ use std::time::Duration;
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, Step};
-use tokio::time::Instant;
 
 use super::RunningRequest;
 use super::admission::Readiness;
@@ -29,12 +28,13 @@ impl RunningRequest<'_> {
     ) -> Result<Readiness, SqlError> {
         let (locks, id) = (self.shared.get_locks(), self.id);
         let transaction = self.get_transaction()?;
+        transaction.has_expired_prediction |= locks.has_expired_prediction(id);
         let can_predict = plan.is_read_only
             && plan.has_unique_scan()
             && transaction.mode != ConcurrencyControl::Lock
             && transaction.observed_reads.len() < MAX_OBSERVED_READ_COUNT
             && !transaction.workspace.needs_connection()
-            && !locks.has_expired_prediction(id)
+            && !transaction.has_expired_prediction
             && transaction.log.as_ref().is_some_and(|log| {
                 log.steps.len() < MAX_PREDICTING_STEP_COUNT
                     && log.cpu_time < MAX_PREDICTING_CPU_TIME
@@ -65,7 +65,6 @@ impl RunningRequest<'_> {
 
     async fn lock_and_refresh(&mut self, request: &LockRequest) -> Result<(), SqlError> {
         self.acquire_lock(request).await?;
-        (self.get_transaction()?.first_prediction_time).get_or_insert_with(Instant::now);
         // The holder of the write lock may have checked its rows before this one was locked.
         if self.shared.write_lock.get_holder().is_some() {
             let timeout_ms = PREDICTED_LOCK_TIMEOUT.as_millis() as u32;
@@ -123,8 +122,8 @@ impl RunningRequest<'_> {
             }
         }
         if transaction.phase == Phase::Reading
-            && (transaction.first_prediction_time)
-                .is_some_and(|it| it.elapsed() >= PREDICTED_LOCK_TIMEOUT)
+            && (transaction.has_expired_prediction
+                || self.shared.get_locks().has_expired_prediction(self.id))
         {
             predictions.mark_reading_session(self.id);
         }

@@ -105,7 +105,7 @@ impl RunningRequest<'_> {
             log: Some(StepLog::new(self.task.state.get(), self.shared.digest_key)),
             workspace: Workspace::default(),
             observed_reads: Vec::new(),
-            first_prediction_time: None,
+            has_expired_prediction: false,
         }));
         match mode {
             TransactionMode::Immediate => Box::pin(self.become_exclusive()).await,
@@ -226,10 +226,7 @@ impl RunningRequest<'_> {
         };
         let is_query = match step {
             Step::Execute(execution) => {
-                !self.task.progress.is_writing.get()
-                    && (execution.row_limit).is_none_or(|limit| {
-                        limit.row_count == 0 && !transaction.workspace.has_had_cursor
-                    })
+                !self.task.progress.is_writing.get() && execution.row_limit.is_none()
             }
             step => matches!(step, Step::Describe { .. }),
         };

@@ -150,7 +150,7 @@ impl RunningRequest<'_> {
         let shows_any_rowid =
             returns_rows && (earlier.has_exposed_rowid() || plan.effects.reads_rowid);
         let is_shown = |insert: &RowWrite| {
-            (admission.read_targets.iter()).any(|target| target.covers_write(insert))
+            (admission.read_targets.iter()).any(|target| target.may_cover_later_rowid(insert))
                 || returns_rows && (current.get_rows().iter()).any(|write| write.row == insert.row)
         };
         let earlier_tables = earlier

@@ -13,7 +13,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{StateId, Step};
-use tokio::time::Instant;
 
 pub use self::step_log::{LoggedStep, StepLog};
 pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
@@ -53,8 +52,8 @@ pub struct Transaction {
     pub log: Option<StepLog>,
     pub workspace: Workspace,
     pub observed_reads: Vec<ObservedRead>,
-    /// When it took its first predicted lock on this writer.
-    pub first_prediction_time: Option<Instant>,
+    /// Set once a predicted lock has passed its timeout, after which it takes no other.
+    pub has_expired_prediction: bool,
 }
 
 impl Transaction {
@@ -76,7 +75,7 @@ impl Transaction {
     pub fn needs_rebuild_after_move(&self) -> bool {
         self.has_locks()
             || !self.workspace.cursors.is_empty()
-            || self.workspace.residence == Residence::Unbuilt
+            || self.workspace.residence != Residence::Detached
     }
 
     pub fn can_move(&self) -> bool {

@@ -52,8 +52,6 @@ pub struct Workspace {
     /// An attached connection knows each savepoint by its index here.
     pub savepoints: Vec<Savepoint>,
     pub cursors: Vec<(CursorId, Cursor)>,
-    /// From then on, a query that names a cursor may replace one, so a rebuild must repeat it.
-    pub has_had_cursor: bool,
     pub write_set: WriteSet,
     pub defers_foreign_keys: bool,
     /// Private pages were committed while a deferred foreign key was violated. Only a replay in a

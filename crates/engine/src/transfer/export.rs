@@ -82,6 +82,7 @@ impl TransactionExporter {
                 let mut image = TransactionImage::new(session, transaction, sent_step_count);
                 image.locks = locks.export_locks(session);
                 image.was_deadlocked = locks.was_deadlocked(session);
+                image.has_expired_prediction |= locks.has_expired_prediction(session);
                 transactions.push(image);
             }
         }

@@ -39,6 +39,7 @@ pub(super) struct TransactionImage<'a> {
     pub id: StateId,
     pub locks: Vec<HeldLock>,
     pub was_deadlocked: bool,
+    pub has_expired_prediction: bool,
     mode: ConcurrencyControl,
     phase: Phase,
     step_count: u32,
@@ -78,6 +79,7 @@ impl<'a> TransactionImage<'a> {
             id: transaction.id,
             locks: Vec::new(),
             was_deadlocked: false,
+            has_expired_prediction: transaction.has_expired_prediction,
             mode: transaction.mode,
             phase: transaction.phase,
             step_count: transaction.step_count,
@@ -144,11 +146,10 @@ impl<'a> TransactionImage<'a> {
                     .map(create_savepoint)
                     .collect(),
                 defers_foreign_keys: self.defers_foreign_keys,
-                has_had_cursor: true,
                 ..Workspace::default()
             },
             observed_reads: self.observed_reads,
-            first_prediction_time: None,
+            has_expired_prediction: self.has_expired_prediction,
         })
     }
 }

@@ -175,6 +175,19 @@ async fn generated_id_is_reserved_when_it_is_first_shown() {
     }
 }
 
+#[tokio::test]
+async fn generated_id_does_not_move_to_an_id_that_was_found_absent() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client, mut other] = fixture.connect();
+    let sql = format!("{BEGIN_WRITING};; SELECT body FROM log WHERE id = 3");
+    assert!(client.query(&sql).await.is_empty());
+    other.query("INSERT INTO log VALUES (2, 'other')").await;
+    assert_eq!(
+        client.query("COMMIT;; SELECT id FROM log").await,
+        ["1", "2"]
+    );
+}
+
 #[tokio::test(start_paused = true)]
 async fn locking_clauses_conflict_as_in_postgres() {
     for (held_mode, requested_mode, is_conflict) in [

@@ -354,6 +354,8 @@ async fn streaming_read_finishes_on_the_old_writer_and_its_transaction_moves_aft
         assert_eq!(writer.try_freeze(), Ok(vec![id]));
         (successor.install_transactions(&writer.create_exporter().export_final())).unwrap();
         other.query("INSERT INTO event DEFAULT VALUES").await;
+        // The transaction may be exported without locks, so not even a thaw lets it write.
+        writer.thaw();
         sender.send_replace(true);
         assert_eq!(request.await.resume_step, Some(2));
     }

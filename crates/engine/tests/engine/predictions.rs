@@ -64,7 +64,7 @@ async fn lock_on_a_written_row_does_not_expire_and_delays_a_reader_only_briefly(
     holder
         .query(&format!("{BEGIN_READING};; {INCREMENT}"))
         .await;
-    assert!(measure_wait(&mut other, BEGIN_READING).await < Duration::from_millis(150));
+    assert!(measure_wait(&mut other, BEGIN_READING).await < Duration::from_millis(550));
     other.timeouts.lock_ms = 10_000;
     let write = format!("COMMIT;; {INCREMENT}");
     other

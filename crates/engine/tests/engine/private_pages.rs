@@ -56,7 +56,8 @@ async fn burst_of_transactions_on_a_large_schema_shares_a_few_connections() {
     assert!(statistics.memory_bytes < 16 << 20, "{statistics:?}");
     join_all(clients.iter_mut().map(|client| client.query("COMMIT"))).await;
     assert_eq!(clients[0].query("SELECT count(*) FROM t7").await, ["900"]);
-    assert!(fixture.database.get_statistics().idle_connection_count <= 4);
+    let statistics = fixture.database.get_statistics();
+    assert!(statistics.idle_connection_count <= 4, "{statistics:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -157,7 +157,11 @@ async fn cursors_on_one_statement_advance_separately() {
     );
     let expected = ("3 4 5".into(), Output::Done { row_count: 3 });
     assert_eq!(
-        run_step(&mut client, Step::Fetch(create_limit(1, 0))).await,
+        run_step(
+            &mut client,
+            Step::Fetch(create_limit(1, RowLimit::UNLIMITED))
+        )
+        .await,
         expected
     );
     let reply = client
@@ -260,6 +264,6 @@ async fn cursor_does_not_see_a_rollback_to_a_savepoint() {
     (client.query("BEGIN;; SAVEPOINT s;; DELETE FROM t WHERE id = 3")).await;
     assert_eq!(run_step(&mut client, open_cursor(IDS, 1, 1)).await.0, "1");
     client.query("ROLLBACK TO s").await;
-    let fetch = Step::Fetch(create_limit(1, 0));
+    let fetch = Step::Fetch(create_limit(1, RowLimit::UNLIMITED));
     assert_eq!(run_step(&mut client, fetch).await.0, "2 4");
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TypeOid};
+use tenure_protocol::statement::{CursorId, Format, RowLimit, Step, TypeOid};
 use tenure_sql::{CommandTag, Statement, classify_statement, split_statements};
 
 use super::Session;
@@ -211,10 +211,10 @@ impl Session {
             types: statement.get_result_types(),
             row_limit: cursor.map(|cursor| RowLimit { cursor, row_count }),
         };
-        let parameter_types = statement.get_execution_types();
         let Some(mut engine_statement) = statement.engine_statement else {
             return match classify_statement(decode_sql(&statement.sql)?)? {
                 Statement::Declare { name, sql } => {
+                    let parameter_types = statement.get_execution_types();
                     Box::pin(self.declare_cursor(&name, sql, parameter_types, arguments)).await
                 }
                 classified => {
@@ -224,13 +224,7 @@ impl Session {
             };
         };
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
-        let execution = Execution {
-            parameter_types,
-            result_name_checksum: statement.get_name_checksum(),
-            parameter_formats: arguments.formats,
-            parameters: arguments.values,
-            ..Execution::new(statement.sql.clone())
-        };
+        let execution = arguments.bind_to(&statement);
         self.check_not_failed()?;
         self.push_execution(execution, engine_statement, options);
         Ok(())
@@ -250,6 +244,11 @@ impl Session {
         let tag = tag.unwrap_or(own_tag);
         match cursor.filter(|cursor| self.open_cursors.contains(cursor)) {
             Some(cursor) => {
+                let row_count = if row_count == 0 {
+                    RowLimit::UNLIMITED
+                } else {
+                    row_count
+                };
                 let limit = RowLimit { cursor, row_count };
                 let output = StepOutput::Rows {
                     tag,

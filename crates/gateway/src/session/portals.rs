@@ -5,7 +5,8 @@ use std::rc::Rc;
 use bytes::Bytes;
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Format, Step};
+use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step};
+use tenure_sql::CommandTag;
 
 use super::Session;
 use super::batch::{StepOutput, measure_values};
@@ -43,6 +44,18 @@ pub(super) enum Progress {
     Started(Option<CursorId>),
 }
 
+impl Arguments {
+    pub fn bind_to(self, statement: &Prepared) -> Execution {
+        Execution {
+            parameter_types: statement.get_execution_types(),
+            result_name_checksum: statement.get_name_checksum(),
+            parameter_formats: self.formats,
+            parameters: self.values,
+            ..Execution::new(statement.sql.clone())
+        }
+    }
+}
+
 impl Portal {
     pub fn new(statement: Rc<Prepared>, arguments: Arguments) -> Self {
         Self {
@@ -64,6 +77,35 @@ impl Portal {
 }
 
 impl Session {
+    /// Starts the query of each named portal that has not been executed, so that it does not see the
+    /// write that follows.
+    pub(super) fn open_bound_queries(&mut self) {
+        let mut executions = Vec::new();
+        for (name, portal) in &mut self.portals {
+            let is_query =
+                (portal.statement.engine_statement).is_some_and(|it| it.tag == CommandTag::SELECT);
+            if name.is_empty() || portal.progress != Progress::Bound || !is_query {
+                continue;
+            }
+            self.cursor_count = self.cursor_count.wrapping_add(1);
+            let cursor = CursorId(self.cursor_count);
+            self.open_cursors.push(cursor);
+            portal.progress = Progress::Started(Some(cursor));
+            executions.push(Execution {
+                result_formats: portal.result_formats.clone(),
+                result_types: portal.statement.get_result_types(),
+                row_limit: Some(RowLimit {
+                    cursor,
+                    row_count: 0,
+                }),
+                ..std::mem::take(&mut portal.arguments).bind_to(&portal.statement)
+            });
+        }
+        for execution in executions {
+            self.push_transactional_step(Step::Execute(execution), StepOutput::Discard, false);
+        }
+    }
+
     /// Runs SQL's `CLOSE`, of one portal or of all.
     pub(super) fn close_portals(&mut self, name: Option<&str>) -> Outcome {
         if let Some(name) = name {

@@ -63,6 +63,9 @@ impl Session {
         output: StepOutput,
         can_write: bool,
     ) {
+        if can_write {
+            self.open_bound_queries();
+        }
         match self.transaction {
             Transaction::Idle if self.parameters.is_read_only_by_default() => {
                 self.begin_implicit_transaction(TransactionMode::ReadOnly);

@@ -327,7 +327,7 @@ fn create_steps(action: &Action) -> Vec<Step> {
             row_limit: Some(create_limit(1)),
             ..create_execution(sql)
         })],
-        Action::FetchRemainingRows => vec![Step::Fetch(create_limit(0))],
+        Action::FetchRemainingRows => vec![Step::Fetch(create_limit(RowLimit::UNLIMITED))],
     }
 }
 
