@@ -2,6 +2,7 @@
 
 mod caching;
 mod connection_reuse;
+mod contention;
 mod copy;
 mod differential;
 mod exclusion;
