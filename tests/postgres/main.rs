@@ -6,6 +6,7 @@
 
 mod client;
 mod generator;
+mod migrations;
 mod pair;
 mod report;
 mod server;
@@ -14,6 +15,7 @@ mod statement;
 mod support;
 mod verdict;
 
+use std::ops::Range;
 use std::sync::Mutex;
 
 use client::{Address, Client};
@@ -74,13 +76,16 @@ async fn run_jobs<Job>(
     })
 }
 
-#[tokio::test]
-async fn generated_statements_match() {
+fn get_seeds() -> Range<u64> {
     let read_variable =
         |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let first_seed = read_variable("TENURE_FIRST_SEED", 0);
-    let seeds = first_seed..first_seed + read_variable("TENURE_SEED_COUNT", DEFAULT_SEED_COUNT);
-    let report = run_jobs(seeds, |seed, sessions, report| {
+    first_seed..first_seed + read_variable("TENURE_SEED_COUNT", DEFAULT_SEED_COUNT)
+}
+
+#[tokio::test]
+async fn generated_statements_match() {
+    let report = run_jobs(get_seeds(), |seed, sessions, report| {
         report.run_script(sessions, &format!("seed-{seed}"), &generate_script(seed));
     })
     .await;

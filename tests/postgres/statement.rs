@@ -30,6 +30,8 @@ pub enum Expectation {
     /// Like `SameOrRefused`, for a statement that may be ill-typed. PostgreSQL has more types, so it
     /// finds more calls ambiguous and resolves some to types that Tenure lacks.
     AnyTypeError,
+    /// The same answer or `0A000`. The statement can have several mistakes, so any two errors agree.
+    AnyError,
     /// `0A000` with a hint.
     Refused,
 }

@@ -57,6 +57,8 @@ pub fn judge_outcomes(statement: &Statement, expected: &Outcome, actual: &Outcom
         {
             Verdict::OtherTypeError
         }
+        (AnyError, Ok(_), Err(actual)) if is_unsupported(actual) => Verdict::Refusal,
+        (AnyError, Err(_), Err(actual)) if !actual.sqlstate.starts_with("XX") => Verdict::SameError,
         _ => Verdict::Mismatch,
     }
 }

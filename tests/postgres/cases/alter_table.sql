@@ -183,3 +183,11 @@ INSERT INTO t VALUES (2, 3);
 SELECT * FROM t;
 DROP TABLE t;
 SELECT * FROM t;
+
+-- A check keeps the arithmetic of the old type, and a redundant key is omitted.
+CREATE TABLE t (id int UNIQUE PRIMARY KEY, n numeric CHECK (n / 2 <> 1));
+ALTER TABLE t ALTER n TYPE int, DROP CONSTRAINT t_pkey, ADD a int CHECK (b > 0), ADD b int;
+INSERT INTO t VALUES (1, 3), (1, 3);
+INSERT INTO t VALUES (1, 2);
+-- refused
+ALTER TABLE t ALTER n TYPE bigint USING a, DROP a;
