@@ -108,7 +108,7 @@ pub async fn run<T>(
 ) -> Result<T, SqlError> {
     let cpu_share = &task.context.cpu_share;
     if task.must_wait_for_slice() {
-        Box::pin(task.wait(cpu_share.wait_for_slice())).await?;
+        Box::pin(task.wait(cpu_share.wait_for_slice(task.cpu_time.get()))).await?;
     }
     let stack = take_stack()?;
     let frame = Frame {
@@ -138,7 +138,7 @@ pub async fn run<T>(
                     task.report_failure(error);
                 }
             }
-            Wait::TimeSlice => Box::pin(cpu_share.wait_for_slice()).await,
+            Wait::TimeSlice => Box::pin(cpu_share.wait_for_slice(task.cpu_time.get())).await,
             Wait::StallBudget => {
                 let pause = (task.context.stall_budget).wait_for_credit(cpu_share);
                 // The next progress check reports an interrupt.

@@ -16,10 +16,12 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::{Duration, Instant};
 
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::{unconstrained, yield_now};
 
 pub const EXEMPT_TIME: Duration = Duration::from_micros(50);
+/// Enough to parse a large schema and compile a statement.
+const MAX_SHORT_REQUEST_TIME: Duration = Duration::from_millis(10);
 /// Without a value of this size, an overrun means that the kernel preempted the thread.
 pub const MIN_LARGE_VALUE_SIZE: usize = 512 << 10;
 /// Timers are too coarse for a shorter pause.
@@ -47,6 +49,10 @@ pub struct CpuShare {
     others_time: Cell<Duration>,
     has_large_value: Cell<bool>,
     queue: Semaphore,
+    /// The short requests that wait for a slice.
+    preempted_count: Cell<usize>,
+    preemption_ended: Notify,
+    admission_queue: Semaphore,
 }
 
 impl CpuShare {
@@ -59,6 +65,9 @@ impl CpuShare {
             others_time: Cell::new(THREAD_TIME.get()),
             has_large_value: Cell::new(false),
             queue: Semaphore::new(1),
+            preempted_count: Cell::new(0),
+            preemption_ended: Notify::new(),
+            admission_queue: Semaphore::new(1),
         }
     }
 
@@ -101,7 +110,23 @@ impl CpuShare {
         is_light_user
     }
 
-    pub async fn wait_for_slice(&self) {
+    /// Returns whether [`Self::wait_for_short_requests`] would wait.
+    pub fn has_unfinished_short_request(&self) -> bool {
+        self.preempted_count.get() > 0 || self.admission_queue.available_permits() == 0
+    }
+
+    /// Waits, in order of arrival, until no short request lacks only CPU time to finish. Starting
+    /// another meanwhile would finish none of them sooner.
+    pub async fn wait_for_short_requests(&self) {
+        let _first_in_queue = self.admission_queue.acquire().await;
+        while self.preempted_count.get() > 0 {
+            self.preemption_ended.notified().await;
+        }
+    }
+
+    /// `request_time` is the CPU time that the request has used.
+    pub async fn wait_for_slice(&self, request_time: Duration) {
+        let _preemption = (request_time < MAX_SHORT_REQUEST_TIME).then(|| Preemption::start(self));
         let _first_of_database = unconstrained(self.queue.acquire()).await;
         if self.slice_time.get() < self.time_slice {
             return;
@@ -130,6 +155,23 @@ impl CpuShare {
         self.slice_start.set(Instant::now());
         self.slice_time.take();
         self.has_large_value.set(false);
+    }
+}
+
+/// Counts a short request while it waits for a slice.
+struct Preemption<'a>(&'a CpuShare);
+
+impl<'a> Preemption<'a> {
+    fn start(share: &'a CpuShare) -> Self {
+        share.preempted_count.update(|count| count + 1);
+        Self(share)
+    }
+}
+
+impl Drop for Preemption<'_> {
+    fn drop(&mut self) {
+        self.0.preempted_count.update(|count| count - 1);
+        self.0.preemption_ended.notify_waiters();
     }
 }
 

@@ -3,8 +3,6 @@
 //! A candidate runs no requests. It follows the log with [`Database::apply_record`] or
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
 
-use std::time::{Duration, Instant};
-
 use bytes::Bytes;
 use hashlink::LinkedHashSet;
 use tenure_protocol::Lsn;
@@ -16,11 +14,9 @@ use crate::session::{Session, SessionSlot};
 use crate::task::Task;
 use crate::{Database, EngineError, HotStatement};
 
-/// The requests that the freeze held arrive together, and one that waits for a page needs a connection
-/// of its own. A large schema gets only the minimum, so that it does not delay the handoff.
-const MIN_WARM_CONNECTION_COUNT: usize = 2;
-const MAX_WARM_CONNECTION_COUNT: usize = 4;
-const MAX_WARMING_TIME: Duration = Duration::from_millis(20);
+/// How many statements each connection compiles ahead. A further one is used only while requests wait
+/// for pages on all before it.
+const WARM_STATEMENT_COUNTS: [usize; 4] = [usize::MAX, 256, 32, 32];
 
 impl Database {
     /// Returns cached pages, most recently used first.
@@ -65,6 +61,10 @@ impl Database {
             distinct_statements.get_or_insert(statement);
         }
         distinct_statements.into_iter().take(limit).collect()
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.shared.pool.count_connections()
     }
 
     /// Caches `pages`, which are as of the head and in descending order of priority. Those that do not
@@ -128,20 +128,20 @@ impl Database {
         Ok(())
     }
 
-    /// Parses the schema and compiles `statements` in the connections that the first requests will
-    /// use. A statement that does not compile is skipped.
-    pub async fn prepare_statements(&self, statements: Vec<HotStatement>) {
-        let (pool, task, start) = (&self.shared.pool, self.create_task(), Instant::now());
+    /// Parses the schema and compiles `statements` in up to `connection_count` connections.
+    /// A statement that does not compile is skipped.
+    pub async fn prepare_statements(&self, statements: Vec<HotStatement>, connection_count: usize) {
+        let (pool, task) = (&self.shared.pool, self.create_task());
         let mut connections = Vec::new();
-        while connections.len() < MAX_WARM_CONNECTION_COUNT
-            && (connections.len() < MIN_WARM_CONNECTION_COUNT || start.elapsed() < MAX_WARMING_TIME)
+        while connections.len() < connection_count
+            && let Some(&statement_count) = WARM_STATEMENT_COUNTS.get(connections.len())
             && let schema_lsn = self.shared.store.get_head().schema_lsn
             && let Ok(Some(mut connection)) =
                 pool.try_take_connection(PragmaSet::default(), schema_lsn)
         {
             connection.view.open_snapshot();
             let _ = (connection.run(&task, |it| it.synchronize(PragmaSet::default()))).await;
-            for statement in statements.iter().rev() {
+            for statement in statements.iter().take(statement_count).rev() {
                 if self.shared.is_closed.get() {
                     return;
                 }

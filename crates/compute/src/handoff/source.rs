@@ -11,7 +11,7 @@ use tenure_protocol::{Lsn, SessionId, SqlError};
 use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
 
-const MAX_HOT_STATEMENT_COUNT: usize = 256;
+const MAX_HOT_STATEMENT_COUNT: usize = 1024;
 const MAX_PART_SIZE: usize = 256 << 10;
 
 pub struct EngineSource {
@@ -42,7 +42,10 @@ impl EngineSource {
             let statements = statements
                 .into_iter()
                 .map(|it| (it.sql, it.parameter_types));
-            StatePart::Statements(statements.collect())
+            StatePart::Statements {
+                statements: statements.collect(),
+                connection_count: self.engine.count_connections() as u32,
+            }
         })
     }
 

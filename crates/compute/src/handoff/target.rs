@@ -75,13 +75,18 @@ impl FeedTarget for EngineTarget {
         let engine = self.get_engine()?;
         match part {
             StatePart::Pages(pages) => engine.install_pages(pages)?,
-            StatePart::Statements(statements) => {
+            StatePart::Statements {
+                statements,
+                connection_count,
+            } => {
                 let convert = |(sql, parameter_types)| HotStatement {
                     sql,
                     parameter_types,
                 };
                 let statements = statements.into_iter().map(convert).collect();
-                engine.prepare_statements(statements).await;
+                engine
+                    .prepare_statements(statements, connection_count as usize)
+                    .await;
             }
             StatePart::StagedTempObjects(contents) => {
                 let part = TempPart {

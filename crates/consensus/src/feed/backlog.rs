@@ -34,6 +34,11 @@ impl Backlog {
         }
     }
 
+    /// Returns whether the records should be sent now, so that they need not be dropped.
+    pub fn is_filling(&self) -> bool {
+        self.records_size >= MAX_RECORDS_SIZE / 4
+    }
+
     pub fn is_empty(&self) -> bool {
         self.records_size == 0
     }

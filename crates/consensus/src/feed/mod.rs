@@ -35,6 +35,8 @@ const ROUND_INTERVAL: Duration = Duration::from_millis(4);
 const IDLE_ROUND_INTERVAL: Duration = Duration::from_millis(100);
 /// A source that has more consecutive parts than this has too much for a freeze.
 const MAX_READY_PART_COUNT: u32 = 4;
+/// While a candidate works on a part, it is sent at most this many batches of records.
+const MAX_UNACKNOWLEDGED_BATCH_COUNT: u32 = 64;
 /// Deferred parts are abandoned after this time.
 pub const MAX_DEFERRAL_TIME: Duration = Duration::from_secs(3);
 
@@ -143,6 +145,7 @@ pub struct Feed<S> {
     /// The parts since the source last had none, or `None` if it need not be asked yet.
     consecutive_part_count: Option<u32>,
     unacknowledged: VecDeque<Unacknowledged>,
+    unacknowledged_batch_count: u32,
     actions: VecDeque<FeedAction>,
 }
 
@@ -157,6 +160,7 @@ impl<S: FeedSource> Feed<S> {
             readiness: Readiness::default(),
             consecutive_part_count: None,
             unacknowledged: VecDeque::new(),
+            unacknowledged_batch_count: 0,
             actions: VecDeque::new(),
         };
         feed.send_message(PredecessorMessage::Start { lsn, page_count });
@@ -168,11 +172,11 @@ impl<S: FeedSource> Feed<S> {
         &mut self.source
     }
 
-    /// Returns whether the deadline may have become earlier.
+    /// Returns whether [`Self::advance`] may have become due.
     pub fn push_record(&mut self, record: &Bytes) -> bool {
         let is_first = self.backlog.is_empty();
         self.backlog.push(record);
-        is_first
+        is_first || self.backlog.is_filling()
     }
 
     pub fn handle_message(&mut self, message: CandidateMessage, now: Timestamp) {
@@ -267,6 +271,13 @@ impl<S: FeedSource> Feed<S> {
         let is_copied = !self.needs_window_slot() && self.unacknowledged.is_empty();
         match &mut self.stage {
             Stage::Copying if is_copied => self.start_round(now),
+            Stage::Copying
+                if self.backlog.is_filling()
+                    && self.unacknowledged_batch_count < MAX_UNACKNOWLEDGED_BATCH_COUNT =>
+            {
+                self.unacknowledged_batch_count += 1;
+                self.send_backlog();
+            }
             Stage::Following(Round::Acknowledged { .. }) if is_due => {
                 self.consecutive_part_count.get_or_insert(0);
                 self.start_round(now);
@@ -312,6 +323,7 @@ impl<S: FeedSource> Feed<S> {
     }
 
     fn handle_acknowledgement(&mut self, cache_page_capacity: usize, now: Timestamp) {
+        self.unacknowledged_batch_count = 0;
         match (self.unacknowledged.pop_front(), self.stage) {
             (None, _) => self.fail(FeedError::OutOfOrder),
             (Some(Unacknowledged::Start), _) => {

@@ -27,7 +27,7 @@ pub use self::pool::ConnectionPool;
 use self::pool::PoolSlot;
 pub use self::running_plan::{Progress, RunningPlan};
 pub use self::schema::RowidKind;
-use self::schema::{ConnectionSchema, RelationCache};
+use self::schema::{ConnectionSchema, RelationCache, SharedRelationCache};
 use self::temp::TempState;
 use self::templates::TemplateCache;
 use self::translation::translate_statement;
@@ -48,7 +48,8 @@ pub struct Connection {
     pub temp: TempState,
     plans: StatementCache<Rc<Plan>>,
     templates: TemplateCache,
-    relations: RelationCache,
+    relations: Rc<RelationCache>,
+    shared_relations: Rc<SharedRelationCache>,
     /// The schema version that the caches above belong to. `None` before the first statement.
     schema_lsn: Option<Lsn>,
     pragmas: PragmaSet,
@@ -60,7 +61,11 @@ pub struct Connection {
 }
 
 impl Connection {
-    fn open(store: Rc<PageStore>, limits: Limits) -> Result<Self, SqlError> {
+    fn open(
+        store: Rc<PageStore>,
+        shared_relations: Rc<SharedRelationCache>,
+        limits: Limits,
+    ) -> Result<Self, SqlError> {
         let view = Rc::new(PageView::new(store, limits));
         Ok(Self {
             handle: Handle::open(view.clone(), &limits)?,
@@ -68,7 +73,8 @@ impl Connection {
             temp: TempState::default(),
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
-            relations: RelationCache::default(),
+            relations: Rc::default(),
+            shared_relations,
             schema_lsn: None,
             pragmas: PragmaSet::default(),
             is_shareable: true,
@@ -169,6 +175,11 @@ impl Connection {
             })
             .await?;
         if plan.is_reusable() {
+            self.relations.translations.borrow_mut().insert(
+                sql,
+                parameter_types,
+                plan.translation.clone(),
+            );
             self.plans.insert(sql, parameter_types, plan.clone());
         }
         Ok(plan)
@@ -208,6 +219,13 @@ impl Connection {
                 schema_load.finish(object_count as usize);
             }
             self.schema_lsn = schema_lsn;
+            if self.is_shareable
+                && self.pragmas == PragmaSet::default()
+                && self.handle.get_temp_version().is_none()
+                && !self.has_uncommitted_writes()
+            {
+                self.relations = self.shared_relations.get_cache(self.view.get_schema_lsn());
+            }
         }
         if self.pragmas != pragmas {
             check_pragma_change(self.pragmas, pragmas, !self.handle.is_autocommit())?;
@@ -246,6 +264,15 @@ impl Connection {
                 limit,
             ));
         }
+        let cached = self
+            .relations
+            .translations
+            .borrow_mut()
+            .get(sql, parameter_types)
+            .cloned();
+        if let Some(translation) = cached {
+            return self.compile_translation(translation).map(Rc::new);
+        }
         let sql = str::from_utf8(sql).map_err(|error| {
             SqlError::new(
                 SqlState::CHARACTER_NOT_IN_REPERTOIRE,
@@ -254,7 +281,7 @@ impl Connection {
         })?;
         let (translation, _reservation) =
             translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?;
-        self.compile_translation(translation).map(Rc::new)
+        self.compile_translation(translation.into()).map(Rc::new)
     }
 
     fn get_schema(&self) -> ConnectionSchema<'_> {
@@ -264,8 +291,7 @@ impl Connection {
         }
     }
 
-    fn compile_translation(&self, translation: Translation) -> Result<Plan, SqlError> {
-        let translation = Rc::new(translation);
+    fn compile_translation(&self, translation: Rc<Translation>) -> Result<Plan, SqlError> {
         let statement = match &*translation.statements {
             [statement] => Some(statement.as_str()),
             _ => None,
@@ -291,7 +317,7 @@ impl Connection {
     pub fn clear_plans(&mut self) {
         self.plans = StatementCache::default();
         self.templates = TemplateCache::default();
-        self.relations = RelationCache::default();
+        self.relations = Rc::default();
     }
 
     pub fn iter_hot_statements(&self) -> impl Iterator<Item = &HotStatement> {

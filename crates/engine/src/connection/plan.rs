@@ -157,6 +157,10 @@ impl<T> StatementCache<T> {
         }
     }
 
+    pub fn count_statements(&self) -> usize {
+        self.entries.len()
+    }
+
     pub fn iter_hot_statements(&self) -> impl Iterator<Item = &HotStatement> {
         self.entries.keys().rev()
     }

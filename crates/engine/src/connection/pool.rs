@@ -14,6 +14,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
+use super::schema::SharedRelationCache;
 use super::{Connection, HotStatement};
 use crate::Limits;
 use crate::pages::PageStore;
@@ -28,6 +29,9 @@ const MAX_IDLE_COUNT: usize = 16;
 /// Further connections stay until this many have been returned since their last use. Statements that
 /// wait for pages end in bursts, and a new connection costs as much as 20 of them.
 const MAX_IDLE_AGE: u64 = 4096;
+
+/// With more statements than this in use, a rarely used connection lacks the plan of most.
+const MAX_SMALL_STATEMENT_COUNT: usize = 64;
 
 struct IdleConnection {
     connection: Box<Connection>,
@@ -51,6 +55,7 @@ pub(super) struct SchemaLoad(Rc<PoolUsage>);
 pub struct ConnectionPool {
     store: Rc<PageStore>,
     limits: Limits,
+    relations: Rc<SharedRelationCache>,
     /// The last one was used most recently, so SQLite's cache is most likely to be current in it.
     idle_connections: RefCell<Vec<IdleConnection>>,
     return_count: Cell<u64>,
@@ -63,6 +68,7 @@ impl ConnectionPool {
         Self {
             store,
             limits,
+            relations: Rc::default(),
             idle_connections: RefCell::default(),
             return_count: Cell::new(0),
             usage: Rc::new(PoolUsage {
@@ -77,7 +83,7 @@ impl ConnectionPool {
 
     /// Opens a connection that does not count against the capacity.
     pub fn open_connection(&self) -> Result<Box<Connection>, SqlError> {
-        Connection::open(self.store.clone(), self.limits).map(Box::new)
+        Connection::open(self.store.clone(), self.relations.clone(), self.limits).map(Box::new)
     }
 
     /// Returns `None` if the caller must use [`Self::wait_for_connection`].
@@ -91,12 +97,20 @@ impl ConnectionPool {
         let can_open = connections.len() + self.usage.slot_count.get() < self.usage.capacity.get();
         // Other PRAGMAs or another schema discard a connection's plans. A snapshot from before a schema
         // change gets a connection of its own, so that the others stay at the new schema.
-        let find_last = |is_suitable: &dyn Fn(Option<Lsn>) -> bool| {
-            (connections.iter())
-                .rposition(|idle| has_pragmas(idle) && is_suitable(idle.connection.schema_lsn))
+        let has_many_statements = self.has_many_statements();
+        let find_warmest = |is_suitable: &dyn Fn(Option<Lsn>) -> bool| {
+            let mut suitable = connections
+                .iter()
+                .enumerate()
+                .filter(|(_, idle)| has_pragmas(idle) && is_suitable(idle.connection.schema_lsn));
+            let (index, _) = match has_many_statements {
+                true => suitable.max_by_key(|(_, idle)| idle.connection.plans.count_statements()),
+                false => suitable.next_back(),
+            }?;
+            Some(index)
         };
-        let index = find_last(&|lsn| lsn == Some(schema_lsn))
-            .or_else(|| find_last(&|lsn| lsn < Some(schema_lsn)))
+        let index = find_warmest(&|lsn| lsn == Some(schema_lsn))
+            .or_else(|| find_warmest(&|lsn| lsn < Some(schema_lsn)))
             .or((!can_open && !connections.is_empty()).then_some(0));
         Ok(match index {
             Some(index) => Some(self.assign_slot(connections.remove(index).connection)),
@@ -150,6 +164,17 @@ impl ConnectionPool {
         });
     }
 
+    /// Returns whether spreading requests over connections would compile many statements again.
+    pub fn has_many_statements(&self) -> bool {
+        self.relations.get_newest_cache().is_some_and(|cache| {
+            cache.translations.borrow().count_statements() > MAX_SMALL_STATEMENT_COUNT
+        })
+    }
+
+    pub fn count_connections(&self) -> usize {
+        self.get_idle_connection_count() + self.usage.slot_count.get()
+    }
+
     pub fn get_idle_connection_count(&self) -> usize {
         self.idle_connections.borrow().len()
     }
@@ -157,6 +182,9 @@ impl ConnectionPool {
     pub fn collect_hot_statements(&self, statements: &mut impl Extend<HotStatement>) {
         for idle in self.idle_connections.borrow().iter().rev() {
             statements.extend(idle.connection.iter_hot_statements().cloned());
+        }
+        if let Some(cache) = self.relations.get_newest_cache() {
+            statements.extend(cache.translations.borrow().iter_hot_statements().cloned());
         }
     }
 

@@ -2,20 +2,46 @@
 
 use std::cell::RefCell;
 use std::collections::{HashMap, HashSet};
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 
 use rusqlite::OptionalExtension;
-use tenure_protocol::SqlError;
+use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
-use tenure_sql::{RowidTable, has_insert_into};
+use tenure_sql::{RowidTable, Translation, has_insert_into};
 
+use super::plan::StatementCache;
 use crate::sqlite::{Handle, read_rows};
 
-/// What was found since the schema last changed, by lowercase name.
+/// What was derived from the schema since it last changed.
 #[derive(Default)]
 pub(super) struct RelationCache {
     pub schema: SchemaCache,
+    pub translations: RefCell<StatementCache<Rc<Translation>>>,
+    /// By lowercase name.
     rowid_kinds: RefCell<HashMap<String, RowidKind>>,
+}
+
+/// The cache of the newest committed schema, which all connections at that schema use until they
+/// change it, create temp objects or set a PRAGMA. It is freed with the last of them.
+#[derive(Default)]
+pub(super) struct SharedRelationCache(RefCell<(Lsn, Weak<RelationCache>)>);
+
+impl SharedRelationCache {
+    pub fn get_newest_cache(&self) -> Option<Rc<RelationCache>> {
+        self.0.borrow().1.upgrade()
+    }
+
+    pub fn get_cache(&self, schema_lsn: Lsn) -> Rc<RelationCache> {
+        let (newest_lsn, newest_cache) = &mut *self.0.borrow_mut();
+        let cache = newest_cache
+            .upgrade()
+            .filter(|_| *newest_lsn == schema_lsn)
+            .unwrap_or_default();
+        if schema_lsn >= *newest_lsn {
+            (*newest_lsn, *newest_cache) = (schema_lsn, Rc::downgrade(&cache));
+        }
+        cache
+    }
 }
 
 #[derive(Clone)]

@@ -59,7 +59,7 @@ impl Connection {
             return None;
         }
         let translation = template.translate(Schema::new(&*self.handle, &self.relations.schema))?;
-        let plan = self.compile_translation(translation).ok()?;
+        let plan = self.compile_translation(translation.into()).ok()?;
         (plan.columns == original.columns
             && plan.untyped_column_indexes == original.untyped_column_indexes)
             .then_some(plan)

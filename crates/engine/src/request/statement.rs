@@ -127,6 +127,12 @@ impl RunningRequest<'_> {
 
     async fn take_connection(&self) -> Result<Box<Connection>, SqlError> {
         let (pool, pragmas) = (&self.shared.pool, self.task.state.get().pragmas);
+        let cpu_share = &self.task.context.cpu_share;
+        // A preempted request keeps its connection. Taking a colder one would compile the statement again,
+        // which spends the slice and so preempts the next request.
+        if cpu_share.has_unfinished_short_request() && pool.has_many_statements() {
+            Box::pin(self.task.wait(cpu_share.wait_for_short_requests())).await?;
+        }
         let schema_lsn = self.get_snapshot_version().schema_lsn;
         match pool.try_take_connection(pragmas, schema_lsn)? {
             Some(connection) => Ok(connection),

@@ -25,7 +25,7 @@ async fn warmed_candidate_serves_without_a_fetch() {
         .install_pages(old.database.copy_cached_pages(&hot_pages))
         .unwrap();
     candidate
-        .prepare_statements(old.database.list_hot_statements(10))
+        .prepare_statements(old.database.list_hot_statements(10), 4)
         .await;
     client
         .query("INSERT INTO t VALUES (DEFAULT, 5, zeroblob(9000));; UPDATE t SET value = value + 1")

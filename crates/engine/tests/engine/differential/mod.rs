@@ -166,7 +166,7 @@ impl Run {
             .install_pages(writer.copy_cached_pages(&writer.list_hot_pages(self.draw_number(100))))
             .unwrap();
         candidate
-            .prepare_statements(writer.list_hot_statements(5))
+            .prepare_statements(writer.list_hot_statements(5), 2)
             .await;
     }
 
