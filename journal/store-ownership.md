@@ -3,7 +3,7 @@
 ## Problem
 
 Database ids are Raft indexes, so every cluster has the same ones, and the store did not say whose it was. A restore
-read a deletion into missing objects. Each row below was a failing test on real processes before its fix
+read a deletion into missing objects. Each row below has a test on real processes that failed without its fix
 (`tests/recovery`). The last seven were found while fixing the others.
 
 | Steps | Result |
