@@ -63,7 +63,12 @@ impl Snapshot {
     pub fn copy_superseded_pages(&self, max_count: usize) -> Vec<PageVersion> {
         let (cache, read_set) = (self.store.cache.borrow(), self.read_set.borrow());
         let copy_page = |number| cache.copy_superseded_page(number, self.version.get().lsn);
-        (read_set.iter_pages().filter_map(copy_page).take(max_count)).collect()
+        let numbers = std::iter::once(HEADER_PAGE).chain(
+            read_set
+                .iter_pages()
+                .filter(|number| *number != HEADER_PAGE),
+        );
+        numbers.filter_map(copy_page).take(max_count).collect()
     }
 
     pub fn has_reads(&self) -> bool {

@@ -152,7 +152,6 @@ impl TransactionExporter {
         }
         if let Some(snapshot) =
             snapshot.filter(|_| is_new_snapshot && batch.recent_writes.is_some())
-            && transaction.needs_rebuild_after_move()
         {
             (batch.superseded_pages)
                 .extend(snapshot.copy_superseded_pages(MAX_SUPERSEDED_PAGE_COUNT));

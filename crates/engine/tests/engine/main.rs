@@ -13,6 +13,7 @@ mod interrupts;
 mod limits;
 mod literals;
 mod locks;
+mod many_statements;
 mod moves;
 mod neighbours;
 mod optimistic;
