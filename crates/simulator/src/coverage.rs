@@ -65,7 +65,7 @@ define_events! {
     TempObjectsMigrated,
     TransactionMoved,
     WriteLockMoved,
-    /// A long read ended on a writer that had handed off.
+/// A long read ended on a writer that had handed off.
     LateReadFinished,
     LateTransactionMoved,
     /// A freeze was refused because a transaction could not move.

@@ -38,6 +38,8 @@ pub enum FaultKind {
     Partition,
     /// Cuts a writer's node off with some gateways and acceptors, long enough for a failover.
     SplitCluster,
+    /// A candidate serves briefly, unknown to its predecessor and the controllers, and then dies.
+    LoseServingCandidate,
     /// Cuts a gateway off from the controllers until they revoke it.
     IsolateGateway,
     /// Delays or loses the packets between a node and some others, for long enough to be noticed.
@@ -64,6 +66,7 @@ impl FaultKind {
         Self::DestroyAcceptor,
         Self::Partition,
         Self::SplitCluster,
+        Self::LoseServingCandidate,
         Self::IsolateGateway,
         Self::SlowLinks,
         Self::BreakConnection,
@@ -114,6 +117,16 @@ pub async fn inject_random_faults() {
 pub fn inject_after_event(event: Event) {
     use Event::*;
     let cluster = get_cluster();
+    if event == FinalStateReceived
+        && cluster.is_active()
+        && cluster
+            .scenario
+            .faults
+            .contains(&FaultKind::LoseServingCandidate)
+        && draw_bool(30)
+    {
+        return lose_serving_candidate(get_current_node());
+    }
     let percent = match event {
         FinalStateSent | FinalStateReceived | ThawRecordAppended | CandidateContested
         | LateTransactionMoved => 200,
@@ -318,6 +331,23 @@ async fn split_cluster() {
     let duration = draw_duration(1_000_000, 8_000_000);
     let undo = run_with_timeout(duration, cluster.wait_for_phase(Phase::Healed));
     partition_nodes(&minority, &majority, undo).await;
+}
+
+fn lose_serving_candidate(node: NodeIndex) {
+    let cluster = get_cluster();
+    let others = [Role::Compute, Role::Controller].map(|role| cluster.list_nodes(role));
+    let directions = Vec::from_iter(others.concat().into_iter().map(|other| (node, other)));
+    trace!("fault LoseServingCandidate on {node}");
+    cluster.network.block(&directions);
+    spawn_on(NodeIndex::ENVIRONMENT, async move {
+        sleep(draw_duration(2_000, 200_000)).await;
+        spawn(restart_node(
+            node,
+            choose(&[ProcessState::Exited, ProcessState::PoweredOff]),
+        ));
+        sleep(Duration::from_secs(2)).await;
+        cluster.network.unblock(&directions);
+    });
 }
 
 async fn isolate_gateway() {
