@@ -142,7 +142,7 @@ async fn resize_explains_its_blockers_and_completes_after_the_remedy() {
     for phase in [
         "copied the cache",
         "term is issued",
-        "transactions finished",
+        "the log committed",
         "won its term",
     ] {
         assert!(progress.contains(phase), "{progress}");

@@ -14,7 +14,7 @@ pub enum Step {
     Postponed,
     /// The catalog has the candidate's term, and the old writer has not received it.
     TermIssued,
-    /// The writer is frozen, and waits for the reply to one request.
+    /// The writer is frozen, and waits for the reply to one request, which holds no lock.
     Draining,
     /// The candidate has the final LSN, and has not campaigned.
     FinalLsnSent,
@@ -48,7 +48,7 @@ impl HeldHandoff {
             Step::TermIssued => Some("after-handoff-term"),
             Step::FinalLsnSent => Some("after-final-lsn"),
             Step::Elected => Some("before-serving-report"),
-            Step::Draining => Some("before-reply"),
+            Step::Draining => Some("before-error-22012"),
             Step::Postponed => None,
         };
         let session = run.open_session(1).await;
@@ -56,6 +56,8 @@ impl HeldHandoff {
         begin.await.unwrap();
         let failpoint = failpoint_name.map(|name| cluster.arm_failpoint(name));
         if let (Step::Draining, Some(failpoint)) = (step, &failpoint) {
+            let client = run.open_session(1).await.client;
+            tokio::spawn(async move { client.batch_execute("SELECT 1 / 0").await });
             failpoint.wait_until_reached().await;
         }
 

@@ -88,7 +88,10 @@ pub fn start_execution(
         if sink.credit.is_some() {
             sink.credits.0.borrow_mut().remove(&session);
         }
-        wait_at_failpoint("before-reply").await;
+        match &completion.reply.error {
+            None => wait_at_failpoint("before-reply").await,
+            Some(error) => wait_at_failpoint(&format!("before-error-{}", error.state)).await,
+        }
         let execution = sink.describe_execution(completion.gate_lsn);
         let (reply, resume_step) = (completion.reply, completion.resume_step);
         let export_transaction = || engine.export_late_transaction(session);

@@ -115,21 +115,19 @@ async def test_row_limit_does_not_truncate_a_write(_: Database, connection: Conn
 
 
 @run_with_connection
-async def test_cursor_keeps_its_snapshot_and_postpones_a_handoff(
+async def test_cursor_keeps_its_snapshot_through_a_handoff(
     database: Database, connection: Connection
 ) -> None:
     await connection.execute("INSERT INTO items (n) SELECT n FROM generate_series(1, 500) AS g(n)")
     async with connection.transaction():
         cursor = await connection.cursor("SELECT n FROM items WHERE n > $1 ORDER BY n", 0)
         assert (await cursor.fetchrow())["n"] == 1
-        database.request_handoff()
-        database.wait_for_handoff_state("postponed")
+        database.move_writer()
         # The cursor must not see the rows that its own transaction adds.
         async for row in connection.cursor("SELECT n FROM items ORDER BY n"):
             await connection.execute("INSERT INTO items (n) VALUES ($1)", row["n"] + 500)
         assert await cursor.forward(9) == 9
         assert [row["n"] for row in await cursor.fetch(1000)] == list(range(11, 501))
-    database.wait_for_handoff_state("completed")
     assert await connection.fetchval("SELECT count(*) FROM items") == 1000
 
 

@@ -105,16 +105,14 @@ def test_failed_transaction_accepts_only_a_rollback(connection: Connection) -> N
     assert list_items(connection) == []
 
 
-def test_savepoints_survive_a_postponed_handoff(database: Database, connection: Connection) -> None:
+def test_savepoints_survive_a_handoff(database: Database, connection: Connection) -> None:
     with connection.transaction():
         connection.execute("INSERT INTO items (n) VALUES (1)")
-        database.request_handoff()
-        database.wait_for_handoff_state("postponed")
+        database.move_writer()
         with pytest.raises(errors.UniqueViolation), connection.transaction():
             connection.execute("INSERT INTO items (n) VALUES (2), (1)")
         with connection.transaction():
             connection.execute("INSERT INTO items (n) VALUES (3)")
-    database.wait_for_handoff_state("completed")
     assert list_items(connection) == [1, 3]
 
 
