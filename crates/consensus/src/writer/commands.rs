@@ -10,10 +10,8 @@ use super::{Action, Phase, Timestamp, Writer};
 impl Writer {
     pub fn handle_command(&mut self, command: WriterCommand, now: Timestamp) -> ComputeResponse {
         match command {
-            WriterCommand::Remove
-                if matches!(self.phase, Phase::Moved(_))
-                    && (self.has_late_reads() || now < self.transit_deadline) =>
-            {
+            WriterCommand::Remove if self.is_lingering(now) => {
+                self.is_removal_requested = true;
                 return ComputeResponse::Busy;
             }
             WriterCommand::Remove => self.exit(),

@@ -96,6 +96,8 @@ pub struct Writer {
     abandoned_handoff: Option<(HandoffId, PhaseDurations)>,
     /// Until this time, a gateway may hold the transaction of a late read.
     transit_deadline: Timestamp,
+    /// The controller has asked a lingering writer to exit, and may not ask again.
+    is_removal_requested: bool,
     /// Candidates below this id were abandoned, and a late `BeginHandoff` cannot revive them.
     min_candidate: WriterId,
     tick_at: Option<Timestamp>,
@@ -128,6 +130,7 @@ impl Writer {
             stall: None,
             handoff: None,
             abandoned_handoff: None,
+            is_removal_requested: false,
             transit_deadline: Timestamp::ZERO,
             min_candidate: WriterId::ZERO,
             tick_at: None,
@@ -254,7 +257,7 @@ impl Writer {
             self.expire_session_timers(now);
             self.advance_handoff(now);
         }
-        self.close_engine_if_retired();
+        self.advance_retirement(now);
         self.request_term_if_needed();
         if let Some(proposer) = &mut self.proposer {
             proposer.flush(|acceptor, message| {
@@ -281,6 +284,10 @@ impl Writer {
                 .get_deadline(self.get_idle_timeout())
                 .filter(|_| self.has_session_timers()),
             self.handoff.as_ref().and_then(Handoff::get_deadline),
+            (self.is_removal_requested
+                && matches!(self.phase, Phase::Moved(_))
+                && !self.has_late_reads())
+            .then_some(self.transit_deadline),
         ];
         deadlines.into_iter().flatten().min()
     }
@@ -466,8 +473,17 @@ impl Writer {
         self.drop_handoff();
     }
 
-    /// A writer that has handed off keeps its engine only for its late reads.
-    fn close_engine_if_retired(&mut self) {
+    /// Returns whether this writer has handed off, but still runs a late read or protects the
+    /// snapshot of one from garbage collection.
+    fn is_lingering(&self, now: Timestamp) -> bool {
+        matches!(self.phase, Phase::Moved(_))
+            && (self.has_late_reads() || now < self.transit_deadline)
+    }
+
+    fn advance_retirement(&mut self, now: Timestamp) {
+        if self.is_removal_requested && !self.is_lingering(now) {
+            self.exit();
+        }
         if self.is_engine_open && matches!(self.phase, Phase::Moved(_)) && !self.has_late_reads() {
             self.is_engine_open = false;
             self.actions.push_back(Action::CloseEngine);

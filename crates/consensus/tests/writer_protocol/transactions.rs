@@ -173,11 +173,9 @@ fn long_read_keeps_the_old_writer_and_its_transaction_follows() {
     cluster.transaction_image = suspension.transaction_image;
     assert!(cluster.is_served(NEW, 1, Work::Update));
     assert_eq!(cluster.hosts[NEW].installed_sessions, [build_session(1)]);
+    assert!(!cluster.hosts[OLD].has_exited);
     cluster.advance_time(Duration::from_secs(15));
-    assert_eq!(
-        cluster.run_command(OLD, WriterCommand::Remove),
-        ComputeResponse::Done
-    );
+    assert!(cluster.hosts[OLD].has_exited);
 }
 
 /// The read's result skips the gate, so a deposed writer must not get as far as the final LSN.

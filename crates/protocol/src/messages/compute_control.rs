@@ -98,7 +98,7 @@ pub enum WriterCommand {
         are_gateways_polled: bool,
     },
     /// Discards a writer that the catalog no longer names. One that has handed off answers `Busy`
-    /// while it still runs a read, or the transaction of one is in transit.
+    /// while it still runs a read, or the transaction of one is in transit, and then exits by itself.
     Remove,
 }
 
