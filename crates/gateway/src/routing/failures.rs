@@ -8,6 +8,7 @@
 
 use std::time::Duration;
 
+use tenure_protocol::messages::session::{GatewayMessage, SessionCommand};
 use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::commands::{Command, Stage};
@@ -109,6 +110,14 @@ impl Router {
             )
             .with_hint("Retry the transaction."),
         };
+        // A superseded writer that is only slow would wait for ever to send the rest of a result.
+        let is_expired = command.deadline.is_some_and(|at| at <= now);
+        if let Some(recipient) = session.get_recipient().filter(|_| is_expired).cloned() {
+            self.send_message(
+                recipient,
+                GatewayMessage::Session(id, SessionCommand::ExpectTransaction(None)),
+            );
+        }
         self.abandon_command(id, error);
     }
 

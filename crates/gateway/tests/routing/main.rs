@@ -123,7 +123,8 @@ fn superseded_writer_has_five_seconds_to_answer() {
     assert_eq!(script.advance_ms(4999), "lookup past 2");
     assert_eq!(
         script.advance_ms(1),
-        "s1 08007, w2 expecttransaction s1, s2 40001, w2 expecttransaction s2"
+        "w1 expecttransaction s1, s1 08007, w2 expecttransaction s1, \
+         w1 expecttransaction s2, s2 40001, w2 expecttransaction s2"
     );
     assert_eq!(script.send_reply(1, 1), "");
 }
