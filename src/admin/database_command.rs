@@ -177,8 +177,8 @@ pub struct Settings {
     #[arg(long, value_name = "N")]
     #[serde(skip_serializing_if = "Option::is_none")]
     max_sessions: Option<u32>,
-    /// When a transaction takes the write lock: at its first write, before a statement that is likely
-    /// to conflict, or at COMMIT (initially hybrid)
+    /// What a transaction locks once it has written: the database, the rows that it reads, or only its
+    /// own rows (initially hybrid)
     #[arg(long, value_name = "MODE", value_parser = ["lock", "hybrid", "optimistic"])]
     #[serde(skip_serializing_if = "Option::is_none")]
     concurrency_control: Option<String>,

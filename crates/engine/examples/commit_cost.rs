@@ -3,7 +3,8 @@
 //! `cargo run --release -p tenure-engine --example commit_cost [database_count]`
 //!
 //! Requests go to the databases in rotation, so with many of them each request finds the processor's
-//! caches cold, as on a busy node.
+//! caches cold, as on a busy node. The interactive transactions run on one database, whose sessions take
+//! turns statement by statement.
 
 use std::cell::Cell;
 use std::rc::Rc;
@@ -29,6 +30,30 @@ const REQUEST_COUNT: usize = 200_000;
 const INSERT: &str = "INSERT INTO t(key, body) VALUES ($1, $2)";
 const UPDATE: &str = "UPDATE t SET body = $2 WHERE id = $1";
 const SELECT: &str = "SELECT body FROM t WHERE id = $1";
+const SESSION_COUNT: usize = 300;
+const INTERACTIVE_SCHEMA: [&str; 7] = [
+    "CREATE TABLE account(id BIGINT PRIMARY KEY, balance BIGINT)",
+    "CREATE TABLE branch(id BIGINT PRIMARY KEY, balance BIGINT)",
+    "CREATE TABLE event(id BIGSERIAL PRIMARY KEY, account BIGINT)",
+    "CREATE TABLE line(id BIGSERIAL PRIMARY KEY, account BIGINT REFERENCES account)",
+    "CREATE INDEX line_account ON line(account)",
+    "INSERT INTO account SELECT i, 0 FROM generate_series(0, 99999) AS s(i)",
+    "INSERT INTO branch SELECT * FROM account WHERE id < 100",
+];
+const INSERT_LINE: &str = "INSERT INTO line(account) VALUES ($1)";
+const ORDER: [&str; 4] = [
+    "INSERT INTO event(account) VALUES ($1) RETURNING id",
+    INSERT_LINE,
+    INSERT_LINE,
+    INSERT_LINE,
+];
+const TPCB: [&str; 5] = [
+    "UPDATE account SET balance = balance + 1 WHERE id = $1",
+    "SELECT balance FROM account WHERE id = $1",
+    "UPDATE branch SET balance = balance + 1 WHERE id = $1 % 100",
+    "UPDATE branch SET balance = balance + 1 WHERE id = $1 % 10",
+    "INSERT INTO event(account) VALUES ($1)",
+];
 
 /// Discards the log. The cache holds the whole database, so nothing is fetched.
 #[derive(Default)]
@@ -84,23 +109,9 @@ async fn run_steps(database: &Database, steps: Vec<Step>, row_count: u64) {
         .iter()
         .filter(|step| matches!(step, Step::Execute(_)))
         .count();
-    let request = Request {
-        state: SessionState::default(),
-        timeouts: Timeouts::default(),
-        steps,
-    };
-    let session = SessionId {
-        gateway: Revision(1),
-        sequence: 1,
-    };
-    let reply = database
-        .execute(session, request, &mut DiscardingSink)
-        .await
-        .reply;
-    assert_eq!(reply.error, None);
+    let outputs = send_steps(database, 1, &mut SessionState::default(), steps).await;
     assert_eq!(
-        reply
-            .outputs
+        outputs
             .iter()
             .filter(|output| **output == Output::Done { row_count })
             .count(),
@@ -195,6 +206,65 @@ async fn measure_workload(workload: &str, database_count: usize) {
     );
 }
 
+async fn send_steps(
+    database: &Database,
+    sequence: u64,
+    state: &mut SessionState,
+    steps: Vec<Step>,
+) -> Vec<Output> {
+    let request = Request {
+        state: *state,
+        timeouts: Timeouts::default(),
+        steps,
+    };
+    let session = SessionId {
+        gateway: Revision(1),
+        sequence,
+    };
+    let reply = (database
+        .execute(session, request, &mut DiscardingSink)
+        .await)
+        .reply;
+    assert_eq!(reply.error, None);
+    *state = reply.state;
+    reply.outputs
+}
+
+async fn measure_interactive_workload(name: &str, statements: &'static [&'static str]) {
+    let storage = Rc::new(CountingStorage::default());
+    let database = Database::open(DatabaseConfig::default(), StartupImage::default(), storage)
+        .expect("the image is empty");
+    let schema = INTERACTIVE_SCHEMA.map(|sql| create_step(sql, &[], &[]));
+    send_steps(&database, 0, &mut SessionState::default(), schema.into()).await;
+    let transaction_count = REQUEST_COUNT / statements.len() / SESSION_COUNT;
+    let sessions = tokio::task::LocalSet::new();
+    for sequence in 0..SESSION_COUNT as u64 {
+        let (database, mut state) = (database.clone(), SessionState::default());
+        let mut random = SmallRng::seed_from_u64(sequence);
+        sessions.spawn_local(async move {
+            for _ in 0..transaction_count {
+                let account = [random.random_range(0..100_000).to_string().into()];
+                let executions = statements.iter().map(|sql| {
+                    let column_count =
+                        usize::from(sql.contains("RETURNING") || sql.starts_with("SELECT"));
+                    create_step(*sql, &account, &[oid::INT8][..column_count])
+                });
+                let begin = Step::Begin(TransactionMode::Deferred);
+                for step in [begin].into_iter().chain(executions).chain([Step::Commit]) {
+                    send_steps(&database, sequence, &mut state, vec![step]).await;
+                    tokio::task::yield_now().await;
+                }
+            }
+        });
+    }
+    let start_time = Instant::now();
+    sessions.await;
+    let commit_count = (transaction_count * SESSION_COUNT) as f64;
+    let time_us = start_time.elapsed().as_secs_f64() * 1e6 / commit_count;
+    let step_count = database.get_statistics().replayed_step_count as f64 / commit_count;
+    println!("{name:<28}{time_us:>6.2} µs{step_count:>6.1} replayed steps");
+}
+
 #[tokio::main(flavor = "current_thread")]
 async fn main() -> Result<(), std::num::ParseIntError> {
     let database_count = std::env::args()
@@ -211,5 +281,7 @@ async fn main() -> Result<(), std::num::ParseIntError> {
     ] {
         measure_workload(workload, database_count).await;
     }
+    measure_interactive_workload("interactive order", &ORDER).await;
+    measure_interactive_workload("interactive tpcb", &TPCB).await;
     Ok(())
 }

@@ -87,20 +87,19 @@ pub enum SessionStatePolicy {
     Migrate,
 }
 
-/// When an interactive transaction takes the database's write lock. Each choice is strictly
-/// serializable. `journal/interactive-transactions.md` compares them.
+/// What a transaction locks once it has written. Each choice is strictly serializable.
+/// `journal/interactive-transactions.md` and `journal/row-locks.md` compare them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ConcurrencyControl {
-    /// At its first write. Transactions then commit one round trip apart, so choose it only for an
+    /// The database. Transactions then commit one round trip apart, so choose it only for an
     /// application that cannot retry `40001` even after a conflict on a row.
     Lock,
-    /// At `COMMIT`, or before a statement whose result a concurrent transaction could change without
-    /// writing the same rows.
+    /// The rows and key ranges that it reads.
     #[default]
     Hybrid,
-    /// At `COMMIT` wherever that is possible. Transactions that read other rows than they write then
-    /// run concurrently too, but fail more often, so choose it for an application that retries.
+    /// Only the rows that it has both written and shown. Transactions then wait less but fail more
+    /// often, so choose it for an application that retries.
     Optimistic,
 }
 

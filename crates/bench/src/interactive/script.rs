@@ -27,6 +27,8 @@ pub enum Script {
     Tpcb,
     /// A SELECT of one row, the same for all sessions, and an UPDATE to the value plus one
     HotRow,
+    /// Like hot-row, with SELECT ... FOR UPDATE
+    LockedRow,
     /// Like insert, while one more session repeats it and idles for a second before each COMMIT
     Idle,
 }
@@ -104,7 +106,7 @@ impl Script {
                 statements.extend(create_balances("teller", TELLERS_PER_BRANCH as u64 * u64::from(scale)));
                 statements.extend(create_balances("branch", scale.into()));
             }
-            Self::HotRow => statements.extend(create_balances("account", 1)),
+            Self::HotRow | Self::LockedRow => statements.extend(create_balances("account", 1)),
         }
         statements
     }
@@ -143,8 +145,12 @@ impl Script {
                 session.query_rows(sql, &[amount, branch]).await?;
                 session.query_rows(INSERT_EVENT, &[account, amount]).await?;
             }
-            Self::HotRow => {
-                let balance = session.query_integer(SELECT_BALANCE, &[1]).await?;
+            Self::HotRow | Self::LockedRow => {
+                let sql = match self {
+                    Self::LockedRow => "SELECT balance FROM account WHERE id = $1 FOR UPDATE",
+                    _ => SELECT_BALANCE,
+                };
+                let balance = session.query_integer(sql, &[1]).await?;
                 let sql = "UPDATE account SET balance = $1 WHERE id = 1";
                 session.query_rows(sql, &[balance + 1]).await?;
             }
@@ -172,7 +178,7 @@ impl Script {
                     1,
                 ),
             ],
-            Self::HotRow => vec![("SELECT balance FROM account", commit_count)],
+            Self::HotRow | Self::LockedRow => vec![("SELECT balance FROM account", commit_count)],
         }
     }
 }

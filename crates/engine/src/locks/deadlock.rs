@@ -7,14 +7,15 @@ use tenure_protocol::SessionId;
 
 use super::queue::{Lock, Waiter};
 use super::table::TableState;
-use super::{LockMode, LockPurpose, WaitOutcome};
+use super::{LockMode, LockPurpose, LockTarget, WaitOutcome};
 
 /// An edge of the graph of waits.
 #[derive(Clone, Copy)]
 struct Wait {
     waiter: SessionId,
     holder: SessionId,
-    /// `None` if their modes are compatible, so that only the order of the queue delays the waiter.
+    /// `None` if nothing is lost by ending it: only the order of the queue delays the waiter, or the
+    /// holder has merely reserved the rows for its commit.
     purpose: Option<LockPurpose>,
 }
 
@@ -42,10 +43,13 @@ impl TableState {
                 continue;
             };
             for holder in lock.iter_awaited_holders(waiter) {
+                let is_reservation = holder.mode == LockMode::Write
+                    && self.owners[&session].awaited_target != Some(LockTarget::Schema);
+                let is_conflict = holder.mode.conflicts_with(waiter.mode) && !is_reservation;
                 let wait = Wait {
                     waiter: session,
                     holder: holder.session,
-                    purpose: (holder.mode.conflicts_with(waiter.mode)).then_some(waiter.purpose),
+                    purpose: is_conflict.then_some(waiter.purpose),
                 };
                 match incoming_waits.get_mut(&holder.session) {
                     // The holder has the lock in several modes.
@@ -87,7 +91,16 @@ impl TableState {
             self.get_owner(session).was_deadlocked |= wait.purpose.is_some();
         }
         let target = self.get_owner(wait.waiter).awaited_target.clone();
-        self.update_lock(&target.expect("a waiter awaits a target"), |lock| {
+        let target = target.expect("a waiter awaits a target");
+        self.update_lock(&target, |lock| {
+            let holder_count = lock.holders.len();
+            if target != LockTarget::Schema && wait.purpose.is_none() {
+                // The holder checks its rows again before it commits.
+                (lock.holders).retain(|it| (it.session, it.mode) != (wait.holder, LockMode::Write));
+            }
+            if lock.holders.len() < holder_count {
+                return;
+            }
             let waiter = (lock.waiters.iter_mut()).rfind(|waiter| waiter.session == wait.waiter);
             let waiter = waiter.expect("a waiter is in the queue of its target");
             waiter.ignored_holders.push(wait.holder);

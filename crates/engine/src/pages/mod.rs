@@ -21,6 +21,6 @@ pub use history::PageVersion;
 pub use last_written::LastWrittenLsns;
 pub use private_pages::UndoPosition;
 pub use read_set::ReadSet;
-pub use snapshot::{Snapshot, Staleness};
+pub use snapshot::{QueryPages, Snapshot, Staleness};
 pub use store::PageStore;
 pub use view::PageView;

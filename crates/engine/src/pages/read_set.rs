@@ -15,6 +15,14 @@ impl ReadSet {
         self.words.is_empty()
     }
 
+    pub fn get_heap_size(&self) -> usize {
+        self.words.capacity() * size_of::<(u32, u64)>()
+    }
+
+    pub fn clear(&mut self) {
+        self.words.clear();
+    }
+
     pub fn insert(&mut self, number: PageNumber) {
         *self.words.entry(number / u64::BITS).or_default() |= 1 << (number % u64::BITS);
     }

@@ -25,11 +25,26 @@ pub enum Staleness {
     Conflict,
 }
 
+/// All the pages that one query read, none of which was private.
+#[derive(Clone)]
+pub struct QueryPages {
+    version: Version,
+    read_set: ReadSet,
+}
+
+impl QueryPages {
+    pub fn get_size(&self) -> usize {
+        size_of::<Self>() + self.read_set.get_heap_size()
+    }
+}
+
 /// It is registered with the cache, which keeps the page versions that it may read.
 pub struct Snapshot {
     store: Rc<PageStore>,
     version: Cell<Version>,
     read_set: RefCell<ReadSet>,
+    /// The part of `read_set` that the current step has read.
+    step_read_set: RefCell<ReadSet>,
     private_pages: RefCell<PrivatePages>,
     /// A page that was read since this was last cleared has another version at the head.
     has_stale_read: Cell<bool>,
@@ -42,6 +57,7 @@ impl Snapshot {
             store: store.clone(),
             version: Cell::new(version),
             read_set: RefCell::new(read_set),
+            step_read_set: RefCell::default(),
             private_pages: RefCell::default(),
             has_stale_read: Cell::new(false),
         })
@@ -75,6 +91,38 @@ impl Snapshot {
         !self.read_set.borrow().is_empty()
     }
 
+    pub fn start_step(&self) {
+        self.has_stale_read.set(false);
+        self.step_read_set.borrow_mut().clear();
+    }
+
+    /// Returns `None` if the current step has read a private page.
+    pub fn take_step_pages(&self) -> Option<QueryPages> {
+        let (version, read_set) = (self.version.get(), self.step_read_set.take());
+        (!self.has_private_page_in(&read_set)).then_some(QueryPages { version, read_set })
+    }
+
+    /// Returns whether a query would read exactly `pages` again. They must be of an earlier version.
+    pub fn has_same_pages(&self, pages: &QueryPages) -> bool {
+        self.compare_with_head(pages.version, &pages.read_set) != Staleness::Conflict
+            && !self.has_private_page_in(&pages.read_set)
+    }
+
+    /// Records the reads of a query that a replay has skipped.
+    pub fn add_reads(&self, pages: &QueryPages) {
+        let mut read_set = self.read_set.borrow_mut();
+        pages
+            .read_set
+            .iter_pages()
+            .for_each(|number| read_set.insert(number));
+    }
+
+    fn has_private_page_in(&self, read_set: &ReadSet) -> bool {
+        let private_pages = self.private_pages.borrow();
+        (read_set.iter_pages())
+            .any(|number| number != HEADER_PAGE && private_pages.get_page(number).is_some())
+    }
+
     pub fn take_stale_read_flag(&self) -> bool {
         self.has_stale_read.take()
             || self.store.get_head().schema_lsn != self.version.get().schema_lsn
@@ -86,12 +134,15 @@ impl Snapshot {
     }
 
     pub fn check_reads(&self) -> Staleness {
-        let (cache, version) = (self.store.cache.borrow(), self.version.get());
+        self.compare_with_head(self.version.get(), &self.read_set.borrow())
+    }
+
+    fn compare_with_head(&self, version: Version, read_set: &ReadSet) -> Staleness {
+        let cache = self.store.cache.borrow();
         if cache.get_head().content_lsn <= version.lsn {
             return Staleness::Current;
         }
         let is_changed = |number| cache.is_written_after(number, version.lsn);
-        let read_set = self.read_set.borrow();
         if cache.get_head().schema_lsn != version.schema_lsn
             || (read_set.iter_pages()).any(|number| number != HEADER_PAGE && is_changed(number))
         {
@@ -150,6 +201,7 @@ impl Snapshot {
         if number <= version.page_count {
             self.read_set.borrow_mut().insert(number);
         }
+        self.step_read_set.borrow_mut().insert(number);
         if number != HEADER_PAGE && !self.has_stale_read.get() {
             let cache = self.store.cache.borrow();
             (self.has_stale_read).set(cache.is_written_after(number, version.lsn));

@@ -28,7 +28,12 @@ impl RunningRequest<'_> {
                 true => self.wait_for_exclusion().await?,
                 false => self.wait_to_write(blocking_targets).await?,
             }
-            self.session.write_guard = Some(self.wait_for_write_lock().await?);
+            let guard = self.wait_for_write_lock().await?;
+            // Only on private pages can a replay tell whether its writes affect a query.
+            if self.get_log().is_some_and(|log| log.has_expensive_query()) {
+                self.refresh_snapshot().await?;
+            }
+            self.session.write_guard = Some(guard);
             let workspace = self.get_workspace()?;
             let mut previous_workspace = None;
             if workspace.residence == Residence::Unbuilt

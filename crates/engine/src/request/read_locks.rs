@@ -1,7 +1,7 @@
 //! The locks on what a statement reads, once its transaction has written or has asked for a lock.
 
 use tenure_protocol::statement::Execution;
-use tenure_protocol::{ConcurrencyControl, SqlError, SqlState};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{LockingClause, WaitPolicy};
 
 use super::RunningRequest;
@@ -27,13 +27,14 @@ impl RunningRequest<'_> {
             return Ok(Readiness::Ready);
         }
         let clauses = &plan.translation.row_access.locking_clauses;
+        self.get_transaction()?.has_locking_clause |= !clauses.is_empty();
         if !clauses.is_empty()
             && Box::pin(self.lock_clause_rows(plan, execution, admission)).await?
                 == Readiness::Restart
         {
             return Ok(Readiness::Restart);
         }
-        let is_hybrid = self.get_transaction()?.mode == ConcurrencyControl::Hybrid;
+        let locks_key_ranges = self.get_transaction()?.locks_key_ranges();
         let mut requests = Vec::new();
         admission.read_targets.clear();
         for scan in plan.list_scan_targets(execution) {
@@ -50,7 +51,7 @@ impl RunningRequest<'_> {
                     requests.push(LockRequest::new(scan.target, LockMode::Exclusive, purpose))
                 }
                 None => {
-                    let statement = (is_hybrid || is_penalized)
+                    let statement = (locks_key_ranges || is_penalized)
                         .then(|| Fingerprint::new(&execution.sql, false));
                     self.choose_read_locks(scan, statement, &mut requests)?
                 }

@@ -162,12 +162,30 @@ impl RunningRequest<'_> {
         skips_queries: bool,
     ) -> Result<bool, SqlError> {
         for logged in (steps.iter_mut()).filter(|logged| !(skips_queries && logged.is_query)) {
-            if !self.replay_step(logged).await? {
+            if !self.can_skip_query(logged).await? && !self.replay_step(logged).await? {
                 self.record_conflict(logged);
                 return Ok(false);
             }
         }
         self.commit_privately().await.map(|()| true)
+    }
+
+    /// Returns whether the step is an expensive query that would read the same pages again.
+    async fn can_skip_query(&mut self, logged: &LoggedStep) -> Result<bool, SqlError> {
+        let Some(pages) = &logged.pages else {
+            return Ok(false);
+        };
+        self.commit_privately().await?;
+        let store = &self.shared.store;
+        let has_writes =
+            (self.session.connection.as_ref()).is_some_and(|it| it.has_uncommitted_writes());
+        let snapshot = self.get_workspace()?.snapshot.clone();
+        let snapshot = snapshot.unwrap_or_else(|| Snapshot::open_at_head(store));
+        let can_skip = !has_writes && snapshot.has_same_pages(pages);
+        if can_skip {
+            snapshot.add_reads(pages);
+        }
+        Ok(can_skip)
     }
 
     /// Returns whether the step gave the outputs and the error that its client saw.

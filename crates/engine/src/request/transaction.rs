@@ -17,6 +17,8 @@ use crate::connection::Connection;
 use crate::trace::{Footprint, Inputs, TraceOptions};
 use crate::transaction::{LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet};
 
+const MIN_EXPENSIVE_QUERY_TIME: Duration = Duration::from_micros(500);
+
 /// One execution of a step.
 pub(super) struct Attempt {
     pub result: Result<(), SqlError>,
@@ -27,6 +29,8 @@ pub(super) struct Attempt {
     initial_state: SessionState,
     /// It may have advanced or closed a cursor.
     has_used_cursor: bool,
+    /// Its outputs depend only on its inputs and on the pages that its snapshot saw it read.
+    has_known_dependencies: bool,
     cpu_time: Duration,
 }
 
@@ -105,6 +109,7 @@ impl RunningRequest<'_> {
             log: Some(StepLog::new(self.task.state.get(), self.shared.digest_key)),
             workspace: Workspace::default(),
             observed_reads: Vec::new(),
+            has_locking_clause: false,
             has_expired_prediction: false,
         }));
         match mode {
@@ -163,7 +168,10 @@ impl RunningRequest<'_> {
     ) -> Result<Attempt, SqlError> {
         let workspace = self.get_workspace()?;
         let had_streaming_cursor = workspace.has_streaming_cursor();
-        workspace.take_stale_read_flag();
+        workspace.snapshot.iter().for_each(|it| it.start_step());
+        let has_known_dependencies = !workspace.needs_connection()
+            && self.session.temp_objects.is_none()
+            && (self.prepared_plan.as_ref()).is_some_and(|plan| !plan.effects.reads_counters);
         let (output_position, initial_state) = (self.outputs.get_position(), self.task.state.get());
         let initial_cpu_time = self.task.cpu_time.get();
         let is_private = self.writes_privately() && matches!(step, Step::Execute(_));
@@ -183,6 +191,7 @@ impl RunningRequest<'_> {
             footprint,
             output_position,
             initial_state,
+            has_known_dependencies,
             has_used_cursor: matches!(step, Step::Fetch(_))
                 || had_streaming_cursor && self.task.progress.is_writing.get(),
             cpu_time: self.task.cpu_time.get() - initial_cpu_time,
@@ -232,12 +241,17 @@ impl RunningRequest<'_> {
         };
         log.cpu_time += attempt.cpu_time;
         log.query_cpu_time += attempt.cpu_time * u32::from(is_query);
+        let is_expensive_query = is_query
+            && attempt.has_known_dependencies
+            && attempt.cpu_time >= MIN_EXPENSIVE_QUERY_TIME;
+        let snapshot = (transaction.workspace.snapshot.as_ref()).filter(|_| is_expensive_query);
         let logged = LoggedStep {
             step: StepLog::copy_step(step),
             inputs: attempt.footprint.inputs,
             digest: attempt.footprint.digest,
             result: attempt.result.clone(),
             is_query,
+            pages: snapshot.and_then(|it| it.take_step_pages()).map(Box::new),
         };
         log.append_step(logged, account);
         self.evict_new_cursor(step, attempt.cpu_time);

@@ -4,8 +4,8 @@
 //! that were current when it got the lock. The exceptions are the row count and the error of a write to
 //! a single row, so that such a write needs no lock until its commit.
 
+use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, Output, Step};
-use tenure_protocol::{ConcurrencyControl, SqlError};
 
 use super::RunningRequest;
 use super::admission::Admission;
@@ -112,7 +112,8 @@ impl RunningRequest<'_> {
         attempt: &Attempt,
         admission: &Admission,
     ) -> Result<Vec<LockTarget>, SqlError> {
-        let is_hybrid = self.get_transaction()?.mode == ConcurrencyControl::Hybrid;
+        let has_locking_clause = self.get_transaction()?.has_locking_clause;
+        let locks_key_ranges = self.get_transaction()?.locks_key_ranges();
         let is_penalized = admission.is_penalized == Some(true);
         let is_insert = plan.table_use.is_insert();
         let changes_several_rows =
@@ -120,12 +121,16 @@ impl RunningRequest<'_> {
         let Some(&table) = plan.table_use.written_tables.first() else {
             return Ok(Vec::new());
         };
-        if plan.columns.is_empty() && !is_penalized && !(is_hybrid && changes_several_rows) {
+        let needs_locks = !plan.columns.is_empty()
+            || is_penalized
+            || has_locking_clause
+            || locks_key_ranges && changes_several_rows;
+        if !needs_locks {
             return Ok(Vec::new());
         }
         let rows = (attempt.writes).list_changed_rows(|write| write.row.table == table);
         let needs_scan_lock = is_penalized
-            || is_hybrid && (is_insert || rows.as_ref().is_none_or(|rows| rows.len() != 1));
+            || locks_key_ranges && (is_insert || rows.as_ref().is_none_or(|rows| rows.len() != 1));
         let mut targets: Vec<_> = rows.into_iter().flatten().map(LockTarget::Row).collect();
         // `SKIP LOCKED` has fixed the rows that the statement can find.
         if needs_scan_lock && attempt.footprint.inputs.locked_rows.is_none() {

@@ -9,6 +9,7 @@ use super::pragma::{PragmaAssignment, check_pragma};
 use crate::locks::TableKey;
 
 const ALLOWED_MODULES: &[&str] = &["fts5", "fts5vocab", "rtree", "rtree_i32"];
+const COUNTER_FUNCTIONS: &[&str] = &["changes", "last_insert_rowid", "total_changes"];
 const INTEGRITY_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
 /// `highlight` and `snippet` take quadratic time in one call, which would stall the whole thread.
 const DENIED_FUNCTIONS: &[&str] = &[
@@ -41,6 +42,8 @@ pub struct Effects {
     pub checks_integrity: bool,
     /// It reads a rowid that is no column, or `last_insert_rowid()`.
     pub reads_rowid: bool,
+    /// It may read the session's counters, or those of the file header.
+    pub reads_counters: bool,
     /// It runs a query or an insert that is part of a trigger or a view.
     pub has_nested_query: bool,
     pub has_nested_insert: bool,
@@ -136,6 +139,8 @@ impl Authorizer {
                 .and_then(|(prefix, name)| prefix.eq_ignore_ascii_case("pragma_").then_some(name)),
             _ => None,
         };
+        effects.reads_counters |=
+            pragma.is_some() || action == ffi::SQLITE_FUNCTION && is_listed(COUNTER_FUNCTIONS);
         effects.checks_integrity |= pragma.is_some_and(|name| {
             INTEGRITY_PRAGMAS
                 .iter()

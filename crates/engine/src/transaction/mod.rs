@@ -52,6 +52,8 @@ pub struct Transaction {
     pub log: Option<StepLog>,
     pub workspace: Workspace,
     pub observed_reads: Vec<ObservedRead>,
+    /// Its client prefers waits to aborts, so each of its writes locks its rows.
+    pub has_locking_clause: bool,
     /// Set once a predicted lock has passed its timeout, after which it takes no other.
     pub has_expired_prediction: bool,
 }
@@ -59,6 +61,10 @@ pub struct Transaction {
 impl Transaction {
     pub fn has_locks(&self) -> bool {
         matches!(self.phase, Phase::Locking | Phase::Exclusive)
+    }
+
+    pub fn locks_key_ranges(&self) -> bool {
+        self.mode == ConcurrencyControl::Hybrid || self.has_locking_clause
     }
 
     pub fn may_have_private_writes(&self) -> bool {

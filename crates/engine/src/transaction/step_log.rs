@@ -9,6 +9,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, SessionState, Step};
 
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
+use crate::pages::QueryPages;
 use crate::trace::{DigestKey, Inputs};
 
 const MAX_SIZE: usize = 16 << 20;
@@ -21,6 +22,9 @@ pub struct LoggedStep {
     pub result: Result<(), SqlError>,
     /// It left nothing for later steps, so only a validation runs it again.
     pub is_query: bool,
+    /// Present for an expensive query, which a validation skips while these are unchanged.
+    #[serde(skip)]
+    pub pages: Option<Box<QueryPages>>,
 }
 
 pub struct StepLog {
@@ -45,6 +49,7 @@ impl LoggedStep {
         let error = self.result.as_ref().err();
         get_step_size(&self.step)
             + self.inputs.get_heap_size()
+            + self.pages.as_deref().map_or(0, QueryPages::get_size)
             + error.map_or(0, |error| error.message.len())
     }
 }
@@ -63,6 +68,10 @@ impl StepLog {
             size: 0,
             reservation: None,
         }
+    }
+
+    pub fn has_expensive_query(&self) -> bool {
+        self.steps.iter().any(|logged| logged.pages.is_some())
     }
 
     pub fn has_space_for(&self, step: &Step) -> bool {

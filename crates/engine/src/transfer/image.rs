@@ -40,6 +40,7 @@ pub(super) struct TransactionImage<'a> {
     pub locks: Vec<HeldLock>,
     pub was_deadlocked: bool,
     pub has_expired_prediction: bool,
+    has_locking_clause: bool,
     mode: ConcurrencyControl,
     phase: Phase,
     step_count: u32,
@@ -80,6 +81,7 @@ impl<'a> TransactionImage<'a> {
             locks: Vec::new(),
             was_deadlocked: false,
             has_expired_prediction: transaction.has_expired_prediction,
+            has_locking_clause: transaction.has_locking_clause,
             mode: transaction.mode,
             phase: transaction.phase,
             step_count: transaction.step_count,
@@ -132,6 +134,7 @@ impl<'a> TransactionImage<'a> {
         };
         Ok(Transaction {
             id: self.id,
+            has_locking_clause: self.has_locking_clause,
             mode: self.mode,
             phase: self.phase,
             step_count: self.step_count,

@@ -313,6 +313,40 @@ async fn deadlock_with_a_read_ends_without_an_abort() {
 }
 
 #[tokio::test]
+async fn autocommit_write_gives_way_in_a_deadlock() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut first, mut second, mut other] = fixture.connect();
+    let [lock_1, lock_2] =
+        [1, 2].map(|id| format!("BEGIN;; SELECT state FROM job WHERE id = {id} FOR UPDATE"));
+    first.query(&lock_1).await;
+    second.query(&lock_2).await;
+    let mut write = pin!(other.query("UPDATE job SET state = 'done'"));
+    assert_blocked(write.as_mut()).await;
+    first.query("COMMIT").await;
+    assert_blocked(write.as_mut()).await;
+    assert_eq!(second.query(&lock_1).await, ["new"]);
+    assert_blocked(write.as_mut()).await;
+    second.query("DELETE FROM job WHERE id = 2;; COMMIT").await;
+    write.await;
+}
+
+#[tokio::test]
+async fn write_after_a_locking_clause_locks_its_row() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client, mut other] = fixture.connect();
+    let claim = "UPDATE job SET state = 'taken' WHERE id = 2 AND state = 'new'";
+    client
+        .query(&format!(
+            "BEGIN;; SELECT 1 FROM job WHERE id = 1 FOR UPDATE;; {claim}"
+        ))
+        .await;
+    let mut write = pin!(other.query(claim));
+    assert_blocked(write.as_mut()).await;
+    client.query("COMMIT").await;
+    write.await;
+}
+
+#[tokio::test]
 async fn schema_change_keeps_its_row_lock_and_precedes_those_who_wait_for_it() {
     let fixture = Fixture::create(SCHEMA).await;
     let [mut migration, mut waiter] = fixture.connect();

@@ -57,7 +57,8 @@ async fn burst_of_transactions_on_a_large_schema_shares_a_few_connections() {
     join_all(clients.iter_mut().map(|client| client.query("COMMIT"))).await;
     assert_eq!(clients[0].query("SELECT count(*) FROM t7").await, ["900"]);
     let statistics = fixture.database.get_statistics();
-    assert!(statistics.idle_connection_count <= 4, "{statistics:?}");
+    // The capacity is 4, and each stall adds one.
+    assert!(statistics.idle_connection_count <= 8, "{statistics:?}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -139,4 +140,51 @@ async fn cursor_without_a_connection_does_not_see_later_writes() {
         .await;
     client.query("ROLLBACK TO s;; DELETE FROM account").await;
     assert_eq!(fetch_row(&mut client).await, ["0"]);
+}
+
+#[tokio::test]
+async fn replay_repeats_an_expensive_query_only_if_its_pages_have_changed() {
+    // The series makes it expensive on any machine.
+    let query = format!("SELECT sum(value) FROM account, {}", format_series(20_000));
+    let insert = "INSERT INTO event DEFAULT VALUES";
+    for (sql, concurrent_write, expected) in [
+        (format!("{query};; {insert}"), insert, Ok(1)),
+        (format!("{insert};; {query}"), insert, Ok(1)),
+        (format!("{insert};; {INCREMENT};; {query}"), insert, Ok(3)),
+        (
+            format!("{query};; {insert}"),
+            INCREMENT,
+            Err(SqlState::SERIALIZATION_FAILURE),
+        ),
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client, mut other] = fixture.connect();
+        client.query(&format!("BEGIN;; {sql}")).await;
+        other.query(concurrent_write).await;
+        let result = client
+            .try_query("COMMIT")
+            .await
+            .map_err(|error| error.state);
+        let step_count = fixture.database.get_statistics().replayed_step_count;
+        assert_eq!(result.map(|_| step_count), expected, "{sql}");
+    }
+}
+
+#[tokio::test]
+async fn query_that_one_replay_has_skipped_is_validated_by_the_next() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let insert = "INSERT INTO event DEFAULT VALUES";
+    client
+        .query(&format!(
+            "BEGIN;; SELECT sum(value) FROM account, {};; {insert}",
+            format_series(20_000)
+        ))
+        .await;
+    other.query(insert).await;
+    assert_eq!(client.query("SELECT count(*) FROM event").await, ["2"]);
+    other.query(INCREMENT).await;
+    client
+        .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
+        .await;
 }

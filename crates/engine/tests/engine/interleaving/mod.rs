@@ -25,6 +25,7 @@ use crate::differential::oracle::{
 use crate::differential::{list_seeds, watch_commit};
 use crate::support::*;
 
+const LOCK_STATES: [SqlState; 2] = [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED];
 const TRANSACTIONS_PER_SESSION: usize = 40;
 
 #[derive(Debug)]
@@ -146,6 +147,10 @@ impl Run {
                 (Action::Execute(sql), error) if sql == "COMMIT" || sql == "ROLLBACK" => {
                     assert_eq!(error, None)
                 }
+                // These depend on other sessions' locks, which plain SQLite does not have.
+                (_, Some(error)) if LOCK_STATES.contains(&error.state) => {}
+                (Action::Execute(sql), None) if sql.ends_with("SKIP LOCKED") && rows.is_empty() => {
+                }
                 (Action::OpenCursor(_), None) => open_cursor = Some((outcomes.len(), action, rows)),
                 (Action::FetchRemainingRows, None) => {
                     let (index, action, first_rows) = open_cursor.take().unwrap();
@@ -238,8 +243,6 @@ impl Run {
             attempts.iter().filter(is_concurrent).any(|other| {
                 transaction.starts_with_read
                     || aborted.is_deadlocked
-                    || transaction.changes_schema_after_read
-                    || transaction.changes_schema && other.transaction.changes_schema
                     || transaction
                         .keys
                         .iter()
@@ -268,7 +271,9 @@ impl Attempt {
     fn create_record(&self, orders: &Orders<'_>) -> RecordedTransaction {
         let create_statement = |(index, (action, outcome)): (usize, &(Action, Outcome))| {
             let sql = match action {
-                Action::Execute(sql) | Action::OpenCursor(sql) => sql.clone(),
+                Action::Execute(sql) | Action::OpenCursor(sql) => {
+                    sql.split(" FOR ").next().unwrap().to_owned()
+                }
                 Action::InsertOrder {
                     table, tag, suffix, ..
                 } => {

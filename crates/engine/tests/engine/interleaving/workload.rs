@@ -51,10 +51,6 @@ pub struct Transaction {
     /// The rows that it writes, tries to write or refers to with a foreign key.
     pub keys: Vec<(&'static str, u32)>,
     pub starts_with_read: bool,
-    pub changes_schema: bool,
-    /// It changes the schema after it has shown the client rows that others write.
-    pub changes_schema_after_read: bool,
-    has_read: bool,
 }
 
 pub struct Generator<'a> {
@@ -76,6 +72,8 @@ impl Generator<'_> {
         transaction.starts_with_read = self.random.random_bool(0.1);
         if transaction.starts_with_read {
             self.add_read(&mut transaction);
+        } else if self.random.random_bool(0.1) {
+            self.add_locking_read(&mut transaction);
         }
         self.add_write(&mut transaction, is_shared);
         if transaction.begin.is_none() {
@@ -89,11 +87,11 @@ impl Generator<'_> {
         for _ in 0..self.random.random_range(0..5) {
             match self.random.random_range(0..40) {
                 0..4 => self.add_read(&mut transaction),
+                9 | 10 => self.add_locking_read(&mut transaction),
                 4..7 if has_savepoint => transaction.add_sql("ROLLBACK TO a"),
                 7 => {
                     let sql = "SELECT id, value FROM account ORDER BY id";
                     transaction.actions.push(Action::OpenCursor(sql.into()));
-                    transaction.has_read = true;
                     self.add_write(&mut transaction, is_shared);
                     transaction.actions.push(Action::FetchRemainingRows);
                 }
@@ -113,14 +111,29 @@ impl Generator<'_> {
 
     fn add_read(&mut self, transaction: &mut Transaction) {
         let key = self.random.random_range(0..=20);
-        transaction.has_read = true;
-        transaction.add_sql(match self.random.random_range(0..5) {
+        transaction.add_sql(match self.random.random_range(0..9) {
             0 => "SELECT sum(value) FROM account".into(),
             1 => "SELECT count(*) FROM plain_order".into(),
             2 => format!("SELECT max(value) FROM account WHERE id >= {key}"),
             3 => format!("SELECT value FROM setting WHERE id = 'k{key}'"),
+            4 => format!("SELECT id FROM account WHERE value BETWEEN {key}0 AND {key}9 + 300 ORDER BY id"),
+            5 => format!("SELECT note.id, value FROM account JOIN note ON note.account = account.id WHERE account.id = {key} ORDER BY 1"),
+            // A replay may skip a query that is as expensive as this one.
+            6 => "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1000) SELECT sum(value) FROM setting, s".into(),
             _ => format!("SELECT * FROM account WHERE id = {key}"),
         });
+    }
+
+    fn add_locking_read(&mut self, transaction: &mut Transaction) {
+        let key = self.random.random_range(15..=20);
+        let strength = ["UPDATE", "SHARE"][self.random.random_range(0..2)];
+        let (operator, policy) = [
+            (">=", ""),
+            ("=", ""),
+            ("=", " NOWAIT"),
+            ("=", " SKIP LOCKED"),
+        ][self.random.random_range(0..4)];
+        transaction.add_sql(format!("SELECT id, value FROM account WHERE id {operator} {key} ORDER BY id FOR {strength}{policy}"));
     }
 
     fn add_write(&mut self, transaction: &mut Transaction, is_shared: bool) {
@@ -170,7 +183,6 @@ impl Generator<'_> {
                 vec![format!("INSERT INTO note VALUES ('{name}', {key})")],
             ),
             30 => {
-                transaction.has_read = true;
                 let total = "(SELECT sum(value) % 900 FROM setting)";
                 (
                     "account",
@@ -201,7 +213,6 @@ impl Generator<'_> {
                 )
             }
             38 => {
-                transaction.has_read = true;
                 return transaction.add_sql(format!(
                     "INSERT INTO audit(value) VALUES ({value}) RETURNING id"
                 ));
@@ -235,12 +246,9 @@ impl Generator<'_> {
             0 | 1 if table == "plain_order" => transaction.add_sql(format!(
                 "INSERT INTO line VALUES ('{tag}', last_insert_rowid())"
             )),
-            2 => {
-                transaction.has_read = true;
-                transaction.add_sql(format!(
-                    "SELECT tag, id, token FROM {table} WHERE id = last_insert_rowid()"
-                ))
-            }
+            2 => transaction.add_sql(format!(
+                "SELECT tag, id, token FROM {table} WHERE id = last_insert_rowid()"
+            )),
             _ => {}
         }
     }
@@ -267,7 +275,6 @@ impl Generator<'_> {
         tag: &str,
     ) {
         let suffix = ["", " RETURNING tag, id, token"][usize::from(self.random.random_bool(0.6))];
-        transaction.has_read |= !suffix.is_empty();
         transaction.actions.push(Action::InsertOrder {
             sql: sql + suffix,
             table,
@@ -278,8 +285,6 @@ impl Generator<'_> {
 
     /// Each of the first two breaks `INSERT INTO account VALUES` or changes the result of `*`.
     fn add_schema_change(&mut self, transaction: &mut Transaction) {
-        transaction.changes_schema = true;
-        transaction.changes_schema_after_read |= transaction.has_read;
         transaction.add_sql(match self.random.random_range(0..6) {
             0 | 1 => "ALTER TABLE account ADD COLUMN extra INTEGER DEFAULT 7",
             2..5 => "ALTER TABLE account DROP COLUMN extra",
