@@ -170,10 +170,20 @@ fn call_function(
 
 fn evaluate_function<'a>(
     function: &Function,
-    arguments: impl IntoIterator<Item = ValueRef<'a>>,
+    arguments: impl IntoIterator<Item = ValueRef<'a>, IntoIter: ExactSizeIterator>,
 ) -> Result<OwnedValue, SqlError> {
-    let arguments: Result<Vec<_>, _> = arguments.into_iter().map(convert_value).collect();
-    (function.call)(&arguments?, &SystemEnvironment).map(convert_result)
+    let call =
+        |values: &[Value<'_>]| (function.call)(values, &SystemEnvironment).map(convert_result);
+    let arguments = arguments.into_iter().map(convert_value);
+    // Every written value passes through a function, so the usual call allocates nothing.
+    let mut buffer = [const { Value::Null }; 5];
+    let Some(values) = buffer.get_mut(..arguments.len()) else {
+        return call(&arguments.collect::<Result<Vec<_>, _>>()?);
+    };
+    for (value, argument) in values.iter_mut().zip(arguments) {
+        *value = argument?;
+    }
+    call(values)
 }
 
 pub fn convert_result(value: Value<'_>) -> OwnedValue {

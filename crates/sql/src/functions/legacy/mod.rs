@@ -14,7 +14,7 @@ pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST};
 use self::math::{apply_function, apply_logarithm, apply_rounding};
 use super::{Function, FunctionResult, define_deterministic, define_volatile};
 use crate::catalog;
-use crate::codec::format_value;
+use crate::codec::{format_value, parse_text};
 use crate::datetime::{EPOCH_UNIX_MICROS, create_value};
 use crate::environment::Environment;
 use crate::errors::{abbreviate_text, create_unsupported_error};
@@ -48,6 +48,7 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
         casts::check_number(&arguments[0])
     }),
     define_deterministic(CHECK_JSON_SIZE_FUNCTION, 2, check_json_size),
+    define_deterministic("tenure_json_alternative", 1, get_json_alternative),
     define_deterministic(LOWER_BOUND_FUNCTION, 2, |arguments, _| text::find_lower_bound(arguments)),
     define_deterministic(UPPER_BOUND_FUNCTION, 2, |arguments, _| text::find_upper_bound(arguments)),
     define_deterministic("left", 2, |arguments, _| text::take_left(arguments)),
@@ -126,6 +127,18 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
         Ok(Value::Integer(type_oid.0.into()))
     }),
 ];
+
+/// Converts between what PostgreSQL's and SQLite's `->>` yield for the same JSON scalar.
+fn get_json_alternative(arguments: &[Value<'_>], environment: &dyn Environment) -> FunctionResult {
+    Ok(match &arguments[0] {
+        number @ (Value::Integer(_) | Value::Real(_)) => {
+            Value::Text(format_value(number)).into_owned()
+        }
+        Value::Text(text) if text == "true" || text == "false" => (text == "true").into(),
+        Value::Text(text) => parse_text(Type::Any, text, environment)?.into_owned(),
+        other => other.clone().into_owned(),
+    })
+}
 
 fn check_json_size(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
     let search_size = match arguments {
