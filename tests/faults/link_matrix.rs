@@ -39,15 +39,11 @@ macro_rules! define_tests {
 }
 
 define_tests! {
-    compute_cut_off_from_gateways: Compute, Gateway, CUT, Inbound;
-    compute_cut_off_from_acceptors: Compute, Acceptor, CUT, Outbound;
     compute_cut_off_from_compute: Compute, Compute, CUT, Both;
     compute_that_cannot_call_controllers: Compute, Controller, CUT, Outbound;
     compute_far_from_gateways: Compute, Gateway, SLOW, Both;
     compute_far_from_acceptors: Compute, Acceptor, SLOW, Both;
     compute_far_from_page_servers: Compute, PageServer, SLOW, Both;
-    gateway_cut_off_from_compute: Gateway, Compute, CUT, Both;
-    acceptor_far_from_compute: Acceptor, Compute, SLOW, Both;
     page_server_cut_off_from_acceptors: PageServer, Acceptor, CUT, Both;
     leader_that_gateways_cannot_call: Controller, Gateway, CUT, Inbound;
     leader_cut_off_from_compute: Controller, Compute, CUT, Both;

@@ -142,6 +142,30 @@ async fn pinned_writer_that_is_cut_off_from_the_page_servers_reads_through_anoth
 }
 
 #[tokio::test]
+async fn gateway_that_is_cut_off_from_every_compute_node_moves_nothing_and_is_not_ready() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let lock_holder = quiet.connect().await;
+    let begin = "BEGIN IMMEDIATE; INSERT INTO items DEFAULT VALUES";
+    lock_holder.batch_execute(begin).await.unwrap();
+    let term = cluster.get_database("quiet").await["term"].clone();
+    proxies.impair_links(&["gateway-1"], &cluster.list_node_ids("compute"), Cut);
+    let other = cluster.try_connect(&quiet.database, 1).await.unwrap();
+    quiet.check_and_insert(&other).await;
+
+    let url = cluster.get_node("gateway-1").monitoring_url.unwrap() + "/ready";
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let fetch_status = async || http.get(&url).send().await.unwrap().status();
+    wait_until("the gateway is not ready", async || {
+        fetch_status().await == 503
+    })
+    .await;
+    proxies.heal_links();
+    wait_until("the gateway is ready", async || fetch_status().await == 200).await;
+    assert_eq!(cluster.get_database("quiet").await["term"], term);
+}
+
+#[tokio::test]
 async fn writer_on_a_slow_machine_hands_off_without_errors() {
     let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
     let run = Run::start(&cluster).await;

@@ -1,4 +1,4 @@
-//! Time limits after the loss of a whole node, which only simulated time can assert.
+//! Time limits after a fault of a whole node, which only simulated time can assert.
 
 use std::time::Duration;
 
@@ -7,6 +7,7 @@ use tenure_protocol::DatabaseSettings;
 
 use crate::cluster::get_cluster;
 use crate::faults::FaultKind;
+use crate::network::Slowdown;
 use crate::nodes::kill_process;
 use crate::runtime::random::draw_duration;
 use crate::runtime::{NodeIndex, ProcessState, check, get_current_node, get_time, sleep, spawn_on};
@@ -15,10 +16,10 @@ use crate::statement::Statement;
 use crate::workload::Session;
 use crate::{run_simulation, start_cluster};
 
-const SEED_COUNT: u64 = 10;
+const SEED_COUNT: u64 = 30;
 
-/// Runs `test` on `gateway-2` for each way in which a node can be lost.
-fn check_each_loss<F: Future<Output = ()> + 'static>(test: fn(ProcessState) -> F) {
+/// Runs `test` on `gateway-2`. Unless there are `faults`, any error of a client is a violation.
+fn run_test<F: Future<Output = ()> + 'static>(faults: &[FaultKind], test: impl Fn() -> F) {
     let build_scenario = || {
         let scenario = Scenario::build_quiet();
         Scenario {
@@ -26,28 +27,29 @@ fn check_each_loss<F: Future<Output = ()> + 'static>(test: fn(ProcessState) -> F
                 max_sessions: 1,
                 ..scenario.settings
             },
-            faults: vec![FaultKind::Kill],
+            faults: faults.to_vec(),
             ..scenario
         }
     };
-    for state in [
-        ProcessState::Exited,
-        ProcessState::PoweredOff,
-        ProcessState::Paused,
-    ] {
-        for seed in 0..SEED_COUNT {
-            let report = run_simulation(seed, false, build_scenario, async move {
-                start_cluster().await;
-                let (sender, receiver) = oneshot::channel();
-                spawn_on(NodeIndex::find("gateway-2"), async move {
-                    test(state).await;
-                    sender.send(()).unwrap();
-                });
-                receiver.await.unwrap();
+    for seed in 0..SEED_COUNT {
+        let test = test();
+        let report = run_simulation(seed, false, build_scenario, async move {
+            start_cluster().await;
+            let (sender, receiver) = oneshot::channel();
+            spawn_on(NodeIndex::find("gateway-2"), async move {
+                test.await;
+                sender.send(()).unwrap();
             });
-            assert_eq!(report.violation, None, "{state:?}, seed {seed}");
-        }
+            receiver.await.unwrap();
+        });
+        assert_eq!(report.violation, None, "{faults:?}, seed {seed}");
     }
+}
+
+fn check_each_loss<F: Future<Output = ()> + 'static>(test: fn(ProcessState) -> F) {
+    run_test(&[FaultKind::Kill], || test(ProcessState::Exited));
+    run_test(&[FaultKind::PowerLoss], || test(ProcessState::PoweredOff));
+    run_test(&[FaultKind::Pause], || test(ProcessState::Paused));
 }
 
 fn lose_node(name: &str, state: ProcessState) {
@@ -92,5 +94,34 @@ fn lost_writer_is_replaced_within_700_milliseconds() {
         while session.run_request(create_steps(), false).await.is_err() {}
         let wait = get_time() - lost_at;
         check!(wait < Duration::from_millis(700), "the read took {wait:?}");
+    });
+}
+
+#[test]
+fn writer_leaves_a_slow_and_lossy_machine_within_ten_seconds_and_without_errors() {
+    run_test(&[], || async {
+        let mut session = open_session().await.unwrap();
+        sleep(draw_duration(30_000_000, 31_000_000)).await;
+        let (cluster, node) = (get_cluster(), NodeIndex::find("compute-1"));
+        let directions = Vec::from_iter(cluster.nodes.iter().map(|(peer, _)| (node, *peer)));
+        let (delay, loss_percent) = (Duration::from_millis(50), 10);
+        cluster.network.set_slowdown(
+            &directions,
+            Some(Slowdown {
+                delay,
+                loss_percent,
+            }),
+        );
+        let deadline = get_time() + Duration::from_secs(10);
+        loop {
+            let sent_at = get_time();
+            let _ = session
+                .run_request(vec![Statement::Read(1, 1).into()], false)
+                .await;
+            check!(get_time() < deadline, "reads are still slow");
+            if get_time() < sent_at + delay {
+                return;
+            }
+        }
     });
 }

@@ -89,13 +89,8 @@ impl Links {
 
     pub(crate) fn set_plan(&self, plan: LinkPlan) {
         let mut monitor = self.monitor.lock();
-        if monitor.set_plan(plan) {
-            let plan = monitor.get_plan();
-            let peers = || plan.peers.iter().chain(&plan.leader);
-            self.clients
-                .retain_paths(|path| peers().any(|peer| peer.address == path.address));
-            self.plan.send_replace(plan.clone());
-        }
+        monitor.set_plan(plan);
+        self.publish_plan(monitor.get_plan());
     }
 
     pub(crate) fn list_abnormal_links(&self) -> Vec<(NodeId, LinkStatus)> {
@@ -122,7 +117,17 @@ impl Links {
                     links.monitor.lock().record_ping(&address, round_trip);
                 });
             }
+            self.publish_plan(self.monitor.lock().get_plan());
             sleep_until(now + ROUND_INTERVAL).await;
+        }
+    }
+
+    fn publish_plan(&self, plan: &LinkPlan) {
+        if *self.plan.borrow() != *plan {
+            let peers = || plan.peers.iter().chain(&plan.leader).chain(&plan.followers);
+            self.clients
+                .retain_paths(|path| peers().any(|peer| peer.address == path.address));
+            self.plan.send_replace(plan.clone());
         }
     }
 

@@ -15,6 +15,8 @@ pub const PING_TIMEOUT: Duration = Duration::from_secs(2);
 const HEALTHY_PING_PERIOD: u64 = 2;
 /// No path to the leader is advised once it, or the leader's probe, has been silent for this long.
 const MAX_LEADER_SILENCE: Duration = Duration::from_millis(500);
+/// Without a leader for this long, the node itself decides when a fault has ended.
+const PLAN_LIFETIME: Duration = Duration::from_secs(5);
 
 /// Times count from its creation.
 #[derive(Clone, Debug, Default)]
@@ -29,15 +31,12 @@ pub struct LinkMonitor {
 }
 
 impl LinkMonitor {
-    /// Returns whether `plan` differs from the previous one.
-    pub fn set_plan(&mut self, plan: LinkPlan) -> bool {
+    pub fn set_plan(&mut self, plan: LinkPlan) {
         self.plan_age = Duration::ZERO;
-        let has_changed = self.plan != plan;
-        if has_changed {
+        if self.plan != plan {
             self.plan = plan;
             self.update_links();
         }
-        has_changed
     }
 
     pub fn get_plan(&self) -> &LinkPlan {
@@ -49,6 +48,9 @@ impl LinkMonitor {
         self.round_timer.begin_round(now);
         self.round_count += 1;
         self.plan_age += ROUND_INTERVAL;
+        if self.plan_age >= PLAN_LIFETIME {
+            self.forget_healed_faults();
+        }
         let needs_relay = self.find_leader_link().is_some_and(|it| !it.is_healthy());
         if std::mem::replace(&mut self.needs_relay, needs_relay) != needs_relay {
             self.update_links();
@@ -115,6 +117,19 @@ impl LinkMonitor {
             .find_map(|(other, estimate)| (other == peer).then_some(estimate))
     }
 
+    fn forget_healed_faults(&mut self) {
+        for (peer, _) in self
+            .links
+            .iter()
+            .filter(|(_, estimate)| estimate.is_healthy())
+        {
+            self.plan
+                .relayed_paths
+                .retain(|path| path.address != peer.address);
+            self.plan.cut_off_peers.retain(|other| other != peer);
+        }
+    }
+
     fn update_links(&mut self) {
         let followers = self.plan.followers.iter().filter(|_| self.needs_relay);
         let peers = self
@@ -130,5 +145,36 @@ impl LinkMonitor {
             )
         };
         self.links = peers.map(create_link).collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn relay_outlives_the_leader_until_the_direct_link_answers() {
+        let address = SmolStr::from("page-server:1");
+        let mut monitor = LinkMonitor::default();
+        monitor.set_plan(LinkPlan {
+            peers: vec![Peer {
+                id: "page-server".into(),
+                address: address.clone(),
+            }],
+            relayed_paths: vec![NetworkPath {
+                address: address.clone(),
+                relay: Some("compute:1".into()),
+            }],
+            ..LinkPlan::default()
+        });
+        for round_trip in [None, Some(RoundTrip::default())] {
+            for _ in 0..100 {
+                for pinged in monitor.begin_round(Duration::ZERO) {
+                    monitor.record_ping(&pinged, round_trip);
+                }
+            }
+            let path = monitor.get_plan().get_path(&address);
+            assert_eq!(path.relay.is_some(), round_trip.is_none());
+        }
     }
 }

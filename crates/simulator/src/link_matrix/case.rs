@@ -46,7 +46,7 @@ pub enum Activity {
 }
 
 impl Impairment {
-    fn is_cut(self) -> bool {
+    pub(super) fn is_cut(self) -> bool {
         matches!(self, Self::Cut | Self::CutOutbound | Self::CutInbound)
     }
 

@@ -6,6 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_protocol::DatabaseId;
+use tenure_protocol::statement::{Step, TransactionMode};
 
 use super::Activity;
 use crate::cluster::get_cluster;
@@ -84,6 +85,17 @@ impl Clients {
             }
         }
     }
+}
+
+pub(super) async fn hold_write_lock(database: DatabaseId) {
+    let mut session = open_session(database)
+        .await
+        .expect("no fault is active yet");
+    let result = session
+        .run_request(vec![Step::Begin(TransactionMode::Immediate)], false)
+        .await;
+    result.expect("no fault is active yet");
+    std::future::pending().await
 }
 
 async fn open_session(database: DatabaseId) -> Option<Session> {

@@ -13,7 +13,7 @@ use tenure_controller::catalog::{
 use tenure_protocol::{DatabaseId, Role};
 
 pub use self::case::{Activity, Impairment, LinkCase};
-use self::clients::Clients;
+use self::clients::{Clients, hold_write_lock};
 use crate::cluster::{Phase, get_cluster};
 use crate::network::Slowdown;
 use crate::runtime::random::{draw_bool, draw_duration, draw_integer};
@@ -22,6 +22,8 @@ use crate::{Report, run_simulation, start_cluster};
 
 /// How long service must stay normal after the limit.
 const OBSERVATION_TIME: Duration = Duration::from_secs(3);
+/// Enough to wake a database and take its write lock.
+const LOCK_DELAY: Duration = Duration::from_millis(50);
 const WAKE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// Runs `seed` on the current thread. Consecutive seeds cycle through [`LinkCase::list_all`].
@@ -55,6 +57,10 @@ async fn run_case(case: LinkCase) {
     }
     sleep(Duration::from_millis(draw_integer(2000..=2200))).await;
 
+    if case.isolates_gateway() && case.peer_role == Role::Compute && case.impairment.is_cut() {
+        spawn_on(node, hold_write_lock(databases[0]));
+        sleep(LOCK_DELAY).await;
+    }
     let is_handoff = matches!(case.activity, Activity::HandoffFrom | Activity::HandoffTo);
     if is_handoff {
         spawn(request_handoff(databases[0]));

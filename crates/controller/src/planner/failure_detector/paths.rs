@@ -50,7 +50,9 @@ impl Paths {
         &mut self,
         list_relays: impl FnOnce() -> Vec<SmolStr>,
     ) -> Vec<Option<SmolStr>> {
-        let is_direct_normal = self.direct.estimate.is_healthy() && !self.direct.is_refused;
+        // The first round thus connects through the relays, which would be slow once packets are lost.
+        let is_direct_normal =
+            self.direct.estimate.is_healthy() && self.direct.estimate.is_answering();
         let relays = if is_direct_normal {
             Vec::new()
         } else {
