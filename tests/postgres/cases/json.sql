@@ -23,3 +23,10 @@ SELECT '{"a": 1}'::jsonb || '{"b": 2}';
 SELECT '{"a": 1}'::jsonb - 'a';
 -- refused
 SELECT '{"a": 1}'::jsonb @> '{}';
+
+SELECT '{"a":{"b":[1,2]}}'::jsonb -> 'a' -> 'b' ->> -1, '{"é":1,"z":2,"aa":3}'::jsonb, '"\u2028"'::jsonb, '1E400'::jsonb IS NULL, '[1.0e-5,-0e1]'::jsonb;
+SELECT '{"a":"\u0000"}'::json -> 'b';
+SELECT 'null'::jsonb::int;
+SELECT '1.5'::jsonb::int, 'true'::jsonb::bool, '"a"'::jsonb::text;
+-- refused
+SELECT json_object('{a}', '{b}');

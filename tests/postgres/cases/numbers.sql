@@ -20,3 +20,8 @@ SELECT 'NaN'::float8;
 SELECT 'NaN'::numeric;
 -- refused
 SELECT 'inf'::float8 - 'inf';
+
+SELECT 1 << 31, 1::int2 << 15, 1::int8 << 63, -1 >> 1, 1 << -1, ~0, 5 & 3 | 8;
+SELECT 1 = ANY('{ 1 , 2 }'), 'a b' = ANY('{a b }'), 'a' = ANY('{"a" }'), 1.0 = ANY('{1}'::int[]), 1 = ANY('{1.0}'::numeric[]), 0.1::float4 = ANY('{0.1}'), 1e308::float8 = ANY('{1e308}');
+SELECT 1 = ANY('{1,}');
+SELECT '1'::bool, 't '::bool, 2::bool, true::text, true::varchar(2), true::char(5), '1e2'::float4, ' 1 '::int, '+1'::numeric, '1e+1'::numeric;

@@ -28,3 +28,9 @@ SELECT 'aa' ~ '(a)\1';
 SELECT substring('abc' FROM 'b');
 -- parameters: ["a\u0000b"]
 SELECT $1::text;
+
+SELECT 'a' ~ '', 'a' ~ '()', 'a' ~ 'a|', 'a' ~ 'a{0}', ']' ~ '[]]', E'a\n' ~ 'a$', 'a' ~ '^^a$$', '}' ~ '}';
+SELECT 'a' ~ 'a)';
+SELECT 'ǅ' ~ '[[:upper:]]', '٣' ~ '\w', '٣' ~ '\d', '²' ~ '\w', '€' ~ '[[:punct:]]', 'ß' ~* 'SS', 'ı' ~* 'I', 'K' ~* 'k';
+SELECT unistr('\0041\\'), trim('  a '), trim('x' FROM 'xax'), trim('xax', 'x'), btrim('a', ''), ltrim('', 'a'), position('' IN ''), concat(NULL), concat_ws(',', NULL);
+SELECT format(NULL), format('%%'), format('%s', 1.50), format('%L', true), format('%s', 'a'::char(3));

@@ -33,3 +33,14 @@ SET TIME ZONE '+02:00';
 SELECT at FROM t;
 SET TIME ZONE 'Nowhere/Land';
 RESET timezone;
+
+SELECT '2024-05-06 +02'::timestamptz, '2024-05-06 07:08:09 +2'::timestamptz, '2024-05-06 07:08:09+05:30:15'::timestamptz, '2024-05-06Z'::timestamptz, '2024-05-06 07:08:09.'::timestamp;
+SELECT '2024-05-06-02'::timestamptz;
+SELECT '2024-05-06+02'::timestamptz;
+SELECT '2024-005-06'::date;
+SELECT '07:08 Europe/Paris'::time;
+SELECT '2024-05-06 07:08'::time, '07:08Z'::time, '0708'::time, '7:8'::time;
+SELECT '2024-05-06 23:59:60.5'::timestamp;
+SELECT '2024-05-06 22:59:60.5'::timestamp;
+SELECT '2024-05-06 07'::timestamp;
+SELECT date_part('epoch', timestamp '2024-05-06 07:08:09.123456'), date_part('second', time '07:08:09.123457'), date_part('milliseconds', time '07:08:09.123457'), date_part('epoch', timestamp '9000-05-06 07:08:09.123457');

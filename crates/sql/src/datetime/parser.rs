@@ -122,6 +122,10 @@ fn parse_fields(data_type: Type, text: &str) -> Result<Parsed, ParseError> {
     let has_separator = (data_type != Type::TIME || !has_date) && scanner.accept(&['T', 't']);
     let has_time = has_separator || scanner.count_digits() > 0 || data_type == Type::TIME;
     let time = if has_time { scanner.take_time()? } else { 0 };
+    // The offset of a named zone depends on the date.
+    if !has_date && text.contains('/') {
+        return Err(ParseError::Syntax);
+    }
     let local_micros = match data_type {
         Type::Date => date,
         Type::TIME => time,
@@ -165,7 +169,7 @@ impl Scanner<'_> {
     fn take_field(&mut self, separator: char, is_compact: bool) -> Result<Option<i64>, ParseError> {
         match is_compact {
             true if self.count_digits() > 0 => self.take_number(2..=2).map(Some),
-            false if self.accept(&[separator]) => self.take_number(1..=9).map(Some),
+            false if self.accept(&[separator]) => self.take_number(1..=2).map(Some),
             _ => Ok(None),
         }
     }
@@ -179,6 +183,9 @@ impl Scanner<'_> {
         let day = self
             .take_field('-', is_compact)?
             .ok_or(ParseError::Syntax)?;
+        if self.count_digits() > 0 || self.0.starts_with('-') {
+            return Err(ParseError::Syntax);
+        }
         let date = match (year.try_into(), month.try_into(), day.try_into()) {
             (Ok(year @ 1..), Ok(month), Ok(day)) => Date::new(year, month, day).ok(),
             _ => None,

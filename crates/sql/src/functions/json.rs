@@ -14,6 +14,10 @@ fn find_source<'a>(
     key: &Value<'_>,
     environment: &'a dyn Environment,
 ) -> Result<Option<&'a str>, SqlError> {
+    // PostgreSQL refuses a document with any string that does not convert to text.
+    if document.contains("\\u") {
+        json::check_strings(document, environment)?;
+    }
     match key {
         Value::Integer(index) => json::find_element(document, *index, environment),
         _ => json::find_member(document, &format_value(key), environment),

@@ -9,6 +9,7 @@ use std::fmt::Write;
 use std::str::Chars;
 
 use tenure_protocol::{SqlError, SqlState};
+use unicode_properties::{GeneralCategory, UnicodeGeneralCategory};
 
 use super::text::{to_lower_case, to_upper_case};
 use super::{FunctionResult, legacy};
@@ -258,8 +259,8 @@ fn take_class(rest: &mut Chars<'_>, ignores_case: bool) -> Result<Member, SqlErr
     Ok(Member::Class(match name {
         "alpha" => is_letter,
         "lower" | "upper" if ignores_case => is_letter,
-        "lower" => char::is_lowercase,
-        "upper" => char::is_uppercase,
+        "lower" => |character| character.is_lowercase() || to_upper_case(character) != character,
+        "upper" => |character| character.is_uppercase() || to_lower_case(character) != character,
         "digit" => |character| character.is_ascii_digit(),
         "xdigit" => |character| character.is_ascii_hexdigit(),
         "alnum" => is_alphanumeric,
@@ -277,8 +278,10 @@ fn take_class(rest: &mut Chars<'_>, ignores_case: bool) -> Result<Member, SqlErr
     }))
 }
 
+/// The locale counts the digits of other scripts as letters.
 fn is_letter(character: char) -> bool {
     character.is_alphabetic()
+        || !character.is_ascii() && character.general_category() == GeneralCategory::DecimalNumber
 }
 
 fn is_alphanumeric(character: char) -> bool {

@@ -87,10 +87,11 @@ impl Generator<'_> {
         let (subject, branches) = operands.split_at(has_subject.into());
         let mut sql = format!("CASE {}", self.render_keys(subject));
         sql.truncate(sql.trim_end().len());
-        for branch in self.render_each(branches).chunks(2) {
+        for branch in branches.chunks(2) {
+            let result = self.render_expression(&branch[branch.len() - 1]);
             match branch {
-                [condition, result] => sql.extend([" WHEN ", condition, " THEN ", result]),
-                _ => sql.extend([" ELSE ", &branch[0]]),
+                [test, _] => sql.extend([" WHEN ", &self.render_key(test), " THEN ", &result]),
+                _ => sql.extend([" ELSE ", &result]),
             }
         }
         format!("({sql} END)")

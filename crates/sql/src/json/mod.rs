@@ -101,6 +101,16 @@ pub(crate) fn decode_string(token: &str) -> Result<Cow<'_, str>, SqlError> {
     }
 }
 
+pub(crate) fn check_strings(document: &str, environment: &dyn Environment) -> Result<(), SqlError> {
+    let mut tokens = Tokens::new(document, environment)?;
+    while let Some(token) = tokens.take_token()? {
+        if token.starts_with('"') {
+            decode_string(token)?;
+        }
+    }
+    Ok(())
+}
+
 /// Returns the source text of the last member with `key`, if `document` is an object.
 pub(crate) fn find_member<'a>(
     document: &'a str,

@@ -128,6 +128,13 @@ impl Resolver<'_> {
                 return self.cast_expression(time, target, CastContext::Explicit);
             }
             ("lower" | "upper", _) => refuse_ascii_collation(&arguments)?,
+            ("json_object" | "jsonb_object", [keys] | [keys, _]) if matches!(keys.as_constant(), Some(Value::Text(text)) if text.starts_with('{')) =>
+            {
+                return refuse(
+                    &format!("{name} on arrays"),
+                    "Pass each key, followed by its value.",
+                );
+            }
             // Only a literal makes this call a cast from text.
             ("date", [argument])
                 if argument.data_type == Type::Unknown && argument.as_constant().is_none() =>
