@@ -8,7 +8,7 @@ use super::{Column, Generator, Relation};
 use crate::statement::Expectation;
 
 /// Small, so that keys collide and references find their rows.
-pub(super) const MAX_ID: u32 = 30;
+const MAX_ID: u32 = 30;
 
 fn join_names(columns: &[Column]) -> String {
     Vec::from_iter(columns.iter().map(|column| &*column.name)).join(", ")
@@ -26,6 +26,7 @@ impl Generator {
             8..10 => self.create_insert_from_query(&table),
             10..16 => self.create_update(&table),
             16..18 => self.create_joined_update(&table),
+            18 if self.draw_percent(50) => return self.create_delete_with_cte(&table),
             _ => {
                 let condition =
                     self.create_condition(Context::total(&table.qualify_columns(&table.name), 1));
@@ -211,6 +212,15 @@ impl Generator {
             ),
         };
         format!("UPDATE {} SET {assignments} WHERE {filter}", table.name)
+    }
+
+    pub(super) fn create_delete_with_cte(&mut self, table: &Relation) -> String {
+        let (name, column) = (self.create_name("w"), self.choose(&table.columns));
+        let query = self.create_select(&[column.data_type], &[], 0);
+        format!(
+            "WITH {name} AS ({query}) DELETE FROM {} d WHERE d.id % 3 = 0 AND d.{} IN (TABLE {name}) RETURNING d.id",
+            table.name, column.name,
+        )
     }
 
     /// The source may be the updated table, whose old rows the statement must read.

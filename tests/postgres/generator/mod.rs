@@ -16,7 +16,7 @@ use rand::seq::IndexedRandom;
 use rand::{RngExt, SeedableRng};
 
 pub use self::overloads::list_overload_scripts;
-use self::values::Type;
+use self::values::{Type, quote_string};
 use crate::statement::{Expectation, PROTOCOLS, Parameter, Protocol, Statement};
 
 const STATEMENT_COUNT: usize = 200;
@@ -50,7 +50,7 @@ impl Column {
     }
 }
 
-/// A table's first column is its integer primary key, `id`.
+/// A table's first column is its unique integer key, `id`.
 #[derive(Clone)]
 struct Relation {
     name: String,
@@ -95,6 +95,8 @@ pub fn generate_script(seed: u64) -> Vec<(Statement, Protocol)> {
                 let zone = generator.choose(&TIME_ZONES);
                 generator.add_command(format!("SET TIME ZONE {zone}"));
             }
+            9 => generator.add_cursor(),
+            10..13 => generator.add_prepare_and_execute(),
             _ => generator.add_data_statement(),
         }
     }
@@ -127,6 +129,59 @@ impl Generator {
         self.add_data_statement();
         let command = self.choose(&["COMMIT", "COMMIT", "ROLLBACK"]);
         self.add_command(command);
+    }
+
+    /// A cursor does not see the changes that follow its declaration.
+    fn add_cursor(&mut self) {
+        let query = self.create_table_scan();
+        self.add_command("BEGIN");
+        self.add_command(format!("DECLARE c CURSOR FOR {query}"));
+        for command in [
+            "FETCH 2 FROM c",
+            "MOVE c",
+            "FETCH ALL FROM c",
+            "CLOSE c",
+            "COMMIT",
+        ] {
+            if self.draw_percent(20) {
+                self.add_statement(Expectation::AnyEvaluationOrder, Self::create_change);
+            }
+            // Tenure refuses a change of format between two fetches.
+            self.script
+                .push((Statement::new(command), Protocol::Simple));
+        }
+    }
+
+    fn add_prepare_and_execute(&mut self) {
+        match self.draw_percent(50) {
+            true => self.add_statement(Expectation::SameOrRefused, Self::create_top_level_query),
+            false => self.add_statement(Expectation::AnyEvaluationOrder, |generator| {
+                let table = generator.choose_table();
+                generator.create_delete_with_cte(&table)
+            }),
+        }
+        let (
+            Statement {
+                sql,
+                parameters,
+                expectation,
+                ..
+            },
+            _,
+        ) = self.script.pop().unwrap();
+        let quote_argument = |parameter: &Parameter| {
+            parameter
+                .text
+                .as_deref()
+                .map_or("NULL".to_owned(), quote_string)
+        };
+        let arguments = match Vec::from_iter(parameters.iter().map(quote_argument)) {
+            arguments if arguments.is_empty() => String::new(),
+            arguments => format!("({})", arguments.join(", ")),
+        };
+        let name = self.create_name("p");
+        self.add_command(format!("PREPARE {name} AS {sql}"));
+        self.add_statement(expectation, |_| format!("EXECUTE {name}{arguments}"));
     }
 
     /// Runs the last data statement again, so that its plan is reused.

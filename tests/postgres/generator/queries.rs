@@ -122,7 +122,7 @@ impl Generator {
     }
 
     /// Returns the kind of query that an index answers.
-    fn create_table_scan(&mut self) -> String {
+    pub(super) fn create_table_scan(&mut self) -> String {
         let table = self.choose_table();
         let filter = self.create_filter(&table.columns, 1);
         format!(
@@ -136,7 +136,7 @@ impl Generator {
         let (left, right) = (self.choose_table().name, self.choose_table().name);
         let join = self.choose(&["JOIN", "LEFT JOIN", "RIGHT JOIN", "FULL JOIN"]);
         match self.random.random_range(0..5) {
-            0 => format!("TABLE {left}"),
+            0 => format!("TABLE public.{left}"),
             1 => format!("SELECT b.*, id FROM {left} a {join} {right} b USING (id)"),
             2 => format!(
                 "SELECT * FROM {left} a NATURAL {join} (SELECT 1 AS one, id FROM {right}) b"
@@ -341,6 +341,9 @@ impl Generator {
                     "{} OVER ({window})",
                     generator.choose(&["rank()", "dense_rank()", "count(*)", "sum(id)"])
                 );
+            }
+            if generator.draw_percent(10) {
+                return format!("sum(id) OVER ({partition}ORDER BY id % 7 DESC RANGE BETWEEN 2 PRECEDING AND 1 FOLLOWING)");
             }
             let (call, _) = generator.create_call("window", Context::immutable(&columns, 1));
             format!("{call} OVER ({window}, id{})", generator.choose(&FRAMES))

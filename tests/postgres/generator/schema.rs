@@ -35,7 +35,7 @@ impl Generator {
                 self.create_expression(data_type, Context::immutable(&columns, 1))
             });
             let expression = expressions
-                .find(|expression| !expression.contains('\''))
+                .find(|expression| !expression.contains(['\'', '$']))
                 .unwrap();
             definitions.push(format!(
                 "{name} {} GENERATED ALWAYS AS ({expression}) STORED",
@@ -54,13 +54,17 @@ impl Generator {
                 " ON DELETE RESTRICT",
             ]);
             definitions.push(format!(
-                "parent_id int REFERENCES {}{action}",
+                "parent_id int REFERENCES {} (id){action}",
                 self.choose_table().name
             ));
             columns.push(Column::new("parent_id", find_type("int4")));
         }
         if self.draw_percent(25) {
             definitions.push(self.create_check(&columns));
+        }
+        if self.draw_percent(20) {
+            definitions[0] = definitions[0].replace("PRIMARY KEY", "UNIQUE");
+            definitions.push(format!("PRIMARY KEY ({}, id)", columns[2].name));
         }
         let table = Relation {
             name: self.create_identifier("t"),
@@ -86,7 +90,10 @@ impl Generator {
         match self.random.random_range(0..14) {
             0..4 => self.add_index(table_index),
             4..7 => self.add_stored_query("VIEW"),
-            7 => self.add_stored_query("TABLE"),
+            7 => {
+                let kind = self.choose(&["TABLE", "TEMP TABLE", "TEMP VIEW", "OR REPLACE VIEW"]);
+                self.add_stored_query(kind);
+            }
             8..10 => {
                 let (column, definition) = self.create_column();
                 self.add_command(format!("ALTER TABLE {name} ADD COLUMN {definition}"));

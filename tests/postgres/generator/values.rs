@@ -46,7 +46,7 @@ pub(super) static TYPES: [TypeInfo; 17] = [
         valid_values: "0|0.00|0.10|0.1|1.0|5.00|2.5|-2.5|-.005|21.639175|1e3|1.5E-7|9999.9999|10000|9999999999999999.99|123456789012345678901.234567",
         invalid_values: "1..2|$5|1e|." },
     TypeInfo { name: "text", oid: 25, array_oid: 1009, spellings: &["text"], narrow_spellings: &[],
-        valid_values: "|a|A|ab|abc|Abc|a_b|a%b|a\\b|a b |  x|acme/x|ACME/x|émile|Émile|straße|日本語|it's|\"q\"|a,b,,c|[a]*?|10|9|007|1.0|1.00|t|NULL|2024-05-06|line\nbreak|😀",
+        valid_values: "|a|A|ab|abc|Abc|a_b|a%b|a\\b|a b |  x|acme/x|ACME/x|émile|Émile|straße|日本語|it's|o'b|\"q\"|a,b,,c|[a]*?|10|9|007|1.0|1.00|t|NULL|2024-05-06|line\nbreak|😀",
         invalid_values: "a" },
     TypeInfo { name: "varchar", oid: 1043, array_oid: 1015, spellings: &["varchar", "character varying"],
         narrow_spellings: &["varchar(30)", "character varying(6)"],
@@ -91,6 +91,7 @@ pub(super) fn quote_string(text: &str) -> String {
                 .replace('\'', "\\'")
                 .replace('\n', "\\n")
         ),
+        false if text.starts_with("it") => format!("$q${text}$q$"),
         false => format!("'{}'", text.replace('\'', "''")),
     }
 }

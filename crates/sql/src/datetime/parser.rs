@@ -12,6 +12,7 @@ use super::{
 };
 use crate::environment::Environment;
 use crate::errors::abbreviate_text;
+use crate::functions::parse_legacy_datetime;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -49,6 +50,11 @@ pub(crate) fn parse_stored(data_type: Type, value: &Value<'_>) -> Result<i64, Sq
     match value {
         Value::Text(text) if let Ok(parsed) = parse_fields(data_type, text) => {
             Ok(parsed.convert_to(data_type, || TimeZone::UTC))
+        }
+        Value::Text(text)
+            if let Some(micros) = parse_legacy_datetime(data_type.get_oid(), text) =>
+        {
+            Ok(micros)
         }
         _ => Err(value.create_mismatch_error(data_type)),
     }

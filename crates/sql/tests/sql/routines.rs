@@ -55,8 +55,8 @@ fn sqlites_functions_give_sqlites_values() {
 fn legacy_columns_keep_their_stored_forms() {
     let database = Database::new("");
     let schema = r#"
-        CREATE TABLE t (price numeric UNIQUE, j jsonb TEXT UNIQUE, n integer, at timestamp);
-        INSERT INTO t VALUES (0.3, '{"b":1,"a":2}', 'abc', 1714979289)"#;
+        CREATE TABLE t (price numeric UNIQUE, j jsonb TEXT UNIQUE, n integer, at timestamp, hour timestamp);
+        INSERT INTO t VALUES (0.3, '{"b":1,"a":2}', 'abc', 1714979289, '2024-05-06T07')"#;
     database.connection.execute_batch(schema).unwrap();
     #[rustfmt::skip]
     let cases = [
@@ -65,6 +65,7 @@ fn legacy_columns_keep_their_stored_forms() {
         ("SELECT price < 10, price IN (5.0, 6), sum(price), coalesce(price, 1.5) FROM t GROUP BY price", "t|t|5|5"),
         (r#"SELECT j, j = '{"a": 2, "b": 1.0}', j ->> 'a' FROM t"#, r#"{"b":1,"a":2}|t|2"#),
         (r#"INSERT INTO t (j) VALUES ('{"b":1,"a":2}')"#, "23505"),
+        ("SELECT hour FROM t", "2024-05-06 07:00:00"),
         ("SELECT n FROM t", "42804"),
         ("SELECT at FROM t", "42804"),
         ("SELECT CAST(n AS TEXT), CAST(at AS TEXT) FROM t", "abc|1714979289"),

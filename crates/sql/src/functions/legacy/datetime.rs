@@ -8,7 +8,7 @@ use crate::datetime::{EPOCH, EPOCH_UNIX_MICROS, FINITE_RANGE, convert_to_civil};
 use crate::types::oid;
 
 /// As in PostgreSQL, only `timestamptz` applies a UTC offset; the other types ignore it.
-pub(super) fn parse_text(type_oid: TypeOid, text: &str) -> Option<i64> {
+pub(crate) fn parse_text(type_oid: TypeOid, text: &str) -> Option<i64> {
     let text = text.trim_ascii();
     if type_oid == oid::TIME {
         let time = text

@@ -11,6 +11,7 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 
 pub(crate) use self::casts::{BOOLEAN_TEXT_CAST, DATE_TIMESTAMP_CAST};
+pub(crate) use self::datetime::parse_text as parse_legacy_datetime;
 use self::math::{apply_function, apply_logarithm, apply_rounding};
 use super::{Function, FunctionResult, define_deterministic, define_volatile};
 use crate::catalog;
