@@ -190,7 +190,7 @@ pub(crate) fn check_integer_range(
         })
 }
 
-fn parse_untyped(text: &str) -> Value<'_> {
+pub(crate) fn parse_untyped(text: &str) -> Value<'_> {
     if let Ok(integer) = text.parse::<i64>()
         && itoa::Buffer::new().format(integer) == text
     {

@@ -8,7 +8,7 @@ pub(crate) mod float;
 mod numeric;
 
 pub use decode::decode_parameter;
-pub(crate) use decode::{check_integer_range, decode_text, parse_bool, parse_text};
+pub(crate) use decode::{check_integer_range, decode_text, parse_bool, parse_text, parse_untyped};
 pub use encode::RowWriter;
 pub(crate) use encode::{format_text, format_value};
 

@@ -3,7 +3,7 @@
 use tenure_protocol::SqlError;
 
 use super::FunctionResult;
-use crate::codec::format_value;
+use crate::codec::{format_value, parse_untyped};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
 use crate::json;
@@ -60,4 +60,15 @@ pub(super) fn count_elements(
     count
         .map(Value::Integer)
         .ok_or_else(|| create_argument_error("cannot get array length of a non-array"))
+}
+
+/// Converts between what PostgreSQL's and SQLite's `->>` yield for the same JSON scalar.
+pub(super) fn get_alternative(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    let alternative = match &arguments[0] {
+        number @ (Value::Integer(_) | Value::Real(_)) => Value::Text(format_value(number)),
+        Value::Text(text) if text == "true" || text == "false" => (text == "true").into(),
+        Value::Text(text) => parse_untyped(text),
+        other => other.clone(),
+    };
+    Ok(alternative.into_owned())
 }
