@@ -29,8 +29,9 @@ const GRAMMAR: &[(&str, &[&str])] = &[
     ("body", &["(id {type} PRIMARY KEY, a {type}{clause}, b {type}{clause}, c {type})", "(id int, a {type} UNIQUE, b {type}, {constraint})"]),
     ("action", &[
         "ADD {column} {type}{default}{clause}", "ADD IF NOT EXISTS {column} {type}{default}", "DROP IF EXISTS {column}{cascade}",
-        "ALTER {any} TYPE {type}", "ALTER {any} TYPE {type} USING {any} + {number}", "ALTER {any} SET DEFAULT {number}",
-        "ALTER {any} DROP DEFAULT", "ALTER {any} SET NOT NULL", "ALTER {any} DROP NOT NULL", "ADD {constraint}",
+        "ALTER {any} TYPE {type}", "ALTER {any} TYPE {type} USING {any} + {number}", "ALTER {column} SET DEFAULT {number}",
+        "ALTER id SET DEFAULT {number}", "ALTER {column} DROP DEFAULT",
+        "ALTER {any} SET NOT NULL", "ALTER {any} DROP NOT NULL", "ADD {constraint}",
         "ADD CONSTRAINT k{number} {constraint}", "DROP CONSTRAINT IF EXISTS {name}{cascade}",
     ]),
     ("write", &[
@@ -83,6 +84,7 @@ fn generate_migration(seed: u64) -> Vec<(Statement, Protocol)> {
     for rule in ["CREATE TABLE p {body}", "CREATE TABLE q {body}"]
         .repeat(3)
         .into_iter()
+        .chain(["INSERT INTO {table} (id, a, b) VALUES ({number}, {number}, {number})"; 6])
         .chain(["{statement}"; STATEMENTS_PER_SEED])
     {
         script.push(Statement {

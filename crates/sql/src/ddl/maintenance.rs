@@ -30,16 +30,22 @@ pub(super) fn vacuum_or_analyze(
         return Err(create_unsupported_error("VACUUM INTO", hint));
     }
     if parser.expect_end().is_ok() {
-        return script.add_statement(if analyzes { "ANALYZE" } else { "VACUUM" }.to_owned());
-    }
-    for name in parser.take_list(Parser::take_qualified_name)? {
-        let table = get_relation(script.schema, &name)?;
-        if analyzes {
-            script.add_statement(format!(
-                "ANALYZE {}",
-                qualify_name(table.namespace, &table.name)
-            ))?;
+        script.add_statement(if analyzes { "ANALYZE" } else { "VACUUM" }.to_owned())?;
+    } else {
+        for name in parser.take_list(Parser::take_qualified_name)? {
+            let table = get_relation(script.schema, &name)?;
+            if analyzes {
+                script.add_statement(format!(
+                    "ANALYZE {}",
+                    qualify_name(table.namespace, &table.name)
+                ))?;
+            }
         }
+    }
+    if analyzes {
+        // The other connections read the new statistics only after a schema change.
+        script.add_statement("CREATE VIEW main.\"tenure reload\" AS SELECT 1".to_owned())?;
+        script.add_statement("DROP VIEW main.\"tenure reload\"".to_owned())?;
     }
     Ok(())
 }

@@ -153,6 +153,14 @@ fn sqlite_syntax_keeps_its_meaning() {
 }
 
 #[test]
+fn analyze_makes_other_connections_reload_the_schema() {
+    let database = Database::new("CREATE TABLE t (a int UNIQUE); ANALYZE");
+    let version = get_outcome(&database, "PRAGMA schema_version");
+    database.run_script("ANALYZE t").unwrap();
+    assert_ne!(get_outcome(&database, "PRAGMA schema_version"), version);
+}
+
+#[test]
 fn sqlites_procedure_for_rebuilding_a_table_works() {
     check_steps(
         "",

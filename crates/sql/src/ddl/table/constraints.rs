@@ -1,17 +1,14 @@
-//! Adds, drops and renames constraints and indexes.
-
-use std::collections::HashSet;
+//! Adds and drops constraints and indexes.
 
 use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
+use super::constraint_names::get_key_label;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
-use crate::ddl::names::{NewName, create_missing_error, is_name_taken};
-use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
+use crate::ddl::names::create_missing_error;
 use crate::schema::definition::{
-    Constraint, ConstraintKind, Expression, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand,
-    Parser, generate_names,
+    Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
 };
 use crate::schema::matches_name;
 use crate::types::Type;
@@ -198,7 +195,7 @@ impl TableEditor<'_, '_> {
             .position(|it| matches_name(&it.name, table.is_legacy, name))
     }
 
-    fn find_index(&self, name: &str) -> Option<usize> {
+    pub(super) fn find_index(&self, name: &str) -> Option<usize> {
         self.current
             .indexes
             .iter()
@@ -239,76 +236,6 @@ impl TableEditor<'_, '_> {
                 .retain(|index| !matches_name(&index.name, index.is_legacy, name));
         })
     }
-
-    pub fn rename_constraint_or_index(
-        &mut self,
-        name: &str,
-        new_name: String,
-    ) -> Result<(), SqlError> {
-        if let Some(index) = self.find_constraint(name) {
-            self.check_new_name(
-                &new_name,
-                self.current.table.constraints[index].get_key().is_some(),
-            )?;
-            self.current.table.constraints[index].name = new_name;
-        } else {
-            let index = self
-                .find_index(name)
-                .ok_or_else(|| create_missing_constraint_error(name))?;
-            self.check_new_name(&new_name, true)?;
-            self.current.indexes[index].name = new_name;
-        }
-        Ok(())
-    }
-
-    fn check_new_name(&self, name: &str, is_index: bool) -> Result<(), SqlError> {
-        if is_index {
-            let new_name = NewName {
-                namespace: Some(self.get_namespace()),
-                name: name.to_owned(),
-                is_optional: false,
-            };
-            if !self.is_name_released(name) {
-                new_name.check_available(self.script.schema)?;
-            }
-        }
-        if self.has_name(name) || name.eq_ignore_ascii_case(RELOAD_CONSTRAINT_NAME) {
-            let message = format!(
-                "{} already exists",
-                describe_constraint(name, &self.object.name)
-            );
-            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
-        }
-        Ok(())
-    }
-
-    fn has_name(&self, name: &str) -> bool {
-        self.find_constraint(name)
-            .or(self.find_index(name))
-            .is_some()
-    }
-
-    /// Returns whether this statement has dropped the key or index that the schema has under `name`.
-    fn is_name_released(&self, name: &str) -> bool {
-        self.initial_key_names
-            .iter()
-            .any(|other| other.eq_ignore_ascii_case(name))
-            && !self.has_name(name)
-    }
-
-    fn choose_name(&self, candidates: impl Iterator<Item = String>) -> Result<String, SqlError> {
-        let constraint_names = self.current.table.constraints.iter().map(|it| &it.name);
-        let names = constraint_names.chain(self.current.indexes.iter().map(|it| &it.name));
-        let names: HashSet<_> = names.map(|name| name.to_ascii_lowercase()).collect();
-        for name in candidates.filter(|name| !names.contains(&name.to_ascii_lowercase())) {
-            if self.is_name_released(&name)
-                || !is_name_taken(self.script.schema, self.get_namespace(), &name)?
-            {
-                return Ok(name);
-            }
-        }
-        unreachable!("the candidates are infinite")
-    }
 }
 
 /// Within one definition, PostgreSQL omits a unique constraint that repeats an earlier key.
@@ -335,28 +262,4 @@ fn merge_redundant_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
 
 pub(super) fn create_missing_constraint_error(name: &str) -> SqlError {
     create_missing_error(SqlState::UNDEFINED_OBJECT, "constraint", name)
-}
-
-/// Returns the part of a default index name that stands for `key`: its column, its function or `expr`.
-fn get_key_label(key: &IndexKey) -> String {
-    let find_label = |expression: &Expression| {
-        let mut parser = Parser::for_client(&expression.sql);
-        while parser.accept("(") {}
-        parser.peek().filter(|token| token.is_name())?;
-        let name = parser.take_name().ok()?;
-        parser
-            .take_optional_list(|cursor| cursor.take_until(&[")"]))
-            .ok()?;
-        while parser.accept(")") {}
-        parser
-            .peek()
-            .is_none_or(|next| next.is_any(&["::", "COLLATE"]))
-            .then_some(name)
-    };
-    match &key.operand {
-        KeyOperand::Column(name) => name.clone(),
-        KeyOperand::Expression(expression) => {
-            find_label(expression).unwrap_or_else(|| "expr".to_owned())
-        }
-    }
 }

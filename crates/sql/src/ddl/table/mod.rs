@@ -5,9 +5,12 @@
 
 mod alter;
 mod columns;
+mod constraint_names;
 mod constraints;
 mod create;
+mod drop_column;
 mod foreign_keys;
+mod identity;
 mod rebuild;
 mod rename;
 mod retype;

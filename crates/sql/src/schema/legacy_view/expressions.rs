@@ -33,7 +33,7 @@ const FUNCTION_TYPES: [(Type, &str); 10] = [
          jsonb_remove",
     ),
     (
-        Type::Json,
+        Type::SqliteJson,
         "json json_array json_object json_group_array json_group_object json_set json_insert json_replace \
          json_remove json_patch json_quote json_pretty",
     ),
@@ -117,7 +117,7 @@ impl Inference<'_> {
             }
             "&" | "|" | "<<" | ">>" => Type::Int8,
             "||" => Type::Text,
-            "->" => Type::Json,
+            "->" => Type::SqliteJson,
             "->>" => Type::Any,
             _ => Type::Bool,
         }
@@ -212,6 +212,7 @@ fn widen_type(data_type: Type) -> Type {
     match data_type {
         Type::Int2 | Type::Int4 | Type::Oid => Type::Int8,
         Type::Float4 => Type::Float8,
+        Type::SqliteJson => Type::Json,
         Type::Numeric(_) => Type::LegacyNumeric,
         _ => data_type.without_modifier(),
     }

@@ -1,0 +1,111 @@
+//! Chooses, checks and changes the names of constraints and indexes.
+
+use std::collections::HashSet;
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::TableEditor;
+use super::constraints::create_missing_constraint_error;
+use crate::ddl::dependencies::describe_constraint;
+use crate::ddl::names::{NewName, is_name_taken};
+use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
+use crate::schema::definition::{Expression, IndexKey, KeyOperand, Parser};
+
+impl TableEditor<'_, '_> {
+    pub fn rename_constraint_or_index(
+        &mut self,
+        name: &str,
+        new_name: String,
+    ) -> Result<(), SqlError> {
+        if let Some(index) = self.find_constraint(name) {
+            self.check_new_name(
+                &new_name,
+                self.current.table.constraints[index].get_key().is_some(),
+            )?;
+            self.current.table.constraints[index].name = new_name;
+        } else {
+            let index = self
+                .find_index(name)
+                .ok_or_else(|| create_missing_constraint_error(name))?;
+            self.check_new_name(&new_name, true)?;
+            self.current.indexes[index].name = new_name;
+        }
+        Ok(())
+    }
+
+    pub(super) fn check_new_name(&self, name: &str, is_index: bool) -> Result<(), SqlError> {
+        if is_index {
+            let new_name = NewName {
+                namespace: Some(self.get_namespace()),
+                name: name.to_owned(),
+                is_optional: false,
+            };
+            if !self.is_name_released(name) {
+                new_name.check_available(self.script.schema)?;
+            }
+        }
+        if self.has_name(name) || name.eq_ignore_ascii_case(RELOAD_CONSTRAINT_NAME) {
+            let message = format!(
+                "{} already exists",
+                describe_constraint(name, &self.object.name)
+            );
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+        }
+        Ok(())
+    }
+
+    fn has_name(&self, name: &str) -> bool {
+        self.find_constraint(name)
+            .or(self.find_index(name))
+            .is_some()
+    }
+
+    /// Returns whether this statement has dropped the key or index that the schema has under `name`.
+    fn is_name_released(&self, name: &str) -> bool {
+        self.initial_key_names
+            .iter()
+            .any(|other| other.eq_ignore_ascii_case(name))
+            && !self.has_name(name)
+    }
+
+    pub(super) fn choose_name(
+        &self,
+        candidates: impl Iterator<Item = String>,
+    ) -> Result<String, SqlError> {
+        let constraint_names = self.current.table.constraints.iter().map(|it| &it.name);
+        let names = constraint_names.chain(self.current.indexes.iter().map(|it| &it.name));
+        let names: HashSet<_> = names.map(|name| name.to_ascii_lowercase()).collect();
+        for name in candidates.filter(|name| !names.contains(&name.to_ascii_lowercase())) {
+            if self.is_name_released(&name)
+                || !is_name_taken(self.script.schema, self.get_namespace(), &name)?
+            {
+                return Ok(name);
+            }
+        }
+        unreachable!("the candidates are infinite")
+    }
+}
+
+/// Returns the part of a default index name that stands for `key`: its column, its function or `expr`.
+pub(super) fn get_key_label(key: &IndexKey) -> String {
+    let find_label = |expression: &Expression| {
+        let mut parser = Parser::for_client(&expression.sql);
+        while parser.accept("(") {}
+        parser.peek().filter(|token| token.is_name())?;
+        let name = parser.take_name().ok()?;
+        parser
+            .take_optional_list(|cursor| cursor.take_until(&[")"]))
+            .ok()?;
+        while parser.accept(")") {}
+        parser
+            .peek()
+            .is_none_or(|next| next.is_any(&["::", "COLLATE"]))
+            .then_some(name)
+    };
+    match &key.operand {
+        KeyOperand::Column(name) => name.clone(),
+        KeyOperand::Expression(expression) => {
+            find_label(expression).unwrap_or_else(|| "expr".to_owned())
+        }
+    }
+}

@@ -1,0 +1,92 @@
+//! `DROP COLUMN`, and what depends on a column.
+
+use tenure_protocol::SqlError;
+
+use super::TableEditor;
+use crate::ddl::dependencies::{create_dependency_error, has_column_reference, list_dependents};
+use crate::ddl::drop::{add_dependent_views, drop_object};
+use crate::quoting::quote_name;
+use crate::schema::{ObjectKind, StoredObject};
+
+impl TableEditor<'_, '_> {
+    /// Drops the column together with its indexes and constraints.
+    pub(super) fn drop_column(&mut self, index: usize, cascades: bool) -> Result<(), SqlError> {
+        let name = self.current.table.columns[index].name.clone();
+        let target = format!("column \"{name}\" of {}", self.object);
+        while let Some(&generated_index) = self
+            .list_generated_dependents(self.get_column_index(&name)?)
+            .first()
+        {
+            if !cascades {
+                let dependent = format!(
+                    "column \"{}\"",
+                    self.current.table.columns[generated_index].name
+                );
+                return Err(create_dependency_error(&target, &dependent));
+            }
+            self.drop_generated_column(generated_index)?;
+        }
+        let mut dependents = self.list_column_dependents(ObjectKind::View, &name)?;
+        add_dependent_views(self.script.schema, &mut dependents, true)?;
+        dependents.extend(self.list_column_dependents(ObjectKind::Trigger, &name)?);
+        // A trigger's unqualified column may be another table's, so no trigger is dropped for it.
+        let is_blocking =
+            |dependent: &&StoredObject| !cascades || dependent.kind == ObjectKind::Trigger;
+        if let Some(dependent) = dependents.iter().find(is_blocking) {
+            return Err(create_dependency_error(&target, &dependent.to_string())
+                .with_hint("Drop the dependent object first."));
+        }
+        dependents
+            .iter()
+            .try_for_each(|view| drop_object(self.script, view))?;
+
+        let (index, table) = (self.get_column_index(&name)?, self.current.table.clone());
+        self.remove_keys(&target, cascades, |definitions| {
+            (definitions.table.constraints)
+                .retain(|it| !table.list_constraint_columns(&it.kind).contains(&index));
+            (definitions.indexes).retain(|it| {
+                !table
+                    .list_referenced_columns(&it.render_target())
+                    .contains(&index)
+            });
+        })?;
+        self.current.table.columns[index].identity = None;
+        self.write_changes()?;
+        self.current.table.columns.remove(index);
+        self.stored = Some(self.current.clone());
+        let statement = format!(
+            "ALTER TABLE {} DROP COLUMN {}",
+            self.get_qualified_name(),
+            quote_name(&name)
+        );
+        self.script.add_statement(statement)
+    }
+
+    /// SQLite's generated columns can form chains. Refusing those bounds the recursion.
+    fn drop_generated_column(&mut self, index: usize) -> Result<(), SqlError> {
+        self.drop_column(index, self.list_generated_dependents(index).is_empty())
+    }
+
+    /// Returns the indexes of the generated columns that read the column at `index`.
+    pub(super) fn list_generated_dependents(&self, index: usize) -> Vec<usize> {
+        let table = &self.current.table;
+        let is_dependent = |other_index: &usize| {
+            (table.columns[*other_index].generated.as_ref()).is_some_and(|expression| {
+                table
+                    .list_referenced_columns(&expression.sql)
+                    .contains(&index)
+            })
+        };
+        (0..table.columns.len()).filter(is_dependent).collect()
+    }
+
+    pub(super) fn list_column_dependents(
+        &self,
+        kind: ObjectKind,
+        name: &str,
+    ) -> Result<Vec<StoredObject>, SqlError> {
+        let mut dependents = list_dependents(self.script.schema, kind, &self.object)?;
+        dependents.retain(|dependent| has_column_reference(dependent, &self.object.name, name));
+        Ok(dependents)
+    }
+}
