@@ -36,7 +36,7 @@ do the same, which also replaced the ordering of tables by their keys and its fa
 `SET DEFAULT` looks like an edit of the text. It is not: rows that are older than an added column store no value
 for it and read the current default. So such a column is marked, and changing its default rebuilds the table.
 
-The fixed cases passed before seeded migrations were compared with PostgreSQL. Those found four more differences:
+The fixed cases passed before seeded migrations were compared with PostgreSQL. Those found five more differences:
 
 | Found | Resolution |
 | --- | --- |
@@ -44,6 +44,10 @@ The fixed cases passed before seeded migrations were compared with PostgreSQL. T
 | After `numeric` becomes `integer`, `CHECK (n / 2 <> 1)` still divides exactly, because PostgreSQL keeps the cast of `2`. Translating the source again, which was my assumption of what it does, truncated | The column is cast to its old type |
 | A new column's check may read a column that the same statement adds later | Constraints apply at the end of their pass |
 | `USING` may read a column that the same statement drops | Refused |
+| `DELETE` counts a matching row that its own cascade deleted first | A function counts the matches, in tables on a cycle of cascades |
+
+The generator at first missed a planted defect (no rebuild for `SET DEFAULT`), because its tables were mostly
+empty. With rows inserted at the start it finds that defect, and found the last difference above.
 
 ## NULL order in indexes
 

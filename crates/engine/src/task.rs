@@ -86,6 +86,8 @@ pub struct Task {
     pub blocking_target: RefCell<Option<LockTarget>>,
     /// Set for an insert that takes its rowids from a sequence.
     pub rowid_source: RefCell<Option<RowidSource>>,
+    /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
+    pub match_count: Cell<u64>,
     /// Bounds the size of the values that one instruction can process.
     pub largest_allocation_size: Cell<usize>,
     /// The last large value that a function built outside SQLite's memory, where it may yield.
@@ -119,6 +121,7 @@ impl Task {
             autocommit_session: Cell::new(None),
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
+            match_count: Cell::new(0),
             step_time_us: Cell::new(None),
             interrupt: Cell::new(None),
             waker: Cell::new(None),

@@ -55,6 +55,7 @@ pub use functions::{
     AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,
     SERVER_VERSION,
 };
+pub use generate::COUNT_MATCH_FUNCTION;
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;

@@ -134,3 +134,12 @@ CREATE INDEX ON t (a COLLATE "C") INCLUDE (at);
 CREATE INDEX IF NOT EXISTS t_a_idx ON t (at);
 DROP INDEX t_lower_a_expr_idx, t_a_idx;
 INSERT INTO t DEFAULT VALUES;
+
+-- DELETE counts the matching rows that its own cascade reaches first.
+CREATE TABLE p (id int PRIMARY KEY, c_id int, p_id int REFERENCES p ON DELETE CASCADE);
+CREATE TABLE c (id int PRIMARY KEY, p_id int REFERENCES p ON DELETE CASCADE);
+INSERT INTO p VALUES (1, NULL, NULL), (2, NULL, 1), (3, NULL, 2), (4, 1, NULL);
+INSERT INTO c VALUES (1, NULL), (2, 4);
+ALTER TABLE p ADD FOREIGN KEY (c_id) REFERENCES c ON DELETE CASCADE;
+DELETE FROM p WHERE id = 1 OR p_id = 1;
+DELETE FROM c;

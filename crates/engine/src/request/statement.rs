@@ -326,14 +326,16 @@ fn count_changes(
     let (handle, mut state) = (&connection.handle, task.state.get());
     handle.set_last_insert_rowid(state.last_insert_rowid);
     let previous_total = handle.get_total_change_count();
+    task.match_count.set(0);
     let result = write();
+    let match_count = task.match_count.get();
     if result != Ok(Progress::NeedsWriteLock) {
         let added_count = handle.get_total_change_count().wrapping_sub(previous_total);
         state.last_insert_rowid = handle.get_last_insert_rowid();
         state.total_change_count = state.total_change_count.wrapping_add(added_count);
         if is_row_change {
             // A statement that fails before it starts leaves another session's count in SQLite.
-            state.change_count = handle.get_change_count().min(added_count);
+            state.change_count = handle.get_change_count().max(match_count).min(added_count);
         }
         task.state.set(state);
     }

@@ -73,6 +73,10 @@ pub(super) fn register_functions(
         };
         Ok(with_current_task(|task| task.can_lock_row(row)))
     })?;
+    connection.create_scalar_function(tenure_sql::COUNT_MATCH_FUNCTION, 1, flags, |context| {
+        with_current_task(|task| task.match_count.update(|count| count + 1));
+        context.get::<OwnedValue>(0)
+    })?;
     connection.create_scalar_function("changes", 0, flags, |_| {
         Ok(with_current_task(|task| {
             task.state.get().change_count as i64

@@ -6,9 +6,12 @@ use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
 use crate::quoting::quote_name;
 use crate::tree::{
-    Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
-    Upsert,
+    Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, ROWID_INDEX,
+    SourceId, Target, Upsert,
 };
+
+/// The engine's function that returns its argument, and adds one to the statement's row count.
+pub const COUNT_MATCH_FUNCTION: &str = "tenure_count_match";
 
 impl Generator<'_> {
     pub(super) fn render_change(&self, change: &Change) -> String {
@@ -40,13 +43,36 @@ impl Generator<'_> {
                 }
                 append_clause(&mut sql, "WHERE", &self.render_list(filter));
             }
-            Action::Delete { filter } => {
+            Action::Delete {
+                filter,
+                counts_matches,
+            } => {
                 sql += &self.render_target("DELETE", " FROM", &change.target);
-                append_clause(&mut sql, "WHERE", &self.render_list(filter));
+                let mut condition = self.render_list(filter);
+                if *counts_matches {
+                    condition = self.render_counting_filter(source, &condition);
+                }
+                append_clause(&mut sql, "WHERE", &condition);
             }
         }
         append_clause(&mut sql, "RETURNING", &self.render_list(&change.returning));
         sql
+    }
+
+    fn render_counting_filter(&self, source: SourceId, condition: &str) -> String {
+        let table = &self.sources[source].relation;
+        let key = table
+            .get_primary_key()
+            .filter(|key| !table.has_rowid && !key.column_indexes.is_empty());
+        let indexes = key.map_or(&[ROWID_INDEX][..], |key| &key.column_indexes);
+        let names = self.render_column_names(source, indexes);
+        let (first, rest) = names.split_at(self.render_column_names(source, &indexes[..1]).len());
+        let mut query = format!(
+            "SELECT {COUNT_MATCH_FUNCTION}({first}){rest} FROM {}",
+            self.render_relation_name(source)
+        );
+        append_clause(&mut query, "WHERE", condition);
+        format!("({names}) IN ({query})")
     }
 
     /// The target has no alias, which SQLite supports neither in a trigger nor in `RETURNING`.

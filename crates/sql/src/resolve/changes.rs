@@ -186,7 +186,25 @@ impl Resolver<'_> {
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };
-        Ok((target, Action::Delete { filter }))
+        let counts_matches = self.stored_in.is_none()
+            && !self.is_unique_search(target.source, filter.as_ref())
+            && self.has_cascade_cycle(target.source)?;
+        Ok((
+            target,
+            Action::Delete {
+                filter,
+                counts_matches,
+            },
+        ))
+    }
+
+    fn has_cascade_cycle(&self, target: SourceId) -> Result<bool> {
+        const QUERY: &str = "WITH RECURSIVE ancestors (name, is_start) AS (SELECT ?1, true UNION \
+            SELECT \"table\", false FROM ancestors, pragma_foreign_key_list(name, ?2) WHERE on_delete = 'CASCADE') \
+            SELECT 1 FROM ancestors WHERE name = ?1 COLLATE NOCASE AND NOT is_start";
+        let table = &self.sources[target].relation;
+        let name = [&*table.name, table.namespace.get_sqlite_name()];
+        Ok(!self.schema.query_rows(QUERY, &name)?.is_empty())
     }
 
     /// Returns the condition that a row of `target` has a match in `from`.
@@ -247,7 +265,7 @@ impl Resolver<'_> {
             outputs.push(output);
         }
         if !outputs.is_empty()
-            && let Action::Delete { filter } = action
+            && let Action::Delete { filter, .. } = action
             && !self.is_unique_search(target, filter.as_ref())
         {
             self.refuse_own_cascade(target)?;

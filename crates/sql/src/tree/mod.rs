@@ -238,6 +238,8 @@ pub(crate) enum Action {
     },
     Delete {
         filter: Option<Expression>,
+        /// A cascade can delete a matching row before the statement does, and SQLite would not count it.
+        counts_matches: bool,
     },
 }
 
