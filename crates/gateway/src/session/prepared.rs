@@ -75,7 +75,7 @@ impl Prepared {
     /// A parameter without a type becomes text only if the client was told so. Otherwise a statement
     /// would change its meaning when a driver starts to prepare it.
     pub fn get_execution_types(&self) -> Vec<TypeOid> {
-        match self.are_parameters_described.get() {
+        match self.are_parameters_described.get() && self.description.get().is_some() {
             true => self.get_parameter_types(),
             false => self.get_inferred_types().to_vec(),
         }
