@@ -343,7 +343,10 @@ impl Writer {
                 .get(&id)
                 .and_then(|session| self.sessions.find_link(session.holder))
                 // A holder that has not attached again may have ended the transaction elsewhere.
-                .filter(|link| !self.sessions.unconfirmed_links.contains(link));
+                .filter(|link| {
+                    !self.sessions.unconfirmed_links.contains(link)
+                        || self.sessions.table[&id].request.is_some()
+                });
             let error = SqlError::new(
                 SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT,
                 "terminating connection due to idle-in-transaction timeout",

@@ -246,7 +246,8 @@ impl Sessions {
             return BTreeSet::new();
         }
         let mut ids = self.list_unattached();
-        ids.retain(|id| self.table[id].transaction.is_some());
+        // A running request has a live link, on which its gateway waits for the reply.
+        ids.retain(|id| self.table[id].transaction.is_some() && self.table[id].request.is_none());
         ids
     }
 

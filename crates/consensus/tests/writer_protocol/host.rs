@@ -86,7 +86,7 @@ pub enum Work {
     Update,
     /// Runs until a freeze suspends it before its second step.
     WaitForLock,
-    /// Opens a transaction, and runs until [`Cluster::finish_long_read`].
+    /// Runs in the open transaction until [`Cluster::finish_long_read`].
     LongRead,
     Commit,
     CreateTempTable,
@@ -410,10 +410,11 @@ impl Cluster {
         sequence: u64,
         work: Work,
     ) -> Option<SessionResponse> {
-        let transaction = matches!(work, Work::Update | Work::Commit).then_some(StateId {
-            writer: WriterId(1),
-            sequence,
-        });
+        let transaction =
+            matches!(work, Work::Update | Work::LongRead | Work::Commit).then_some(StateId {
+                writer: WriterId(1),
+                sequence,
+            });
         let request = Request {
             state: SessionState {
                 transaction,

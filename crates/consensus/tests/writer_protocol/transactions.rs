@@ -13,6 +13,9 @@ use crate::host::*;
 /// Returns a cluster whose old writer has sent its final state after session 1 began `work`.
 fn freeze_after(work: Work) -> Cluster {
     let mut cluster = Cluster::start();
+    if work == Work::LongRead {
+        cluster.execute_request(OLD, 1, Work::BeginWrite);
+    }
     cluster.execute_request(OLD, 1, work);
     cluster.begin_handoff(None);
     cluster.grant_term(OLD);
@@ -20,9 +23,9 @@ fn freeze_after(work: Work) -> Cluster {
     cluster
 }
 
-/// Moves the transaction of session 1 to a candidate that wins its term and dies unheard.
-fn fall_back_to_old_writer() -> Cluster {
-    let mut cluster = freeze_after(Work::BeginWrite);
+/// Hands off after session 1 began `work`, to a candidate that wins its term and dies unheard.
+fn fall_back_to_old_writer(work: Work) -> Cluster {
+    let mut cluster = freeze_after(work);
     cluster.hosts[NEW].is_partitioned = true;
     cluster.deliver_final_state();
     cluster.deliver_delayed(NEW);
@@ -56,7 +59,7 @@ fn idle_transaction_moves_and_runs_no_further_step_on_the_old_writer() {
 
 #[test]
 fn old_writer_resumes_a_transaction_that_ran_no_step_elsewhere() {
-    let mut cluster = fall_back_to_old_writer();
+    let mut cluster = fall_back_to_old_writer(Work::BeginWrite);
     cluster.attach_sessions(OLD, &[build_attached_session(1, build_transaction(1, 0))]);
     cluster.advance_time(LOCK_TIMEOUT / 2);
     assert!(cluster.is_served(OLD, 1, Work::Commit));
@@ -65,7 +68,7 @@ fn old_writer_resumes_a_transaction_that_ran_no_step_elsewhere() {
 /// Counterexample: the old writer commits its copy, which lacks an update made on the candidate.
 #[test]
 fn old_writer_refuses_a_transaction_that_ran_a_step_on_the_candidate() {
-    let mut cluster = fall_back_to_old_writer();
+    let mut cluster = fall_back_to_old_writer(Work::BeginWrite);
     cluster.step_count = 1;
     let response = cluster.execute_request(OLD, 1, Work::Commit);
     let Some(SessionResponse::Reply(Reply {
@@ -82,7 +85,7 @@ fn old_writer_refuses_a_transaction_that_ran_a_step_on_the_candidate() {
 #[test]
 fn old_writer_drops_a_transaction_that_ended_on_the_candidate() {
     for is_attached in [true, false] {
-        let mut cluster = fall_back_to_old_writer();
+        let mut cluster = fall_back_to_old_writer(Work::BeginWrite);
         match is_attached {
             true => cluster.attach_sessions(OLD, &[build_attached_session(1, None)]),
             false => cluster.advance_time(Duration::from_secs(5)),
@@ -178,10 +181,21 @@ fn long_read_keeps_the_old_writer_and_its_transaction_follows() {
     assert!(cluster.hosts[OLD].has_exited);
 }
 
+#[test]
+fn long_read_is_answered_after_a_fallback_although_its_gateway_attaches_late() {
+    let mut cluster = fall_back_to_old_writer(Work::LongRead);
+    cluster.advance_time(Duration::from_secs(6));
+    assert!(matches!(
+        cluster.finish_long_read(OLD),
+        Some(SessionResponse::Reply(_))
+    ));
+}
+
 /// The read's result skips the gate, so a deposed writer must not get as far as the final LSN.
 #[test]
 fn final_lsn_waits_until_the_term_is_confirmed_for_a_long_read() {
     let mut cluster = Cluster::start();
+    cluster.execute_request(OLD, 1, Work::BeginWrite);
     cluster.begin_handoff(None);
     cluster.hosts[OLD].is_partitioned = true;
     cluster.execute_request(OLD, 1, Work::LongRead);
