@@ -149,6 +149,15 @@ impl Task {
         self.check_interrupt()
     }
 
+    /// Does not count the time that `future` takes against the statement timeout.
+    pub async fn run_without_deadline<T>(&self, future: impl Future<Output = T>) -> T {
+        let (deadline, start) = (self.deadline.take(), Instant::now());
+        let output = future.await;
+        self.deadline
+            .set(deadline.map(|deadline| deadline + start.elapsed()));
+        output
+    }
+
     /// Returns a Unix time that is the same throughout one step.
     pub fn get_step_time_us(&self) -> u64 {
         let time_us = self.step_time_us.get().unwrap_or_else(get_unix_time_us);

@@ -13,6 +13,7 @@ use crate::task::Task;
 
 /// A longer list of values is left out of a lock's target, which every write is compared with.
 const MAX_LIST_LENGTH: usize = 1000;
+const MAX_ARRAY_SIZE: usize = 64 << 10;
 
 pub struct ScanTarget {
     pub target: LockTarget,
@@ -40,6 +41,53 @@ impl Argument {
     }
 }
 
+/// Returns the elements of an array in its stored form, or `None` if they are too many or not keys.
+fn list_array_arguments(array: &Value<'_>) -> Option<Vec<Argument>> {
+    let Value::Text(json) = array else {
+        return None;
+    };
+    let convert_element = |element: &serde_json::Value| {
+        let text = || Some(Value::Text(element.as_str()?.into()));
+        Some(Argument::new(
+            &element.as_i64().map(Value::Integer).or_else(text)?,
+        ))
+    };
+    let json = Some(json).filter(|json| json.len() <= MAX_ARRAY_SIZE)?;
+    let elements: Vec<serde_json::Value> = serde_json::from_str(json).ok()?;
+    elements.iter().map(convert_element).collect()
+}
+
+/// The parameters of one execution.
+#[derive(Default)]
+struct Arguments {
+    values: Vec<Argument>,
+    /// The elements of each parameter that a scan uses as an array, with its index.
+    arrays: Vec<(usize, Vec<Argument>)>,
+}
+
+impl Arguments {
+    fn evaluate_operand(&self, operand: &Operand) -> Option<Argument> {
+        match operand {
+            Operand::Constant(value) => Some(Argument::new(value)),
+            Operand::Parameter(index) => self.values.get(*index).copied(),
+            Operand::ArrayParameter(_) => None,
+        }
+    }
+
+    fn evaluate_list(&self, operands: &[Operand]) -> Option<Vec<Argument>> {
+        let list: Vec<_> = match operands {
+            [Operand::ArrayParameter(index)] => self
+                .arrays
+                .iter()
+                .find(|(other, _)| other == index)?
+                .1
+                .clone(),
+            _ => (operands.iter().map(|it| self.evaluate_operand(it))).collect::<Option<_>>()?,
+        };
+        (list.len() <= MAX_LIST_LENGTH).then_some(list)
+    }
+}
+
 impl Plan {
     /// Returns whether a write depends on rows that it neither changes nor refers to by a foreign key.
     pub fn reads_other_rows(&self) -> bool {
@@ -52,13 +100,19 @@ impl Plan {
     }
 
     pub fn list_scan_targets(&self, execution: &Execution) -> Vec<ScanTarget> {
-        let (mut arguments, mut targets) = (Vec::new(), Vec::new());
+        let scans = &self.translation.row_access.scans;
+        let (mut arguments, mut targets) = (Arguments::default(), Vec::new());
         // The execution itself reports an invalid parameter.
-        let _ = self.decode_parameters(execution, usize::MAX, |_, value| {
-            arguments.push(Argument::new(value));
+        let _ = self.decode_parameters(execution, usize::MAX, |index, value| {
+            let uses_array = |condition: &KeyCondition| {
+                matches!(&condition.comparison, Comparison::OneOf(it) if *it == [Operand::ArrayParameter(index)])
+            };
+            if scans.iter().flat_map(|scan| &scan.conditions).any(uses_array) {
+                arguments.arrays.extend(Some(index).zip(list_array_arguments(value)));
+            }
+            arguments.values.push(Argument::new(value));
             Ok(())
         });
-        let scans = &self.translation.row_access.scans;
         for scan in scans {
             add_scan_targets(scan, &arguments, &mut targets);
         }
@@ -79,7 +133,7 @@ impl Plan {
     }
 }
 
-fn add_scan_targets(scan: &TableScan, arguments: &[Argument], targets: &mut Vec<ScanTarget>) {
+fn add_scan_targets(scan: &TableScan, arguments: &Arguments, targets: &mut Vec<ScanTarget>) {
     let table = TableKey::new(scan.table.as_bytes());
     let mut add_target = |target| {
         targets.push(ScanTarget {
@@ -88,15 +142,12 @@ fn add_scan_targets(scan: &TableScan, arguments: &[Argument], targets: &mut Vec<
             is_unique: scan.is_unique,
         })
     };
-    let evaluate = |operand: &Operand| match operand {
-        Operand::Constant(value) => Some(Argument::new(value)),
-        Operand::Parameter(index) => arguments.get(*index).copied(),
-        Operand::ArrayParameter(_) => None,
-    };
     let list_rowids = |condition: &KeyCondition| match &condition.comparison {
-        Comparison::OneOf(operands) if condition.is_rowid && operands.len() <= MAX_LIST_LENGTH => {
-            (operands.iter().map(|it| evaluate(it)?.integer)).collect::<Option<Vec<_>>>()
-        }
+        Comparison::OneOf(operands) if condition.is_rowid => (arguments
+            .evaluate_list(operands)?
+            .iter()
+            .map(|it| it.integer))
+        .collect::<Option<Vec<_>>>(),
         _ => None,
     };
     if let Some(mut rowids) = scan.conditions.iter().find_map(list_rowids) {
@@ -105,14 +156,17 @@ fn add_scan_targets(scan: &TableScan, arguments: &[Argument], targets: &mut Vec<
         return rows.map(LockTarget::Row).for_each(add_target);
     }
     let create_filter = |condition: &KeyCondition| {
-        let get_key = |operand| Some(evaluate(operand)?.key);
+        let get_key = |operand| Some(arguments.evaluate_operand(operand)?.key);
         Some(ColumnFilter {
             column_index: (!condition.is_rowid).then_some(condition.column_index),
             keys: match &condition.comparison {
-                Comparison::OneOf(operands) if operands.len() > MAX_LIST_LENGTH => return None,
-                Comparison::OneOf(operands) => {
-                    KeyFilter::OneOf(operands.iter().map(get_key).collect::<Option<_>>()?)
-                }
+                Comparison::OneOf(operands) => KeyFilter::OneOf(
+                    arguments
+                        .evaluate_list(operands)?
+                        .iter()
+                        .map(|it| it.key)
+                        .collect(),
+                ),
                 Comparison::AtLeast(operand) => KeyFilter::AtLeast(get_key(operand)?),
                 Comparison::AtMost(operand) => KeyFilter::AtMost(get_key(operand)?),
             },
@@ -150,7 +204,9 @@ impl Connection {
         };
         let tables = clauses[clause_index].tables.iter().rev();
         let tables = tables.map(|table| TableKey::new(table.as_bytes()));
-        let rowid_columns: Vec<_> = tables.zip((0..rowid_plan.columns.len()).rev()).collect();
+        // The plan describes only the columns of the original statement.
+        let column_count = statement.borrow().list_column_names().len();
+        let rowid_columns: Vec<_> = tables.zip((0..column_count).rev()).collect();
         let list_rows = |_: &mut Self| {
             let _running_plan = RunningPlan::bind_plan(rowid_plan.clone(), execution)?;
             let (mut statement, mut rows) = (statement.borrow_mut(), Vec::new());

@@ -18,7 +18,7 @@ impl RunningRequest<'_> {
     pub(super) async fn validate_for_commit(&mut self) -> Result<(), SqlError> {
         if !self.writes_privately() {
             return self.rebuild_workspace_if_needed().await;
-        } else if !self.get_transaction()?.may_have_private_writes() {
+        } else if !self.get_workspace()?.may_have_writes() {
             return Ok(());
         }
         let (mut blocking_targets, mut wait_count) = (self.list_blocking_targets()?, 0);

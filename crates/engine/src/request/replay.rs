@@ -74,7 +74,9 @@ impl RunningRequest<'_> {
             }
             None => ReplayBase::NewSnapshot,
         };
-        match self.replay_log(base).await? {
+        // The client did not ask for this work, so a handoff must not make its statement time out.
+        let task = self.task.clone();
+        match task.run_without_deadline(self.replay_log(base)).await? {
             Some(_) => Ok(()),
             None => Err(self.abort_for_conflict()),
         }

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::ConcurrencyControl;
-use tenure_protocol::statement::{StateId, Step};
+use tenure_protocol::statement::StateId;
 
 pub use self::step_log::{LoggedStep, StepLog};
 pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
@@ -65,16 +65,6 @@ impl Transaction {
 
     pub fn locks_key_ranges(&self) -> bool {
         self.mode == ConcurrencyControl::Hybrid || self.has_locking_clause
-    }
-
-    pub fn may_have_private_writes(&self) -> bool {
-        let mut steps = self.log.iter().flat_map(|log| &log.steps);
-        match self.workspace.residence {
-            Residence::Unbuilt => {
-                steps.any(|it| !it.is_query && matches!(it.step, Step::Execute(_)))
-            }
-            _ => self.workspace.get_private_page_count() > 0,
-        }
     }
 
     /// Returns whether another writer must run the log to continue the transaction.

@@ -58,6 +58,8 @@ pub struct Workspace {
     /// single SQLite transaction shows whether it still is.
     pub has_unchecked_foreign_key: bool,
     pub has_schema_change: bool,
+    /// It is unbuilt after a move, and had no private page before.
+    pub has_moved_without_writes: bool,
     /// For the private pages and the write set.
     pub(crate) reservation: Option<Reservation>,
 }
@@ -91,6 +93,14 @@ impl Workspace {
 
     pub fn needs_connection(&self) -> bool {
         self.residence == Residence::Attached || self.has_streaming_cursor()
+    }
+
+    pub fn may_have_writes(&self) -> bool {
+        match self.residence {
+            Residence::Detached => self.get_private_page_count() > 0,
+            Residence::Attached => true,
+            Residence::Unbuilt => !self.has_moved_without_writes,
+        }
     }
 
     pub fn get_private_page_count(&self) -> usize {

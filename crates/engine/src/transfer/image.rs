@@ -48,6 +48,7 @@ pub(super) struct TransactionImage<'a> {
     snapshot: Option<(Version, ReadSet)>,
     observed_reads: Vec<ObservedRead>,
     needs_rebuild: bool,
+    may_have_writes: bool,
     /// Without writes or cursors, these two are the whole workspace.
     savepoint_names: Vec<String>,
     defers_foreign_keys: bool,
@@ -96,6 +97,7 @@ impl<'a> TransactionImage<'a> {
             snapshot: (workspace.snapshot.as_ref())
                 .map(|it| (it.get_version(), it.copy_read_set())),
             observed_reads: transaction.observed_reads.clone(),
+            may_have_writes: workspace.may_have_writes(),
             needs_rebuild: transaction.needs_rebuild_after_move(),
             savepoint_names: (workspace.savepoints.iter())
                 .map(|it| it.name.clone())
@@ -148,6 +150,7 @@ impl<'a> TransactionImage<'a> {
                 savepoints: (self.savepoint_names.into_iter())
                     .map(create_savepoint)
                     .collect(),
+                has_moved_without_writes: !self.may_have_writes,
                 defers_foreign_keys: self.defers_foreign_keys,
                 ..Workspace::default()
             },

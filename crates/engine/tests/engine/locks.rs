@@ -2,6 +2,7 @@
 
 use std::pin::pin;
 
+use tenure_protocol::statement::{Execution, Step};
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
@@ -145,6 +146,29 @@ async fn result_after_a_write_delays_only_the_writes_that_could_change_it() {
 }
 
 #[tokio::test]
+async fn parameters_and_array_parameters_limit_a_lock() {
+    for (condition, parameter) in [
+        ("id = $1", "2"),
+        ("id = ANY($1)", "{2,9}"),
+        ("name = ANY($1)", "{b,x}"),
+        ("priority <= $1", "20"),
+    ] {
+        let fixture = Fixture::create(SCHEMA).await;
+        let [mut holder, mut other] = fixture.connect();
+        holder.query(BEGIN_WRITING).await;
+        let read = Step::Execute(Execution {
+            parameters: vec![Some(parameter.into())],
+            ..create_execution(&format!("SELECT state FROM job WHERE {condition}"))
+        });
+        assert_eq!(holder.send_steps(vec![read]).await.reply.error, None);
+        assert_blocked(pin!(other.query("DELETE FROM job WHERE id = 2"))).await;
+        other.timeouts.lock_ms = 1;
+        let result = other.try_query("DELETE FROM job WHERE id = 3").await;
+        assert_eq!(result.err(), None, "{condition}");
+    }
+}
+
+#[tokio::test]
 async fn read_after_a_write_sees_the_newest_value() {
     let fixture = Fixture::create(SCHEMA).await;
     let [mut client, mut other] = fixture.connect();
@@ -223,6 +247,24 @@ async fn locking_clauses_conflict_as_in_postgres() {
             }
             let rows = other.query(&format!("{select} SKIP LOCKED")).await;
             assert_eq!(rows.is_empty(), is_conflict, "{select}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn locking_clause_finds_its_rows_whatever_columns_it_selects() {
+    for (source, expected) in [
+        ("name FROM job", ["a", "b"]),
+        ("id, priority FROM job", ["1|10", "2|20"]),
+        (
+            "job.name FROM job JOIN job AS other ON other.id = job.id",
+            ["a", "b"],
+        ),
+    ] {
+        let fixture = Fixture::create(SCHEMA).await;
+        let sql = format!("BEGIN;; SELECT {source} ORDER BY job.id LIMIT 1 FOR UPDATE SKIP LOCKED");
+        for (client, expected_row) in fixture.connect::<2>().iter_mut().zip(expected) {
+            assert_eq!(client.query(&sql).await, [expected_row]);
         }
     }
 }

@@ -96,6 +96,38 @@ async fn moved_transaction_stays_at_its_snapshot() {
 }
 
 #[tokio::test]
+async fn moved_transaction_whose_writes_had_no_effect_commits_at_its_snapshot() {
+    for write in [
+        "DELETE FROM account WHERE id = 9",
+        "SAVEPOINT s;; DELETE FROM account WHERE id = 1;; ROLLBACK TO s",
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client, mut other] = fixture.connect();
+        client
+            .query(&format!("BEGIN;; SELECT count(*) FROM event;; {write}"))
+            .await;
+        other.query("INSERT INTO event DEFAULT VALUES").await;
+        hand_off(&fixture, [&mut client]);
+        hand_off(&fixture, [&mut client]);
+        client.query("COMMIT").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn rebuild_does_not_count_against_the_statement_timeout() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client.query(LOCK_FIRST).await;
+    hand_off(&fixture, [&mut client]);
+    fixture
+        .storage
+        .fetch_delay
+        .set(Some(std::time::Duration::from_secs(100)));
+    client.timeouts.statement_ms = 60_000;
+    client.query("SAVEPOINT s").await;
+}
+
+#[tokio::test]
 async fn reader_keeps_the_schema_of_its_snapshot() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();

@@ -18,6 +18,7 @@ use crate::value::Value;
 
 /// A longer list of rows becomes a subquery, because a chain of `OR` counts as depth.
 const MAX_EXPANDED_ROW_COUNT: usize = 100;
+pub(super) const MEMBERSHIP_TEST: &[&str] = &["(", " IN ", ")"];
 
 impl Resolver<'_> {
     pub(super) fn resolve_in(&mut self, subject: &Expr, target: &InTarget) -> Result<Expression> {
@@ -274,5 +275,5 @@ pub(super) fn is_json_scalar(source: &Expr, row: &[Expression]) -> bool {
 }
 
 pub(super) fn create_membership_test(row: Expression, subquery: Expression) -> Expression {
-    Expression::from_syntax(&["(", " IN ", ")"], [row, subquery], Type::Bool)
+    Expression::from_syntax(MEMBERSHIP_TEST, [row, subquery], Type::Bool)
 }

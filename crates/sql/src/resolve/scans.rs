@@ -2,6 +2,7 @@
 
 use super::Resolver;
 use super::assignments::NULL_CHECK;
+use super::membership::MEMBERSHIP_TEST;
 use crate::schema::{Namespace, Relation, RelationKind};
 use crate::table_scan::{Comparison, KeyCondition, Operand, TableScan};
 use crate::tree::{
@@ -143,6 +144,17 @@ impl Resolver<'_> {
         let mut terms = Vec::new();
         for Expression { kind, operands, .. } in conjuncts.into_iter().take(MAX_TERM_COUNT) {
             let (operator, reversed) = match kind {
+                ExpressionKind::Syntax(MEMBERSHIP_TEST) => {
+                    if let ([subject], [array]) =
+                        (&operands[0].operands[..], &operands[1].operands[..])
+                        && let Type::Array(element_type) = array.data_type
+                        && *element_type != Type::Bytea
+                    {
+                        // `array` replaces a NULL in its operand.
+                        terms.extend(create_term(subject, "= ANY", &array.operands));
+                    }
+                    continue;
+                }
                 ExpressionKind::InList => ("=", None),
                 ExpressionKind::Comparison("=", _) => ("=", Some("=")),
                 ExpressionKind::Comparison("<" | "<=", _) => ("<=", Some(">=")),
@@ -203,6 +215,12 @@ fn create_scan<'e>(
                     .map(convert_operand)
                     .collect::<Option<_>>()?,
             ),
+            "= ANY" => match operands[0].kind {
+                ExpressionKind::Parameter(index) => {
+                    Comparison::OneOf(vec![Operand::ArrayParameter(index)])
+                }
+                _ => return None,
+            },
             "<=" => Comparison::AtMost(convert_operand(&operands[0])?),
             _ => Comparison::AtLeast(convert_operand(&operands[0])?),
         };
