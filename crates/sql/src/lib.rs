@@ -59,6 +59,7 @@ pub use generate::COUNT_MATCH_FUNCTION;
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
+pub use parse::estimate_tree_size;
 pub use row_access::{TableFilter, has_subquery, is_schema_statement};
 pub use split::split_statements;
 pub use table_scan::{

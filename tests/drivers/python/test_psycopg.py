@@ -80,6 +80,12 @@ def test_expressions_and_array_parameters_are_typed(connection: Connection) -> N
     assert connection.execute("SELECT %s, %s", ["7", "2.50"]).fetchone() == ("7", "2.50")
 
 
+def test_untyped_parameter_keeps_its_meaning_once_prepared(connection: Connection) -> None:
+    query = "SELECT json_extract('[9]', '$[0]') > %s"
+    for prepare in (False, True, True):
+        assert connection.execute(query, ["7"], prepare=prepare).fetchone() == (True,)
+
+
 def test_pipeline_is_atomic_up_to_its_sync(database: Database, connection: Connection) -> None:
     def insert_items(*values: int) -> None:
         with connection.pipeline():

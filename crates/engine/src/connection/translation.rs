@@ -7,7 +7,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
-use tenure_sql::{Translation, count_tokens, translate};
+use tenure_sql::{Translation, count_tokens, estimate_tree_size, translate};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::coroutine::{suspend_until, with_current_task};
@@ -16,8 +16,7 @@ use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 
 const MIN_BACKGROUND_SQL_SIZE: usize = 16 << 10;
 const MAX_TOKEN_COUNT: usize = 1_000_000;
-/// The tokens, both trees and the copies of the text take at most about this much.
-const TRANSLATION_BYTES_PER_TOKEN: usize = 600;
+/// The copies of the text take at most about this much.
 const TRANSLATION_BYTES_PER_BYTE: usize = 8;
 
 type Lookup = Box<dyn FnOnce(&dyn SchemaSource) + Send>;
@@ -112,6 +111,6 @@ fn reserve_translation(
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
             .with_hint("Split the statement, or load the rows with COPY."));
     }
-    let size = token_count * TRANSLATION_BYTES_PER_TOKEN + sql.len() * TRANSLATION_BYTES_PER_BYTE;
+    let size = estimate_tree_size(sql) + sql.len() * TRANSLATION_BYTES_PER_BYTE;
     Reservation::try_new(account, size).map(Some)
 }

@@ -10,15 +10,33 @@ use sqlparser::parser::{Parser, ParserError};
 use sqlparser::tokenizer::Token;
 
 const POSTGRESQL: PostgreSqlDialect = PostgreSqlDialect {};
-/// An infix hook must clone its left operand, which takes quadratic time in a chain.
-const MAX_CLONED_TOKEN_COUNT: usize = 1 << 22;
+/// `sqlparser` backtracks, and an infix hook must clone its left operand. Together they may visit this
+/// many tokens, plus the second constant for each token of the statement.
+const BASE_WORK_LIMIT: usize = 1 << 16;
+const WORK_LIMIT_PER_TOKEN: usize = 8;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 pub(super) struct UnionDialect {
-    cloned_token_count: Cell<usize>,
+    remaining_work: Cell<usize>,
 }
 
 impl UnionDialect {
+    pub fn new(token_count: usize) -> Self {
+        Self {
+            remaining_work: Cell::new(BASE_WORK_LIMIT + WORK_LIMIT_PER_TOKEN * token_count),
+        }
+    }
+
+    /// Fails with the one error after which `sqlparser` does not backtrack.
+    fn charge_work(&self, amount: usize) -> Result<(), ParserError> {
+        self.remaining_work
+            .update(|work| work.saturating_sub(amount));
+        match self.remaining_work.get() {
+            0 => Err(ParserError::RecursionLimitExceeded),
+            _ => Ok(()),
+        }
+    }
+
     /// Parses the right operand of `GLOB` or `MATCH`.
     fn parse_match(
         &self,
@@ -27,11 +45,8 @@ impl UnionDialect {
         op: BinaryOperator,
     ) -> Result<Expr, ParserError> {
         if !matches!(left, Expr::Identifier(_) | Expr::CompoundIdentifier(_)) {
-            self.cloned_token_count
-                .update(|count| count + parser.index());
-            if self.cloned_token_count.get() > MAX_CLONED_TOKEN_COUNT {
-                return Err(ParserError::RecursionLimitExceeded);
-            }
+            // Cloning a token costs much less than parsing it.
+            self.charge_work(parser.index() / 16)?;
         }
         Ok(Expr::BinaryOp {
             right: Box::new(parser.parse_subexpr(self.prec_value(Precedence::Like))?),
@@ -143,6 +158,9 @@ impl Dialect for UnionDialect {
     }
 
     fn parse_prefix(&self, parser: &mut Parser<'_>) -> Option<Result<Expr, ParserError>> {
+        if let Err(error) = self.charge_work(1) {
+            return Some(Err(error));
+        }
         let op = match (
             &parser.peek_token_ref().token,
             &parser.peek_nth_token_ref(1).token,

@@ -72,7 +72,7 @@ fn run_parser<T>(
     tokens: Vec<TokenWithSpan>,
     parse: impl FnOnce(&mut Parser<'_>) -> Result<T, ParserError>,
 ) -> Result<T, SqlError> {
-    let dialect = UnionDialect::default();
+    let dialect = UnionDialect::new(tokens.len());
     let mut parser = Parser::new(&dialect)
         .with_recursion_limit(MAX_RECURSION_DEPTH)
         .with_tokens_with_locations(tokens);
@@ -97,6 +97,23 @@ fn convert_error(sql: &str, error: &ParserError) -> SqlError {
     let rest = find_error_offset(error).and_then(|offset| sql.get(offset..));
     let token = rest.and_then(|rest| Lexer::new(rest).next());
     create_syntax_error(token.map(|token| token.text))
+}
+
+/// Returns about how many bytes the tokens and both trees of `sql` take at most.
+pub fn estimate_tree_size(sql: &str) -> usize {
+    let mut follows_parenthesis = false;
+    let measure_token = |token: crate::lexer::Token<'_>| {
+        let is_parenthesis = token.text == "(";
+        let is_nested =
+            std::mem::replace(&mut follows_parenthesis, is_parenthesis) && is_parenthesis;
+        match token.is_name() {
+            _ if is_nested => 5000,
+            true if token.is_any(&["SELECT", "VALUES", "TABLE"]) => 16_000,
+            true => 2000,
+            false => 500,
+        }
+    };
+    Lexer::new(sql).map(measure_token).sum()
 }
 
 /// Returns the name that `identifier` denotes: in lower case unless it is quoted.

@@ -127,6 +127,12 @@ impl Resolver<'_> {
                 let target = time.data_type.with_modifier(precision.min(6) as i32);
                 return self.cast_expression(time, target, CastContext::Explicit);
             }
+            ("user" | "current_user" | "session_user", []) => {
+                return refuse(
+                    &name.to_ascii_uppercase(),
+                    "Write a column of that name in double quotes.",
+                );
+            }
             ("lower" | "upper", _) => refuse_ascii_collation(&arguments)?,
             ("json_object" | "jsonb_object", [keys] | [keys, _]) if matches!(keys.as_constant(), Some(Value::Text(text)) if text.starts_with('{')) =>
             {
@@ -151,7 +157,9 @@ impl Resolver<'_> {
                 arguments.insert(0, document);
             }
         }
-        let mut routine = routines::resolve_function(name, &list_types(&arguments))?;
+        let mut routine = self.select_routine(&mut arguments, |types| {
+            routines::resolve_function(name, types)
+        })?;
         // SQLite's conditional functions accept text among values of another type.
         let is_only_text = |(argument, target): (&Expression, &Type)| {
             matches!(argument.as_constant(), Some(Value::Text(text))

@@ -187,6 +187,30 @@ impl Resolver<'_> {
             .collect()
     }
 
+    /// A legacy `integer` column is a `bigint`, which `substr` and others do not take. So if `resolve`
+    /// finds no overload, the `arguments` that come from such a column are narrowed.
+    pub(super) fn select_routine(
+        &mut self,
+        arguments: &mut [Expression],
+        resolve: impl Fn(&[Type]) -> Result<Routine>,
+    ) -> Result<Routine> {
+        resolve(&list_types(arguments)).or_else(|error| {
+            for argument in arguments
+                .iter_mut()
+                .filter(|argument| argument.data_type == Type::Int8)
+            {
+                let find_column = |part: &Expression| self.find_definition(part.as_column()?);
+                if argument
+                    .contains(|part| find_column(part).is_some_and(|column| column.is_legacy))
+                {
+                    let copy = self.copy_expression(argument)?;
+                    *argument = self.cast_expression(copy, Type::Int4, CastContext::Assignment)?;
+                }
+            }
+            resolve(&list_types(arguments)).map_err(|_| error)
+        })
+    }
+
     pub(super) fn create_call(
         &mut self,
         routine: Routine,

@@ -23,6 +23,10 @@ impl Resolver<'_> {
         operator: &'static str,
         right: &Expr,
     ) -> Result<Expression> {
+        if matches!(strip_parentheses(left), Expr::Subquery(_)) && list_row_fields(right)?.len() > 1
+        {
+            return self.resolve_comparison(right, mirror_operator(operator), left);
+        }
         let (left_source, mut left) = (left, self.resolve_row(left)?);
         if let ([_, _, ..], Expr::Subquery(query)) = (&left[..], strip_parentheses(right)) {
             let query = self.resolve_query(query)?;
@@ -173,6 +177,17 @@ pub(super) fn find_comparable_types(left: Type, right: Type) -> Result<[Type; 2]
 
 fn create_row(fields: Vec<Expression>) -> Expression {
     Expression::new(ExpressionKind::Row, fields, Type::Any)
+}
+
+/// Returns the operator that gives the same result on swapped operands.
+fn mirror_operator(operator: &str) -> &str {
+    match operator {
+        "<" => ">",
+        "<=" => ">=",
+        ">" => "<",
+        ">=" => "<=",
+        symmetric => symmetric,
+    }
 }
 
 fn get_row_syntax(operator: &str) -> &'static [&'static str] {

@@ -5,7 +5,7 @@ use std::slice;
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
-use super::names::{get_expression_name, strip_parentheses};
+use super::names::{fold_builtin_name, get_expression_name, strip_parentheses};
 use super::scope::Output;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
@@ -36,7 +36,16 @@ impl Resolver<'_> {
         source: &Expr,
         construct: &str,
     ) -> Result<Expression> {
-        let expression = self.resolve_expression(source)?;
+        let mut expression = self.resolve_expression(source)?;
+        // The integers of SQLite's `instr` and of its PRAGMA tables are meant to be tested.
+        let is_sqlite_value = match (strip_parentheses(source), expression.as_column()) {
+            (Expr::Function(call), _) => fold_builtin_name(&call.name) == "instr",
+            (_, column) => column
+                .is_some_and(|it| self.sources[it.source].relation.name.starts_with("pragma_")),
+        };
+        if is_sqlite_value && expression.data_type.is_integer() {
+            expression.data_type = Type::Any;
+        }
         self.convert_to_condition(expression, construct)
     }
 
@@ -68,6 +77,11 @@ impl Resolver<'_> {
                 .map(|it| it.value),
             Expr::CompoundIdentifier(path) => self.resolve_column(path).map(|it| it.value),
             Expr::Value(literal) => self.resolve_literal(&literal.value),
+            Expr::TypedString(typed)
+                if !matches!(typed.value.value, ast::Value::SingleQuotedString(_)) =>
+            {
+                Err(create_syntax_error(Some(&typed.value.to_string())))
+            }
             Expr::TypedString(typed) => {
                 self.resolve_cast(&Expr::Value(typed.value.clone()), &typed.data_type)
             }

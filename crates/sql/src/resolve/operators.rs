@@ -3,7 +3,6 @@
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
 use super::casts::refuse_ascii_collation;
-use super::coercion::list_types;
 use super::expressions::{is_keyword, resolve_number};
 use super::names::strip_parentheses;
 use super::scope::Clause;
@@ -102,9 +101,11 @@ impl Resolver<'_> {
     pub(super) fn call_operator(
         &mut self,
         symbol: &str,
-        operands: Vec<Expression>,
+        mut operands: Vec<Expression>,
     ) -> Result<Expression> {
-        self.create_call(resolve_operator(symbol, &list_types(&operands))?, operands)
+        let routine =
+            self.select_routine(&mut operands, |types| resolve_operator(symbol, types))?;
+        self.create_call(routine, operands)
     }
 
     /// Resolves a chain of `AND` or of `OR` without recursion.

@@ -57,7 +57,7 @@ define_types! {
     TIME = 1083, 1183, 8, ["time", "time without time zone"];
     TIMESTAMP = 1114, 1115, 8, ["timestamp", "timestamp without time zone", "datetime"];
     TIMESTAMPTZ = 1184, 1185, 8, ["timestamptz", "timestamp with time zone"];
-    NUMERIC = 1700, 1231, -1, ["numeric", "numeric", "decimal"];
+    NUMERIC = 1700, 1231, -1, ["numeric", "numeric", "decimal", "dec"];
     UUID = 2950, 2951, 16, ["uuid"];
     JSONB = 3802, 3807, -1, ["jsonb"];
 }

@@ -335,6 +335,15 @@ fn upsert_finds_a_legacy_index_by_its_text() {
 }
 
 #[test]
+fn legacy_integer_is_accepted_where_postgresql_takes_int4() {
+    let database = Database::new("");
+    let schema = "CREATE TABLE old (n integer); INSERT INTO old VALUES (2)";
+    database.connection.execute_batch(schema).unwrap();
+    let query = "SELECT substr('abc', n), left('abc', n - 1), date '2024-05-06' + n FROM old";
+    assert_eq!(database.run_script(query).unwrap().rows, "bc|a|2024-05-08");
+}
+
+#[test]
 fn binds_parameters_by_number() {
     let database = Database::new(SCHEMA);
     assert_eq!(

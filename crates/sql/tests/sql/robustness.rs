@@ -199,6 +199,15 @@ fn refuses_statements_whose_cost_outgrows_their_length() {
             "54001",
         ),
         (
+            format!(
+                "SELECT 1 FROM {}SELECT {}1 1{}",
+                "(".repeat(98),
+                "1, ".repeat(5000),
+                ")".repeat(98)
+            ),
+            "54001",
+        ),
+        (
             format!("ALTER TABLE wide {}DROP a", "DROP a,".repeat(3000)),
             "54000",
         ),
