@@ -10,7 +10,7 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
 
 use crate::connection::ConnectionPool;
 use crate::locks::{LockMode, LockTable, LockTarget, Predictions, Tickets, WriteLock};
-use crate::pages::{PageCache, PageStore};
+use crate::pages::{PageCache, PageStore, Version};
 use crate::request::execute_request;
 use crate::rowids::RowidSequences;
 use crate::session::{SessionSlot, SessionTable};
@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     pub digest_key: DigestKey,
     pub staged_transactions: RefCell<StagedTransactions>,
     pub is_frozen: Cell<bool>,
+    /// The head at the last freeze. A thaw record after it is not in the successor's log.
+    pub frozen_head: Cell<Version>,
     /// The sessions that were in a long read at the freeze.
     pub late_readers: RefCell<Vec<SessionId>>,
     pub replay_count: Cell<u64>,
@@ -120,6 +122,7 @@ impl Database {
                 rowid_sequences: RowidSequences::default(),
                 digest_key: DigestKey::generate(),
                 staged_transactions: RefCell::default(),
+                frozen_head: Cell::default(),
                 is_frozen: Cell::new(false),
                 late_readers: RefCell::default(),
                 replay_count: Cell::new(0),

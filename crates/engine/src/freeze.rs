@@ -116,6 +116,7 @@ impl Database {
             return Err(blockers);
         }
         self.shared.is_frozen.set(true);
+        self.shared.frozen_head.set(self.shared.store.get_head());
         let mut late_readers = Vec::new();
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             match (self.choose_freeze_action(session, slot), slot) {

@@ -74,3 +74,24 @@ async fn drained_node_stays_until_its_reads_end_and_their_transactions_follow() 
     );
     assert_eq!(bank.read_balances().await, ["1", "5", "0"]);
 }
+
+#[tokio::test]
+async fn read_finishes_on_a_writer_that_is_deposed_before_it_hears_of_its_successor() {
+    let bank = Bank::start().await;
+    let client = bank
+        .open_session("BEGIN; SELECT balance FROM accounts WHERE id = 2")
+        .await;
+    let rows = client
+        .query_typed_raw::<i64, _>(STREAMING_QUERY, [])
+        .await
+        .unwrap();
+    let (path, _, _failpoint) = bank.hold_handoff("before-retirement").await;
+    bank.wait_for_handoff_state(&path, "completed").await;
+    tokio::time::sleep(PAST_RETIREMENT).await;
+    assert_eq!(
+        rows.try_collect::<Vec<_>>().await.unwrap().len(),
+        STREAMED_ROW_COUNT
+    );
+    run_script(&client, &format!("{}; COMMIT", format_deposit(2, 5))).await;
+    assert_eq!(bank.read_balances().await, ["0", "5", "0"]);
+}

@@ -10,11 +10,12 @@ use super::{Action, Phase, Timestamp, Writer};
 impl Writer {
     pub fn handle_command(&mut self, command: WriterCommand, now: Timestamp) -> ComputeResponse {
         match command {
-            WriterCommand::Remove if self.is_lingering(now) => {
-                self.is_removal_requested = true;
-                return ComputeResponse::Busy;
+            WriterCommand::Remove => {
+                self.exit_after_late_reads(now);
+                if self.phase != Phase::Exited {
+                    return ComputeResponse::Busy;
+                }
             }
-            WriterCommand::Remove => self.exit(),
             _ if matches!(self.phase, Phase::Moved(_) | Phase::Exited) => {
                 return ComputeResponse::Unknown;
             }
@@ -65,7 +66,9 @@ impl Writer {
             }
             // A writer that has moved keeps redirecting gateways until it is removed.
             _ if matches!(self.phase, Phase::Moved(_)) => {}
-            (_, Err(ControllerError::Deposed | ControllerError::UnknownDatabase)) => self.exit(),
+            (_, Err(ControllerError::Deposed | ControllerError::UnknownDatabase)) => {
+                self.exit_after_late_reads(now)
+            }
             (WriterRequest::RenewTerm { .. }, Ok(ControllerResponse::Granted(grant))) => {
                 self.start_reelection(grant, now)
             }

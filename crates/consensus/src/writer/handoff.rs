@@ -16,7 +16,7 @@ use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::session::{Notice, PinReason};
 use tenure_protocol::statement::StateId;
 use tenure_protocol::{
-    HandoffId, Lsn, SessionId, SessionStatePolicy, Term, TermGrant, WriterId, WriterLocation,
+    HandoffId, Lsn, Route, SessionId, SessionStatePolicy, Term, TermGrant, WriterId, WriterLocation,
 };
 
 use super::blockers::Blockers;
@@ -67,6 +67,17 @@ impl Handoff {
             }
             Stage::Thawing { .. } => None,
         }
+    }
+
+    pub fn get_candidate_route(&self) -> Option<Route> {
+        let CandidateTerm::Issued(grant) = &self.term else {
+            return None;
+        };
+        Some(Route {
+            writer: self.candidate.clone(),
+            term: grant.term,
+            lost_writer: None,
+        })
     }
 
     pub fn is_awaiting_election(&self) -> bool {

@@ -480,6 +480,19 @@ impl Writer {
             && (self.has_late_reads() || now < self.transit_deadline)
     }
 
+    /// The catalog no longer names this writer.
+    fn exit_after_late_reads(&mut self, now: Timestamp) {
+        // The candidate has probably won, and its report is late. If it has not, its route is
+        // harmless, since the writer that serves has a newer term.
+        if self.has_late_reads()
+            && let Some(route) = self.handoff.as_ref().and_then(Handoff::get_candidate_route)
+        {
+            self.handle_candidate_serving(route);
+        }
+        self.is_removal_requested = true;
+        self.advance_retirement(now);
+    }
+
     fn advance_retirement(&mut self, now: Timestamp) {
         if self.is_removal_requested && !self.is_lingering(now) {
             self.exit();

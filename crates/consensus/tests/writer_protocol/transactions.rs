@@ -191,6 +191,19 @@ fn long_read_is_answered_after_a_fallback_although_its_gateway_attaches_late() {
     ));
 }
 
+#[test]
+fn long_read_finishes_on_a_writer_that_learns_of_the_handoff_from_the_controller() {
+    let mut cluster = freeze_after(Work::LongRead);
+    assert_eq!(
+        cluster.run_command(OLD, WriterCommand::Remove),
+        ComputeResponse::Busy
+    );
+    assert!(matches!(
+        cluster.finish_long_read(OLD),
+        Some(SessionResponse::Suspended(_))
+    ));
+}
+
 /// The read's result skips the gate, so a deposed writer must not get as far as the final LSN.
 #[test]
 fn final_lsn_waits_until_the_term_is_confirmed_for_a_long_read() {

@@ -52,7 +52,7 @@ impl Database {
         let sessions = self.shared.sessions.borrow();
         let transaction = sessions.get(&session)?.get_idle_transaction()?;
         Some(encode(&LatePart {
-            head: self.shared.store.get_head(),
+            head: self.shared.frozen_head.get(),
             transaction: TransactionImage::new(session, transaction, 0),
         }))
     }

@@ -44,6 +44,7 @@ impl Router {
         });
         if previous_writer != Some(writer) {
             self.attach_backoff = Backoff::ATTACH;
+            self.release_lost_writer(lost_writer);
             self.abandon_requests(|recipient| Some(recipient.writer) == lost_writer, now);
             self.fail_unresolved_requests();
             self.limit_superseded_requests(now);
@@ -160,6 +161,17 @@ impl Router {
         }
         self.attachment = None;
         self.successor = None;
+    }
+
+    /// A writer that was wrongly declared lost would otherwise keep its streaming reads.
+    fn release_lost_writer(&mut self, lost_writer: Option<WriterId>) {
+        let mut recipients = self.sessions.values().filter_map(|it| it.get_recipient());
+        if let Some(recipient) = recipients
+            .find(|it| Some(it.writer) == lost_writer)
+            .cloned()
+        {
+            self.send_message(recipient, GatewayMessage::Detach);
+        }
     }
 
     fn confirm_attachment(&mut self, writer: WriterId, phase: Phase, now: Duration) {

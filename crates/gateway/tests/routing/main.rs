@@ -136,7 +136,7 @@ fn lost_writer_fails_requests_at_once_and_none_is_sent_again() {
     script.submit_read(2);
     assert_eq!(
         script.push_route(create_failover_route(2, 2, 1)),
-        "s1 08007, s2 40001, w2 attach [s1 s2 s3]"
+        "w1 detach, s1 08007, s2 40001, w2 attach [s1 s2 s3]"
     );
     assert_eq!(script.serve_term(2, 2), "");
 }
@@ -277,7 +277,7 @@ fn temp_objects_close_their_session_only_with_their_writer() {
     script.submit_write(1);
     assert_eq!(
         script.push_route(create_failover_route(3, 3, 2)),
-        "s1 08007, s1 FATAL 57P02, w3 attach [s2]"
+        "w2 detach, s1 08007, s1 FATAL 57P02, w3 attach [s2]"
     );
 }
 
