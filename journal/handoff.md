@@ -29,6 +29,8 @@ which makes a late duplicate of the request harmless.
 
 ## The drain timeout
 
+This rule was removed when [open transactions began to move](handoff-open-transactions.md).
+
 Doubling it only after a failed drain is not enough. A freeze does not begin while a transaction is
 older than the timeout, so with transactions of 200 ms that always overlap, no drain is ever tried and
 the timeout never grows. Doubling it on a timer is wrong the other way: one transaction left open for
