@@ -101,7 +101,9 @@ impl HostedFeed {
         match connection.await {
             Ok(_) if self.is_stopped.get() => {}
             Ok((channel, inbox)) => {
-                let feed = RefCell::new(Feed::new(EngineSource::new(&self.storage, engine)));
+                let is_link_slow = context.node.get_links().is_degraded(&candidate.node.id);
+                let source = EngineSource::new(&self.storage, engine, is_link_slow);
+                let feed = RefCell::new(Feed::new(source));
                 let (feed, channel) = self.connected.get_or_init(|| (feed, channel));
                 self.run_feed(feed, channel, inbox).await;
             }

@@ -81,6 +81,10 @@ impl PageCopy {
         }
     }
 
+    pub fn defer_all_pages(&mut self) {
+        self.early_deadline = Timestamp::ZERO;
+    }
+
     pub fn take_early_part(&mut self, engine: &Database, now: Timestamp) -> Option<StatePart> {
         if now < self.early_deadline && self.sent_count == MIN_EARLY_PAGE_COUNT {
             let recent_pages = engine.list_hot_pages(PAGES_PER_MESSAGE);

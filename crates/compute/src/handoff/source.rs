@@ -19,19 +19,22 @@ pub struct EngineSource {
     /// Outlives the writer, for the deferred pages.
     engine: Database,
     pages: PageCopy,
+    /// Page servers then warm the candidate sooner than this writer could.
+    is_link_slow: bool,
     transactions: TransactionExporter,
     are_statements_sent: bool,
     temp_objects: TempExporter,
 }
 
 impl EngineSource {
-    pub fn new(storage: &Rc<WriterStorage>, engine: Database) -> Self {
+    pub fn new(storage: &Rc<WriterStorage>, engine: Database, is_link_slow: bool) -> Self {
         Self {
             storage: Rc::clone(storage),
             transactions: engine.create_exporter(),
             temp_objects: TempExporter::new(engine.clone()),
             engine,
             pages: PageCopy::default(),
+            is_link_slow,
             are_statements_sent: false,
         }
     }
@@ -81,6 +84,9 @@ impl FeedSource for EngineSource {
 
     fn start_copy(&mut self, cache_page_capacity: usize, now: Timestamp) {
         self.pages = PageCopy::start(&self.engine, cache_page_capacity, now);
+        if self.is_link_slow {
+            self.pages.defer_all_pages();
+        }
     }
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {

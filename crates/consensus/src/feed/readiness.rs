@@ -23,6 +23,7 @@ pub struct Readiness {
     late_time: Duration,
     /// Lets a candidate at the end of a slow link stay ready.
     accepted_lag: Duration,
+    previous_lag: Duration,
 }
 
 impl Readiness {
@@ -40,6 +41,11 @@ impl Readiness {
             return Verdict::Ready;
         }
         self.late_time += lag;
+        // A constant lag is distance, which no wait shortens.
+        let is_constant = std::mem::replace(&mut self.previous_lag, lag).abs_diff(lag) < lag / 8;
+        if is_constant && self.late_time >= DOUBLING_INTERVAL {
+            self.accepted_lag = (lag * 5 / 4).min(MIN_LAG_LIMIT * (1 << MAX_DOUBLING_COUNT));
+        }
         match self.late_time < MAX_LATE_TIME {
             true => Verdict::Late,
             false => Verdict::TooSlow,
@@ -63,7 +69,8 @@ mod tests {
     #[test]
     fn slow_candidate_converges_and_stalled_one_is_given_up() {
         assert_eq!(evaluate_constant_lag(5), (0, Verdict::Ready));
-        assert_eq!(evaluate_constant_lag(100), (10, Verdict::Ready));
+        assert_eq!(evaluate_constant_lag(100), (5, Verdict::Ready));
+        assert_eq!(evaluate_constant_lag(450), (2, Verdict::Ready));
         assert_eq!(evaluate_constant_lag(1000), (9, Verdict::TooSlow));
     }
 

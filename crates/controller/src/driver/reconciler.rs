@@ -16,7 +16,7 @@ use tokio::time::Instant;
 
 use super::clients::is_storage_call;
 use super::{Controller, PROPOSAL_RETRY_DELAY, RequestError};
-use crate::catalog::DatabaseCommand;
+use crate::catalog::{Database, DatabaseCommand, Instance, Nodes};
 use crate::planner::{Call, CallId, Planner, Reply, iter_unsettled_databases};
 
 /// Work on stopped databases starts only below this many subtasks. Replacing an acceptor under all
@@ -138,7 +138,9 @@ impl Reconciler {
         self.controller.read_catalog(|catalog| {
             for database in iter_unsettled_databases(catalog) {
                 match database.get_assignment() {
-                    Some(assignment) if catalog.get_nodes().is_lost(&assignment.writer) => {
+                    Some(assignment)
+                        if is_urgent(catalog.get_nodes(), database, &assignment.writer) =>
+                    {
                         self.ready.insert(database.id);
                     }
                     Some(_) => self.scanned_awake.push(database.id),
@@ -244,4 +246,11 @@ impl Reconciler {
             (id, Completion::Call(call_id, reply))
         });
     }
+}
+
+/// The verdicts on one node's links come over several rounds, and each restarts the scan.
+fn is_urgent(nodes: &Nodes, database: &Database, writer: &Instance) -> bool {
+    let faults = &nodes[&writer.location.node.id].link_faults;
+    let has_fault = || nodes.get_connectivity(faults, database).rank()[0].is_some();
+    nodes.is_lost(writer) || (!faults.is_empty() && has_fault())
 }

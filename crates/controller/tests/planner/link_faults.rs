@@ -113,6 +113,24 @@ fn peer_that_ignores_the_leader_too_makes_no_link_faulty() {
 }
 
 #[test]
+fn retransmissions_on_a_lossy_link_are_not_a_cut() {
+    for (silence_ms, expected) in [(2400, "loses packets"), (2500, "is cut")] {
+        let mut leader = Leader::create_running();
+        let status = LinkStatus {
+            silence: Duration::from_millis(silence_ms),
+            stall_count: 4,
+            ..CUT
+        };
+        leader.report_links(&["gateway-1"], &["small-1"], status);
+        leader.run_rounds(10, true, &[]);
+        assert_eq!(
+            leader.list_notices("small-1"),
+            [format!("the link from gateway-1 to small-1 {expected}")]
+        );
+    }
+}
+
+#[test]
 fn cut_off_writer_fails_over_only_once_a_request_is_stuck() {
     let mut leader = Leader::create_running();
     leader.report_links(&["gateway-1", "gateway-2"], &["small-1"], CUT);

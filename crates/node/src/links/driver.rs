@@ -53,6 +53,11 @@ impl Links {
             .get_scheduling_delay(self.created_at.elapsed())
     }
 
+    pub fn is_degraded(&self, peer: &NodeId) -> bool {
+        let mut links = self.list_abnormal_links().into_iter();
+        links.any(|(id, status)| id == *peer && status.is_degraded())
+    }
+
     pub fn get_path(&self, address: &SmolStr) -> NetworkPath {
         self.plan.borrow().get_path(address)
     }

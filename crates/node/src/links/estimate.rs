@@ -17,8 +17,6 @@ const STALLED_ROUND_TRIP: Duration = Duration::from_millis(150);
 /// A timer samples only part of a stall, which can thus be this many times the delay that it shows.
 const STALL_DELAY_FACTOR: u32 = 4;
 const STALL_WINDOW_ROUND_COUNT: u64 = 100;
-/// A link with this many stalls in the window loses packets.
-pub const LOSSY_STALL_COUNT: u32 = 4;
 /// A slowdown thus takes several samples, however long one of them is.
 const MAX_SLOW_TIME_PER_SAMPLE: Duration = Duration::from_millis(750);
 const MAX_SLOW_SAMPLE_COUNT: usize = 5;

@@ -11,7 +11,7 @@ mod relay_choice;
 mod round_timer;
 
 pub use driver::Links;
-pub use estimate::{LOSSY_STALL_COUNT, LinkEstimate, ROUND_INTERVAL, RoundTrip, SLOW_ROUND_TRIP};
+pub use estimate::{LinkEstimate, ROUND_INTERVAL, RoundTrip, SLOW_ROUND_TRIP};
 pub use leader_search::LeaderSearch;
 pub use monitor::{LinkMonitor, PING_TIMEOUT};
 pub use relay_choice::choose_relay;

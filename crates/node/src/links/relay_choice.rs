@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tenure_protocol::messages::links::LinkStatus;
+use tenure_protocol::messages::links::{LOSSY_STALL_COUNT, LinkStatus};
 
-use super::{LOSSY_STALL_COUNT, LinkEstimate};
+use super::LinkEstimate;
 
 /// The direct path is kept through a shorter silence or slowdown, since a relay needs new connections.
 const MIN_RELAYED_SILENCE: Duration = Duration::from_millis(200);

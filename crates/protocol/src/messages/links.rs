@@ -21,6 +21,10 @@ define_service! {
 }
 
 pub const LINK_CHECK_TIMEOUT: Duration = Duration::from_millis(200);
+/// The [`LinkStatus::slow_time`] at which a link counts as slow.
+pub const SLOW_TIME: Duration = Duration::from_secs(3);
+/// The [`LinkStatus::stall_count`] at which a link counts as lossy.
+pub const LOSSY_STALL_COUNT: u32 = 4;
 
 /// The way to a node's address.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -77,4 +81,11 @@ pub struct LinkStatus {
     pub round_trip: Duration,
     /// The recent round trips that took as long as a retransmission, each after a fast one.
     pub stall_count: u32,
+}
+
+impl LinkStatus {
+    /// Returns whether the link is halfway to counting as slow or lossy.
+    pub fn is_degraded(&self) -> bool {
+        self.slow_time >= SLOW_TIME / 2 || self.stall_count >= LOSSY_STALL_COUNT / 2
+    }
 }

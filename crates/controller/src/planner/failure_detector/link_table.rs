@@ -3,8 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tenure_node::links::{LOSSY_STALL_COUNT, SLOW_ROUND_TRIP};
-use tenure_protocol::messages::links::LinkStatus;
+use tenure_node::links::SLOW_ROUND_TRIP;
+use tenure_protocol::messages::links::{LOSSY_STALL_COUNT, LinkStatus, SLOW_TIME};
 use tenure_protocol::{NodeId, Role};
 
 use super::PROBE_INTERVAL;
@@ -15,7 +15,8 @@ const CUT_SILENCE: Duration = Duration::from_secs(1);
 /// One event cuts many links, whose pings are not in step. They get their verdicts together, or a
 /// writer would fail over to a node that is about to be found cut off too.
 const SIMULTANEOUS_CUT_SILENCE: Duration = Duration::from_millis(700);
-const SLOW_TIME: Duration = Duration::from_secs(3);
+/// On a link that is already degraded, a shorter silence may be three retransmissions.
+const DEGRADED_CUT_SILENCE: Duration = Duration::from_millis(2500);
 const VERY_SLOW_ROUND_TRIP: Duration = Duration::from_millis(200);
 /// How long a link counts as recovering. It doubles with each further fault.
 const INITIAL_RECOVERY_TIME: Duration = Duration::from_secs(10);
@@ -36,7 +37,7 @@ pub(super) struct Report {
 #[derive(Clone, Debug, Default)]
 struct History {
     fault: Option<LinkFault>,
-    status: LinkStatus,
+    slow_round_trip: Option<Duration>,
     healthy_time: Duration,
     /// How often the link has gone from healthy to faulty.
     fault_count: u32,
@@ -59,22 +60,36 @@ pub fn grade_round_trip(round_trip: Duration) -> Option<LinkFault> {
 impl Report {
     /// Returns whether the link is at least halfway to a verdict.
     fn is_significant(&self) -> bool {
-        self.unexplained_silence >= CUT_SILENCE / 2
-            || self.status.slow_time >= SLOW_TIME / 2
-            || self.status.stall_count >= LOSSY_STALL_COUNT / 2
+        self.unexplained_silence >= CUT_SILENCE / 2 || self.status.is_degraded()
     }
 
-    fn evaluate_fault(&self, was_cut: bool, cut_silence: Duration) -> Option<LinkFault> {
+    fn evaluate_fault(
+        &self,
+        previous: Option<LinkFault>,
+        cut_silence: Duration,
+    ) -> Option<LinkFault> {
         let status = self.status;
-        if self.unexplained_silence >= cut_silence
-            || (was_cut && status.silence >= SIMULTANEOUS_CUT_SILENCE)
-        {
-            Some(LinkFault::Cut)
-        } else if status.slow_time >= SLOW_TIME {
-            grade_round_trip(status.round_trip)
-        } else {
-            (status.stall_count >= LOSSY_STALL_COUNT).then_some(LinkFault::Slow)
-        }
+        let is_cut = match previous {
+            Some(LinkFault::Cut) => status.silence >= SIMULTANEOUS_CUT_SILENCE,
+            _ if status.is_degraded() => self.unexplained_silence >= DEGRADED_CUT_SILENCE,
+            _ => self.unexplained_silence >= cut_silence,
+        };
+        let is_slow = match grade_current(previous) {
+            Some(_) => status.is_degraded(),
+            None => status.slow_time >= SLOW_TIME || status.stall_count >= LOSSY_STALL_COUNT,
+        };
+        let slow_grade = self
+            .get_slow_round_trip()
+            .and_then(grade_round_trip)
+            .unwrap_or(LinkFault::Slow);
+        is_cut
+            .then_some(LinkFault::Cut)
+            .or(is_slow.then_some(slow_grade))
+    }
+
+    /// Returns `None` if only some round trips are slow.
+    fn get_slow_round_trip(&self) -> Option<Duration> {
+        (self.status.slow_time >= SLOW_TIME / 2).then_some(self.status.round_trip)
     }
 }
 
@@ -133,8 +148,9 @@ impl LinkTable {
         has_reported: impl Fn(&NodeId) -> bool,
     ) {
         let has_new_cut = reports.iter().any(|((node, peer), report)| {
-            report.unexplained_silence >= CUT_SILENCE
-                && self.get_fault(node, peer) != Some(LinkFault::Cut)
+            let previous = self.get_fault(node, peer);
+            previous != Some(LinkFault::Cut)
+                && report.evaluate_fault(previous, CUT_SILENCE) == Some(LinkFault::Cut)
         });
         let cut_silence = if has_new_cut {
             SIMULTANEOUS_CUT_SILENCE
@@ -142,16 +158,15 @@ impl LinkTable {
             CUT_SILENCE
         };
         for (link, report) in reports {
-            if report.evaluate_fault(false, cut_silence).is_some() {
+            if report.evaluate_fault(None, cut_silence).is_some() {
                 self.0.entry(link.clone()).or_default();
             }
         }
         self.0.retain(|link, history| {
             if has_reported(&link.0) {
                 let report = reports.get(link).copied().unwrap_or_default();
-                let was_cut = history.fault == Some(LinkFault::Cut);
-                history.status = report.status;
-                history.record_round(report.evaluate_fault(was_cut, cut_silence));
+                history.slow_round_trip = report.get_slow_round_trip();
+                history.record_round(report.evaluate_fault(history.fault, cut_silence));
             }
             history.healthy_time < HISTORY_LIFETIME
         });
@@ -215,13 +230,11 @@ impl LinkTable {
     pub fn iter_notices(&self, id: &NodeId) -> impl Iterator<Item = String> {
         self.0.iter().filter_map(move |((node, peer), history)| {
             let blamed = if history.is_peer_blamed { peer } else { node };
-            let state = match grade_current(history.fault).filter(|_| blamed == id)? {
-                LinkFault::Cut => "is cut".to_owned(),
-                _ if history.status.slow_time < SLOW_TIME => "loses packets".to_owned(),
-                _ => format!(
-                    "is slow: a round trip takes {} ms",
-                    history.status.round_trip.as_millis()
-                ),
+            let fault = grade_current(history.fault).filter(|_| blamed == id)?;
+            let state = match (fault, history.slow_round_trip) {
+                (LinkFault::Cut, _) => "is cut".to_owned(),
+                (_, Some(time)) => format!("is slow: a round trip takes {} ms", time.as_millis()),
+                (_, None) => "loses packets".to_owned(),
             };
             Some(format!("the link from {node} to {peer} {state}"))
         })
