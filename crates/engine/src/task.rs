@@ -338,6 +338,12 @@ pub fn create_suspension_error() -> SqlError {
     )
 }
 
+/// Ignores what was added to the error on its way up, such as the line of a `COPY`.
+pub fn is_suspension_error(error: &SqlError) -> bool {
+    let suspension = create_suspension_error();
+    error.state == suspension.state && error.message == suspension.message
+}
+
 fn create_timeout_error() -> SqlError {
     SqlError::new(
         SqlState::QUERY_CANCELED,

@@ -34,7 +34,7 @@ use crate::database::Shared;
 use crate::locks::Ticket;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
-use crate::task::{Interrupt, Task, create_suspension_error};
+use crate::task::{Interrupt, Task, create_suspension_error, is_suspension_error};
 use crate::transaction::Phase;
 use crate::{Completion, OutputSink};
 
@@ -241,9 +241,7 @@ impl<'a> RunningRequest<'a> {
             _ => self.run_step(step, sink).await,
         };
         let ticket = self.ticket.take();
-        if (result.as_ref()).is_err_and(|error| *error == create_suspension_error())
-            && self.task.get_interrupt().is_some()
-        {
+        if result.as_ref().is_err_and(is_suspension_error) && self.task.get_interrupt().is_some() {
             if let Some(ticket) = ticket {
                 self.shared
                     .tickets

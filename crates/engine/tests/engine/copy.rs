@@ -1,6 +1,9 @@
 //! `COPY FROM`, whose execution carries many rows.
 
+use std::pin::pin;
+
 use bytes::Bytes;
+use futures::poll;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Step};
 use tenure_sql::pack_row;
@@ -58,4 +61,26 @@ async fn failed_batch_is_undone_by_its_savepoint() {
         let sql = "ROLLBACK TO s;; COMMIT;; SELECT * FROM t";
         assert_eq!(client.query(sql).await, ["1|a"]);
     }
+}
+
+/// The errors of a `COPY` name its line, which must not hide that a freeze caused them.
+#[tokio::test]
+async fn freeze_suspends_a_batch_in_the_middle_of_a_row() {
+    let schema = format!("{};; {SCHEMA}", format_filled_table("padding", 1000));
+    let fixture = Fixture::create(&schema).await.reopen(100);
+    let [mut client] = fixture.connect();
+    // With session state, a write waits for a page inside SQLite.
+    client.query("CREATE TEMP TABLE scratch(n)").await;
+    assert_eq!(copy_rows(&mut client, Vec::new()).await, None);
+    // The first row waits for the table's page, which is too far from the schema to be read ahead.
+    fixture.storage.are_fetches_paused.send_replace(true);
+    {
+        let mut request = pin!(copy_rows(&mut client, pack_rows([1, 2])));
+        assert!(poll!(request.as_mut()).is_pending());
+        fixture.database.try_freeze().unwrap();
+        assert_eq!(request.await, None);
+    }
+    fixture.storage.are_fetches_paused.send_replace(false);
+    fixture.database.thaw();
+    assert_eq!(client.query("SELECT count(*) FROM t").await, ["0"]);
 }
