@@ -86,11 +86,20 @@ impl Router {
         let Some(error) = command.interrupt.take().map(Interrupt::to_error) else {
             return;
         };
-        if command.stage != Stage::Held {
+        // The session never repeats a rollback, so an interrupted one still ends the transaction.
+        if command.stage != Stage::Held || command.is_rollback() {
+            self.abort_late_read(id);
             self.abandon_command(id, error);
         } else if command.cancel_steps(&error) {
             // The session's transaction stays open.
             self.deliver_failure(id, error);
+        }
+    }
+
+    /// A writer that has handed off hears of the session through no later message.
+    fn abort_late_read(&mut self, id: SessionId) {
+        if self.sessions[&id].get_recipient().map(|at| at.writer) != self.get_writer() {
+            self.send_to_recipient(id, |_| SessionCommand::ExpectTransaction(None));
         }
     }
 }

@@ -48,6 +48,10 @@ impl Command {
         false
     }
 
+    pub(super) fn is_rollback(&mut self) -> bool {
+        matches!(self.get_request_mut().0.steps[..], [Step::Rollback])
+    }
+
     pub(super) fn prepend_earlier_outputs(&mut self, outputs: &mut Vec<Output>) {
         if let Some(earlier) = &mut self.earlier_result {
             outputs.splice(..0, earlier.outputs.drain(..));

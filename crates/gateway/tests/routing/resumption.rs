@@ -165,3 +165,41 @@ fn late_read_fails_with_its_writer() {
         "s1 08007, w2 expecttransaction s1"
     );
 }
+
+/// The old writer would otherwise wait for ever to send the read's next partial result.
+#[test]
+fn abandoned_late_read_is_aborted_on_the_old_writer() {
+    let mut script = Script::with_sessions(1);
+    script.submit_read(1);
+    script.serve_term(2, 2);
+    script.send_notice(1, Moved(create_route(2, 2)));
+    assert_eq!(script.cancel_request(1), "w1 cancel s1");
+    let actions = script.advance_ms(1000);
+    assert!(
+        actions.contains("w1 expecttransaction s1, s1 57014"),
+        "{actions}"
+    );
+}
+
+/// The session ignores the error of a rollback, so nothing else would release the locks.
+#[test]
+fn rollback_that_times_out_in_a_freeze_still_ends_its_transaction() {
+    let mut script = Script::with_sessions(1);
+    script.begin_transaction(1, 1);
+    let request = Request {
+        state: pop_reply(&mut script).state,
+        timeouts: Timeouts {
+            statement_ms: 100,
+            ..Timeouts::default()
+        },
+        steps: vec![Step::Rollback],
+    };
+    script.send_notice(1, Frozen);
+    (script.router).submit_request(create_session_id(1), request, false, false, script.now);
+    assert!(script.advance_ms(100).contains("s1 57014"));
+    script.serve_term(2, 2);
+    let Some(GatewayMessage::Attach { sessions, .. }) = script.messages.pop() else {
+        panic!("the router has not attached to the successor");
+    };
+    assert_eq!(sessions[0].transaction, None);
+}
