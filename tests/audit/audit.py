@@ -18,6 +18,7 @@ from collections import Counter
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import NamedTuple
 
 from admin import Admin, wait_until
 from clients import Database
@@ -27,15 +28,23 @@ from record import Event, Failure, Fault, get_time, load_events, save_events
 from schema import SCHEMA, read_final_state
 from transactions import run_load, run_transaction
 
-# For each database: `concurrency_control`, `session_state`, and its number of transaction threads.
+
+class Profile(NamedTuple):
+    concurrency_control: str
+    session_state: str
+    thread_count: int
+    is_intermittent: bool = False
+
+
 PROFILES = [
-    ("hybrid", "pin", 8),
-    ("hybrid", "migrate", 8),
-    ("optimistic", "migrate", 4),
-    ("lock", "pin", 3),
-    ("hybrid", "pin", 1),
-    ("hybrid", "pin", 1),
-    ("hybrid", "migrate", 1),
+    Profile("hybrid", "pin", 8),
+    Profile("hybrid", "migrate", 8),
+    Profile("optimistic", "migrate", 4),
+    Profile("lock", "pin", 3),
+    Profile("hybrid", "migrate", 1),
+    Profile("hybrid", "pin", 1, is_intermittent=True),
+    Profile("hybrid", "pin", 1, is_intermittent=True),
+    Profile("hybrid", "migrate", 1, is_intermittent=True),
 ]
 
 
@@ -46,7 +55,7 @@ class Audit:
         self.finished = threading.Event()
         self.databases: list[Database] = []
         self.threads: list[threading.Thread] = []
-        for concurrency_control, session_state, thread_count in PROFILES:
+        for concurrency_control, session_state, thread_count, is_intermittent in PROFILES:
             name = f"{concurrency_control}_{session_state}_{random.randbytes(3).hex()}"
             settings = {
                 "name": name,
@@ -57,12 +66,13 @@ class Audit:
             created = admin.call_api("POST", "databases", settings)
             if created is None:
                 raise RuntimeError(f"cannot create the database {settings}")
-            is_intermittent = thread_count == 1
+            is_conflict_free = thread_count == 1
             database = Database(
                 name,
                 created["password"],
                 session_state,
                 is_intermittent,
+                is_conflict_free,
                 gateways,
                 admin,
                 events,
@@ -132,7 +142,8 @@ def record_local_run(options: argparse.Namespace, events: list[Event]) -> None:
         deadline = get_time() + options.seconds
         while get_time() < deadline:
             time.sleep(random.uniform(1, 3))
-            cluster.inject_random_fault()
+            if not options.handoffs_only:
+                cluster.inject_random_fault()
 
     try:
         cluster.start_nodes()
@@ -172,6 +183,7 @@ def parse_options() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="start a cluster and inject random faults")
     local.add_argument("--base-port", type=int, default=6430)
+    local.add_argument("--handoffs-only", action="store_true", help="inject no fault")
     remote = commands.add_parser("remote", help="use a cluster into which you inject faults")
     remote.add_argument("--admin-urls", required=True, help="separated by commas")
     remote.add_argument("--admin-token-file", type=Path, required=True)

@@ -20,7 +20,8 @@ from record import (
     Stop,
     get_time,
 )
-from transactions import Connection, record_error, run_random_transaction
+from recorder import Connection, record_error
+from transactions import run_random_transaction
 
 
 @dataclass(frozen=True)
@@ -72,6 +73,8 @@ class Database:
     session_state: str
     # Whether its sessions are so short and rare that it keeps stopping.
     is_intermittent: bool
+    # Whether it runs one transaction at a time, so that none may fail for a conflict.
+    is_conflict_free: bool
     gateways: list[str]
     admin: Admin
     events: list[Event]
@@ -114,6 +117,7 @@ class Database:
                 if self.finished.is_set() or connection.closed:
                     break
                 transaction = run_random_transaction(connection, self.name)
+                transaction.may_conflict &= not self.is_conflict_free
                 self.events.append(transaction)
                 if transaction.error is None:
                     session.end = transaction.start
@@ -166,7 +170,7 @@ class Database:
 
     def run_handoffs(self) -> None:
         path = f"databases/{self.name}/handoffs"
-        while not self.finished.wait(random.expovariate(3)):
+        while not self.finished.wait(random.expovariate(3 if self.is_intermittent else 20)):
             start = get_time()
             size = random.choice(["small", "medium", "large"])
             handoff = self.admin.call_api("POST", path, {"size": size})
@@ -177,7 +181,7 @@ class Database:
                 time.sleep(random.expovariate(30))
                 self.admin.call_api("DELETE", handoff_path)
             while handoff["state"] not in ["completed", "cancelled", "failed"]:
-                if self.finished.wait(0.05):
+                if self.finished.wait(0.02):
                     return
                 handoff = self.admin.call_api("GET", handoff_path) or handoff
             if handoff["from_node"] not in [None, handoff["to_node"]]:

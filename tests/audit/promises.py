@@ -4,6 +4,7 @@ import dataclasses
 from collections import Counter
 from collections.abc import Iterator
 
+from locks import check_locks
 from record import (
     DISCONNECTED,
     REFUSED,
@@ -41,11 +42,13 @@ def check_record(events: list[Event]) -> Iterator[Violation]:
     for database in sorted({event.database for event in events} - {""}):
         own_events = [event for event in events if event.database == database]
         yield from check_sessions(own_events, faults)
+        transactions = select_events(own_events, Transaction)
+        yield from check_locks(transactions, lambda t: find_faults(faults, t))
         finals = select_events(own_events, FinalState)
         if not finals:
             yield Violation("no_final_state", database)
             continue
-        yield from check_database(select_events(own_events, Transaction), finals[0])
+        yield from check_database(transactions, finals[0])
         for final in finals[1:]:
             if dataclasses.replace(finals[0], start=final.start, source=final.source) != final:
                 yield Violation("final_states_differ", f"{final.source} of {database}")
@@ -53,6 +56,8 @@ def check_record(events: list[Event]) -> Iterator[Violation]:
 
 def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
     permitted = ["40001"] if isinstance(request, Transaction) and request.may_conflict else []
+    if isinstance(request, Transaction) and request.has_timeout:
+        permitted.append("57014")
     if faults:
         permitted += [REFUSED] if isinstance(request, Connect) else ["40001", "57P03"]
         # A transaction has failed for certain if it is interrupted before its commit is sent.
@@ -99,6 +104,21 @@ def check_sessions(events: list[Event], faults: list[Fault]) -> Iterator[Violati
                 yield Violation("handoff_under_pin", f"{move} within {session}")
 
 
+def list_moved_transactions(events: list[Event]) -> list[Transaction]:
+    """Returns those that were open from before a handoff was requested until it had completed."""
+    moves = [handoff for handoff in select_events(events, Handoff) if handoff.state == "completed"]
+    min_duration = min((move.end - move.start for move in moves), default=0)
+    return [
+        t
+        for t in select_events(events, Transaction)
+        if t.open_end - t.open_start > min_duration
+        and any(
+            t.open_start < move.start and move.end < t.open_end and move.database == t.database
+            for move in moves
+        )
+    ]
+
+
 def summarize_record(events: list[Event]) -> Iterator[str]:
     """Says what the run exercised, since a record in which nothing happened has no violation."""
     faults = select_events(events, Fault)
@@ -109,6 +129,10 @@ def summarize_record(events: list[Event]) -> Iterator[str]:
     yield f"outcomes: {dict(Counter(t.outcome for t in transactions))}"
     yield f"errors: {dict(Counter(r.error for r in select_events(events, Request) if r.error))}"
     yield f"handoffs: {dict(Counter(h.state for h in select_events(events, Handoff)))}"
+    moved = Counter(t.kind for t in list_moved_transactions(events))
+    yield f"open for a whole handoff: {moved.total()} transactions, {dict(moved)}"
+    lock_count = sum(t.lock_start > 0 for t in transactions)
+    yield f"row locks: {lock_count} granted, {sum(t.is_lock_refused for t in transactions)} refused"
     waits = [t.longest_wait for t in transactions if not find_faults(faults, t)]
     yield f"without a visible fault: {len(waits)} transactions, waits to {max(waits, default=0):.2f} s"
     waits = [

@@ -47,9 +47,17 @@ class Transaction(Request):
     kind: str
     outcome: Outcome = "failed"
     may_conflict: bool = False
+    has_timeout: bool = False
     longest_wait: float = 0
     # Each statement as plain SQLite runs it, with the client's result as JSON if it read one.
     statements: list[tuple[str, str | None]] = field(default_factory=list)
+    # When it was certainly open: from its first statement's reply to its last successful request.
+    open_start: float = 0
+    open_end: float = 0
+    # The row that it tried to lock. It held the lock from `lock_start`, if set, to `open_end`.
+    seat_id: int | None = None
+    lock_start: float = 0
+    is_lock_refused: bool = False
 
 
 @dataclass(kw_only=True)

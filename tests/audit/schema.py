@@ -14,6 +14,7 @@ from record import FinalState, get_time
 
 ACCOUNT_COUNT = 40
 COUNTER_COUNT = 4
+SEAT_COUNT = 2
 # One page each. Together they exceed a small writer's cache, so that reads reach the page servers.
 DOCUMENT_COUNT = 10_000
 
@@ -36,9 +37,18 @@ CREATE TRIGGER record_edit AFTER UPDATE OF editor ON documents BEGIN
   UPDATE documents SET version = version + 1 WHERE id = new.id * 7 % {DOCUMENT_COUNT};
 END;
 CREATE TABLE counters (id INTEGER PRIMARY KEY, n INTEGER, padding TEXT);
+CREATE TABLE seats (id INTEGER PRIMARY KEY, booking_count INTEGER);
+CREATE TABLE imports (remaining_row_count INTEGER, transaction_id TEXT);
+CREATE TABLE import_sizes (transaction_id TEXT, row_count INTEGER);
+CREATE TRIGGER finish_import AFTER INSERT ON imports WHEN new.remaining_row_count = 0 BEGIN
+  INSERT INTO ledger VALUES (new.transaction_id);
+  INSERT INTO import_sizes SELECT new.transaction_id, count(*) FROM imports;
+  DELETE FROM imports;
+END;
 WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ACCOUNT_COUNT})
   INSERT INTO accounts SELECT id, 100, hex(zeroblob(300)) FROM ids;
 INSERT INTO counters SELECT id, 0, hex(zeroblob(1500)) FROM accounts WHERE id < {COUNTER_COUNT};
+INSERT INTO seats SELECT id, 0 FROM accounts WHERE id < {SEAT_COUNT};
 INSERT INTO ledger VALUES ('schema');
 """
 
@@ -51,8 +61,10 @@ Query = Callable[[str], list[Any]]
 def compute_table_digests(query: Query) -> dict[str, str]:
     digests = {}
     tables = ["ledger", "commit_order", "accounts", "orders", "order_lines", "claims", "documents"]
+    tables += ["seats", "imports", "import_sizes"]
+    document_columns = "id, version, editor, hex(substr(body, length(body) - 11))"
     for table in tables:
-        columns = "id, version, editor, hex(substr(body, -12))" if table == "documents" else "*"
+        columns = document_columns if table == "documents" else "*"
         rows = sorted(query(f"SELECT {columns} FROM {table}"))
         digests[table] = f"{len(rows)} rows {hashlib.sha256(json.dumps(rows).encode()).hexdigest()}"
     return digests

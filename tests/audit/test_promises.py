@@ -59,6 +59,13 @@ def create_increment(start: float, value: int) -> Transaction:
     return create_transaction(f"increment-{start}", "increment", start, statements, "committed")
 
 
+def create_booking(id: str, start: float) -> Transaction:
+    """Holds the lock of seat 0 for most of a second, and rolls back."""
+    booking = create_transaction(id, "booking", start, [], "failed")
+    booking.seat_id, booking.lock_start, booking.open_end = 0, start + 0.1, start + 0.9
+    return booking
+
+
 class Record:
     """A correct record with a fault from second 100 to 120. `applied` is what the server ran."""
 
@@ -83,10 +90,14 @@ class Record:
         self.handoff = Handoff(
             start=55, end=61, database=NAME, state="completed", session_state="pin"
         )
+        self.holder, self.waiter = create_booking("holder", 80), create_booking("waiter", 80.85)
+        self.refusal = create_booking("refusal", 81.5)
+        update_event(self.refusal, lock_start=0, is_lock_refused=True)
         self.export_changes: dict[str, object] = {}
         self.final_changes: dict[str, object] = {}
         self.events: list[Event] = [
             *self.applied,
+            *[self.holder, self.waiter, self.refusal],
             *[self.read, self.rejected, self.fault, self.connect, self.state_read],
             *[self.stop, self.handoff, Session(start=50, end=60, database=NAME, is_pinning=True)],
         ]
@@ -136,6 +147,9 @@ PERMITTED_CHANGES: list[Change] = [
     lambda r: update_event(r.rejected, start=70, end=71, may_conflict=True),
     lambda r: update_event(r.handoff, end=58, session_state="migrate"),
     lambda r: r.delay_uncertain_commit(longest_wait=10),
+    lambda r: update_event(r.holder, open_end=80.99, seat_id=1),
+    lambda r: update_event(r.holder, error="57014", has_timeout=True),
+    lambda r: update_event(r.refusal, start=110, end=111),
 ]
 
 PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
@@ -162,6 +176,11 @@ PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
     ("undocumented_error", lambda r: update_event(r.rejected, error="57P02")),
     ("undocumented_error", lambda r: update_event(r.rejected, error="08007")),
     ("undocumented_error", lambda r: update_event(r.connect, error=DISCONNECTED)),
+    ("lock_held_twice", lambda r: update_event(r.holder, open_end=80.99)),
+    ("lock_without_holder", lambda r: update_event(r.refusal, start=81.9)),
+    ("lock_without_holder", lambda r: update_event(r.refusal, start=78, end=79)),
+    ("lock_without_holder", lambda r: update_event(r.refusal, seat_id=1)),
+    ("error_without_fault", lambda r: update_event(r.holder, error="57014", may_conflict=True)),
     ("slow_request", lambda r: update_event(r.deposit, longest_wait=10.1)),
     ("slow_connect", lambda r: update_event(r.connect, end=116.1)),
     ("session_state_lost", lambda r: update_event(r.state_read, observed="0")),

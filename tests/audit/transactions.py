@@ -1,112 +1,22 @@
-"""The transactions that clients run, and how each one is recorded."""
+"""The transactions that clients run."""
 
 import contextlib
 import json
 import random
-import time
 import uuid
-from collections.abc import Callable, Iterator
-from typing import Any
+from collections.abc import Callable
 
 import psycopg
-from record import DISCONNECTED, Request, Transaction, get_time
-from schema import ACCOUNT_COUNT, COUNTER_COUNT, DOCUMENT_COUNT, INSERT_LEDGER, SELECT_LAST_COMMIT
-
-Connection = psycopg.Connection[Any]
-
-
-def record_error(request: Request, error: psycopg.Error) -> None:
-    request.error = error.sqlstate or DISCONNECTED
-    request.message = str(error)[:300]
-
-
-def format_literal_sql(template: str, *parameters: int | str) -> str:
-    """Inlines `parameters`, which contain no quotes."""
-    return template % tuple(map(repr, parameters))
-
-
-class Recorder:
-    """Runs one transaction's statements, randomly with parameters or literals, and records them."""
-
-    def __init__(self, connection: Connection, transaction: Transaction) -> None:
-        self.connection = connection
-        self.transaction = transaction
-        self.is_open = False
-        self.is_committing = False
-
-    @contextlib.contextmanager
-    def time_request(self) -> Iterator[None]:
-        start = get_time()
-        try:
-            yield
-        finally:
-            self.transaction.longest_wait = max(self.transaction.longest_wait, get_time() - start)
-
-    def send(self, template: str, *parameters: int | str) -> psycopg.Cursor[Any]:
-        with self.time_request():
-            if random.random() < 0.5:
-                return self.connection.execute(format_literal_sql(template, *parameters))
-            return self.connection.execute(template, parameters, binary=random.random() < 0.3)
-
-    def execute(self, template: str, *parameters: int | str) -> Any:  # noqa: ANN401
-        """Returns the statement's rows, or else its row count."""
-        index = len(self.transaction.statements)
-        sql = format_literal_sql(template, *parameters)
-        self.transaction.statements.append((sql, None))
-        cursor = self.send(template, *parameters)
-        result = cursor.fetchall() if cursor.description else cursor.rowcount
-        self.transaction.statements[index] = (sql, json.dumps(result))
-        if self.is_open and random.random() < 0.3:
-            time.sleep(random.expovariate(300))
-        return result
-
-    def insert_order(self, account_id: int) -> int:
-        """Records the generated id as an explicit one, so the replay fails if two orders get it."""
-        values = "%s, replace(hex(zeroblob(%s)), '00', %s)"
-        parameters = (account_id, random.choice([1, 10, 600]), self.transaction.id)
-        insert = f"INSERT INTO orders (account_id, note) VALUES ({values}) RETURNING id"
-        order_id: int = self.send(insert, *parameters).fetchall()[0][0]
-        sql = format_literal_sql(f"INSERT INTO orders VALUES (%s, {values})", order_id, *parameters)
-        self.transaction.statements.append((sql, "1"))
-        return order_id
-
-    def copy_lines(self, order_id: int, row_count: int) -> None:
-        rows = [(order_id, f"{self.transaction.id}-{index}") for index in range(row_count)]
-        statement = "COPY order_lines FROM STDIN"
-        with self.time_request(), self.connection.cursor() as cursor:
-            with cursor.copy(statement) as copy:
-                for row in rows:
-                    copy.write_row(row)
-            sql = f"INSERT INTO order_lines VALUES {', '.join(map(repr, rows))}"
-            self.transaction.statements.append((sql, str(cursor.rowcount)))
-
-    @contextlib.contextmanager
-    def open_transaction(
-        self, begin: str = "BEGIN", *, has_ledger: bool = True, rollback_probability: float = 0.03
-    ) -> Iterator[None]:
-        self.send(begin)
-        self.is_open = True
-        is_ledger_first = random.random() < 0.25
-        if has_ledger and is_ledger_first:
-            self.execute(INSERT_LEDGER, self.transaction.id)
-        yield
-        if has_ledger and not is_ledger_first:
-            self.execute(INSERT_LEDGER, self.transaction.id)
-        if random.random() < rollback_probability:
-            self.send("ROLLBACK")
-            return
-        self.is_committing = True
-        self.send("COMMIT")
-
-    def end_failed_transaction(self) -> None:
-        """Carries on like a client that ignores errors. None of this may commit."""
-        if self.is_open and not self.is_committing:
-            with contextlib.suppress(psycopg.Error):
-                self.connection.execute(INSERT_LEDGER, [self.transaction.id])
-            with contextlib.suppress(psycopg.Error):
-                self.connection.execute("COMMIT")
-        with contextlib.suppress(psycopg.Error):
-            self.connection.rollback()
+from record import Transaction, get_time
+from recorder import Connection, Recorder, format_literal_sql, record_error
+from schema import (
+    ACCOUNT_COUNT,
+    COUNTER_COUNT,
+    DOCUMENT_COUNT,
+    INSERT_LEDGER,
+    SEAT_COUNT,
+    SELECT_LAST_COMMIT,
+)
 
 
 def choose_account() -> int:
@@ -117,7 +27,13 @@ def choose_document() -> int:
     return int(DOCUMENT_COUNT * random.random() ** 2)
 
 
+def format_slow_count(count: int) -> str:
+    series = f"r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < {count})"
+    return f"(WITH RECURSIVE {series} SELECT count(*) FROM r)"
+
+
 ADD_BALANCE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
+SELECT_BALANCES = "SELECT id, balance FROM accounts ORDER BY id"
 
 
 def run_load(recorder: Recorder) -> None:
@@ -157,7 +73,8 @@ def run_batch(recorder: Recorder) -> None:
     ]
     recorder.transaction.statements += [(sql, None) for sql in statements]
     if random.random() < 0.5:
-        statements = ["BEGIN", *statements, "COMMIT"]
+        # A freeze during the query finds the request half run.
+        statements = ["BEGIN", *statements, "COMMIT", f"SELECT {format_slow_count(10_000)}"]
     recorder.is_committing = True
     with recorder.time_request():
         recorder.connection.execute("; ".join(statements))
@@ -204,10 +121,76 @@ def run_order(recorder: Recorder) -> None:
     with recorder.open_transaction():
         order_id = recorder.insert_order(choose_account())
         if random.random() < 0.3:
-            recorder.copy_lines(order_id, random.choice([3, 3, 50, 50, 1500]))
+            indexes = range(random.choice([3, 3, 50, 50, 1500]))
+            rows = [(order_id, f"{recorder.transaction.id}-{index}") for index in indexes]
+            recorder.copy_rows("order_lines", rows)
         else:
             line = "INSERT INTO order_lines VALUES (%s, %s)"
             recorder.execute(line, order_id, recorder.transaction.id)
+
+
+def run_import(recorder: Recorder) -> None:
+    """An autocommit COPY that is long enough for a freeze to interrupt it."""
+    recorder.is_committing = True
+    recorder.copy_rows("imports", [(n, recorder.transaction.id) for n in reversed(range(4000))])
+
+
+def run_savepoints(recorder: Recorder) -> None:
+    with recorder.open_transaction():
+        recorder.execute("SAVEPOINT outer_scope")
+        recorder.execute(ADD_BALANCE, 2, choose_account())
+        recorder.execute("SAVEPOINT inner_scope")
+        recorder.execute(ADD_BALANCE, 500, choose_account())
+        recorder.execute_failing("INSERT INTO seats VALUES (0, 0)", psycopg.errors.UniqueViolation)
+        recorder.pause_randomly()
+        recorder.execute("ROLLBACK TO inner_scope")
+        recorder.execute(ADD_BALANCE, -2, choose_account())
+        recorder.execute(random.choice(["RELEASE outer_scope", "ROLLBACK TO outer_scope"]))
+
+
+def run_cursor(recorder: Recorder) -> None:
+    recorder.transaction.may_conflict = True
+    with recorder.open_transaction(), recorder.open_cursor(SELECT_BALANCES):
+        recorder.execute(ADD_BALANCE, random.choice([-1, 1]), random.randrange(ACCOUNT_COUNT))
+
+
+def run_write_after_long_read(recorder: Recorder) -> None:
+    """Its read can outlast a handoff, after which the transaction follows alone."""
+    recorder.transaction.may_conflict = True
+    account_id = random.randrange(ACCOUNT_COUNT)
+    select = f"SELECT balance, {format_slow_count(150_000)} FROM accounts WHERE id = %s"
+    with recorder.open_transaction():
+        [(balance, _)] = recorder.execute(select, account_id)
+        recorder.execute("UPDATE accounts SET balance = %s WHERE id = %s", balance + 1, account_id)
+
+
+def lock_seat(recorder: Recorder, seat_id: int) -> int | None:
+    """Returns the seat's number of bookings, or None if another transaction has locked it."""
+    transaction = recorder.transaction
+    select = f"SELECT booking_count FROM seats WHERE id = {seat_id}"
+    clause = random.choice(["FOR UPDATE", "FOR UPDATE NOWAIT", "FOR UPDATE SKIP LOCKED"])
+    rows = []
+    recorder.execute("SAVEPOINT attempt")
+    transaction.seat_id = seat_id
+    try:
+        rows = recorder.send(f"{select} {clause}").fetchall()
+    except psycopg.errors.LockNotAvailable:
+        recorder.execute("ROLLBACK TO attempt")
+    if not rows:
+        transaction.is_lock_refused = True
+        return None
+    transaction.lock_start = get_time()
+    transaction.statements.append((select, json.dumps(rows)))
+    recorder.pause_randomly()
+    return int(rows[0][0])
+
+
+def run_booking(recorder: Recorder) -> None:
+    seat_id = random.randrange(SEAT_COUNT)
+    with recorder.open_transaction(rollback_probability=0.2):
+        if (count := lock_seat(recorder, seat_id)) is not None:
+            update = "UPDATE seats SET booking_count = %s WHERE id = %s"
+            recorder.execute(update, count + 1, seat_id)
 
 
 def run_purge(recorder: Recorder) -> None:
@@ -251,9 +234,19 @@ def run_read(recorder: Recorder) -> None:
         rows = "SELECT version FROM documents WHERE id >= %s ORDER BY id LIMIT %s"
         recorder.execute(f"SELECT sum(version) FROM ({rows})", choose_document(), row_count)
         recorder.execute("SELECT id, balance FROM accounts WHERE balance > %s ORDER BY id", 150)
+        if random.random() < 0.2:
+            with recorder.open_cursor(SELECT_BALANCES):
+                recorder.execute("SELECT sum(booking_count) FROM seats")
         recorder.execute(
             "SELECT count(*), sum(length(note)) FROM orders WHERE account_id = %s", choose_account()
         )
+
+
+def run_with_timeout(recorder: Recorder) -> None:
+    """The timeout is about as long as a freeze. A transaction that gets it must not commit."""
+    recorder.transaction.has_timeout = True
+    recorder.send(f"SET statement_timeout = {random.randint(1, 20)}")
+    random.choice([run_edit, run_transfer, run_guarded_transfer, run_order])(recorder)
 
 
 WEIGHTS: dict[Callable[[Recorder], None], float] = {
@@ -265,12 +258,21 @@ WEIGHTS: dict[Callable[[Recorder], None], float] = {
     run_guarded_transfer: 10,
     run_read_modify_write: 8,
     run_order: 12,
+    run_import: 1,
+    run_savepoints: 5,
+    run_cursor: 3,
+    run_write_after_long_read: 1,
+    run_booking: 20,
     run_purge: 3,
     run_claim: 5,
     run_schema_change: 0.2,
     run_increment: 7,
     run_read: 20,
+    run_with_timeout: 10,
 }
+
+
+DEFINITE_ERRORS = ["40001", "57014", "57P02", "57P03"]
 
 
 def run_random_transaction(connection: Connection, database: str) -> Transaction:
@@ -291,11 +293,14 @@ def run_transaction(
     except psycopg.Error as error:
         transaction.end = get_time()
         record_error(transaction, error)
-        if recorder.is_committing and transaction.error not in ["40001", "57P02", "57P03"]:
+        if recorder.is_committing and transaction.error not in DEFINITE_ERRORS:
             transaction.outcome = "unknown"
         recorder.end_failed_transaction()
     else:
         transaction.end = get_time()
         if recorder.is_committing:
             transaction.outcome = "committed"
+    if transaction.has_timeout:
+        with contextlib.suppress(psycopg.OperationalError):
+            connection.execute("RESET statement_timeout")
     return transaction
