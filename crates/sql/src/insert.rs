@@ -163,7 +163,7 @@ fn take_target<'a>(cursor: &mut Cursor<'a>) -> Option<Cow<'a, str>> {
 }
 
 /// Consumes the name of a table that can be in the main database.
-pub(crate) fn take_main_table<'a>(cursor: &mut Cursor<'a>) -> Option<Cow<'a, str>> {
+fn take_main_table<'a>(cursor: &mut Cursor<'a>) -> Option<Cow<'a, str>> {
     let name = unquote_text(cursor.advance()?.text);
     if !cursor.accept(".") {
         return Some(name);

@@ -31,7 +31,6 @@ mod pragma;
 mod quoting;
 mod resolve;
 pub mod routines;
-mod row_access;
 pub mod schema;
 mod split;
 mod table_scan;
@@ -43,6 +42,7 @@ mod value;
 
 pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
+    is_schema_statement,
 };
 pub use codec::{RowWriter, decode_parameter};
 pub use copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, pack_row};
@@ -60,7 +60,6 @@ pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
 pub use parse::estimate_tree_size;
-pub use row_access::{TableFilter, has_subquery, is_schema_statement};
 pub use split::split_statements;
 pub use table_scan::{
     CAN_LOCK_ROW_FUNCTION, Comparison, KeyCondition, LockingClause, Operand, RowAccess, TableScan,

@@ -38,14 +38,12 @@ const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 7] = [
     ("regclassout", Type::Text, "tenure_names", "$1"),
 ];
 
-#[allow(dead_code)]
 pub(crate) struct CatalogRelation {
     pub relation: Arc<Relation>,
     /// A query in SQLite's dialect.
     pub sql: String,
 }
 
-#[allow(dead_code)]
 pub(crate) struct CatalogFunction {
     pub result_type: Type,
     /// An operand in SQLite's dialect, with `$1` for the first argument. The others are ignored.
@@ -129,7 +127,6 @@ fn find_definition(name: &str) -> Option<(&'static Definition, String)> {
     Some((definition, format!("WITH {}", join_items(tables))))
 }
 
-#[allow(dead_code)]
 pub(crate) fn find_relation(schema_name: Option<&str>, name: &str) -> Option<CatalogRelation> {
     let (definition, with_clause) = match schema_name {
         None | Some("pg_catalog") if name.starts_with("pg_") => find_definition(name)?,
@@ -149,7 +146,6 @@ pub(crate) fn find_relation(schema_name: Option<&str>, name: &str) -> Option<Cat
     Some(CatalogRelation { relation, sql })
 }
 
-#[allow(dead_code)]
 pub(crate) fn find_function(name: &str) -> Option<CatalogFunction> {
     let (_, result_type, relation, key) = LOOKUP_FUNCTIONS
         .into_iter()

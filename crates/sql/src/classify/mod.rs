@@ -162,3 +162,9 @@ pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
     cursor.expect_end()?;
     Ok(statement)
 }
+
+/// Returns whether the statement can change the schema of the main database.
+pub fn is_schema_statement(sql: &str) -> bool {
+    let mut cursor = Cursor::new(sql);
+    cursor.accept_any(&["CREATE", "ALTER", "DROP"]) && !cursor.accept_any(&["TEMP", "TEMPORARY"])
+}

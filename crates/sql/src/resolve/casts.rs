@@ -6,9 +6,10 @@ use tenure_protocol::SqlState;
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
-use crate::routines::CastContext;
+use crate::routines::{CastContext, resolve_function};
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
+use crate::value::Value;
 
 /// PostgreSQL's `"C"` collation. The quotes tell it from SQLite's `BINARY`.
 const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];
@@ -26,10 +27,7 @@ impl Resolver<'_> {
             ("regclass", true) => "regclass",
             ("regclass", false) => "regclassout",
             ("regtype", true) => "to_regtype",
-            ("regtype", false) => {
-                let modifier = Expression::from_constant(crate::Value::Null, Type::Unknown);
-                return self.call_function("format_type", vec![operand, modifier]);
-            }
+            ("regtype", false) => return self.find_type_name(operand),
             ("blob", _) => {
                 let operand = self.apply_default_type(operand)?;
                 return Ok(Expression::from_syntax(
@@ -39,14 +37,34 @@ impl Resolver<'_> {
                 ));
             }
             (name, _) => {
-                return self.cast_expression(
-                    operand,
-                    parse_type_name(name)?,
-                    CastContext::Explicit,
-                );
+                let target = parse_type_name(name)?;
+                let operand = match target.is_string() {
+                    true => self.show_object_name(operand)?,
+                    false => operand,
+                };
+                return self.cast_expression(operand, target, CastContext::Explicit);
             }
         };
         self.call_function(function, vec![operand])
+    }
+
+    fn find_type_name(&mut self, type_oid: Expression) -> Result<Expression> {
+        let modifier = Expression::from_constant(Value::Null, Type::Unknown);
+        self.call_function("format_type", vec![type_oid, modifier])
+    }
+
+    /// A `regclass` or `regtype` compares as an OID, but prints as a name. Other values are unchanged.
+    pub(super) fn show_object_name(&mut self, value: Expression) -> Result<Expression> {
+        match &value.kind {
+            _ if value.data_type != Type::Oid => Ok(value),
+            ExpressionKind::Stored(_) => self.call_function("regclassout", vec![value]),
+            ExpressionKind::Call(routine)
+                if **routine == resolve_function("to_regtype", &[Type::Text])? =>
+            {
+                self.find_type_name(value)
+            }
+            _ => Ok(value),
+        }
     }
 
     pub(super) fn resolve_collation(

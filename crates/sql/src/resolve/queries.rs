@@ -77,7 +77,9 @@ impl Resolver<'_> {
         if query.columns.is_empty() {
             return refuse("a result without columns", "Select a constant.");
         }
-        Ok(query)
+        self.map_outputs(query, |resolver, _, output| {
+            resolver.show_object_name(output)
+        })
     }
 
     pub(super) fn resolve_query(&mut self, source: &ast::Query) -> Result<Query> {

@@ -129,6 +129,10 @@ fn translates_queries() {
         ),
         ("SELECT pow(NULL, 0)", "NULL"),
         (
+            "SELECT 't'::regclass, to_regclass('public.t')::text, to_regclass('u'), 'int4'::regtype",
+            "t|t|NULL|integer",
+        ),
+        (
             "SELECT current_schema, pg_catalog.current_schema(), gen_random_uuid()",
             "public|public|11111111-1111-4111-9111-111111111111",
         ),
