@@ -90,7 +90,10 @@ impl<'a> Template<'a> {
                 _ if tokens.len() == MAX_TOKEN_COUNT => return None,
                 Kind::Parameter => return None,
                 Kind::Word | Kind::Symbol => update_contexts(&mut contexts, &tokens, token),
-                Kind::Number | Kind::String if lexer.peek().is_none_or(is_term_end) => {
+                Kind::Number | Kind::String
+                    if lexer.peek().is_none_or(is_term_end)
+                        || (token.kind == Kind::String && is_driver_cast(lexer.clone())) =>
+                {
                     let (preceding, start) = split_sign(&tokens, token);
                     if let Some((type_oid, value)) =
                         parse_literal(&sql[start..token.get_end_offset()], context)
@@ -201,6 +204,12 @@ fn update_contexts(contexts: &mut Vec<Context>, preceding: &[Token<'_>], token: 
         _ if token.is_any(CLAUSE_KEYWORDS) => *context = Context::Other,
         _ => {}
     }
+}
+
+/// Returns whether `tokens` start with one of the casts that drivers write after a value.
+fn is_driver_cast<'a>(mut tokens: impl Iterator<Item = Token<'a>>) -> bool {
+    let mut accept = |texts| tokens.next().is_some_and(|token| token.is_any(texts));
+    accept(&["::"]) && accept(&["bytea", "date", "time", "timestamp", "timestamptz", "uuid"])
 }
 
 fn is_term_end(token: &Token<'_>) -> bool {

@@ -67,6 +67,8 @@ const STATEMENTS: &[&str] = &[
     "INSERT INTO t(@, other) VALUES (#, #), (#, NULL)",
     "INSERT INTO t(id, @) VALUES (2, #) ON CONFLICT (id) DO UPDATE SET @ = # WHERE t.@ <> #",
     "SELECT id FROM t WHERE @ = #",
+    "UPDATE t SET @ = #::timestamp(0) WHERE id = 5 OR uid = #::uuid RETURNING quote(@)",
+    "INSERT INTO t(@) VALUES (#::date) RETURNING quote(@)",
     "SELECT count(*) FROM v WHERE v.@ >= # AND NOT (@ < # OR id = 3)",
     "SELECT id FROM t WHERE @ IN (#, #) OR @ BETWEEN # AND # ORDER BY 1 DESC LIMIT 5",
     "SELECT #, @ = #, (SELECT 1 WHERE @ = #) FROM t WHERE id = 2",
@@ -133,6 +135,7 @@ async fn only_the_first_two_statements_are_compiled() {
         "UPDATE t SET n = n + -#, moment = '20#-01-01T00:00:00Z' WHERE id = #",
         "INSERT INTO t(n, r, t, moment) VALUES (#, '#', 'a', now()), (-#, #.5, 'b#', NULL)",
         "DELETE FROM t WHERE n < #",
+        "INSERT INTO t(day, b) VALUES ('20#-01-01'::date, '\\x#'::bytea)",
     ] {
         assert_eq!(
             count_separate_plans(SCHEMA, statement).await,
