@@ -56,9 +56,27 @@ Counted from the code, not measured.
 With 40,000 empty databases and a directory store, `tenure up --restore` took 24 s, and 44 s when each database had an
 index to read: one run each of a test build, at a load average of about 90 on 32 cores. S3 was not measured at that size.
 
+## Copies of the store
+
+A copy has the owner of its original. The first rule refused one only once it lacked all of the three latest seals.
+Moving a store by restarting one page server at a time passed that rule, and left a database that could not wake: its last
+upload had gone to the original.
+
+A joining page server now writes a probe that the others must find, and so does the one that a restore chooses. For a page
+server that is alone, one index that ends before its seal or trim is enough. A missing index still is not, because one
+damaged database would keep out the page server that its deletion needs.
+
+## Two histories
+
+A cluster that is down cannot object to a rehearsal on its store. After one rehearsed insert, restoring the real cluster
+appended the acceptors' log to the rehearsal's layers. The result had the rehearsal's row, lacked the first of three
+acknowledged commits, had the other two, and passed `integrity_check`. Page checksums notice only if both histories change one page.
+
+A restore now refuses a log with untrimmed records whose term is of an earlier epoch than the last layer. The index's
+generation would not do: a rehearsal that only reads writes an index too, and the log then still continues it.
+
 ## Not solved
 
-A copy of the store has the same owner as the original until a restore takes one of them over. A page server that is
-pointed at such a copy is refused once the copy lacks the three most recent seals, and accepted before that. Telling
-them apart at once needs a write that another page server then reads, which a cluster with one page server, or one that
-is moving its store on purpose, cannot do.
+- A copy is accepted if no other page server answers, and it lacks only tombstones or up to two whole databases.
+- A copy that is mounted under a running page server is checked only at its next registration.
+- The opposite order of two histories: a restore onto a copy, then another onto the original with a backup from before the first.

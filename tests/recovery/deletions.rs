@@ -128,11 +128,15 @@ async fn database_that_cannot_start_can_be_deleted() {
 #[tokio::test]
 async fn deletion_is_refused_while_it_cannot_be_recorded() {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    let _session = ledger.connect(&cluster).await;
     cluster.kill_node("page-server-1").await;
     cluster.wait_for_node_state("page-server-1", "down").await;
+    let response = cluster.delete("/v1/databases/ledger").await;
+    response.expect_status(409);
     cluster
         .delete("/v1/databases/demo")
         .await
         .expect_status(503);
-    assert_eq!(list_database_names(&cluster).await, ["demo"]);
+    assert_eq!(list_database_names(&cluster).await, ["demo", "ledger"]);
 }

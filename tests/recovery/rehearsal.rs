@@ -88,3 +88,35 @@ async fn deleted_branch_is_readable_from_a_copy_during_the_grace_period() {
     let rehearsal = start_rehearsal(&live, &copy_path).await;
     ledger.assert_complete(&rehearsal).await;
 }
+
+/// A cluster that is down cannot object. Its log and the store then have two histories.
+#[tokio::test]
+async fn restore_does_not_append_a_log_to_what_a_rehearsal_wrote_to_the_original_store() {
+    let live = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&live, "ledger").await;
+    let mut only_read = Ledger::create(&live, "only_read").await;
+    ledger.stop(&live).await;
+    only_read.stop(&live).await;
+    create_backup(&live).await;
+    let mut rehearsed_ledger = ledger.clone();
+    for ledger in [&mut ledger, &mut only_read] {
+        ledger.insert_rows(&ledger.connect(&live).await, 5).await;
+    }
+    for node in &live.manifest.nodes {
+        live.kill_node(&node.id).await;
+    }
+
+    let mut rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
+    rehearsed_ledger.assert_complete(&rehearsal).await;
+    rehearsed_ledger.stop(&rehearsal).await;
+    drop(only_read.connect(&rehearsal).await);
+    only_read.stop(&rehearsal).await;
+    rehearsal.stop(rustix::process::Signal::TERM).await;
+
+    (live.manifest.nodes.iter()).for_each(|node| live.start_node(&node.id));
+    wipe_nodes(&live, "controller").await;
+    expect_restore_failure(&live, "two histories").await;
+    let report = restore_with_flags(&live, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
+    assert_eq!(report["skipped_databases"], json!(["ledger"]));
+    only_read.assert_complete(&live).await;
+}

@@ -8,7 +8,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::wait_for_value;
+use crate::support::{wait_for_value, wait_until};
 
 #[tokio::test]
 async fn recreated_cluster_cannot_use_the_store_of_its_predecessor() {
@@ -113,4 +113,69 @@ async fn page_server_does_not_join_with_an_outdated_copy_of_the_store() {
     }
     restart_on_store(&cluster, "page-server-1", &copy_path).await;
     wait_for_node_list(&cluster, "the object store is an outdated copy").await;
+}
+
+#[tokio::test]
+async fn page_server_does_not_join_with_a_copy_of_the_store_that_another_uses() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    let copy_path = cluster.get_data_path().join("copy");
+    copy_directory(&get_store_path(&cluster), &copy_path);
+    restart_on_store(&cluster, "page-server-1", &copy_path).await;
+    wait_for_node_list(&cluster, "page-server-2 uses another copy").await;
+
+    // Nothing was uploaded since the copy, so the store can still move.
+    restart_on_store(&cluster, "page-server-2", &copy_path).await;
+    ledger.assert_complete(&cluster).await;
+    ledger.stop(&cluster).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn only_page_server_does_not_join_with_a_copy_that_lacks_one_upload() {
+    for is_sealed in [true, false] {
+        let cluster = start_cluster(&["--page-servers", "1"]).await;
+        let mut ledger = Ledger::create(&cluster, "ledger").await;
+        ledger.stop(&cluster).await;
+        let snapshot = cluster.get("/v1/databases/ledger/snapshot").await.body;
+        let copy_path = cluster.get_data_path().join("copy");
+        cluster.kill_node("page-server-1").await;
+        copy_directory(&get_store_path(&cluster), &copy_path);
+        cluster.start_node_with("page-server-1", |argv| {
+            argv.push("--upload-interval-ms=100".into());
+        });
+        ledger.assert_complete(&cluster).await;
+        if is_sealed {
+            ledger.stop(&cluster).await;
+        }
+        let id = serde_json::from_value(snapshot["database_id"].clone()).unwrap();
+        wait_until("the log is trimmed past the copy", async || {
+            let status = get_log_status(&cluster, "acceptor-1", id).await;
+            status.trim_lsn.0 > snapshot["lsn"].as_u64().unwrap()
+        })
+        .await;
+        restart_on_store(&cluster, "page-server-1", &copy_path).await;
+        wait_for_node_list(&cluster, "the object store is an outdated copy").await;
+    }
+}
+
+#[tokio::test]
+async fn restore_does_not_choose_between_the_store_and_its_copy() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let copy_path = cluster.get_data_path().join("copy");
+    copy_directory(&get_store_path(&cluster), &copy_path);
+    ledger.stop(&cluster).await;
+    restart_on_store(&cluster, "page-server-2", &copy_path).await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    wait_for_node_list(&cluster, "page-server-2: the object store").await;
+    expect_restore_failure(&cluster, "uses another copy").await;
+
+    cluster.kill_node("page-server-2").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
 }

@@ -7,7 +7,7 @@ use tenure_node::NodeError;
 use tenure_protocol::messages::controller::ControllerError;
 use tenure_protocol::messages::page_server::PageServerError;
 use tenure_protocol::record::RecordError;
-use tenure_protocol::{CatalogId, DatabaseId, Lsn};
+use tenure_protocol::{CatalogId, DatabaseId, Lsn, NodeId};
 
 /// A failure to start the page server.
 #[derive(Debug, thiserror::Error)]
@@ -37,6 +37,11 @@ pub(crate) enum OwnershipError {
          left, restore the catalog onto it"
     )]
     OutdatedCopy { database: DatabaseId, lsn: Lsn },
+    #[error(
+        "{0} uses another copy of the object store. Give all page servers the same \
+         --object-store. To move the store, stop all of them before you copy it"
+    )]
+    OtherCopy(NodeId),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -189,7 +189,9 @@ impl Handler {
                 }
                 storage.check_owner().await?;
             }
-            PageServerRequest::DescribeStore | PageServerRequest::TakeOverStore { .. } => {
+            PageServerRequest::DescribeStore
+            | PageServerRequest::TakeOverStore { .. }
+            | PageServerRequest::FindProbe { .. } => {
                 unreachable!("the server answers these for any caller")
             }
             PageServerRequest::ListTombstones => {

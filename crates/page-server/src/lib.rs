@@ -36,6 +36,7 @@ mod server;
 mod snapshot;
 mod startup_image;
 mod storage;
+mod store_copies;
 mod validator;
 
 pub use config::Config;

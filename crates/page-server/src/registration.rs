@@ -1,18 +1,19 @@
 //! Registers the page server for as long as the catalog accepts its object store.
 
 use std::convert::Infallible;
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use tenure_node::NodeError;
+use tenure_protocol::StoreOwner;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::messages::page_server::StoredDatabase;
-use tenure_protocol::{DatabaseId, Lsn, StoreOwner};
 use tenure_rpc::Backoff;
 use tokio::time::{sleep, timeout};
 
 use crate::PageServer;
 use crate::error::OwnershipError;
 use crate::storage::RESTORE_POLL_INTERVAL;
+use crate::store_copies::{PeerFilter, check_recent_uploads, check_store_is_shared};
 
 /// A description of the store is made anew if no controller has judged it within this time.
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -55,6 +56,7 @@ impl PageServer {
                 Ok(owner) => return owner,
                 Err(error) => error.to_string(),
             };
+            self.is_store_accepted.store(false, Ordering::SeqCst);
             // Another page server has claimed the store meanwhile.
             if read_inputs().await != inputs {
                 continue;
@@ -81,32 +83,22 @@ impl PageServer {
             let status = self.storage.describe_store(owner).await?;
             let request = ControllerRequest::CheckObjectStore(status);
             let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
-            let Some(ControllerResponse::StoreAccepted {
-                catalog,
-                recent_seals,
-            }) = response.ok().transpose()?
+            let Some(ControllerResponse::StoreAccepted { catalog, evidence }) =
+                response.ok().transpose()?
             else {
                 return Err(OwnershipError::Undecided);
             };
-            self.check_recent_seals(&recent_seals).await?;
+            check_recent_uploads(&self.storage, &evidence.recent_uploads).await?;
             if let Some(owner) = owner {
+                // Set first, so that of two page servers that join at once, one sees the other.
+                self.is_store_accepted.store(true, Ordering::SeqCst);
+                let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
+                check_store_is_shared(&self.node, &self.storage, owner, peers, filter).await?;
                 return Ok(owner);
             }
             let store_id = rand::random();
             (self.storage.create_owner(StoreOwner { catalog, store_id })).await?;
         }
-    }
-
-    /// A copy of the store has the same owner, and differs only in what was uploaded since.
-    async fn check_recent_seals(&self, seals: &[(DatabaseId, Lsn)]) -> Result<(), OwnershipError> {
-        let mut result = Ok(());
-        for &(database, lsn) in seals {
-            match self.storage.describe_database(database).await? {
-                StoredDatabase::Indexed(index) if index.end_lsn >= lsn => return Ok(()),
-                _ => result = Err(OwnershipError::OutdatedCopy { database, lsn }),
-            }
-        }
-        result
     }
 
     /// Keeps another cluster's restore from taking the store over while this catalog is alive.

@@ -6,6 +6,7 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use object_store::ObjectStore;
@@ -19,6 +20,7 @@ use tokio::sync::{Mutex, MutexGuard, watch};
 use crate::handler::Handler;
 use crate::scheduler::Scheduler;
 use crate::storage::Storage;
+use crate::store_copies::{PeerFilter, check_store_is_shared};
 use crate::{Config, Error, StorageError};
 
 /// The calls of another catalog cause at most one read of the owner in this time.
@@ -34,6 +36,8 @@ pub struct PageServer {
     pub(crate) storage: Arc<Storage>,
     /// The handler for the last owner that the store was seen to have.
     pub(crate) handler: watch::Sender<Option<Handler>>,
+    /// Set once the catalog has accepted the store, and until it or another page server refuses it.
+    pub(crate) is_store_accepted: AtomicBool,
     /// Held during each read of the owner, so that an older result never replaces a newer one.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -57,6 +61,7 @@ impl PageServer {
             config,
             scheduler,
             handler: watch::Sender::default(),
+            is_store_accepted: AtomicBool::new(false),
             refreshed_at: Mutex::default(),
         }))
     }
@@ -84,7 +89,31 @@ impl PageServer {
                 let status = self.storage.describe_store(self.refresh_owner().await?);
                 Ok(PageServerResponse::Store(status.await?))
             }
-            PageServerRequest::TakeOverStore { owner, above } => {
+            PageServerRequest::FindProbe { owner, nonce } => {
+                let is_accepted = self.is_store_accepted.load(Ordering::SeqCst);
+                Ok(
+                    match self.storage.with_owner(owner).has_probe(nonce).await? {
+                        true => PageServerResponse::Done,
+                        false => PageServerResponse::MissingProbe { is_accepted },
+                    },
+                )
+            }
+            PageServerRequest::TakeOverStore {
+                owner,
+                above,
+                peers,
+            } => {
+                if let Some(owner) = owner {
+                    check_store_is_shared(
+                        &self.node,
+                        &self.storage,
+                        owner,
+                        &peers,
+                        PeerFilter::All,
+                    )
+                    .await
+                    .map_err(|error| PageServerError::Storage(error.to_string()))?;
+                }
                 // A catalog that repeats a failed restore owns the store already.
                 if owner.is_some_and(|owner| Some(owner.catalog) != caller) {
                     self.storage.wait_for_objections().await?;

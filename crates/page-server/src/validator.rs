@@ -15,6 +15,7 @@ use crate::StorageError;
 use crate::context::Shutdown;
 use crate::error::OwnershipError;
 use crate::storage::Storage;
+use crate::store_copies::{PeerFilter, check_recent_uploads, check_store_is_shared};
 
 const MAX_BATCH_SIZE: usize = 1024;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
@@ -95,7 +96,13 @@ impl ValidationTask {
     ) -> Result<Vec<Option<Pins>>, OwnershipError> {
         if let Some(owner) = self.unconfirmed_owner {
             let request = ControllerRequest::CheckObjectStore(StoreStatus::Owned(owner));
-            self.controller.call(&request).await?;
+            let response = self.controller.call(&request).await?;
+            let ControllerResponse::StoreAccepted { evidence, .. } = response else {
+                return Err(OwnershipError::Undecided);
+            };
+            check_recent_uploads(&self.storage, &evidence.recent_uploads).await?;
+            let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
+            check_store_is_shared(&self.node, &self.storage, owner, peers, filter).await?;
             self.unconfirmed_owner = None;
         }
         let request = ControllerRequest::ValidateGenerations(generations.to_vec());

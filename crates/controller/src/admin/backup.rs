@@ -122,9 +122,9 @@ pub(super) async fn restore_backup(
     let backup_nodes = Vec::from_iter(backup_nodes.cloned());
     let cluster_id = backup_id.cluster_id;
     (controller.check_catalog_is_lost(cluster_id, &backup_nodes)).await?;
-    let (page_server, owner) =
-        (controller.find_object_store(&backup, backup_id, &backup_nodes)).await?;
-    let owner = (controller.take_over_store(&page_server, owner, backup_id, &backup_nodes)).await?;
+    let store = (controller.find_object_store(&backup, backup_id, &backup_nodes)).await?;
+    let owner = (controller.take_over_store(&store, backup_id, &backup_nodes)).await?;
+    let page_server = store.page_server;
     let (epoch, store_id) = (owner.catalog.epoch, Some(owner.store_id));
     let apply_step = |step| controller.propose_command(Command::Restore(epoch, step));
     apply_step(RestoreStep::Begin {
@@ -195,7 +195,7 @@ fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()>
     }
     let examples = databases.iter().take(MAX_REPORTED_DAMAGE_COUNT);
     let message = format!(
-        "databases with missing or corrupt objects: {}. {}. Put the objects back and repeat the \
+        "databases with missing or damaged objects: {}. {}. Put the objects back and repeat the \
          restore, or pass --skip-damaged to restore the other databases. The leader's log lists all",
         databases.len(),
         Vec::from_iter(examples.map(ToString::to_string)).join("; "),

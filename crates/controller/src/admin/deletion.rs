@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use tenure_protocol::{DatabaseId, Role, WriterId};
 use tokio::time::{Instant, timeout};
 
-use super::stop::{STOP_TIMEOUT, find_settled_writer, stop_writer};
+use super::stop::{STOP_TIMEOUT, check_no_session, find_settled_writer, stop_writer};
 use super::{ApiError, ApiResult, NamedDatabase};
 use crate::catalog::{Catalog, CatalogError, Database, DatabaseCommand, NodeEntry};
 use crate::driver::Controller;
@@ -26,6 +26,7 @@ pub(super) async fn delete_database(
     let has_page_server =
         |catalog: &Catalog| (catalog.get_nodes().iter_role(Role::PageServer)).any(NodeEntry::is_up);
     if !controller.read_catalog(has_page_server) {
+        check_no_session(&controller, id).await?;
         return Err(ApiError::unavailable(
             "no page server is up, and a deletion must be recorded in the object store",
         ));

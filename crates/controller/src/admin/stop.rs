@@ -85,7 +85,7 @@ pub(super) fn find_settled_writer(
 }
 
 /// Refuses early, so that a stop that the writer would refuse seldom shows as `stopping`.
-async fn check_no_session(controller: &Controller, id: DatabaseId) -> ApiResult<()> {
+pub(super) async fn check_no_session(controller: &Controller, id: DatabaseId) -> ApiResult<()> {
     let mut session_count = 0;
     for _ in 0..LEASE_CHECK_COUNT {
         let status = fetch_writer_status(controller, id).await;

@@ -48,6 +48,14 @@ pub(crate) enum SurveyError {
     LaterEpoch(NodeId),
 }
 
+/// The object store that a restore will use.
+pub(crate) struct FoundStore {
+    pub page_server: Peer,
+    owner: Option<StoreOwner>,
+    /// Every page server whose store would do.
+    peers: Vec<Peer>,
+}
+
 impl Controller {
     /// Fails if any of `nodes` leads another catalog of the cluster, whose nodes a restore would
     /// fence and revoke.
@@ -72,14 +80,14 @@ impl Controller {
         try_join_all(checks).await.map(drop)
     }
 
-    /// Returns a page server whose store `backup` belongs to, and that store's owner. `nodes` are
-    /// asked besides those that have called this controller.
+    /// Finds the store that `backup` belongs to. `nodes` are asked besides those that have called
+    /// this controller.
     pub async fn find_object_store(
         &self,
         backup: &Catalog,
         backup_id: CatalogId,
         nodes: &[NodeEntry],
-    ) -> Result<(Peer, Option<StoreOwner>), SurveyError> {
+    ) -> Result<FoundStore, SurveyError> {
         let describe_store = async |peer: Peer| {
             let request = PageServerRequest::DescribeStore;
             let result = match self.call_page_server(&peer, &request, NODE_TIMEOUT).await {
@@ -116,8 +124,15 @@ impl Controller {
                     Err(problem) => problems.push(format!("{}: {problem}", peer.id)),
                 }
             }
+            let peers = Vec::from_iter(stores.iter().map(|(_, peer, _)| peer.clone()));
             match stores.into_iter().max_by_key(|(rank, ..)| *rank) {
-                Some((_, peer, owner)) => return Ok((peer, owner)),
+                Some((_, page_server, owner)) => {
+                    return Ok(FoundStore {
+                        page_server,
+                        owner,
+                        peers,
+                    });
+                }
                 None if Instant::now() < deadline => sleep(STORE_SEARCH_INTERVAL).await,
                 None if problems.is_empty() => return Err(SurveyError::NoPageServer),
                 None => return Err(SurveyError::NoObjectStore(problems)),
@@ -125,12 +140,11 @@ impl Controller {
         }
     }
 
-    /// Gives the store of `owner` to the backup's cluster, in an epoch above all that the store,
+    /// Gives `store` to the backup's cluster, in an epoch above all that the store,
     /// the backup or any of `nodes` knows.
     pub async fn take_over_store(
         &self,
-        page_server: &Peer,
-        owner: Option<StoreOwner>,
+        store: &FoundStore,
         backup_id: CatalogId,
         nodes: &[NodeEntry],
     ) -> Result<StoreOwner, SurveyError> {
@@ -142,8 +156,12 @@ impl Controller {
             epoch: backup_id.epoch.max(revision.get_epoch()),
             ..backup_id
         };
-        let request = PageServerRequest::TakeOverStore { owner, above };
-        self.query_store(page_server, request, |response| match response {
+        let request = PageServerRequest::TakeOverStore {
+            owner: store.owner,
+            above,
+            peers: store.peers.clone(),
+        };
+        self.query_store(&store.page_server, request, |response| match response {
             PageServerResponse::Owner(owner) => Some(owner),
             _ => None,
         })

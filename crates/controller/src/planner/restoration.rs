@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tenure_protocol::messages::acceptor_control::FencedLog;
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
-use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision};
 
 use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
 
@@ -55,6 +55,15 @@ pub enum Damage {
     MissingIndex,
     #[error("{0}")]
     UnreadableIndex(String),
+    #[error(
+        "it has two histories: the acceptors have commits of epoch {log_epoch}, and a cluster that \
+         was restored without those wrote its objects in epoch {stored_epoch}. To keep the latter, \
+         restore with empty acceptors"
+    )]
+    DivergedLog {
+        log_epoch: Epoch,
+        stored_epoch: Epoch,
+    },
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
@@ -140,7 +149,10 @@ fn evaluate_log(
     let (end_lsn, trim_lsn) =
         log.map_or_else(Default::default, |log| (log.position.lsn, log.trim_lsn));
     let stored_lsn = match stored {
-        Some(StoredDatabase::Indexed(index)) => index.end_lsn,
+        Some(StoredDatabase::Indexed(index)) => {
+            log.map_or(Ok(()), |log| check_same_history(log, index))?;
+            index.end_lsn
+        }
         Some(StoredDatabase::Unreadable(reason)) => {
             return Err(Damage::UnreadableIndex(reason.clone()));
         }
@@ -158,6 +170,21 @@ fn evaluate_log(
         Ok(RestoredLog::Uploaded(stored_lsn))
     } else {
         Ok(RestoredLog::Open)
+    }
+}
+
+/// A writer of the index's epoch would have given this log a term of that epoch.
+fn check_same_history(log: &FencedLog, index: &StoredIndex) -> Result<(), Damage> {
+    let (log_epoch, stored_epoch) = (
+        log.database.get_term_epoch(log.position.term),
+        index.end_epoch,
+    );
+    match log.trim_lsn < log.position.lsn && log_epoch < stored_epoch {
+        true => Err(Damage::DivergedLog {
+            log_epoch,
+            stored_epoch,
+        }),
+        false => Ok(()),
     }
 }
 

@@ -5,17 +5,16 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
-use tenure_protocol::messages::controller::ControllerResponse;
+use tenure_protocol::messages::controller::{ControllerResponse, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, DatabaseId, Lsn};
+use tenure_protocol::{CatalogId, DatabaseId, Lsn, Role};
 
 use super::{Decision, Leader, RequestError, read_database, run_until};
-use crate::catalog::{Catalog, CatalogError, Command};
+use crate::catalog::{Catalog, CatalogError, Command, Database, NodeEntry};
 use crate::planner::{Call, Reply, check_store};
 
 const MAX_CHECKED_LOG_COUNT: usize = 32;
-/// With fewer, damaged databases could keep every page server out.
-const RECENT_SEAL_COUNT: usize = 3;
+const RECENT_DATABASE_COUNT: usize = 3;
 const ACCEPTOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId> {
@@ -35,20 +34,36 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
             .commit_command(Command::BindObjectStore(*owner))
             .await?;
     }
+    let page_servers = leader.read_catalog(|catalog| {
+        let nodes = catalog.get_nodes().iter_role(Role::PageServer);
+        nodes.map(NodeEntry::get_peer).collect()
+    });
     Ok(ControllerResponse::StoreAccepted {
         catalog: id,
-        recent_seals: leader.read_catalog(list_recent_seals),
+        evidence: StoreEvidence {
+            recent_uploads: list_recent_uploads(leader).await,
+            page_servers,
+        },
     })
 }
 
-fn list_recent_seals(catalog: &Catalog) -> Vec<(DatabaseId, Lsn)> {
-    let mut seals = Vec::from_iter(catalog.iter_entries().filter_map(|database| {
-        let lsn = Some(database.get_last_sealed_lsn()).filter(|lsn| *lsn > Lsn::ZERO)?;
-        Some((database.history.changed_at?, (database.id, lsn)))
-    }));
-    seals.sort_unstable();
-    let recent = seals.last_chunk::<RECENT_SEAL_COUNT>();
-    Vec::from_iter(recent.into_iter().flatten().map(|(_, seal)| *seal))
+/// Returns the released LSNs of the databases that were sealed last, and of those that woke last.
+async fn list_recent_uploads(leader: &impl Leader) -> Vec<(DatabaseId, Lsn)> {
+    let list_recent_ids = |is_included: fn(&Database) -> bool| {
+        let mut changes = leader.read_catalog(|catalog| {
+            let databases = catalog.iter_entries().filter(|it| is_included(it));
+            Vec::from_iter(databases.map(|database| (database.history.changed_at, database.id)))
+        });
+        changes.sort_unstable();
+        let recent = changes.into_iter().rev().take(RECENT_DATABASE_COUNT);
+        Vec::from_iter(recent.map(|(_, id)| id))
+    };
+    let mut ids = list_recent_ids(|it| it.get_seal().is_some_and(|seal| seal.lsn > Lsn::ZERO));
+    ids.extend(list_recent_ids(|it| it.get_assignment().is_some()));
+    let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
+    (ids.into_iter().zip(join_all(fetches).await))
+        .filter_map(|(id, lsn)| Some((id, lsn.ok().filter(|lsn| *lsn > Lsn::ZERO)?)))
+        .collect()
 }
 
 /// The catalog does not know whether a database that has never stopped has uploaded anything.

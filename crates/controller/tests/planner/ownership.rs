@@ -15,6 +15,7 @@ fn build_unowned_store(indexes: &[(DatabaseId, Revision, u64)]) -> StoreStatus {
         let index = StoredIndex {
             version: (generation, 1),
             end_lsn: Lsn(lsn),
+            end_epoch: Epoch::ZERO,
             borrowed_objects: Vec::new(),
         };
         (id, StoredDatabase::Indexed(index))

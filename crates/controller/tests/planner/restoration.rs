@@ -49,6 +49,7 @@ fn build_stored(lsn: u64) -> StoredDatabase {
     StoredDatabase::Indexed(StoredIndex {
         version: Default::default(),
         end_lsn: Lsn(lsn),
+        end_epoch: Epoch::ZERO,
         borrowed_objects: Vec::new(),
     })
 }

@@ -63,10 +63,14 @@ impl Storage {
         };
         let describe_index = async {
             let index = self.read_index(id, version).await?;
+            let (layers, end_lsn) = (index.load_all_layers(self).await?, index.get_end_lsn());
+            let last_layers = layers.as_slice().iter().filter(|it| it.end_lsn == end_lsn);
+            let end_generation = last_layers.map(|it| it.object.version.generation).min();
             Ok(StoredDatabase::Indexed(StoredIndex {
                 version: (version.generation, version.sequence),
-                end_lsn: index.get_end_lsn(),
-                borrowed_objects: index.load_all_layers(self).await?.list_borrowed_objects(id),
+                end_lsn,
+                end_epoch: end_generation.unwrap_or_default().get_epoch(),
+                borrowed_objects: layers.list_borrowed_objects(id),
             }))
         };
         describe_index.await.or_else(|error: StorageError| {

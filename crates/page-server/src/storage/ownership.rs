@@ -104,6 +104,21 @@ impl Storage {
         self.delete_paths(vec![RESTORE_REQUEST_NAME.into()]).await
     }
 
+    pub async fn write_probe(&self, nonce: u64) -> Result<(), StorageError> {
+        let path = get_probe_path(nonce);
+        self.object_store.put(&path, PutPayload::new()).await?;
+        Ok(())
+    }
+
+    pub async fn has_probe(&self, nonce: u64) -> Result<bool, StorageError> {
+        let is_found = self.has_object(&get_probe_path(nonce)).await?;
+        self.check_owner().await.map(|()| is_found)
+    }
+
+    pub async fn delete_probe(&self, nonce: u64) -> Result<(), StorageError> {
+        self.delete_paths(vec![get_probe_path(nonce)]).await
+    }
+
     pub(super) async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
         match self.object_store.head(path).await {
             Ok(_) => Ok(true),
@@ -111,4 +126,8 @@ impl Storage {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+fn get_probe_path(nonce: u64) -> Path {
+    format!("probe-{nonce:016x}").into()
 }

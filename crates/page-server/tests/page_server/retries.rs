@@ -92,6 +92,28 @@ async fn a_failing_merge_is_reported_while_uploads_go_on() {
 }
 
 #[tokio::test]
+async fn a_failing_deletion_is_reported_and_repeated_by_the_next_upload() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let (generation, mut reference) = (cluster.controller.issue_generation(), Reference::new(1));
+    let mut upload_records = async || {
+        cluster.commit_records(DATABASE, &reference.generate_records(10));
+        let lsn = reference.get_end_lsn();
+        server.flush_database(generation, lsn).await.unwrap();
+    };
+    server.store.set_write_fault(WriteFault::FailDeletions);
+    upload_records().await;
+    upload_records().await;
+    wait_for_notice(&server, "cannot delete from the object store: database 7").await;
+    assert_eq!(cluster.list_objects("7/indexes").await.len(), 2);
+
+    server.store.set_write_fault(WriteFault::None);
+    upload_records().await;
+    wait_for_no_notice(&server).await;
+    assert_eq!(cluster.list_objects("7/indexes").await.len(), 1);
+}
+
+#[tokio::test]
 async fn backlogs_do_not_all_start_their_transfers_at_once() {
     const LAYER_SIZE: usize = 10 << 20;
     let page_count = (LAYER_SIZE / PAGE_SIZE) as u32;

@@ -177,8 +177,7 @@ pub enum ControllerResponse {
     CatalogId(CatalogId),
     StoreAccepted {
         catalog: CatalogId,
-        /// The databases that were sealed last. A store that has none of these LSNs is a copy.
-        recent_seals: Vec<(DatabaseId, Lsn)>,
+        evidence: StoreEvidence,
     },
     /// The next logs as of `revision`, or none at the end of the list.
     Logs {
@@ -204,6 +203,14 @@ pub enum ControllerResponse {
         body: Bytes,
     },
     Done,
+}
+
+/// What tells the catalog's object store from a copy of it.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreEvidence {
+    /// LSNs that were sealed or trimmed lately.
+    pub recent_uploads: Vec<(DatabaseId, Lsn)>,
+    pub page_servers: Vec<Peer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

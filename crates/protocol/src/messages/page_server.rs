@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
-use crate::{CatalogId, DatabaseId, Lsn, Peer, Revision, StoreOwner};
+use crate::{CatalogId, DatabaseId, Epoch, Lsn, Peer, Revision, StoreOwner};
 
 define_service! {
     /// A request comes with the caller's catalog, which must own the page server's object store.
@@ -112,6 +112,14 @@ pub enum PageServerRequest {
     TakeOverStore {
         owner: Option<StoreOwner>,
         above: CatalogId,
+        /// It fails if one of these page servers has another copy of the store.
+        peers: Vec<Peer>,
+    },
+    /// Looks for an object that the caller, another page server, has just written to its own store.
+    /// It fails unless the store has `owner`.
+    FindProbe {
+        owner: StoreOwner,
+        nonce: u64,
     },
     ListStoredDatabases,
     ListTombstones,
@@ -186,6 +194,8 @@ pub struct StoredIndex {
     /// Its generation and sequence.
     pub version: (Revision, u64),
     pub end_lsn: Lsn,
+    /// The epoch in which the record at `end_lsn` was uploaded, or a later one once it has expired.
+    pub end_epoch: Epoch,
     pub borrowed_objects: Vec<BorrowedObject>,
 }
 
@@ -235,6 +245,10 @@ pub enum PageServerResponse {
     InProgress,
     Store(StoreStatus),
     Owner(StoreOwner),
+    MissingProbe {
+        /// Whether the catalog has accepted the store that lacks it.
+        is_accepted: bool,
+    },
     StoredIds(Vec<DatabaseId>),
     Stored(StoredDatabase),
     /// The objects that a new branch refers to.

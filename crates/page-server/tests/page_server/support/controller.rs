@@ -77,7 +77,7 @@ fn answer_request(
         }
         ControllerRequest::CheckObjectStore(_) => Ok(ControllerResponse::StoreAccepted {
             catalog: super::OWNER.catalog,
-            recent_seals: Vec::new(),
+            evidence: Default::default(),
         }),
         request => panic!("a page server sent {request:?}"),
     }

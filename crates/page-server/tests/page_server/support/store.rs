@@ -25,6 +25,7 @@ pub enum WriteFault {
     Fail(&'static str),
     /// The write takes effect, but its caller gets an error.
     LoseResponse(&'static str),
+    FailDeletions,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -177,6 +178,9 @@ impl ObjectStore for FaultyStore {
         paths: BoxStream<'static, Result<Path>>,
     ) -> BoxStream<'static, Result<Path>> {
         self.counters.lock().delete_count += 1;
+        if self.get_write_fault() == WriteFault::FailDeletions {
+            return Box::pin(futures::stream::iter([Err(self.inject_error())]));
+        }
         self.inner.delete_stream(paths)
     }
 
