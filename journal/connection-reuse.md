@@ -37,3 +37,8 @@ The generators had no virtual table, and no explicit key among generated ones. W
 | Without the release of the lock and the base check | Fails in all three modes, by seed 1 | Fails in all three modes, by seed 10 |
 | Without the check of recorded rowids | Passes: it has no concurrent generated ids | Fails in both modes that replay, by seed 4 |
 | Fixed | 300 further seeds pass in each mode | The same |
+
+## Memory checker
+
+Valgrind 3.19 reported no error in 174 of the engine's 175 tests, with two seeds for each random one. The test of deep nesting
+did not finish in 150 s. One test turned out to depend on a time slice, and now sets its own.

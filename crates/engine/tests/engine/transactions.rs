@@ -61,7 +61,12 @@ async fn reader_keeps_its_snapshot_and_ignores_the_lock() {
 
 #[tokio::test]
 async fn writers_get_the_lock_in_arrival_order() {
-    let fixture = Fixture::create("CREATE TABLE log(session INTEGER)").await;
+    // A statement that yielded would keep its connection, and the next one would open another.
+    let config = tenure_engine::DatabaseConfig {
+        time_slice: std::time::Duration::MAX,
+        ..Default::default()
+    };
+    let fixture = Fixture::create_with_config(config, "CREATE TABLE log(session INTEGER)").await;
     let [mut holder, mut first, mut second, mut third] = fixture.connect();
     holder.query("BEGIN IMMEDIATE").await;
     let mut first = pin!(first.query("INSERT INTO log VALUES (1)"));
