@@ -79,8 +79,14 @@ impl SessionPair {
             self.reference.client.run_query("ROLLBACK").unwrap();
         } else if actual.is_err() != expected.is_err() {
             // Fails the transaction that is still usable.
-            self.reference.client.run_query("SELECT 1 / 0").unwrap_err();
-            self.tenure.client.run_query("SELECT 1 / 0").unwrap_err();
+            self.reference
+                .client
+                .run_query("SELECT missing_column")
+                .unwrap_err();
+            self.tenure
+                .client
+                .run_query("SELECT missing_column")
+                .unwrap_err();
         }
         (expected, actual)
     }
