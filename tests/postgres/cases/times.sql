@@ -44,3 +44,8 @@ SELECT '2024-05-06 23:59:60.5'::timestamp;
 SELECT '2024-05-06 22:59:60.5'::timestamp;
 SELECT '2024-05-06 07'::timestamp;
 SELECT date_part('epoch', timestamp '2024-05-06 07:08:09.123456'), date_part('second', time '07:08:09.123457'), date_part('milliseconds', time '07:08:09.123457'), date_part('epoch', timestamp '9000-05-06 07:08:09.123457');
+
+-- A date that is too long as text fails only for a row.
+CREATE TABLE t (s varchar(6));
+UPDATE t SET s = date '2024-05-06';
+INSERT INTO t VALUES (date '2024-05-06');

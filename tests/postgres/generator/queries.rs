@@ -27,12 +27,13 @@ impl Generator {
     /// Returns a query whose expressions can fail.
     pub(super) fn create_fallible_query(&mut self) -> String {
         let table = self.choose_table();
+        let columns = table.qualify_columns(&table.name);
         let (from, columns) = match self.random.random_range(0..3) {
             0 => (String::new(), &[][..]),
-            1 => (format!(" FROM {}", table.name), &table.columns[..]),
+            1 => (format!(" FROM {}", table.name), &columns[..]),
             _ => (
                 format!(" FROM {0} WHERE id = (SELECT min(id) FROM {0})", table.name),
-                &table.columns[..],
+                &columns[..],
             ),
         };
         let depth = self.random.random_range(0..2);
@@ -124,7 +125,7 @@ impl Generator {
     /// Returns the kind of query that an index answers.
     pub(super) fn create_table_scan(&mut self) -> String {
         let table = self.choose_table();
-        let filter = self.create_filter(&table.columns, 1);
+        let filter = self.create_filter(&table.qualify_columns(&table.name), 1);
         format!(
             "SELECT * FROM {}{filter}{}",
             table.name,

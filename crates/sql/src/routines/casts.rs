@@ -233,6 +233,10 @@ pub fn convert_constant(
     target: Type,
     context: CastContext,
 ) -> Result<Option<Value<'static>>, SqlError> {
+    // In PostgreSQL this depends on `DateStyle`, so a result that is too long fails only for a row.
+    if matches!(source, Type::Date | Type::Timestamp(_)) && target.is_string() {
+        return Ok(None);
+    }
     let environment = PlanEnvironment {
         max_value_size: MAX_CONSTANT_GROWTH + 2 * value.get_size(),
         is_used: Cell::new(false),
