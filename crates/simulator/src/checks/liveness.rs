@@ -110,7 +110,8 @@ async fn check_awake_databases() {
     }
 }
 
-async fn wait_until_served(database: DatabaseId) -> Session {
+/// Returns `None` if a deletion that began before the healing has completed.
+async fn wait_until_served(database: DatabaseId) -> Option<Session> {
     let gateway: Rc<Gateway> = (get_current_node().get_server()).expect("it has restarted");
     let deadline = get_time() + SETTLE_TIMEOUT;
     loop {
@@ -119,7 +120,10 @@ async fn wait_until_served(database: DatabaseId) -> Session {
             read_all_keys(&mut session).await.then_some(session)
         };
         if let Some(Some(session)) = run_with_timeout(SETTLE_TIMEOUT, attempt).await {
-            return session;
+            return Some(session);
+        }
+        if get_cluster().is_deleted(database) {
+            return None;
         }
         check!(
             get_time() < deadline,
