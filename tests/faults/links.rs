@@ -225,3 +225,24 @@ async fn sessions_of_a_lost_gateway_stop_counting_and_only_a_paused_one_keeps_it
         }
     }
 }
+
+/// A request that waits for a lock is not stuck behind the cut, whose gateway has no session here.
+#[tokio::test]
+async fn pinned_writer_stays_when_only_an_unused_gateway_is_cut_off() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let database = cluster.create_database("pinned", json!({})).await;
+    let holder = cluster.connect(&database).await;
+    let waiter = cluster.connect(&database).await;
+    let script = "CREATE TEMP TABLE scratch (n INTEGER)";
+    holder.batch_execute(script).await.unwrap();
+    holder.batch_execute("BEGIN IMMEDIATE").await.unwrap();
+    let node = cluster.get_writer_node("pinned").await;
+    proxies.impair_links(&["gateway-2"], &[&node], Cut);
+    let notice = format!("the link from gateway-2 to {node} is cut");
+    cluster.wait_for_notice(&notice).await;
+    let script = "SET lock_timeout = 4000; BEGIN IMMEDIATE";
+    let result = waiter.batch_execute(script).await;
+    assert_eq!(get_sqlstate(&result), Some("55P03"));
+    let script = "COMMIT; SELECT n FROM scratch";
+    holder.batch_execute(script).await.unwrap();
+}

@@ -241,7 +241,7 @@ impl Controller {
     }
 
     fn schedule_database(&self, id: DatabaseId) {
-        self.work_queue.schedule_database(id, false);
+        self.work_queue.schedule_database(id, None);
         self.watchers.notify(id, None);
         self.changed_databases.lock().insert(id);
         self.schedule_collection(id);

@@ -186,13 +186,14 @@ async fn sweep_node(controller: Arc<Controller>, node: NodeEntry) {
             let endpoint = Endpoint::new(node.registration.peer.address.clone(), shard);
             sweep_shard(&controller, endpoint)
         });
-        if try_join_all(sweeps).await.is_ok() {
+        if (try_join_all(sweeps).await).is_ok_and(|results| !results.contains(&false)) {
             return;
         }
     }
 }
 
-async fn sweep_shard(controller: &Controller, endpoint: Endpoint) -> Result<(), RpcError> {
+/// Returns whether no stale writer remains.
+async fn sweep_shard(controller: &Controller, endpoint: Endpoint) -> Result<bool, RpcError> {
     let call_shard = async |request| {
         let compute = &controller.clients.compute;
         compute
@@ -201,7 +202,7 @@ async fn sweep_shard(controller: &Controller, endpoint: Endpoint) -> Result<(), 
     };
     let ComputeResponse::Writers(mut writers) = call_shard(ComputeRequest::ListWriters).await?
     else {
-        return Ok(());
+        return Ok(true);
     };
     // An id is the revision that created the writer, and a writer that the catalog has dropped
     // never returns. So even an outdated catalog condemns only writers that are truly stale.
@@ -212,8 +213,10 @@ async fn sweep_shard(controller: &Controller, endpoint: Endpoint) -> Result<(), 
                 && !entry.is_some_and(|entry| entry.has_writer(*writer))
         });
     });
+    let mut is_complete = true;
     for (_, writer) in writers {
-        call_shard(ComputeRequest::Writer(writer, WriterCommand::Remove)).await?;
+        let response = call_shard(ComputeRequest::Writer(writer, WriterCommand::Remove)).await?;
+        is_complete &= !matches!(response, ComputeResponse::Busy);
     }
-    Ok(())
+    Ok(is_complete)
 }

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::FailureTracker;
 use tenure_protocol::{DatabaseId, NodeId};
 use tokio::sync::{Notify, Semaphore};
@@ -30,8 +30,8 @@ const PASSES_PER_TURN: usize = 256;
 
 #[derive(Default)]
 struct PendingWork {
-    /// Each database with whether its writer is suspected.
-    databases: FxHashMap<DatabaseId, bool>,
+    /// Each database with the gateways that suspect its writer.
+    databases: FxHashMap<DatabaseId, FxHashSet<NodeId>>,
     needs_scan: bool,
 }
 
@@ -43,8 +43,8 @@ pub(super) struct WorkQueue {
 }
 
 impl WorkQueue {
-    pub fn schedule_database(&self, id: DatabaseId, is_writer_suspected: bool) {
-        *self.pending.lock().databases.entry(id).or_default() |= is_writer_suspected;
+    pub fn schedule_database(&self, id: DatabaseId, suspecting_gateway: Option<NodeId>) {
+        (self.pending.lock().databases.entry(id).or_default()).extend(suspecting_gateway);
         self.signal.notify_one();
     }
 
@@ -114,9 +114,9 @@ impl Reconciler {
             self.record_completion(result);
         }
         let pending = std::mem::take(&mut *self.controller.work_queue.pending.lock());
-        for (id, is_writer_suspected) in pending.databases {
-            if is_writer_suspected {
-                self.get_planner(id).suspect_writer();
+        for (id, suspecting_gateways) in pending.databases {
+            for gateway in suspecting_gateways {
+                self.get_planner(id).suspect_writer(gateway);
             }
             self.ready.insert(id);
         }

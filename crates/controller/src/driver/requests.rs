@@ -66,8 +66,8 @@ impl requests::Leader for Arc<Controller> {
         self.wakes.finish_wake(id);
     }
 
-    fn suspect_writer(&self, id: DatabaseId) {
-        self.work_queue.schedule_database(id, true);
+    fn suspect_writer(&self, id: DatabaseId, gateway: NodeId) {
+        self.work_queue.schedule_database(id, Some(gateway));
     }
 
     fn request_probe(&self, node: NodeId) {

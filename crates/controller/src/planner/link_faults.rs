@@ -13,7 +13,7 @@ use crate::catalog::{Assignment, Connectivity, DatabaseCommand, Instance, LinkFa
 /// How long a handoff may take before a writer that is cut off is replaced.
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(700);
 /// A gateway whose request is stuck asks for the route more often than this at first.
-const SUSPICION_LIFETIME: Duration = Duration::from_millis(600);
+pub(super) const SUSPICION_LIFETIME: Duration = Duration::from_millis(600);
 
 impl Pass<'_> {
     pub(super) fn get_connectivity(&self, instance: &Instance) -> Connectivity {
@@ -55,8 +55,7 @@ impl Pass<'_> {
         const CUT: Option<LinkFault> = Some(LinkFault::Cut);
         let location = &assignment.writer.location;
         let connectivity = self.get_connectivity(&assignment.writer);
-        let is_request_stuck =
-            (self.planner.suspected_at).is_some_and(|time| self.now < time + SUSPICION_LIFETIME);
+        let is_request_stuck = !self.planner.suspicions.is_empty();
         if connectivity.controllers == CUT {
             // It can neither ask for a handoff's term nor report that it is idle.
             return true;
@@ -65,7 +64,8 @@ impl Pass<'_> {
             let is_electing = assignment.serving_term != Some(assignment.grant.term);
             return is_request_stuck || is_electing || assignment.stop.is_some();
         }
-        let find_relay = |id| self.nodes.find_relay(&self.nodes[&location.node.id], id);
+        let node = &self.nodes[&location.node.id];
+        let find_relay = |id| self.nodes.find_relay(node, id);
         let lacks_pages = connectivity.page_servers == CUT
             && self
                 .database
@@ -76,8 +76,11 @@ impl Pass<'_> {
         if assignment.serving_term.is_none() {
             return lacks_pages;
         }
+        // A gateway with a working link also suspects a writer that runs a long statement.
+        let mut gateways = self.planner.suspicions.keys();
+        let is_stuck_behind_cut = gateways.any(|id| lacks_pages || node.get_link_fault(id) == CUT);
         (lacks_pages || connectivity.gateways == CUT)
             && self.has_elapsed(Timer::CutOff(location.id), HANDOFF_TIMEOUT)
-            && is_request_stuck
+            && is_stuck_behind_cut
     }
 }

@@ -23,6 +23,7 @@ mod restoration;
 mod stop;
 mod writer;
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tenure_protocol::{DatabaseId, NodeId};
@@ -60,8 +61,8 @@ pub struct Planner {
     timers: Vec<(Timer, Duration)>,
     is_command_in_flight: bool,
     is_writer_suspected: bool,
-    /// The time of the latest pass at which the writer was suspected.
-    suspected_at: Option<Duration>,
+    /// When each gateway last suspected the writer. The next pass fills in a missing time.
+    suspicions: BTreeMap<NodeId, Option<Duration>>,
 }
 
 impl Planner {
@@ -72,16 +73,15 @@ impl Planner {
             timers: Vec::new(),
             is_command_in_flight: false,
             is_writer_suspected: false,
-            suspected_at: None,
+            suspicions: BTreeMap::new(),
         }
     }
 
     pub fn run_pass(&mut self, catalog: &Catalog, now: Duration) -> Plan {
         let previous_timers = std::mem::take(&mut self.timers);
         let mut plan = Plan::default();
-        if self.is_writer_suspected {
-            self.suspected_at = Some(now);
-        }
+        self.suspicions
+            .retain(|_, time| now < *time.get_or_insert(now) + link_faults::SUSPICION_LIFETIME);
         if let Some(database) = catalog.get_entry(self.database) {
             Pass {
                 catalog,
@@ -112,8 +112,9 @@ impl Planner {
         self.is_command_in_flight = false;
     }
 
-    /// A gateway cannot use the writer, so the planner checks that it still exists.
-    pub fn suspect_writer(&mut self) {
+    /// `gateway` cannot use the writer, so the planner checks that it still exists.
+    pub fn suspect_writer(&mut self, gateway: NodeId) {
+        self.suspicions.insert(gateway, None);
         self.is_writer_suspected = true;
     }
 

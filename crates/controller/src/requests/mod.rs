@@ -51,8 +51,8 @@ pub trait Leader {
     /// The writer of database `id` serves, so another wake may start.
     fn finish_wake(&self, id: DatabaseId);
 
-    /// A gateway gets no answer from the writer of database `id`.
-    fn suspect_writer(&self, id: DatabaseId);
+    /// `gateway` gets no answer from the writer of database `id`.
+    fn suspect_writer(&self, id: DatabaseId, gateway: NodeId);
 
     /// Probes `node` without waiting for the next round.
     fn request_probe(&self, node: NodeId);
@@ -122,8 +122,9 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
         ControllerRequest::GetRoute {
             database,
             unreachable_term,
+            gateway,
         } => {
-            let route = routes::get_route(leader, database, unreachable_term).await?;
+            let route = routes::get_route(leader, database, unreachable_term, &gateway).await?;
             Ok(ControllerResponse::Route(route))
         }
         ControllerRequest::ValidateGenerations(generations) => {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tenure_protocol::{DatabaseId, Route, Term, WriterId};
+use tenure_protocol::{DatabaseId, NodeId, Route, Term, WriterId};
 
 use super::{Decision, Leader, read_database, run_until};
 
@@ -15,6 +15,7 @@ pub(super) async fn get_route(
     leader: &impl Leader,
     id: DatabaseId,
     unreachable_term: Option<Term>,
+    gateway: &NodeId,
 ) -> Decision<Route> {
     let mut watcher = leader.get_watchers().subscribe(id);
     let is_newer = |route: &Route| Some(route.term) > unreachable_term;
@@ -35,7 +36,7 @@ pub(super) async fn get_route(
             Some(Some(route)) if is_newer(&route) => return Ok(route),
             Some(Some(route)) => {
                 let timeout = same_route_timeout.get_or_insert_with(|| {
-                    suspect_writer(leader, id);
+                    suspect_writer(leader, id, gateway.clone());
                     Box::pin(leader.sleep(NEWER_ROUTE_TIMEOUT))
                 });
                 match run_until(timeout, watcher.wait_for_change()).await {
@@ -51,7 +52,7 @@ pub(super) async fn get_route(
     }
 }
 
-fn suspect_writer(leader: &impl Leader, id: DatabaseId) {
+fn suspect_writer(leader: &impl Leader, id: DatabaseId, gateway: NodeId) {
     let nodes = read_database(leader, id, |_, database| {
         let instances = database.get_assignment()?.iter_instances();
         Some(Vec::from_iter(
@@ -61,7 +62,7 @@ fn suspect_writer(leader: &impl Leader, id: DatabaseId) {
     for node in nodes.unwrap_or_default() {
         leader.request_probe(node);
     }
-    leader.suspect_writer(id);
+    leader.suspect_writer(id, gateway);
 }
 
 /// Answers the gateways that wait for `writer`. They need not wait for the catalog to record its

@@ -244,6 +244,7 @@ impl Cluster {
             .call_leader(ControllerRequest::GetRoute {
                 database,
                 unreachable_term,
+                gateway: "gateway-1".into(),
             })
             .await
         {

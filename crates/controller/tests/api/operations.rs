@@ -63,6 +63,7 @@ async fn database_wakes_once_hands_off_stops_and_is_deleted() {
     let request = ControllerRequest::GetRoute {
         database,
         unreachable_term: None,
+        gateway: "gateway-1".into(),
     };
     assert_eq!(
         cluster.client.call(&request).await,

@@ -365,7 +365,7 @@ fn writer_stopped_by_a_delayed_command_is_replaced_once_suspected() {
     let writer = script.get_writer();
     for is_stopped in [false, true] {
         assert_eq!(script.get_writer(), writer);
-        script.planner.suspect_writer();
+        script.planner.suspect_writer("gateway-1".into());
         script.run_planner();
         let status = WriterStatus {
             is_start_committed: true,

@@ -51,7 +51,7 @@ impl Leader {
     }
 
     fn report_stuck_request(&mut self) {
-        self.script.planner.suspect_writer();
+        self.script.planner.suspect_writer("gateway-1".into());
         self.script.run_planner();
         if self.script.has_call("small-1 GetStatus") {
             self.script
@@ -143,6 +143,18 @@ fn cut_off_writer_fails_over_only_once_a_request_is_stuck() {
     );
     leader.report_stuck_request();
     assert_eq!(leader.script.get_writer_node(), "small-2");
+}
+
+#[test]
+fn long_statement_through_a_working_gateway_is_not_a_stuck_request() {
+    let mut leader = Leader::create_running();
+    leader.report_links(&["gateway-2"], &["small-1"], CUT);
+    leader.script.advance_time(60_000);
+    leader.report_stuck_request();
+    assert_eq!(
+        (leader.count_handoffs(), leader.script.get_writer_node()),
+        (1, "small-1")
+    );
 }
 
 #[test]

@@ -202,6 +202,7 @@ impl Shard {
         let request = ControllerRequest::GetRoute {
             database,
             unreachable_term,
+            gateway: self.node.get_peer().id.clone(),
         };
         let result = match timeout(LOOKUP_TIMEOUT, self.controller.call(&request)).await {
             Ok(Ok(ControllerResponse::Route(route))) => Ok(route),

@@ -74,6 +74,7 @@ pub enum ControllerRequest {
     GetRoute {
         database: DatabaseId,
         unreachable_term: Option<Term>,
+        gateway: NodeId,
     },
     /// Returns, for each entry, whether it is still the database's upload generation. The read is
     /// linearizable.

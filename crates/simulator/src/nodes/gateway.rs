@@ -205,6 +205,7 @@ impl Gateway {
         let request = ControllerRequest::GetRoute {
             database,
             unreachable_term,
+            gateway: get_current_node().get_peer().id,
         };
         let result = match run_with_timeout(LOOKUP_TIMEOUT, call_controller(request)).await {
             Some(Ok(ControllerResponse::Route(route))) => Ok(route),

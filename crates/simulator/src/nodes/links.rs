@@ -49,17 +49,18 @@ impl Links {
 
     /// Describes a round trip to `peer` that has just ended.
     pub fn describe_round_trip(&self, peer: NodeIndex, elapsed: Duration) -> RoundTrip {
-        let get_delay = |links: &Self| {
-            links
-                .monitor
-                .borrow()
-                .get_scheduling_delay(get_time() - links.started_at)
-        };
-        let remote_delay = peer.get_server().map(|links| get_delay(&links));
+        let remote_delay = peer
+            .get_server::<Self>()
+            .map(|links| links.get_scheduling_delay());
         RoundTrip {
             elapsed,
-            scheduling_delay: get_delay(self) + remote_delay.unwrap_or_default(),
+            scheduling_delay: self.get_scheduling_delay() + remote_delay.unwrap_or_default(),
         }
+    }
+
+    pub fn get_scheduling_delay(&self) -> Duration {
+        let monitor = self.monitor.borrow();
+        monitor.get_scheduling_delay(get_time() - self.started_at)
     }
 
     async fn run_rounds(self: Rc<Self>) {

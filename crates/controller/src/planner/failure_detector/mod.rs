@@ -21,7 +21,7 @@ use tenure_protocol::{NodeId, Peer, Revision, Role};
 use self::link_plans::build_link_plan;
 pub use self::link_table::grade_round_trip;
 use self::link_table::{LinkTable, Report};
-use self::observation::{DOWN_AFTER, MIN_DOWN_AFTER, Observation};
+use self::observation::{DOWN_AFTER, MAX_RESPONSIVE_SILENCE, MIN_DOWN_AFTER, Observation};
 use crate::catalog::{
     Catalog, Command, HealthChange, LinkFault, NodeEntry, Nodes, grade_alternative, grade_current,
     grade_majority,
@@ -154,7 +154,12 @@ impl FailureDetector {
 
     pub fn record_probe(&mut self, target: &ProbeTarget, result: ProbeResult) {
         let mut reports = Vec::new();
-        if let ProbeResult::Answered(response, _) = &result {
+        if let ProbeResult::Answered(response, round_trip) = &result {
+            // A leader that was paused does not know which nodes have become silent meanwhile.
+            if round_trip.scheduling_delay > response.scheduling_delay + MAX_RESPONSIVE_SILENCE {
+                let observations = self.observations.values_mut();
+                observations.for_each(|seen| seen.responsive_time = Duration::ZERO);
+            }
             let links = response.abnormal_links.iter();
             reports.extend(
                 links.map(|(peer, status)| (peer.clone(), self.create_report(peer, *status))),

@@ -19,7 +19,7 @@ pub(super) const MIN_DOWN_AFTER: Duration = Duration::from_millis(600);
 /// The peak loses this part of itself in each round, and so halves in 18 s.
 const PEAK_DECAY_DIVISOR: u32 = 256;
 /// A peer that has been silent for longer is no evidence against a node that it ignores too.
-const MAX_RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
+pub(super) const MAX_RESPONSIVE_SILENCE: Duration = Duration::from_millis(500);
 const REVOKE_SILENT_GATEWAY_AFTER: Duration = Duration::from_secs(60);
 const REVOKE_DEAD_GATEWAY_AFTER: Duration = Duration::from_secs(1);
 

@@ -128,11 +128,13 @@ impl Leader {
             let entry = catalog.get_entry(*database);
             writer.0 <= catalog.get_revision().0 && !entry.is_some_and(|it| it.has_writer(*writer))
         });
+        let mut is_complete = true;
         for (_, writer) in writers {
             let request = ComputeRequest::Writer(writer, WriterCommand::Remove);
-            self.call_peer(node, request, CALL_TIMEOUT).await?;
+            let response = self.call_peer(node, request, CALL_TIMEOUT).await?;
+            is_complete &= !matches!(response, ComputeResponse::Busy);
         }
-        Some(())
+        is_complete.then_some(())
     }
 }
 
@@ -148,6 +150,7 @@ fn answer_probe(node: NodeIndex, probe: Probe) -> ProbeResponse {
         incarnation: get_cluster().incarnations.borrow().get(&node).copied(),
         is_recovering: acceptor.is_some_and(|acceptor| acceptor.is_recovering()),
         abnormal_links: links.monitor.borrow().list_abnormal_links(),
+        scheduling_delay: links.get_scheduling_delay(),
         ..ProbeResponse::default()
     }
 }

@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_controller::catalog::{Catalog, Command, DatabaseCommand, Effect};
-use tenure_controller::planner::{self, Planner, Reply};
+use tenure_controller::planner::{self, Reply};
 use tenure_controller::raft::ReplicaError;
 use tenure_controller::requests::{self, RequestError, Watchers};
 use tenure_protocol::messages::controller::{
@@ -68,8 +68,8 @@ impl requests::Leader for Leader {
 
     fn finish_wake(&self, _: DatabaseId) {}
 
-    fn suspect_writer(&self, id: DatabaseId) {
-        self.update_planner(id, Planner::suspect_writer);
+    fn suspect_writer(&self, id: DatabaseId, gateway: NodeId) {
+        self.update_planner(id, |planner| planner.suspect_writer(gateway));
     }
 
     fn request_probe(&self, node: NodeId) {
