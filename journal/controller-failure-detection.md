@@ -17,7 +17,7 @@ Only the last was built.
 | Nodes send heartbeats | A dead process and a slow one look alike, so both wait for the timeout |
 | The leader probes, and counts its own rounds | Chosen |
 
-A refused connection proves that the process is gone, so it needs no timeout. Silence takes 12 rounds
+A refused connection proves that the process is gone, so it needs no timeout. Silence takes up to 12 rounds
 of 100 ms. A paused leader runs no rounds, and a round without a recent Raft quorum resets the
 counts. A leader can also keep its quorum and lose the rest of the network, so the threshold is 5 s
 while most nodes are silent. A gateway that cannot reach a writer triggers a probe at once.
@@ -39,7 +39,19 @@ connected, so no gateway triggered a probe.
 With 1,000 databases awake, each controller was paused for 4 s in turn, which changed the leader
 twice. No database changed its term.
 
+## A shorter timeout for compute nodes
+
+Clients wait out the whole timeout when a writer goes silent, and the goal became 0.7 s. A fixed 0.6 s would
+halve the slack on an overloaded host too. So the timeout is 12 times the node's peak round trip, between 0.6
+and 1.2 s, and the peak halves in 18 s. Where the goal and the slack conflict, the slack stays: a node that
+has answered in 100 ms gets 1.2 s again. A first stall of 0.6 s on a prompt node now costs a failover.
+
+On four cores, old and new builds alternately, the next commit after SIGSTOP came after 1,230 / 1,213 /
+1,169 ms before, and 653 / 701 / 675 ms now.
+
 ## A writer that is cut off from its acceptors only
+
+[Link health](link-health.md) has since replaced this design, and kept its separate probes.
 
 It answers the leader's probes, so it was replaced only when its replies had been held for 10 s, and a
 writer that never won its election was not replaced at all. A failover helps only if the fault is on the
