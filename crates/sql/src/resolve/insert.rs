@@ -15,7 +15,9 @@ use crate::lexer::{Lexer, Token};
 use crate::parse::{self, ConflictTarget, fold_identifier};
 use crate::quoting::unquote_text;
 use crate::schema::{Generation, Relation, matches_name};
-use crate::tree::{Action, Expression, ExpressionKind, Query, QueryBody, SourceId, Target, Upsert};
+use crate::tree::{
+    Action, Assignment, Expression, ExpressionKind, Query, QueryBody, SourceId, Target, Upsert,
+};
 use crate::types::Type;
 
 type Row = ast::Parens<Vec<Expr>>;
@@ -174,12 +176,40 @@ impl Resolver<'_> {
         if has_several_rows {
             self.refuse_changed_reads(target, read_start, true, "ON CONFLICT")?;
         }
+        let refuses_duplicates = has_several_rows && !assignments.is_empty() && !keys.is_empty();
+        if refuses_duplicates
+            && keys
+                .iter()
+                .any(|key| self.can_key_change(key, &assignments))
+        {
+            return refuse(
+                "an upsert of several rows whose key is computed or changed",
+                "Send one row in each statement.",
+            );
+        }
         Ok(Upsert {
-            refuses_duplicates: has_several_rows && !assignments.is_empty() && !keys.is_empty(),
+            refuses_duplicates,
             keys,
             predicate,
             assignments,
             filter,
+        })
+    }
+
+    /// Returns whether a stored row can have another `key` than the row that the statement supplied.
+    fn can_key_change(&self, key: &Expression, assignments: &[Assignment]) -> bool {
+        let is_replaced = |index: usize| {
+            assignments.iter().any(|assignment| {
+                assignment.column_indexes.contains(&index)
+                    && !assignment
+                        .value
+                        .contains(|part| part.as_column().is_some_and(|it| it.index == index))
+            })
+        };
+        key.contains(|part| {
+            part.as_column().is_some_and(|it| {
+                is_computed(&self.sources[it.source].relation, it.index) || is_replaced(it.index)
+            })
         })
     }
 

@@ -264,6 +264,10 @@ fn refuses_with_a_hint() {
             "CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree ON DELETE CASCADE); DELETE FROM tree RETURNING id",
             "Select",
         ),
+        (
+            "INSERT INTO t (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET id = 2",
+            "one row",
+        ),
         ("SELECT t FROM t", "List the columns"),
         ("SELECT 1 FROM t GROUP BY random()", "subquery"),
         ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
