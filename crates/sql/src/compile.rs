@@ -6,6 +6,7 @@ use tenure_protocol::SqlError;
 
 use crate::errors::create_unsupported_error;
 use crate::generate::Naming;
+use crate::identifier::Identifier;
 use crate::parse::{parse_data_statement, parse_expression, parse_query};
 use crate::resolve::Resolver;
 use crate::routines::Volatility;
@@ -24,7 +25,7 @@ pub(crate) struct CompiledExpression {
 pub(crate) struct CompiledQuery {
     /// Each result column has its name as an alias.
     pub sql: String,
-    pub columns: Vec<(String, Type)>,
+    pub columns: Vec<(Identifier, Type)>,
     /// The tables and views that it names, once for each use.
     pub relations: Vec<Arc<Relation>>,
 }
@@ -71,7 +72,11 @@ pub(crate) fn compile_stored_query(
     }
     Ok(CompiledQuery {
         sql: resolver.generate_sql(|it| it.render_table_query(&query, Naming::Declared))?,
-        columns: (query.columns.into_iter().map(|it| (it.name, it.data_type))).collect(),
+        columns: (query
+            .columns
+            .iter()
+            .map(|it| (it.get_identifier(), it.data_type)))
+        .collect(),
         relations: resolver.read_relations,
     })
 }

@@ -4,6 +4,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::TypeOid;
 
 use crate::errors::{create_syntax_error, create_type_error};
+use crate::identifier::Identifier;
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{decode_string, unquote_text};
 use crate::types::{find_array_type, find_type};
@@ -137,6 +138,15 @@ impl<'a> Cursor<'a> {
             Kind::Word => token.text.to_ascii_lowercase(),
             _ => unquote_text(token.text).into_owned(),
         })
+    }
+
+    /// Like [`Self::take_name`], for a schema object.
+    pub fn take_identifier(&mut self) -> Result<Identifier, SqlError> {
+        let ignores_case = self
+            .peek()
+            .is_some_and(|token| token.text.starts_with(['[', '`']));
+        self.take_name()
+            .map(|text| Identifier { text, ignores_case })
     }
 
     /// Consumes `name` or `schema.name` and returns its source text.

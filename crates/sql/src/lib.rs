@@ -21,6 +21,7 @@ mod errors;
 mod execute;
 mod functions;
 mod generate;
+mod identifier;
 mod insert;
 mod json;
 mod lexer;
@@ -56,6 +57,7 @@ pub use functions::{
     SERVER_VERSION,
 };
 pub use generate::COUNT_MATCH_FUNCTION;
+pub use identifier::LookupName;
 pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;

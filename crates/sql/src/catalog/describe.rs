@@ -169,7 +169,7 @@ fn describe_index(index: &IndexDefinition, table: &TableDefinition) -> Json {
     let describe_key = |key: &IndexKey| match &key.operand {
         KeyOperand::Column(name) => {
             let index = table.find_stored_column(name);
-            let name = index.map_or(name, |index| &table.columns[index].name);
+            let name = index.map_or(&name.text, |index| &table.columns[index].name);
             json!([index.map_or(0, |index| index + 1), name, key.is_descending])
         }
         KeyOperand::Expression(expression) => {

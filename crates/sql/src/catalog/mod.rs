@@ -85,7 +85,7 @@ fn parse_definition(
     earlier_definitions: &[Definition],
 ) -> Result<Definition, SqlError> {
     let mut parser = Parser::for_stored(text);
-    let name = parser.take_name()?;
+    let name = parser.take_name()?.text;
     let columns = parser.take_optional_list(|cursor| {
         let name = cursor.take_name()?;
         Ok(Column::new(

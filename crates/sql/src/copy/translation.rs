@@ -6,6 +6,7 @@ use super::{CopyDirection, CopyStatement, CopyTarget};
 use crate::classify::{Statement, classify_statement};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::{Generation, Namespace, Schema};
 
@@ -30,7 +31,7 @@ pub(crate) fn build_statement(
                 format!("INSERT INTO {source} ({names}) OVERRIDING SYSTEM VALUE VALUES ({values})");
             let columns = columns.iter().map(|column| Cursor::new(column).take_name());
             let target = CopyTarget {
-                table: parse_path(source)?.pop().unwrap_or_default(),
+                table: parse_path(source)?.pop().unwrap_or_default().text,
                 columns: columns.collect::<Result<_, _>>()?,
             };
             return Ok((sql, Some(Box::new(target))));
@@ -56,11 +57,11 @@ pub(crate) fn build_statement(
     Ok((query, None))
 }
 
-fn parse_path(table: &str) -> Result<Vec<String>, SqlError> {
+fn parse_path(table: &str) -> Result<Vec<Identifier>, SqlError> {
     let mut cursor = Cursor::new(table);
-    let mut path = vec![cursor.take_name()?];
+    let mut path = vec![cursor.take_identifier()?];
     while cursor.accept(".") {
-        path.push(cursor.take_name()?);
+        path.push(cursor.take_identifier()?);
     }
     Ok(path)
 }

@@ -190,8 +190,8 @@ fn peek_reference(parser: &Parser<'_>) -> Option<Reference> {
     parser.accept("AS");
     Some(Reference {
         namespace: name.namespace,
-        name: name.name,
-        alias: parser.take_name().ok(),
+        name: name.name.text,
+        alias: parser.take_name().ok().map(|alias| alias.text),
     })
 }
 

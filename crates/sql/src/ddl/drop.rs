@@ -1,12 +1,14 @@
 //! `DROP` and `TRUNCATE`.
 //!
 //! SQLite runs foreign key actions when it drops or empties a table, and PostgreSQL never does. So the
-//! foreign keys to such a table are removed from their definitions first.
+//! foreign keys to such a table are removed from their definitions first. `TRUNCATE` does the same
+//! with the table's triggers.
 
 use tenure_protocol::SqlError;
 
 use super::dependencies::{
-    create_dependency_error, describe_constraint, list_dependents, list_referencing_tables,
+    create_dependency_error, describe_constraint, list_dependents, list_own_triggers,
+    list_referencing_tables,
 };
 use super::index::drop_indexes;
 use super::names::{find_object, qualify_name};
@@ -136,10 +138,17 @@ pub(super) fn truncate_tables(
     };
     let original_definitions = remove_references(script, &tables)?;
     for table in &tables {
+        let triggers = list_own_triggers(script.schema, table)?;
+        triggers
+            .iter()
+            .try_for_each(|trigger| drop_object(script, trigger))?;
         script.add_statement(format!(
             "DELETE FROM {}",
             qualify_name(table.namespace, &table.name)
         ))?;
+        triggers
+            .iter()
+            .try_for_each(|trigger| script.restore_trigger(trigger))?;
         let definition = TableDefinition::parse_stored(&table.sql)?;
         if restarts_identity && definition.is_some_and(|table| table.is_autoincrement()) {
             let sequences = qualify_name(table.namespace, "sqlite_sequence");
@@ -180,7 +189,7 @@ fn list_outside_references(
                     .name,
                 child: QualifiedName {
                     namespace: Some(parent.namespace),
-                    name: child.name,
+                    name: child.name.into(),
                 },
             })
         }));

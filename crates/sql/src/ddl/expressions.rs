@@ -6,9 +6,10 @@ use super::names::check_column_name;
 use crate::compile::{
     CompiledExpression, CompiledQuery, compile_stored_query, compile_table_expression,
 };
+use crate::identifier::Identifier;
 use crate::routines::{CastContext, Volatility, find_cast};
 use crate::schema::definition::Expression;
-use crate::schema::{Namespace, Relation, Schema, truncate_name};
+use crate::schema::{Namespace, Relation, Schema};
 use crate::types::Type;
 
 /// Replaces the SQLite text of `expression` with the translation of its source.
@@ -44,7 +45,7 @@ pub(super) fn translate_immutable_source(
 /// Translates the query that defines a relation. `column_names` replace the first of its own.
 pub(super) fn translate_named_query(
     source: &str,
-    column_names: &[String],
+    column_names: &[Identifier],
     stored_in: Option<Namespace>,
     schema: Schema<'_>,
 ) -> Result<CompiledQuery, SqlError> {
@@ -56,14 +57,14 @@ pub(super) fn translate_named_query(
         ));
     }
     for ((name, _), new_name) in query.columns.iter_mut().zip(column_names) {
-        *name = truncate_name(new_name).to_owned();
+        *name = new_name.clone().into_truncated();
     }
     for (index, (name, _)) in query.columns.iter().enumerate() {
         check_column_name(
             name,
             query.columns[..index]
                 .iter()
-                .map(|(name, _)| (&**name, false)),
+                .map(|(name, _)| (&**name, name.ignores_case)),
         )?;
     }
     Ok(query)

@@ -33,8 +33,10 @@ pub(super) fn create_index(
             return Ok(());
         }
     }
+    let name = new_name.map(|new_name| new_name.name).unwrap_or_default();
     editor.add_index(IndexDefinition {
-        name: new_name.map(|new_name| new_name.name).unwrap_or_default(),
+        name: name.text,
+        ignores_case: name.ignores_case,
         is_unique,
         ..body
     })?;
@@ -87,7 +89,7 @@ pub(super) fn drop_indexes(
             if index.constraint.is_some() && !index.is_legacy {
                 return Err(create_constraint_error(&index.name, &index.table_name));
             }
-            editor.drop_index(&index.name, cascades)?;
+            editor.drop_index(&index.name.into(), cascades)?;
         }
         editor.finish()?;
     }
@@ -97,6 +99,6 @@ pub(super) fn drop_indexes(
 fn get_table_name(object: &StoredObject) -> QualifiedName {
     QualifiedName {
         namespace: Some(object.namespace),
-        name: object.table_name.clone(),
+        name: object.table_name.clone().into(),
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::definition::{Parser, QualifiedName, TableDefinition};
 use crate::schema::{
@@ -14,7 +15,7 @@ use crate::schema::{
 /// The name that a `CREATE` statement gives a table, view or trigger.
 pub(super) struct NewName {
     pub namespace: Option<Namespace>,
-    pub name: String,
+    pub name: Identifier,
     /// The statement has `IF NOT EXISTS`.
     pub is_optional: bool,
 }
@@ -25,7 +26,7 @@ impl NewName {
         let QualifiedName { namespace, name } = parser.take_qualified_name()?;
         let mut new_name = Self {
             namespace,
-            name: truncate_name(&name).to_owned(),
+            name: name.into_truncated(),
             is_optional,
         };
         if is_temp {
@@ -114,7 +115,7 @@ pub(super) fn find_object(
     name: &QualifiedName,
     is_optional: bool,
 ) -> Result<Option<StoredObject>, SqlError> {
-    let names = [&name.name, truncate_name(&name.name)];
+    let names = [&*name.name, truncate_name(&name.name)];
     let mut objects = schema
         .list_objects("name COLLATE NOCASE IN (?1, ?2)", &names)?
         .into_iter();
@@ -145,13 +146,13 @@ pub(super) fn get_relation(
     relation.ok_or_else(|| create_missing_error(SqlState::UNDEFINED_TABLE, "relation", &name.name))
 }
 
-/// Fails if SQLite would take `name` for one of `columns`, each a name and whether it is legacy.
+/// Fails if SQLite would take `name` for one of `columns`, each a name and whether it ignores case.
 pub(super) fn check_column_name<'a>(
     name: &str,
     mut columns: impl Iterator<Item = (&'a str, bool)>,
 ) -> Result<(), SqlError> {
     match columns.find(|(other, _)| other.eq_ignore_ascii_case(name)) {
-        Some((other, is_legacy)) if !matches_name(other, is_legacy, name) => {
+        Some((other, ignores_case)) if !matches_name(other, ignores_case, name) => {
             Err(create_case_error(name, other))
         }
         Some(_) => {

@@ -6,6 +6,7 @@ use super::names::{NewName, create_missing_error, get_relation, qualify_name};
 use super::script::Script;
 use crate::compile::{compile_trigger_condition, compile_trigger_statement};
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::definition::{Parser, join_names};
 use crate::schema::{Namespace, Relation, Schema};
@@ -44,7 +45,7 @@ pub(super) fn create_trigger(
         new_name.move_to_temp()?;
     }
     if let Some(names) = column_names {
-        let get_stored_name = |name: &String| match table.find_column(name) {
+        let get_stored_name = |name: &Identifier| match table.find_column(name) {
             Some(index) => Ok(&table.columns[index].name),
             None => Err(create_missing_error(
                 SqlState::UNDEFINED_COLUMN,

@@ -7,6 +7,7 @@ use super::drop::drop_object;
 use super::expressions::translate_named_query;
 use super::names::{NewName, find_object, get_qualifier, get_relation};
 use super::script::Script;
+use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
 use crate::types::Type;
@@ -66,7 +67,7 @@ pub(super) fn create_view(
 }
 
 /// A replacement may only append columns.
-fn check_replacement(old_view: &Relation, columns: &[(String, Type)]) -> Result<(), SqlError> {
+fn check_replacement(old_view: &Relation, columns: &[(Identifier, Type)]) -> Result<(), SqlError> {
     for (index, old_column) in old_view.columns.iter().enumerate() {
         let change = match columns.get(index) {
             None => "drop",

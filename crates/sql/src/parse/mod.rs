@@ -22,6 +22,7 @@ pub(crate) use self::gaps::split_window_name;
 use self::tokens::tokenize;
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
 use crate::errors::create_syntax_error;
+use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 
 /// The parser recurses up to three times for one pair of parentheses, and once for each operator
@@ -117,10 +118,13 @@ pub fn estimate_tree_size(sql: &str) -> usize {
 }
 
 /// Returns the name that `identifier` denotes: in lower case unless it is quoted.
-pub(crate) fn fold_identifier(identifier: &ast::Ident) -> String {
+pub(crate) fn fold_identifier(identifier: &ast::Ident) -> Identifier {
     let name = &identifier.value;
-    match identifier.quote_style {
-        Some(_) => name.to_owned(),
-        None => name.to_ascii_lowercase(),
+    Identifier {
+        text: match identifier.quote_style {
+            Some(_) => name.to_owned(),
+            None => name.to_ascii_lowercase(),
+        },
+        ignores_case: identifier.quote_style == Some('`'),
     }
 }

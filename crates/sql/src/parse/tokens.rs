@@ -79,7 +79,7 @@ impl Tokenizer<'_> {
             }
             Kind::Word => convert_word(text, self.is_after_period()),
             Kind::QuotedName if text.starts_with('[') => self.convert_brackets(source)?,
-            Kind::QuotedName => Token::make_word(&unquote_text(text), Some('"')),
+            Kind::QuotedName => Token::make_word(&unquote_text(text), text.chars().next()),
             Kind::String | Kind::EscapeString | Kind::DollarString => {
                 self.convert_string(source)?
             }
@@ -128,7 +128,7 @@ impl Tokenizer<'_> {
             let hint = "Store a JSON array, and read it with -> or json_each.";
             return Err(create_unsupported_error("a subscript", hint));
         }
-        Ok(Token::make_word(&name, Some('"')))
+        Ok(Token::make_word(&name, Some('`')))
     }
 
     fn convert_string(&mut self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {

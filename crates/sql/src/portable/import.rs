@@ -165,7 +165,7 @@ pub fn find_module_name(sql: &str) -> Option<String> {
     parser.expect("CREATE VIRTUAL TABLE").ok()?;
     parser.take_until(&["USING"]).ok()?;
     parser.advance();
-    parser.take_name().ok()
+    parser.take_name().ok().map(|name| name.text)
 }
 
 /// Returns the lowercase names that a parenthesis follows.

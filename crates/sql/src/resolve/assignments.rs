@@ -13,6 +13,7 @@ use super::names::{fold_path, strip_parentheses};
 use super::scope::{Clause, find_rowid_index, is_rowid_name};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
+use crate::identifier::join_path;
 use crate::routines::CastContext;
 use crate::schema::{Column, Generation, Relation};
 use crate::tree::{Assignment, Expression, ExpressionKind, Query, SourceId};
@@ -86,7 +87,7 @@ impl Resolver<'_> {
     ) -> Result<Vec<usize>> {
         self.charge_work(names.len() * relation.columns.len())?;
         let find_column = |name| {
-            let name = fold_path(name).join(".");
+            let name = join_path(&fold_path(name));
             let rowid_index = || find_rowid_index(relation).filter(|_| is_rowid_name(&name));
             relation
                 .find_column(&name)
@@ -135,6 +136,9 @@ impl Resolver<'_> {
         if keeps_text && matches!(value.kind, ExpressionKind::Parameter(_)) {
             value.data_type = Type::Json;
         }
+        if requires_normalization(column) && self.reads_legacy_column(&value) {
+            value = self.normalize_value(value)?;
+        }
         Ok(refuse_null_rowid(value, relation, column))
     }
 
@@ -159,14 +163,35 @@ impl Resolver<'_> {
         }
         let types = Vec::from_iter(columns.iter().map(|column| column.data_type));
         let query = self.cast_query(query, &types, CastContext::Assignment)?;
-        if !columns.iter().any(|column| column.is_rowid) {
+        let has_legacy_source = self.sources.iter().any(|source| source.relation.is_legacy);
+        let normalizes = |column: &Column| has_legacy_source && requires_normalization(column);
+        if !columns
+            .iter()
+            .any(|column| column.is_rowid || normalizes(column))
+        {
             return Ok(query);
         }
         let query = self.wrap_query(query)?;
-        self.map_outputs(query, |_, index, value| {
+        self.map_outputs(query, |resolver, index, mut value| {
+            if normalizes(columns[index]) {
+                value = resolver.normalize_value(value)?;
+            }
             Ok(refuse_null_rowid(value, relation, columns[index]))
         })
     }
+
+    /// Converts `value` to the stored form of its own type.
+    fn normalize_value(&mut self, value: Expression) -> Result<Expression> {
+        let data_type = value.data_type;
+        let untyped_value = Expression::from_syntax(&["(", ")"], [value], Type::Any);
+        self.cast_expression(untyped_value, data_type, CastContext::Assignment)
+    }
+}
+
+/// Returns whether a legacy column of the same type can hold text that `column` would reject.
+fn requires_normalization(column: &Column) -> bool {
+    !column.is_legacy
+        && (column.data_type.is_temporal() || matches!(column.data_type, Type::Jsonb | Type::Uuid))
 }
 
 pub(super) fn is_default(source: &Expr) -> bool {

@@ -70,7 +70,7 @@ impl Resolver<'_> {
         let source = self.add_source(relation, Some(&stored_name), false);
         self.expose_source(
             source,
-            Some(alias.map_or(stored_name, fold_alias)),
+            Some(alias.map_or(stored_name.into(), fold_alias)),
             alias.is_some(),
         )?;
         let conflict_resolution = resolution.map(|resolution| match resolution {

@@ -199,16 +199,18 @@ impl Resolver<'_> {
                 .iter_mut()
                 .filter(|argument| argument.data_type == Type::Int8)
             {
-                let find_column = |part: &Expression| self.find_definition(part.as_column()?);
-                if argument
-                    .contains(|part| find_column(part).is_some_and(|column| column.is_legacy))
-                {
+                if self.reads_legacy_column(argument) {
                     let copy = self.copy_expression(argument)?;
                     *argument = self.cast_expression(copy, Type::Int4, CastContext::Assignment)?;
                 }
             }
             resolve(&list_types(arguments)).map_err(|_| error)
         })
+    }
+
+    pub(super) fn reads_legacy_column(&self, value: &Expression) -> bool {
+        let find_column = |part: &Expression| self.find_definition(part.as_column()?);
+        value.contains(|part| find_column(part).is_some_and(|column| column.is_legacy))
     }
 
     pub(super) fn create_call(

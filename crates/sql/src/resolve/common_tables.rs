@@ -9,13 +9,14 @@ use super::coercion::choose_default_type;
 use super::from::rename_columns;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
+use crate::identifier::Identifier;
 use crate::schema::{Column, matches_name};
 use crate::tree::{CommonTable, Expression};
 use crate::types::Type;
 
 pub(super) struct CommonTableEntry {
     alias: ast::TableAlias,
-    name: String,
+    name: Identifier,
     unique_name: String,
     /// `None` until its query, or the first term of its `UNION`, is resolved.
     columns: Option<Vec<Column>>,
@@ -42,7 +43,7 @@ impl Resolver<'_> {
             self.charge_work(self.common_tables.len())?;
             if self.common_tables[start..]
                 .iter()
-                .any(|entry| entry.name == name)
+                .any(|entry| entry.name.text == name.text)
             {
                 let message = format!("WITH query name \"{name}\" specified more than once");
                 return fail(SqlState::DUPLICATE_ALIAS, message);
@@ -109,12 +110,13 @@ impl Resolver<'_> {
     /// Returns the unique name and the columns of the innermost common table that is named `name`.
     pub(super) fn use_common_table(
         &mut self,
-        name: &str,
+        name: &Identifier,
         is_visible: bool,
     ) -> Result<Option<(String, Vec<Column>)>> {
         self.charge_work(self.common_tables.len())?;
         let is_match = |entry: &&mut CommonTableEntry| {
-            entry.is_visible == is_visible && matches_name(&entry.name, false, name)
+            entry.is_visible == is_visible
+                && matches_name(&entry.name, entry.name.ignores_case, name)
         };
         let Some(entry) = self.common_tables.iter_mut().rfind(is_match) else {
             return Ok(None);

@@ -10,8 +10,9 @@ use super::names::{fold_alias, fold_builtin_name, fold_path};
 use super::{Resolver, Result, fail, refuse};
 use crate::catalog;
 use crate::errors::abbreviate_text;
+use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
-use crate::schema::{Column, Namespace, Relation, truncate_name};
+use crate::schema::{Column, Namespace, Relation};
 use crate::tree::{Expression, FromItem, IndexHint, Origin};
 
 impl Resolver<'_> {
@@ -144,7 +145,7 @@ impl Resolver<'_> {
 
     fn find_common_table(
         &mut self,
-        path: &[String],
+        path: &[Identifier],
         alias: Option<&TableAlias>,
         is_visible: bool,
     ) -> Result<Option<FromItem>> {
@@ -155,11 +156,11 @@ impl Resolver<'_> {
             return Ok(None);
         };
         let origin = Origin::CommonTable(unique_name);
-        self.add_derived_item(origin, columns, Some(truncate_name(name)), alias)
+        self.add_derived_item(origin, columns, Some(name.clone().into_truncated()), alias)
             .map(Some)
     }
 
-    pub(super) fn find_relation(&self, path: &[String]) -> Result<Option<Arc<Relation>>> {
+    pub(super) fn find_relation(&self, path: &[Identifier]) -> Result<Option<Arc<Relation>>> {
         match path {
             [name] => self.schema.find_relation(None, name),
             [schema, name] if let Some(namespace) = Namespace::from_name(schema) => {
@@ -175,7 +176,10 @@ impl Resolver<'_> {
         origin: Origin,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
-        let name = alias.map_or_else(|| relation.name.clone(), |alias| fold_alias(&alias.name));
+        let name = alias.map_or_else(
+            || relation.name.clone().into(),
+            |alias| fold_alias(&alias.name),
+        );
         let source = self.add_source(relation, Some(&name), false);
         self.expose_source(source, Some(name), alias.is_some())?;
         Ok(FromItem::Source(source, origin.into()))
@@ -185,12 +189,10 @@ impl Resolver<'_> {
         &mut self,
         origin: Origin,
         columns: Vec<Column>,
-        own_name: Option<&str>,
+        own_name: Option<Identifier>,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
-        let name = alias
-            .map(|alias| fold_alias(&alias.name))
-            .or(own_name.map(str::to_owned));
+        let name = alias.map(|alias| fold_alias(&alias.name)).or(own_name);
         let columns = rename_columns(columns, alias)?;
         let source = self.add_derived_source(name.as_deref().unwrap_or("subquery"), columns)?;
         self.expose_source(source, name, true)?;
@@ -221,7 +223,8 @@ pub(super) fn rename_columns(
         return fail(SqlState::INVALID_COLUMN_REFERENCE, message);
     }
     for (column, definition) in columns.iter_mut().zip(names) {
-        column.name = fold_alias(&definition.name);
+        let name = fold_alias(&definition.name);
+        (column.name, column.ignores_case) = (name.text, name.ignores_case);
         column.is_legacy = false;
     }
     Ok(columns)
@@ -229,16 +232,18 @@ pub(super) fn rename_columns(
 
 pub(super) fn find_index_hint(directives: &[TableIndexDirective]) -> Option<IndexHint> {
     match directives.first()? {
-        TableIndexDirective::IndexedBy(name) => Some(IndexHint::IndexedBy(fold_identifier(name))),
+        TableIndexDirective::IndexedBy(name) => {
+            Some(IndexHint::IndexedBy(fold_identifier(name).text))
+        }
         TableIndexDirective::NotIndexed => Some(IndexHint::NotIndexed),
         TableIndexDirective::MySql(_) => None,
     }
 }
 
-pub(crate) fn create_relation_error(path: &[String]) -> SqlError {
+pub(crate) fn create_relation_error(path: &[Identifier]) -> SqlError {
     let message = format!(
         "relation \"{}\" does not exist",
-        abbreviate_text(&path.join("."))
+        abbreviate_text(&join_path(path))
     );
     SqlError::new(SqlState::UNDEFINED_TABLE, message)
 }

@@ -163,7 +163,7 @@ impl Resolver<'_> {
         has_several_rows: bool,
     ) -> Result<Upsert> {
         let relation = self.sources[target].relation.clone();
-        let name = alias.map_or_else(|| relation.name.clone(), fold_identifier);
+        let name = alias.map_or_else(|| relation.name.clone().into(), fold_identifier);
         let (keys, predicate) = self.run_in_scope(|resolver| {
             let table = resolver.add_source(relation, None, false);
             resolver.expose_source(table, Some(name), alias.is_some())?;
@@ -247,7 +247,7 @@ impl Resolver<'_> {
                 let (name, relation) = (fold_identifier(name), &self.sources[table].relation);
                 let key = relation.unique_keys.iter().find(|key| {
                     !key.column_indexes.is_empty()
-                        && matches_name(&key.name, relation.is_legacy, &name)
+                        && matches_name(&key.name, relation.ignores_case, &name)
                 });
                 let Some(key) = key else {
                     let name = abbreviate_text(&name);
@@ -278,7 +278,8 @@ fn is_legacy_target(
             true => unquote_text(token.text).to_ascii_lowercase(),
             false => token.text.to_owned(),
         };
-        Lexer::new(sql).map(normalize).collect()
+        let tokens = Lexer::new(sql).filter(|token| !token.is_any(&["(", ")"]));
+        tokens.map(normalize).collect()
     }
     let mut indexes = relation
         .unique_keys

@@ -9,6 +9,7 @@ use super::names::fold_path;
 use super::scope::{Clause, ScopeColumn, ScopePosition};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
+use crate::identifier::{Identifier, join_path};
 use crate::tree::{Expression, ExpressionKind, FromItem, Join, JoinKind};
 
 /// SQLite's limit.
@@ -107,8 +108,11 @@ impl Resolver<'_> {
     ) -> Result<Option<Expression>> {
         let mut right = self.get_scope().columns.split_off(right_start);
         let mut left = self.get_scope().columns.split_off(start.column_index);
-        let names: Vec<String> = match names {
-            Some(names) => names.iter().map(|name| fold_path(name).join(".")).collect(),
+        let names: Vec<Identifier> = match names {
+            Some(names) => names
+                .iter()
+                .map(|name| join_path(&fold_path(name)))
+                .collect(),
             None => self.list_common_names(&left, &right)?,
         };
         let mut terms = Vec::new();
@@ -151,7 +155,7 @@ impl Resolver<'_> {
         &mut self,
         left: &[ScopeColumn],
         right: &[ScopeColumn],
-    ) -> Result<Vec<String>> {
+    ) -> Result<Vec<Identifier>> {
         self.charge_work(left.len() * right.len())?;
         let [left, right] = [left, right].map(|columns| {
             let definitions = columns.iter().map(|column| self.get_definition(column));
@@ -160,15 +164,9 @@ impl Resolver<'_> {
         let names = left.filter_map(|column| {
             let other = (right.clone())
                 .find(|it| it.matches_name(&column.name) || column.matches_name(&it.name))?;
-            // A legacy column also answers to the other one's spelling.
-            Some(
-                if column.is_legacy {
-                    &other.name
-                } else {
-                    &column.name
-                }
-                .clone(),
-            )
+            // A column that ignores case also matches the other one's spelling.
+            let column = if column.ignores_case { other } else { column };
+            Some(column.name.clone().into())
         });
         Ok(names.collect())
     }

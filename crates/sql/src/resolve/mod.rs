@@ -131,7 +131,7 @@ impl<'a> Resolver<'a> {
 
     /// Brings the columns of `table` into scope for a constraint, an index or a generated column.
     pub fn enter_table(&mut self, table: Arc<Relation>) -> Result<()> {
-        let name = table.name.clone();
+        let name = table.name.clone().into();
         let source = self.add_source(table, None, false);
         self.expose_source(source, Some(name), false)
     }

@@ -4,16 +4,17 @@ use sqlparser::ast::{self, Expr};
 
 use super::calls::get_trim_function;
 use super::casts::get_cast_name;
+use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
-use crate::schema::truncate_name;
+
 use crate::tree::{Expression, ExpressionKind};
 
 /// Returns the name that an alias or another definition introduces.
-pub(super) fn fold_alias(identifier: &ast::Ident) -> String {
-    truncate_name(&fold_identifier(identifier)).to_owned()
+pub(super) fn fold_alias(identifier: &ast::Ident) -> Identifier {
+    fold_identifier(identifier).into_truncated()
 }
 
-pub(super) fn fold_path(name: &ast::ObjectName) -> Vec<String> {
+pub(super) fn fold_path(name: &ast::ObjectName) -> Vec<Identifier> {
     let parts = name.0.iter().filter_map(ast::ObjectNamePart::as_ident);
     parts.map(fold_identifier).collect()
 }
@@ -21,8 +22,8 @@ pub(super) fn fold_path(name: &ast::ObjectName) -> Vec<String> {
 /// Returns the name of a function, operator or collation without the schema of the built-in ones.
 pub(super) fn fold_builtin_name(name: &ast::ObjectName) -> String {
     match &fold_path(name)[..] {
-        [schema, name] if schema == "pg_catalog" || schema == "public" => name.clone(),
-        path => path.join("."),
+        [schema, name] if matches!(&**schema, "pg_catalog" | "public") => name.text.clone(),
+        path => join_path(path).text,
     }
 }
 
@@ -80,9 +81,9 @@ fn find_subquery_name(mut value: &Expression) -> Option<String> {
 
 fn find_own_name(source: &Expr) -> Option<String> {
     let name = match source {
-        Expr::Identifier(name) => return Some(fold_alias(name)),
-        Expr::CompoundIdentifier(path) => return path.last().map(fold_alias),
-        Expr::Function(function) => return fold_path(&function.name).pop(),
+        Expr::Identifier(name) => return Some(fold_alias(name).text),
+        Expr::CompoundIdentifier(path) => return path.last().map(|name| fold_alias(name).text),
+        Expr::Function(function) => return fold_path(&function.name).pop().map(|name| name.text),
         Expr::Exists { negated: false, .. } => "exists",
         Expr::Extract { .. } => "extract",
         Expr::Position { .. } => "position",

@@ -9,6 +9,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
+use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
 use crate::schema::{Column, Namespace, Relation, RelationKind, matches_name};
 use crate::tree::{
@@ -47,7 +48,7 @@ pub(super) struct ScopePosition {
 }
 
 pub(super) struct ScopeTable {
-    name: String,
+    name: Identifier,
     has_alias: bool,
     pub source: SourceId,
 }
@@ -166,7 +167,7 @@ impl Resolver<'_> {
         // A BEFORE trigger sees a row whose constraints have not been checked.
         self.sources[source].is_nullable = true;
         self.get_scope().tables.push(ScopeTable {
-            name: name.to_owned(),
+            name: name.to_owned().into(),
             has_alias: true,
             source,
         });
@@ -176,15 +177,16 @@ impl Resolver<'_> {
     pub(super) fn expose_source(
         &mut self,
         source: SourceId,
-        name: Option<String>,
+        name: Option<Identifier>,
         has_alias: bool,
     ) -> Result<()> {
         let relation = self.sources[source].relation.clone();
         self.charge_work(relation.columns.len())?;
-        if let Some(name) = name {
+        if let Some(mut name) = name {
+            name.ignores_case |= relation.ignores_case && !has_alias;
             let conflicts = |table: &ScopeTable| {
                 let namespace = self.sources[table.source].relation.namespace;
-                table.name == name
+                table.name.text == name.text
                     && (has_alias || table.has_alias || namespace == relation.namespace)
             };
             if self.scopes[self.get_level()].tables.iter().any(conflicts) {
@@ -238,6 +240,7 @@ impl Resolver<'_> {
         let definition = self.get_definition(column);
         let mut output = self.create_output(&definition.name, value);
         output.column.is_legacy = definition.is_legacy;
+        output.column.ignores_case = definition.ignores_case;
         Ok(output)
     }
 
@@ -260,7 +263,7 @@ impl Resolver<'_> {
     pub(super) fn search_columns(
         &self,
         columns: &[ScopeColumn],
-        name: &str,
+        name: &Identifier,
     ) -> Result<Option<usize>> {
         let definitions = columns.iter().map(|column| self.get_definition(column));
         find_unique_column(definitions, name)
@@ -270,7 +273,7 @@ impl Resolver<'_> {
     pub(super) fn find_column_at(
         &mut self,
         level: usize,
-        name: &str,
+        name: &Identifier,
     ) -> Result<Option<ScopeColumn>> {
         self.charge_work(self.scopes[level].columns.len())?;
         let columns = self.scopes[level].get_visible_columns();
@@ -299,12 +302,12 @@ impl Resolver<'_> {
         output.ok_or_else(|| {
             let message = format!(
                 "column \"{}\" does not exist",
-                abbreviate_text(&names.join("."))
+                abbreviate_text(&join_path(&names))
             );
             let error = SqlError::new(SqlState::UNDEFINED_COLUMN, message);
             let columns = self.scopes.iter().flat_map(Scope::get_visible_columns);
             let mut names = columns.map(|column| &self.get_definition(column).name);
-            match names.find(|other| *other != name && other.eq_ignore_ascii_case(name)) {
+            match names.find(|other| **other != name.text && other.eq_ignore_ascii_case(name)) {
                 Some(other) => {
                     error.with_hint(format!("Perhaps you meant \"{other}\", in double quotes."))
                 }
@@ -313,13 +316,13 @@ impl Resolver<'_> {
         })
     }
 
-    fn find_unqualified_column(&mut self, name: &str) -> Result<Option<Output>> {
+    fn find_unqualified_column(&mut self, name: &Identifier) -> Result<Option<Output>> {
         for level in (0..self.scopes.len()).rev() {
             if let Some(column) = self.find_column_at(level, name)? {
                 return self.read_column(&column).map(Some);
             }
         }
-        if self.resolve_qualifier(&[name.to_owned()]).is_ok() {
+        if self.resolve_qualifier(std::slice::from_ref(name)).is_ok() {
             return refuse("a reference to a whole row", "List the columns.");
         }
         // SQLite also finds a rowid, and an alias of the select list.
@@ -348,18 +351,20 @@ impl Resolver<'_> {
     }
 
     /// Resolves `table` or `schema.table` in front of a column or a star.
-    pub(super) fn resolve_qualifier(&self, qualifier: &[String]) -> Result<SourceId> {
+    pub(super) fn resolve_qualifier(&self, qualifier: &[Identifier]) -> Result<SourceId> {
         let is_match = |table: &&ScopeTable| {
             let relation = &self.sources[table.source].relation;
-            let is_legacy = relation.is_legacy && !table.has_alias;
+            let ignores_case = table.name.ignores_case;
             match qualifier {
-                [name] => matches_name(&table.name, is_legacy, name),
+                [name] => matches_name(&table.name, ignores_case, name),
                 [schema, name] => {
                     let is_in_schema = match Namespace::from_name(schema) {
                         Some(namespace) => namespace == relation.namespace,
                         None => matches!(&**schema, "pg_catalog" | "information_schema"),
                     };
-                    is_in_schema && !table.has_alias && matches_name(&table.name, is_legacy, name)
+                    is_in_schema
+                        && !table.has_alias
+                        && matches_name(&table.name, ignores_case, name)
                 }
                 _ => false,
             }
@@ -372,7 +377,7 @@ impl Resolver<'_> {
                 (None, _) => {}
             }
         }
-        let name = qualifier.join(".");
+        let name = join_path(qualifier);
         let message = format!(
             "missing FROM-clause entry for table \"{}\"",
             abbreviate_text(&name)
@@ -381,7 +386,7 @@ impl Resolver<'_> {
     }
 
     /// Expands `*`, or `qualifier.*`.
-    pub(super) fn expand_star(&mut self, qualifier: &[String]) -> Result<Vec<Output>> {
+    pub(super) fn expand_star(&mut self, qualifier: &[Identifier]) -> Result<Vec<Output>> {
         let mut columns = match qualifier {
             [] => self.get_scope().columns.clone(),
             _ => {
@@ -408,7 +413,7 @@ impl Resolver<'_> {
 
 fn find_unique_column<'c>(
     columns: impl Iterator<Item = &'c Column>,
-    name: &str,
+    name: &Identifier,
 ) -> Result<Option<usize>> {
     let mut matches = columns
         .enumerate()

@@ -125,7 +125,10 @@ impl Resolver<'_> {
                 SelectItem::UnnamedExpr(source) => outputs.push(self.resolve_output(source)?),
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let value = self.resolve_expression(expr)?;
-                    outputs.push(self.create_output(&fold_alias(alias), value));
+                    let name = fold_alias(alias);
+                    let mut output = self.create_output(&name, value);
+                    output.column.ignores_case = name.ignores_case;
+                    outputs.push(output);
                 }
                 SelectItem::Wildcard(_) => outputs.append(&mut self.expand_star(&[])?),
                 SelectItem::QualifiedWildcard(

@@ -9,6 +9,7 @@ use super::coercion::list_types;
 use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
+use crate::identifier::{Identifier, join_path};
 use crate::routines::{find_common_type, resolve_operator};
 use crate::schema::{Column, Relation, RelationKind};
 use crate::tree::{Expression, FromItem, Origin, Query, Select};
@@ -20,29 +21,29 @@ const SERIES_FUNCTION: &str = "generate_series";
 impl Resolver<'_> {
     pub(super) fn resolve_table_function(
         &mut self,
-        path: &[String],
+        path: &[Identifier],
         mut arguments: Vec<Expression>,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
         let path = match path {
-            [schema, name @ ..] if schema == "pg_catalog" => name,
+            [schema, name @ ..] if schema.text == "pg_catalog" => name,
             _ => path,
         };
-        if path == [SERIES_FUNCTION] {
+        let name = join_path(path).text;
+        if name == SERIES_FUNCTION {
             return self.resolve_series(arguments, alias);
         }
         let relation = self.find_relation(path)?;
         let Some(relation) = relation.filter(|relation| relation.kind == RelationKind::Virtual)
         else {
-            let feature = format!("the function {} in FROM", abbreviate_text(&path.join(".")));
+            let feature = format!("the function {} in FROM", abbreviate_text(&name));
             return refuse(
                 &feature,
                 "Use generate_series, unnest, json_each, json_tree or a subquery.",
             );
         };
         self.read_relations.push(relation.clone());
-        if path == ["json_each"]
-            && matches!(list_types(&arguments)[..], [Type::Json | Type::Unknown])
+        if name == "json_each" && matches!(list_types(&arguments)[..], [Type::Json | Type::Unknown])
         {
             let document = arguments.remove(0);
             if matches!(document.as_constant(), Some(Value::Text(text)) if text.trim_start().starts_with('{'))
@@ -101,7 +102,9 @@ impl Resolver<'_> {
         };
         arguments.resize(3, Expression::from_constant(Value::Integer(1), Type::Int4));
         let arguments = self.coerce_each(arguments, data_type)?;
-        let name = alias.map_or(SERIES_FUNCTION.to_owned(), |alias| fold_alias(&alias.name));
+        let name = alias.map_or(SERIES_FUNCTION.to_owned(), |alias| {
+            fold_alias(&alias.name).text
+        });
         let mut columns = vec![Column::new(name, data_type)];
         if alias.is_none() {
             columns.push(Column {
@@ -110,7 +113,12 @@ impl Resolver<'_> {
             });
         }
         let origin = Origin::Series(arguments, resolve_operator("+", &[data_type; 2])?);
-        self.add_derived_item(origin, columns, Some(SERIES_FUNCTION), alias)
+        self.add_derived_item(
+            origin,
+            columns,
+            Some(SERIES_FUNCTION.to_owned().into()),
+            alias,
+        )
     }
 
     pub(super) fn resolve_unnest(
@@ -126,7 +134,7 @@ impl Resolver<'_> {
                     "unnest takes at least one array",
                 );
             }
-            (Some(alias), 1) => fold_alias(&alias.name),
+            (Some(alias), 1) => fold_alias(&alias.name).text,
             _ => "unnest".to_owned(),
         };
         let mut columns = Vec::new();
@@ -141,7 +149,12 @@ impl Resolver<'_> {
             columns.push(Column::new(&name, *element));
         }
         columns.extend(has_ordinality.then(|| Column::new("ordinality", Type::Int8)));
-        self.add_derived_item(Origin::Elements(arrays), columns, Some("unnest"), alias)
+        self.add_derived_item(
+            Origin::Elements(arrays),
+            columns,
+            Some("unnest".to_owned().into()),
+            alias,
+        )
     }
 
     /// Returns PostgreSQL's `json_each`, which has two columns and whose values are JSON.
@@ -173,7 +186,7 @@ impl Resolver<'_> {
             Column::new("value", Type::Json),
         ];
         let origin = Origin::Subquery(Query::from_select(select, columns.clone()).into());
-        self.add_derived_item(origin, columns, Some("json_each"), alias)
+        self.add_derived_item(origin, columns, Some("json_each".to_owned().into()), alias)
     }
 
     /// Both dialects have `json_each` of a `json` object, with different results. SQLite's also takes

@@ -26,7 +26,9 @@ impl Resolver<'_> {
                     self.resolve_window_definition(source)?
                 }
             };
-            self.get_scope().windows.push((fold_alias(name), window));
+            self.get_scope()
+                .windows
+                .push((fold_alias(name).text, window));
         }
         Ok(())
     }
@@ -39,7 +41,7 @@ impl Resolver<'_> {
     }
 
     fn find_window(&mut self, name: &ast::Ident) -> Result<Window> {
-        let name = fold_alias(name);
+        let name = fold_alias(name).text;
         let windows = &self.get_scope().windows;
         let Some(index) = windows.iter().position(|(other, _)| *other == name) else {
             return fail(

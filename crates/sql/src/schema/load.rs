@@ -94,13 +94,11 @@ impl Schema<'_> {
             return Ok(relation);
         };
         let columns = view.column_names.into_iter().zip(types);
-        let columns = columns.map(|(name, data_type)| Column::new(name, data_type));
-        Ok(Relation::new(
-            object.namespace,
-            &object.name,
-            kind,
-            columns.collect(),
-        ))
+        let columns = columns.map(|(name, data_type)| Column::from_identifier(name, data_type));
+        Ok(Relation {
+            ignores_case: view.name.ignores_case,
+            ..Relation::new(object.namespace, &object.name, kind, columns.collect())
+        })
     }
 
     fn load_from_pragma(
@@ -113,6 +111,7 @@ impl Schema<'_> {
         let rows = self.query_rows(sql, &[name, namespace.get_sqlite_name()])?;
         let create_column = |row: &Row| Column {
             is_legacy: true,
+            ignores_case: true,
             is_hidden: row[2] == Value::Integer(1),
             ..Column::new(
                 get_text(&row[0]),
@@ -125,6 +124,7 @@ impl Schema<'_> {
         let columns = rows.iter().map(create_column).collect();
         Ok(Relation {
             is_legacy: true,
+            ignores_case: true,
             has_rowid: !matches!(kind, RelationKind::View { .. }),
             ..Relation::new(namespace, name, kind, columns)
         })

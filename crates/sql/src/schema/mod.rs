@@ -16,8 +16,9 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
-use self::definition::Parser;
+use self::definition::{Marker, Parser};
 pub use self::relation::{Column, Generation, Relation, RelationKind, UniqueKey};
+use crate::identifier::{Identifier, LookupName};
 use crate::value::Value;
 
 /// PostgreSQL truncates a longer identifier.
@@ -109,14 +110,21 @@ pub struct StoredObject {
 impl StoredObject {
     /// Triggers and virtual tables are SQLite's own syntax, so their names are always legacy names.
     pub fn is_legacy(&self) -> bool {
+        self.find_marker().is_none()
+    }
+
+    fn find_marker(&self) -> Option<Marker> {
         let mut parser = Parser::for_stored(&self.sql);
         parser.accept("CREATE");
         parser.accept("UNIQUE");
-        !(parser.accept(self.kind.get_name()) && parser.take_name().is_ok() && parser.has_marker())
+        parser.expect(self.kind.get_name()).ok()?;
+        parser.take_name().ok()?;
+        parser.peek_marker()
     }
 
-    pub(crate) fn matches_name(&self, name: &str) -> bool {
-        matches_name(&self.name, self.is_legacy(), name)
+    pub(crate) fn matches_name(&self, name: &(impl LookupName + ?Sized)) -> bool {
+        let ignores_case = self.find_marker().is_none_or(|marker| marker.ignores_case);
+        matches_name(&self.name, ignores_case, name)
     }
 }
 
@@ -149,24 +157,28 @@ impl<'a> Schema<'a> {
     pub fn find_relation(
         &self,
         namespace: Option<Namespace>,
-        name: &str,
+        name: &(impl LookupName + ?Sized),
     ) -> Result<Option<Arc<Relation>>, SqlError> {
         let namespace = namespace.or((!self.searches_temp).then_some(Namespace::Main));
         let select = |candidates: &[Arc<Relation>]| {
             let is_match = |relation: &&Arc<Relation>| {
                 namespace.is_none_or(|namespace| namespace == relation.namespace)
-                    && matches_name(&relation.name, relation.is_legacy, name)
+                    && matches_name(&relation.name, relation.ignores_case, name)
             };
             candidates.iter().find(is_match).cloned()
         };
-        let key = name.to_ascii_lowercase();
+        let key = name.as_ref().to_ascii_lowercase();
         if let Some(candidates) = self.cache.0.borrow().get(&key) {
             return Ok(select(candidates));
         }
         let candidates = self.load_relations(&key)?;
         if candidates.is_empty() {
+            let name = Identifier {
+                text: name.as_ref().to_owned(),
+                ignores_case: name.ignores_case(),
+            };
             return match name.len() > MAX_NAME_LENGTH {
-                true => self.find_relation(namespace, truncate_name(name)),
+                true => self.find_relation(namespace, &name.into_truncated()),
                 false => Ok(None),
             };
         }
@@ -223,9 +235,18 @@ pub(crate) fn truncate_name(name: &str) -> &str {
 }
 
 /// Returns whether a statement's `name` denotes the object that is stored as `stored_name`.
-pub(crate) fn matches_name(stored_name: &str, is_legacy: bool, name: &str) -> bool {
-    match is_legacy {
-        true => stored_name.eq_ignore_ascii_case(name),
-        false => stored_name == truncate_name(name),
+pub(crate) fn matches_name(
+    stored_name: &str,
+    ignores_case: bool,
+    name: &(impl LookupName + ?Sized),
+) -> bool {
+    let (text, truncated_text) = (name.as_ref(), truncate_name(name.as_ref()));
+    match ignores_case || name.ignores_case() {
+        // A legacy name is not truncated.
+        true => {
+            stored_name.eq_ignore_ascii_case(text)
+                || stored_name.eq_ignore_ascii_case(truncated_text)
+        }
+        false => stored_name == truncated_text,
     }
 }

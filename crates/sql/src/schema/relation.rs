@@ -2,12 +2,15 @@
 
 use super::definition::{Identity, IndexDefinition, KeyKind, TableDefinition};
 use super::{Namespace, matches_name};
+use crate::identifier::{Identifier, LookupName};
 use crate::types::Type;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Relation {
     pub namespace: Namespace,
     pub name: String,
+    /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
+    pub ignores_case: bool,
     pub kind: RelationKind,
     pub is_legacy: bool,
     pub columns: Vec<Column>,
@@ -30,6 +33,8 @@ pub enum RelationKind {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Column {
     pub name: String,
+    /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
+    pub ignores_case: bool,
     pub data_type: Type,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
@@ -75,6 +80,7 @@ impl Column {
             name: name.into(),
             data_type,
             is_legacy: false,
+            ignores_case: false,
             is_not_null: false,
             default_sql: None,
             generation: Generation::None,
@@ -85,8 +91,22 @@ impl Column {
         }
     }
 
-    pub fn matches_name(&self, name: &str) -> bool {
-        matches_name(&self.name, self.is_legacy, name)
+    pub(crate) fn from_identifier(name: Identifier, data_type: Type) -> Self {
+        Self {
+            ignores_case: name.ignores_case,
+            ..Self::new(name.text, data_type)
+        }
+    }
+
+    pub(crate) fn get_identifier(&self) -> Identifier {
+        Identifier {
+            text: self.name.clone(),
+            ignores_case: self.ignores_case,
+        }
+    }
+
+    pub fn matches_name(&self, name: &(impl LookupName + ?Sized)) -> bool {
+        matches_name(&self.name, self.ignores_case, name)
     }
 }
 
@@ -98,6 +118,7 @@ impl Relation {
             name: name.to_owned(),
             kind,
             is_legacy: false,
+            ignores_case: false,
             columns,
             unique_keys: Vec::new(),
             has_rowid: false,
@@ -120,6 +141,7 @@ impl Relation {
         let indexes = constraint_indexes.iter().chain(indexes);
         Self {
             is_legacy: table.is_legacy,
+            ignores_case: table.ignores_case,
             unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
             has_rowid: table.has_rowid,
             ..Self::new(
@@ -131,7 +153,7 @@ impl Relation {
         }
     }
 
-    pub fn find_column(&self, name: &str) -> Option<usize> {
+    pub fn find_column(&self, name: &(impl LookupName + ?Sized)) -> Option<usize> {
         (self.columns.iter()).position(|column| column.matches_name(name))
     }
 
@@ -146,6 +168,7 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
         let is_rowid = rowid_index == Some(index);
         Column {
             is_legacy: column.is_legacy,
+            ignores_case: column.ignores_case,
             is_not_null: is_rowid || column.not_null.is_some(),
             default_sql: (column.default.as_ref())
                 .filter(|_| !is_rowid)

@@ -347,3 +347,86 @@ fn a_legacy_view_keeps_the_types_that_were_inferred_for_it() {
             .join(" ")
     });
 }
+
+#[test]
+fn names_in_brackets_and_backticks_match_in_any_case() {
+    #[rustfmt::skip]
+    let steps = [
+        ("CREATE TABLE Artist (ArtistId int PRIMARY KEY, \"Name\" text)", ""),
+        ("CREATE TABLE [Album] ([AlbumId] INTEGER NOT NULL, `Title` NVARCHAR(160), [ArtistId] INTEGER,
+          CONSTRAINT [PK_Album] PRIMARY KEY (albumid),
+          CONSTRAINT [FK_Artist] FOREIGN KEY (ArtistId) REFERENCES [Artist] ([ArtistId]))", ""),
+        ("CREATE INDEX [IFK_Artist] ON album (ARTISTID)", ""),
+        ("INSERT INTO [Artist] ([ArtistId], `NAME`) VALUES (1, 'a')", ""),
+        ("INSERT INTO Album (Title, ArtistId) VALUES ('t', 1) RETURNING Album.AlbumId", "1"),
+        ("SELECT \"TITLE\" FROM \"album\" [A] JOIN artist USING ([ARTISTID]) WHERE a.albumid = 1", "t"),
+        ("SELECT name FROM pragma_table_info('album')", "AlbumId; Title; ArtistId"),
+        ("WITH [C] ([X]) AS (SELECT 1) SELECT c.x AS [Total] FROM c ORDER BY total", "1"),
+        ("CREATE VIEW [Titles] AS SELECT title, 1 AS [One], 2 AS \"Two\" FROM album", ""),
+        ("SELECT title || one FROM titles", "t1"),
+        ("SELECT two FROM titles", "42703"),
+        ("SELECT name FROM artist", "42703"),
+        // An inner column takes precedence over an outer one in any case.
+        ("SELECT (SELECT title FROM album) FROM (SELECT 'outer' AS title) o", "t"),
+        ("CREATE TABLE IF NOT EXISTS ALBUM (a int); CREATE TABLE IF NOT EXISTS [ARTIST] (a int)", ""),
+        ("DROP VIEW titles; DROP INDEX ifk_artist; ALTER TABLE album DROP CONSTRAINT fk_artist", ""),
+        ("ALTER TABLE album ALTER title TYPE char(1), DROP artistid; SELECT title FROM album", "t"),
+        ("ALTER TABLE artist RENAME TO [Band]; ALTER TABLE band RENAME [name] TO [Label]", ""),
+        ("SELECT label FROM band", "a"),
+        ("ALTER TABLE band RENAME TO \"Group\"; SELECT * FROM \"group\"", "42P01"),
+        ("DROP TABLE IF EXISTS album, [GROUP]; SELECT count(*) FROM sqlite_schema", "0"),
+    ];
+    check_steps("", &steps);
+}
+
+#[test]
+fn a_definition_accepts_display_widths_and_a_quoted_default() {
+    #[rustfmt::skip]
+    let steps = [
+        ("CREATE TABLE t (a int(11), b float(10, 2), c text(1) DEFAULT \"new\" NOT NULL)", ""),
+        ("INSERT INTO t (a, b) VALUES (1, 0.125) RETURNING c || a + b", "new1.125"),
+        ("CREATE TABLE u (a varchar(1, 2))", "42601"),
+    ];
+    check_steps("", &steps);
+}
+
+#[test]
+fn truncate_runs_no_trigger() {
+    #[rustfmt::skip]
+    let steps = [
+        ("CREATE TABLE t (a int); CREATE TABLE log (a int); INSERT INTO t VALUES (1)", ""),
+        ("CREATE TRIGGER r AFTER DELETE ON t BEGIN INSERT INTO log VALUES (old.a); END", ""),
+        ("CREATE TEMP TRIGGER s BEFORE DELETE ON t BEGIN INSERT INTO log VALUES (-old.a); END", ""),
+        ("TRUNCATE t; SELECT count(*) FROM log", "0"),
+        ("INSERT INTO t VALUES (2); DELETE FROM t; SELECT a FROM log ORDER BY a", "-2; 2"),
+    ];
+    check_steps("", &steps);
+}
+
+#[test]
+fn new_objects_take_names_and_values_from_legacy_tables() {
+    let legacy_schema = r#"CREATE TABLE Old (Name text, j jsonb, at timestamp);
+        CREATE UNIQUE INDEX by_name ON Old (lower(Name));
+        INSERT INTO Old VALUES ('a', '{"b":1,"a":2}', '2024-05-06T07:08:09')"#;
+    #[rustfmt::skip]
+    let steps = [
+        ("CREATE VIEW v AS SELECT Name FROM Old; SELECT Name FROM v", "a"),
+        ("CREATE TABLE c AS SELECT * FROM Old; SELECT Name FROM c", "a"),
+        ("CREATE TABLE t (j jsonb, at timestamp); INSERT INTO t SELECT j, at FROM Old RETURNING j", r#"{"a": 2, "b": 1}"#),
+        ("UPDATE t SET j = o.j, at = (SELECT at FROM Old) FROM Old o RETURNING t.at", "2024-05-06 07:08:09"),
+        ("INSERT INTO Old VALUES ('A') ON CONFLICT ((lower(Name))) DO NOTHING; SELECT Name FROM Old", "a"),
+    ];
+    check_steps(legacy_schema, &steps);
+}
+
+#[test]
+fn a_cascade_cannot_copy_padding_into_text() {
+    #[rustfmt::skip]
+    let steps = [
+        ("CREATE TABLE p (code char(3) PRIMARY KEY)", ""),
+        ("CREATE TABLE c (code text REFERENCES p ON UPDATE CASCADE)", "0A000"),
+        ("CREATE TABLE c (code char(3) REFERENCES p ON UPDATE CASCADE, other text REFERENCES p)", ""),
+        ("ALTER TABLE c ALTER code TYPE text", "0A000"),
+    ];
+    check_steps("", &steps);
+}

@@ -12,6 +12,7 @@ use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::find_object;
 use crate::ddl::script::Script;
 use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::identifier::Identifier;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
 use crate::schema::ObjectKind;
@@ -21,7 +22,7 @@ use crate::schema::definition::{
 
 enum Action {
     Drop {
-        name: String,
+        name: Identifier,
         is_constraint: bool,
         is_optional: bool,
         cascades: bool,
@@ -36,8 +37,8 @@ enum Action {
         constraint: Constraint,
         checks_rows: bool,
     },
-    ChangeColumn(String, ColumnChange),
-    ValidateConstraint(String),
+    ChangeColumn(Identifier, ColumnChange),
+    ValidateConstraint(Identifier),
 }
 
 enum ColumnChange {
@@ -177,7 +178,11 @@ impl TableEditor<'_, '_> {
                 constraints,
                 is_optional,
             } => {
-                if !is_optional || self.get_column_index(&column.name).is_err() {
+                let name = Identifier {
+                    text: column.name.clone(),
+                    ignores_case: column.ignores_case,
+                };
+                if !is_optional || self.get_column_index(&name).is_err() {
                     self.add_columns(vec![column])?;
                     deferred.column_constraints.push(constraints);
                 }

@@ -47,7 +47,7 @@ impl TableEditor<'_, '_> {
         let columns = self.current.table.columns.iter();
         check_column_name(
             name,
-            columns.map(|column| (&*column.name, column.is_legacy)),
+            columns.map(|column| (&*column.name, column.ignores_case)),
         )
     }
 

@@ -9,26 +9,28 @@ use super::constraints::create_missing_constraint_error;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::names::{NewName, is_name_taken};
 use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
+use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, IndexKey, KeyOperand, Parser};
 
 impl TableEditor<'_, '_> {
     pub fn rename_constraint_or_index(
         &mut self,
-        name: &str,
-        new_name: String,
+        name: &Identifier,
+        new_name: Identifier,
     ) -> Result<(), SqlError> {
         if let Some(index) = self.find_constraint(name) {
             self.check_new_name(
                 &new_name,
                 self.current.table.constraints[index].get_key().is_some(),
             )?;
-            self.current.table.constraints[index].name = new_name;
+            self.current.table.constraints[index].name = new_name.text;
         } else {
             let index = self
                 .find_index(name)
                 .ok_or_else(|| create_missing_constraint_error(name))?;
             self.check_new_name(&new_name, true)?;
-            self.current.indexes[index].name = new_name;
+            let index = &mut self.current.indexes[index];
+            (index.name, index.ignores_case) = (new_name.text, new_name.ignores_case);
         }
         Ok(())
     }
@@ -37,7 +39,7 @@ impl TableEditor<'_, '_> {
         if is_index {
             let new_name = NewName {
                 namespace: Some(self.get_namespace()),
-                name: name.to_owned(),
+                name: name.to_owned().into(),
                 is_optional: false,
             };
             if !self.is_name_released(name) {
@@ -100,10 +102,10 @@ pub(super) fn get_key_label(key: &IndexKey) -> String {
         parser
             .peek()
             .is_none_or(|next| next.is_any(&["::", "COLLATE"]))
-            .then_some(name)
+            .then_some(name.text)
     };
     match &key.operand {
-        KeyOperand::Column(name) => name.clone(),
+        KeyOperand::Column(name) => name.text.clone(),
         KeyOperand::Expression(expression) => {
             find_label(expression).unwrap_or_else(|| "expr".to_owned())
         }

@@ -7,6 +7,7 @@ use super::constraint_names::get_key_label;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
 use crate::ddl::names::create_missing_error;
+use crate::identifier::{Identifier, LookupName};
 use crate::schema::definition::{
     Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
 };
@@ -159,7 +160,7 @@ impl TableEditor<'_, '_> {
         let data_type = match &mut key.operand {
             KeyOperand::Column(name) => {
                 let column = &self.current.table.columns[self.get_column_index(name)?];
-                name.clone_from(&column.name);
+                *name = column.name.clone().into();
                 column.data_type
             }
             KeyOperand::Expression(expression) => {
@@ -187,24 +188,24 @@ impl TableEditor<'_, '_> {
     }
 
     /// Returns the index of the constraint in the table's own definition.
-    pub(super) fn find_constraint(&self, name: &str) -> Option<usize> {
+    pub(super) fn find_constraint(&self, name: &(impl LookupName + ?Sized)) -> Option<usize> {
         let table = &self.current.table;
         table
             .constraints
             .iter()
-            .position(|it| matches_name(&it.name, table.is_legacy, name))
+            .position(|it| matches_name(&it.name, table.ignores_case, name))
     }
 
-    pub(super) fn find_index(&self, name: &str) -> Option<usize> {
+    pub(super) fn find_index(&self, name: &(impl LookupName + ?Sized)) -> Option<usize> {
         self.current
             .indexes
             .iter()
-            .position(|it| matches_name(&it.name, it.is_legacy, name))
+            .position(|it| matches_name(&it.name, it.ignores_case, name))
     }
 
     pub(super) fn drop_constraint(
         &mut self,
-        name: &str,
+        name: &Identifier,
         is_optional: bool,
         cascades: bool,
     ) -> Result<(), SqlError> {
@@ -229,11 +230,11 @@ impl TableEditor<'_, '_> {
         }
     }
 
-    pub fn drop_index(&mut self, name: &str, cascades: bool) -> Result<(), SqlError> {
+    pub fn drop_index(&mut self, name: &Identifier, cascades: bool) -> Result<(), SqlError> {
         self.remove_keys(&format!("index \"{name}\""), cascades, |definitions| {
             definitions
                 .indexes
-                .retain(|index| !matches_name(&index.name, index.is_legacy, name));
+                .retain(|index| !matches_name(&index.name, index.ignores_case, name));
         })
     }
 }

@@ -9,6 +9,7 @@ use crate::ddl::expressions::{render_conversion, translate_named_query};
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::schema::RelationKind;
 use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
 
@@ -57,7 +58,7 @@ fn create_table_from_query(
     parser: &mut Parser<'_>,
     script: &mut Script<'_>,
     new_name: NewName,
-    column_names: &[String],
+    column_names: &[Identifier],
 ) -> Result<(), SqlError> {
     let is_at_end = |parser: &Parser<'_>| {
         let mut parser = parser.clone();

@@ -7,6 +7,8 @@ use tenure_protocol::{SqlError, SqlState};
 use super::{Definitions, TableEditor};
 use crate::ddl::dependencies::{create_dependency_error, describe_constraint};
 use crate::ddl::names::{create_kind_error, create_missing_error, qualify_name};
+use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::definition::{Constraint, ForeignKey};
 use crate::schema::{Column, ObjectKind, Relation, RelationKind, matches_name};
@@ -23,7 +25,7 @@ impl TableEditor<'_, '_> {
         let Some(parent) = self.find_parent(key, child)? else {
             return Ok(());
         };
-        key.parent.clone_from(&parent.name);
+        key.parent = parent.name.clone().into();
         let create_error = |problem: &str| {
             let message = format!("{problem} for referenced table \"{}\"", parent.name);
             SqlError::new(SqlState::INVALID_FOREIGN_KEY, message)
@@ -36,7 +38,7 @@ impl TableEditor<'_, '_> {
             let names = primary_key
                 .column_indexes
                 .iter()
-                .map(|index| parent.columns[*index].name.clone());
+                .map(|index| parent.columns[*index].name.clone().into());
             key.parent_columns = names.collect();
         }
         let parent_indexes = resolve_columns(&parent, &mut key.parent_columns)?;
@@ -50,7 +52,7 @@ impl TableEditor<'_, '_> {
             ));
         }
         (column_indexes.into_iter().zip(parent_indexes)).try_for_each(|(index, parent_index)| {
-            check_key_types(&child.columns[index], &parent.columns[parent_index])
+            check_key_types(key, &child.columns[index], &parent.columns[parent_index])
         })
     }
 
@@ -63,7 +65,7 @@ impl TableEditor<'_, '_> {
         let is_own_namespace = key
             .parent_namespace
             .is_none_or(|namespace| namespace == child.namespace);
-        if is_own_namespace && matches_name(&child.name, child.is_legacy, &key.parent) {
+        if is_own_namespace && matches_name(&child.name, child.ignores_case, &key.parent) {
             return Ok(Some(Arc::new(child.clone())));
         }
         match self
@@ -101,10 +103,13 @@ impl TableEditor<'_, '_> {
             {
                 let parent = match key.parent.eq_ignore_ascii_case(&own_relation.name) {
                     true => Some(own_relation.clone()),
-                    false => self
-                        .script
-                        .schema
-                        .find_relation(Some(namespace), &key.parent)?,
+                    false => self.script.schema.find_relation(
+                        Some(namespace),
+                        &Identifier {
+                            ignores_case: true,
+                            ..key.parent.clone()
+                        },
+                    )?,
                 };
                 let Some(parent) = parent else { continue };
                 let pairs = find_stored_columns(&child, &key.columns)
@@ -115,7 +120,7 @@ impl TableEditor<'_, '_> {
                     if ends.iter().any(|(it, index)| {
                         it.name == own_relation.name && it.columns[*index].name == column_name
                     }) {
-                        check_key_types(&child.columns[index], &parent.columns[parent_index])?;
+                        check_key_types(key, &child.columns[index], &parent.columns[parent_index])?;
                     }
                 }
             }
@@ -170,19 +175,19 @@ impl TableEditor<'_, '_> {
 }
 
 /// Replaces each of a client's `names` with the stored name, and returns the columns' indexes.
-fn resolve_columns(table: &Relation, names: &mut [String]) -> Result<Vec<usize>, SqlError> {
-    let resolve_column = |name: &mut String| {
+fn resolve_columns(table: &Relation, names: &mut [Identifier]) -> Result<Vec<usize>, SqlError> {
+    let resolve_column = |name: &mut Identifier| {
         let index = table.find_column(name);
         let index = index
             .ok_or_else(|| create_missing_error(SqlState::UNDEFINED_COLUMN, "column", name))?;
-        name.clone_from(&table.columns[index].name);
+        *name = table.columns[index].name.clone().into();
         Ok(index)
     };
     names.iter_mut().map(resolve_column).collect()
 }
 
-fn find_stored_columns(table: &Relation, names: &[String]) -> Vec<usize> {
-    let find_column = |name: &String| {
+fn find_stored_columns(table: &Relation, names: &[Identifier]) -> Vec<usize> {
+    let find_column = |name: &Identifier| {
         table
             .columns
             .iter()
@@ -210,7 +215,24 @@ fn has_parent_key(parent: &Relation, key: &ForeignKey) -> bool {
 }
 
 /// SQLite compares the stored values of a foreign key, so both columns need the same stored form.
-fn check_key_types(column: &Column, parent_column: &Column) -> Result<(), SqlError> {
+fn check_key_types(
+    key: &ForeignKey,
+    column: &Column,
+    parent_column: &Column,
+) -> Result<(), SqlError> {
+    // The action would copy the parent's padding.
+    if let ("CASCADE", Type::Text | Type::Varchar(_), Type::Char(_)) =
+        (key.on_update, column.data_type, parent_column.data_type)
+    {
+        let feature = format!(
+            "ON UPDATE CASCADE from {} to {}",
+            parent_column.data_type, column.data_type
+        );
+        return Err(create_unsupported_error(
+            &feature,
+            "Give both columns the same type.",
+        ));
+    }
     let get_stored_form = |column: &Column| match column.data_type {
         Type::Timestamp(_) => Type::TIMESTAMPTZ,
         data_type if data_type.is_integer() => Type::Int8,

@@ -26,6 +26,7 @@ use super::names::{
     create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
 };
 use super::script::{Script, render_error};
+use crate::identifier::LookupName;
 use crate::schema::definition::{Constraint, IndexDefinition, QualifiedName, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, matches_name};
 
@@ -195,10 +196,13 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     }
 
     /// `name` is from the client's statement.
-    fn get_column_index(&self, name: &str) -> Result<usize, SqlError> {
+    fn get_column_index(&self, name: &(impl LookupName + ?Sized)) -> Result<usize, SqlError> {
         let mut columns = self.current.table.columns.iter();
-        let index = columns.position(|column| matches_name(&column.name, column.is_legacy, name));
-        index.ok_or_else(|| create_missing_error(SqlState::UNDEFINED_COLUMN, "column", name))
+        let index =
+            columns.position(|column| matches_name(&column.name, column.ignores_case, name));
+        index.ok_or_else(|| {
+            create_missing_error(SqlState::UNDEFINED_COLUMN, "column", name.as_ref())
+        })
     }
 
     /// Fails the statement if a row, which `violation` may call `checked`, satisfies `violation`.

@@ -6,15 +6,16 @@ use super::TableEditor;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
+use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
-use crate::schema::definition::{ViewDefinition, format_name};
+use crate::schema::definition::{TableDefinition, ViewDefinition, format_name};
 use crate::schema::{ObjectKind, StoredObject};
 
 pub(super) fn rename_table(
     script: &mut Script<'_>,
     table: &StoredObject,
-    name: String,
+    name: Identifier,
 ) -> Result<(), SqlError> {
     let statement = format!(
         "ALTER TABLE {} RENAME TO {}",
@@ -31,6 +32,14 @@ pub(super) fn rename_table(
         script,
         list_dependents(script.schema, ObjectKind::View, table)?,
     )?;
+    if let Some(mut definition) = TableDefinition::parse_stored(&table.sql).ok().flatten()
+        && !definition.is_legacy
+        && definition.ignores_case != new_name.name.ignores_case
+    {
+        definition.ignores_case = new_name.name.ignores_case;
+        let sql = definition.render_statement("");
+        script.edit_definition(table.namespace, ObjectKind::Table, &table.name, &sql)?;
+    }
     script.add_statement(statement)
 }
 
@@ -51,11 +60,14 @@ fn remove_view_sources(script: &mut Script<'_>, views: Vec<StoredObject>) -> Res
 }
 
 impl TableEditor<'_, '_> {
-    pub(super) fn rename_column(mut self, name: &str, new_name: &str) -> Result<(), SqlError> {
-        let name = self.current.table.columns[self.get_column_index(name)?]
-            .name
-            .clone();
-        if name == new_name || !name.eq_ignore_ascii_case(new_name) {
+    pub(super) fn rename_column(
+        mut self,
+        name: &Identifier,
+        new_name: &Identifier,
+    ) -> Result<(), SqlError> {
+        let column_index = self.get_column_index(name)?;
+        let name = self.current.table.columns[column_index].name.clone();
+        if name == new_name.text || !name.eq_ignore_ascii_case(new_name) {
             self.check_new_column_name(new_name)?;
         }
         let (namespace, table) = (self.get_namespace(), self.get_qualified_name());
@@ -83,6 +95,8 @@ impl TableEditor<'_, '_> {
             )?;
         }
         let mut definition = self.current.table.clone();
+        let column = &mut definition.columns[column_index];
+        column.ignores_case = column.is_legacy || new_name.ignores_case;
         definition
             .iter_expressions_mut()
             .flat_map(|it| &mut it.source)
@@ -95,7 +109,7 @@ impl TableEditor<'_, '_> {
                 &definition.render_statement(""),
             )?;
         }
-        let [name, new_name] = [&name, new_name].map(quote_name);
+        let [name, new_name] = [&*name, new_name].map(quote_name);
         self.script.add_statement(format!(
             "ALTER TABLE {table} RENAME COLUMN {name} TO {new_name}"
         ))

@@ -9,6 +9,7 @@ use super::rename::replace_column;
 use crate::ddl::expressions::{render_conversion, translate_source};
 use crate::ddl::script::render_error;
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::quoting::{quote_name, quote_string};
 use crate::routines::{CastContext, find_cast};
 use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName, format_name};
@@ -16,7 +17,7 @@ use crate::schema::{ObjectKind, Relation, truncate_name};
 use crate::types::Type;
 
 pub(super) struct TypeChange {
-    pub column_name: String,
+    pub column_name: Identifier,
     pub type_name: TypeName,
     pub collation: Option<String>,
     pub using: Option<Expression>,
@@ -179,7 +180,7 @@ impl TableEditor<'_, '_> {
             pairs.extend(
                 constraint
                     .get_foreign_key()
-                    .map(|key| (&table.name, &key.parent)),
+                    .map(|key| (&table.name, &key.parent.text)),
             );
         }
         pairs.extend(

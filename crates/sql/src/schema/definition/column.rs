@@ -8,7 +8,8 @@ use tenure_protocol::{SqlError, SqlState};
 use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
 use super::{Constraint, Expression, Marker, Parser, TypeName};
 use crate::errors::create_unsupported_error;
-use crate::lexer::Token;
+use crate::identifier::Identifier;
+use crate::lexer::{Kind, Token};
 use crate::quoting::{quote_name, quote_string, unquote_text};
 use crate::types::Type;
 
@@ -33,6 +34,8 @@ const DEFAULT_SEQUENCE_OPTIONS: [&str; 12] = [
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ColumnDefinition {
     pub name: String,
+    /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
+    pub ignores_case: bool,
     pub type_name: TypeName,
     pub data_type: Type,
     pub is_legacy: bool,
@@ -61,9 +64,10 @@ pub(crate) enum Identity {
 }
 
 impl ColumnDefinition {
-    pub fn new(name: String, type_name: TypeName, data_type: Type) -> Self {
+    pub fn new(name: Identifier, type_name: TypeName, data_type: Type) -> Self {
         Self {
-            name,
+            name: name.text,
+            ignores_case: name.ignores_case,
             type_name,
             data_type,
             is_legacy: false,
@@ -99,6 +103,7 @@ impl fmt::Display for ColumnDefinition {
                 type_name: Some(encode_type(self.data_type)),
                 identity: self.identity,
                 is_added: self.is_added,
+                ignores_case: self.ignores_case,
                 ..Marker::default()
             };
             write!(formatter, " {marker}")?;
@@ -167,8 +172,10 @@ impl Parser<'_> {
         if !self.is_stored {
             type_name.adjust_affinity(data_type);
         }
+        let is_legacy = self.is_stored && marker.type_name.is_none();
         Ok(ColumnDefinition {
-            is_legacy: self.is_stored && marker.type_name.is_none(),
+            is_legacy,
+            ignores_case: is_legacy || marker.ignores_case || name.ignores_case,
             is_added: marker.is_added,
             identity: marker.identity.or(is_serial.then_some(Identity::Serial)),
             ..ColumnDefinition::new(name, type_name, data_type)
@@ -243,17 +250,22 @@ impl Parser<'_> {
             "CURRENT_TIME",
             "CURRENT_TIMESTAMP",
         ];
-        // SQLite reads an identifier here as a string.
-        if self.is_stored
+        let is_end = |token: Token<'_>| {
+            token.is_any(&COLUMN_CLAUSE_KEYWORDS) || token.is_any(&[",", ")", ";"])
+        };
+        let is_quoted_name = self
+            .peek()
+            .is_some_and(|token| token.kind == Kind::QuotedName)
+            && self.peek_second().is_none_or(is_end);
+        // SQLite reads an identifier here as a string, and PostgreSQL refuses it.
+        if (self.is_stored || is_quoted_name)
             && let Ok(name) =
                 self.take_if(|token| token.is_name() && !token.is_any(&VALUE_KEYWORDS))
         {
             let sql = quote_string(&unquote_text(name.text));
             return Ok(Expression { sql, source: None });
         }
-        let is_end = |token: Token<'_>| {
-            token.is_any(&COLUMN_CLAUSE_KEYWORDS) || token.is_any(&[",", ")", ";"])
-        };
+
         self.capture_expression(|parser| {
             let mut depth = 0_usize;
             loop {

@@ -7,6 +7,7 @@ use tenure_protocol::SqlError;
 
 use super::{ColumnDefinition, Expression, IndexKey, Parser, TypeName, join_items, join_names};
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::{MAX_NAME_LENGTH, Namespace};
 
@@ -44,12 +45,12 @@ pub(crate) struct Key {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ForeignKey {
-    pub columns: Vec<String>,
+    pub columns: Vec<Identifier>,
     /// The schema that the client named. It is not stored.
     pub parent_namespace: Option<Namespace>,
-    pub parent: String,
+    pub parent: Identifier,
     /// Empty for the parent's primary key.
-    pub parent_columns: Vec<String>,
+    pub parent_columns: Vec<Identifier>,
     pub on_update: &'static str,
     pub on_delete: &'static str,
     pub is_deferrable: bool,
@@ -187,7 +188,7 @@ impl Parser<'_> {
     /// Returns an empty name unless `CONSTRAINT` comes next.
     pub(super) fn take_constraint_name(&mut self) -> Result<String, SqlError> {
         match self.accept("CONSTRAINT") {
-            true => self.take_new_name(),
+            true => self.take_new_name().map(|name| name.text),
             false => Ok(String::new()),
         }
     }
@@ -210,7 +211,7 @@ impl Parser<'_> {
             let columns = self.take_parenthesized_list(Self::take_name)?;
             ConstraintKind::Foreign(self.take_reference(columns)?)
         } else if let Some(column) = column.filter(|_| self.is_at("REFERENCES")) {
-            ConstraintKind::Foreign(self.take_reference(vec![column.name.clone()])?)
+            ConstraintKind::Foreign(self.take_reference(vec![column.name.clone().into()])?)
         } else if self.is_at("EXCLUDE") {
             let hint = "Use a unique index or a trigger.";
             return Err(create_unsupported_error("an exclusion constraint", hint));
@@ -263,7 +264,7 @@ impl Parser<'_> {
         Ok(())
     }
 
-    fn take_reference(&mut self, columns: Vec<String>) -> Result<ForeignKey, SqlError> {
+    fn take_reference(&mut self, columns: Vec<Identifier>) -> Result<ForeignKey, SqlError> {
         self.expect("REFERENCES")?;
         let parent = self.take_qualified_name()?;
         let mut key = ForeignKey {
@@ -284,7 +285,7 @@ impl Parser<'_> {
             } else if self.is_stored && self.accept("ON INSERT") {
                 self.take_phrase(&ACTIONS)?;
             } else if self.accept("MATCH") {
-                if self.take_name()? != "simple" && key.columns.len() > 1 && !self.is_stored {
+                if self.take_name()?.text != "simple" && key.columns.len() > 1 && !self.is_stored {
                     let hint = "Add a CHECK that all of the columns or none of them are NULL.";
                     return Err(create_unsupported_error("MATCH other than SIMPLE", hint));
                 }

@@ -6,6 +6,7 @@ use tenure_protocol::SqlError;
 
 use super::{Expression, KeyKind, Marker, Parser, TableDefinition, join_items};
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::lexer::Kind;
 use crate::quoting::quote_name;
 
@@ -19,6 +20,8 @@ const OPERATOR_CLASSES: [&str; 3] = [
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct IndexDefinition {
     pub name: String,
+    /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
+    pub ignores_case: bool,
     pub table_name: String,
     pub is_legacy: bool,
     pub is_unique: bool,
@@ -37,20 +40,20 @@ pub(crate) struct IndexKey {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum KeyOperand {
-    Column(String),
+    Column(Identifier),
     Expression(Expression),
 }
 
 impl IndexKey {
     pub fn for_column(name: &str) -> Self {
         Self {
-            operand: KeyOperand::Column(name.to_owned()),
+            operand: KeyOperand::Column(name.to_owned().into()),
             collation: None,
             is_descending: false,
         }
     }
 
-    pub fn get_column_name(&self) -> Option<&str> {
+    pub fn get_column_name(&self) -> Option<&Identifier> {
         match &self.operand {
             KeyOperand::Column(name) => Some(name),
             KeyOperand::Expression(_) => None,
@@ -77,14 +80,15 @@ impl IndexDefinition {
         parser.expect("CREATE")?;
         let is_unique = parser.accept("UNIQUE");
         parser.expect("INDEX")?;
-        let name = parser.take_name()?;
+        let name = parser.take_name()?.text;
         let marker = parser.peek_marker();
         parser.expect("ON")?;
-        let table_name = parser.take_name()?;
+        let table_name = parser.take_name()?.text;
         // This is how Tenure 0.1.0 stored `ALTER TABLE ... ADD PRIMARY KEY`.
         let legacy_constraint = (is_unique && name.ends_with("_pkey")).then_some(KeyKind::Primary);
         Ok(Self {
             is_legacy: marker.is_none(),
+            ignores_case: marker.as_ref().is_none_or(|marker| marker.ignores_case),
             constraint: marker.map_or(legacy_constraint, |marker| marker.constraint),
             name,
             table_name,
@@ -112,6 +116,7 @@ impl IndexDefinition {
     pub fn render_statement(&self, qualifier: &str) -> String {
         let marker = (!self.is_legacy).then(|| Marker {
             constraint: self.constraint,
+            ignores_case: self.ignores_case,
             ..Marker::default()
         });
         format!(

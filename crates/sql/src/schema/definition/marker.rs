@@ -12,7 +12,13 @@ use super::{Identity, KeyKind};
 const PREFIX: &str = "/*tenure ";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
-pub(super) struct Marker {
+pub(crate) struct Marker {
+    /// After a name: it was written in brackets or backticks.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub ignores_case: bool,
+    /// After a view's name: the indexes of the columns whose names match in any letter case.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub case_insensitive_columns: Vec<usize>,
     /// After a column's name: its PostgreSQL type.
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
     pub type_name: Option<String>,

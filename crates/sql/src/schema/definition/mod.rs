@@ -20,7 +20,7 @@ pub(crate) use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, Key, KeyKind, generate_names,
 };
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
-use self::marker::Marker;
+pub(crate) use self::marker::Marker;
 pub(crate) use self::parser::{Parser, QualifiedName};
 pub(crate) use self::table::TableDefinition;
 pub(crate) use self::type_name::TypeName;

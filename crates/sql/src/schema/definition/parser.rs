@@ -7,9 +7,10 @@ use tenure_protocol::{SqlError, SqlState};
 use super::{Expression, Marker};
 use crate::cursor::Cursor;
 use crate::errors::abbreviate_text;
+use crate::identifier::Identifier;
 use crate::lexer::Kind;
 use crate::quoting::unquote_text;
-use crate::schema::{Namespace, truncate_name};
+use crate::schema::Namespace;
 
 /// SQLite's limit on columns, which also bounds every other list.
 const MAX_LIST_LENGTH: usize = 2000;
@@ -26,7 +27,7 @@ pub(crate) struct Parser<'a> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct QualifiedName {
     pub namespace: Option<Namespace>,
-    pub name: String,
+    pub name: Identifier,
 }
 
 impl<'a> Deref for Parser<'a> {
@@ -72,21 +73,22 @@ impl<'a> Parser<'a> {
     }
 
     /// Consumes the name of an existing object.
-    pub fn take_name(&mut self) -> Result<String, SqlError> {
+    pub fn take_name(&mut self) -> Result<Identifier, SqlError> {
         if !self.is_stored {
-            return self.cursor.take_name();
+            return self.cursor.take_identifier();
         }
         let token = self.take_if(|token| token.is_name() || token.kind == Kind::String)?;
-        Ok(unquote_text(token.text).into_owned())
+        Ok(unquote_text(token.text).into_owned().into())
     }
 
     /// Consumes the name that an object is given.
-    pub fn take_new_name(&mut self) -> Result<String, SqlError> {
-        let mut name = self.take_name()?;
-        if !self.is_stored {
-            name.truncate(truncate_name(&name).len());
-        }
-        Ok(name)
+    pub fn take_new_name(&mut self) -> Result<Identifier, SqlError> {
+        let name = self.take_name()?;
+        Ok(if self.is_stored {
+            name
+        } else {
+            name.into_truncated()
+        })
     }
 
     pub fn take_qualified_name(&mut self) -> Result<QualifiedName, SqlError> {
@@ -130,7 +132,7 @@ impl<'a> Parser<'a> {
     }
 
     /// Consumes `(name, ...)` if a parenthesis comes next.
-    pub fn take_optional_names(&mut self) -> Result<Vec<String>, SqlError> {
+    pub fn take_optional_names(&mut self) -> Result<Vec<Identifier>, SqlError> {
         match self.is_at("(") {
             true => self.take_parenthesized_list(Self::take_name),
             false => Ok(Vec::new()),
@@ -184,7 +186,7 @@ impl<'a> Parser<'a> {
     /// Consumes the name after `COLLATE`. Returns `None` for PostgreSQL's names of the byte order.
     pub fn take_collation(&mut self) -> Result<Option<String>, SqlError> {
         self.accept("pg_catalog .");
-        let name = self.take_name()?;
+        let name = self.take_name()?.text;
         match name.to_ascii_lowercase().as_str() {
             _ if self.is_stored => Ok(Some(name)),
             "c" | "posix" | "default" | "ucs_basic" | "c.utf8" | "c.utf-8" => Ok(None),
@@ -197,12 +199,8 @@ impl<'a> Parser<'a> {
         }
     }
 
-    pub fn has_marker(&self) -> bool {
-        self.peek_marker().is_some()
-    }
-
     /// Returns the marker before the next token. One in a client's statement is only a comment.
-    pub(super) fn peek_marker(&self) -> Option<Marker> {
+    pub fn peek_marker(&self) -> Option<Marker> {
         let end = self.peek().filter(|_| self.is_stored)?.start;
         Marker::find_in(&self.sql[self.get_consumed_end()..end])
     }

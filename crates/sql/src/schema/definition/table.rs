@@ -9,12 +9,15 @@ use super::{
     KeyKind, Marker, Parser, generate_names, join_items, join_names,
 };
 use crate::errors::create_unsupported_error;
+use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TableDefinition {
     pub name: String,
+    /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
+    pub ignores_case: bool,
     pub is_legacy: bool,
     pub columns: Vec<ColumnDefinition>,
     /// In the order of the text, by which SQLite numbers the indexes of the keys.
@@ -24,9 +27,10 @@ pub(crate) struct TableDefinition {
 }
 
 impl TableDefinition {
-    pub fn new(name: String) -> Self {
+    pub fn new(name: Identifier) -> Self {
         Self {
-            name,
+            name: name.text,
+            ignores_case: name.ignores_case,
             is_legacy: false,
             columns: Vec::new(),
             constraints: Vec::new(),
@@ -43,7 +47,9 @@ impl TableDefinition {
         }
         parser.expect("CREATE TABLE")?;
         let mut table = Self::new(parser.take_name()?);
-        table.is_legacy = parser.peek_marker().is_none();
+        let marker = parser.peek_marker();
+        table.is_legacy = marker.is_none();
+        table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
         parser.take_table_body(&mut table)?;
         if let Some(index) = table.find_rowid_column()
             && table.columns[index].is_legacy
@@ -98,6 +104,7 @@ impl TableDefinition {
     pub fn convert_to_index(&self, constraint: &Constraint) -> Option<IndexDefinition> {
         constraint.get_key().map(|key| IndexDefinition {
             name: constraint.name.clone(),
+            ignores_case: self.ignores_case,
             table_name: self.name.clone(),
             is_unique: true,
             constraint: Some(key.kind),
@@ -169,7 +176,11 @@ impl TableDefinition {
     pub fn render_statement(&self, qualifier: &str) -> String {
         let columns = self.columns.iter().map(ToString::to_string);
         let items = columns.chain(self.constraints.iter().map(ToString::to_string));
-        let marker = (!self.is_legacy).then(|| format!("{} ", Marker::default()));
+        let marker = Marker {
+            ignores_case: self.ignores_case,
+            ..Marker::default()
+        };
+        let marker = (!self.is_legacy).then(|| format!("{marker} "));
         let options = match (self.is_strict, self.has_rowid) {
             (false, true) => "",
             (false, false) => " WITHOUT ROWID",

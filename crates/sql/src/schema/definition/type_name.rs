@@ -85,6 +85,17 @@ impl TypeName {
                     data_type => data_type,
                 })
             }
+            // SQLite ignores the display width in `int(11)` and `float(10, 2)`, which PostgreSQL cannot parse.
+            Err(error) if error.state == SqlState::SYNTAX_ERROR => {
+                Type::from_name(&self.get_folded_name(), &[])
+                    .ok()
+                    .filter(|data_type| {
+                        data_type.is_integer()
+                            || data_type.is_float()
+                            || matches!(data_type, Type::Text | Type::Bool)
+                    })
+                    .ok_or(error)
+            }
             result => result,
         }
     }

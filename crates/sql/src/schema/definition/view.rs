@@ -4,14 +4,15 @@ use tenure_protocol::SqlError;
 
 use super::type_name::{decode_type, encode_type};
 use super::{Expression, Marker, Parser, join_names};
+use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::types::Type;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ViewDefinition {
-    pub name: String,
+    pub name: Identifier,
     /// A legacy view may have none.
-    pub column_names: Vec<String>,
+    pub column_names: Vec<Identifier>,
     /// `None` for a legacy view.
     pub column_types: Option<Vec<Type>>,
     pub query: Expression,
@@ -21,16 +22,20 @@ impl ViewDefinition {
     pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
         let mut parser = Parser::for_stored(sql);
         parser.expect("CREATE VIEW")?;
-        let name = parser.take_name()?;
-        let type_names = parser.peek_marker().and_then(|marker| marker.type_names);
+        let mut name = parser.take_name()?;
+        let marker = parser.peek_marker().unwrap_or_default();
+        name.ignores_case = marker.ignores_case;
         let decode_types =
             |names: Vec<String>| names.iter().map(|name| decode_type(name)).collect();
-        let column_names = parser.take_optional_names()?;
+        let mut column_names = parser.take_optional_names()?;
+        for (index, name) in column_names.iter_mut().enumerate() {
+            name.ignores_case = marker.case_insensitive_columns.contains(&index);
+        }
         parser.expect("AS")?;
         Ok(Self {
             name,
             column_names,
-            column_types: type_names.map(decode_types).transpose()?,
+            column_types: marker.type_names.map(decode_types).transpose()?,
             query: parser.take_expression(&[";"])?,
         })
     }
@@ -39,6 +44,10 @@ impl ViewDefinition {
     pub fn render_statement(&self, qualifier: &str) -> String {
         let encode_types = |types: &Vec<Type>| types.iter().copied().map(encode_type).collect();
         let marker = Marker {
+            ignores_case: self.name.ignores_case,
+            case_insensitive_columns: (0..self.column_names.len())
+                .filter(|index| self.column_names[*index].ignores_case)
+                .collect(),
             type_names: self.column_types.as_ref().map(encode_types),
             ..Marker::default()
         };
