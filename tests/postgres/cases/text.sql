@@ -34,3 +34,5 @@ SELECT 'a' ~ 'a)';
 SELECT 'ǅ' ~ '[[:upper:]]', '٣' ~ '\w', '٣' ~ '\d', '²' ~ '\w', '€' ~ '[[:punct:]]', 'ß' ~* 'SS', 'ı' ~* 'I', 'K' ~* 'k';
 SELECT unistr('\0041\\'), trim('  a '), trim('x' FROM 'xax'), trim('xax', 'x'), btrim('a', ''), ltrim('', 'a'), position('' IN ''), concat(NULL), concat_ws(',', NULL);
 SELECT format(NULL), format('%%'), format('%s', 1.50), format('%L', true), format('%s', 'a'::char(3));
+SELECT format('%5s|%-5s|%05L|%1s|%-s', 'é', NULL, 'b', 'long', 1);
+SELECT format('%5%');

@@ -49,3 +49,5 @@ SELECT date_part('epoch', timestamp '2024-05-06 07:08:09.123456'), date_part('se
 CREATE TABLE t (s varchar(6));
 UPDATE t SET s = date '2024-05-06';
 INSERT INTO t VALUES (date '2024-05-06');
+
+SELECT CURRENT_TIME::time = LOCALTIME;

@@ -176,7 +176,7 @@ pub(super) fn format_arguments(
     arguments: &[Value<'_>],
     environment: &dyn Environment,
 ) -> FunctionResult {
-    const HINT: &str = "format has %s, %L and %%. SQLite's printf has widths, numbers and %w.";
+    const HINT: &str = "format has %s, %L and %%. SQLite's printf has numbers and %w.";
     let mut arguments = arguments.iter();
     let Some(Value::Text(template)) = arguments.next() else {
         return Ok(Value::Null);
@@ -187,17 +187,20 @@ pub(super) fn format_arguments(
     let (mut output, mut rest) = (String::new(), &**template);
     while let Some((text, specifier)) = rest.split_once('%') {
         output += text;
-        match specifier.chars().next() {
-            Some('%') => output.push('%'),
-            Some('s') => output.extend(
-                Some(take_argument()?)
-                    .filter(|value| **value != Value::Null)
-                    .map(format_value),
-            ),
-            Some('L') => output += &quote_literal(take_argument()?),
-            Some(first @ ('I' | '-' | '*' | '0'..='9')) => {
+        environment.record_work(STEP_COST)?;
+        let unflagged = specifier.trim_start_matches('-');
+        let (width, letter) =
+            unflagged.split_at(unflagged.bytes().take_while(u8::is_ascii_digit).count());
+        let field = match letter.chars().next() {
+            Some('%') if letter.len() == specifier.len() => "%".into(),
+            Some('s') => match take_argument()? {
+                Value::Null => "".into(),
+                value => format_value(value),
+            },
+            Some('L') => quote_literal(take_argument()?).into(),
+            Some(symbol @ ('I' | '*' | '$')) => {
                 return Err(create_unsupported_error(
-                    &format!("%{first} in format()"),
+                    &format!("a format() specifier with {symbol}"),
                     HINT,
                 ));
             }
@@ -206,10 +209,15 @@ pub(super) fn format_arguments(
                     create_argument_error("unrecognized format() type specifier").with_hint(HINT),
                 );
             }
+        };
+        let width = format!("0{width}").parse().unwrap_or(u32::MAX) as usize;
+        let padding_size = width.saturating_sub(field.chars().count());
+        environment.check_value_size(output.len() + field.len() + padding_size)?;
+        match (specifier.starts_with('-'), " ".repeat(padding_size)) {
+            (true, padding) => output.extend([&*field, &padding]),
+            (false, padding) => output.extend([&padding, &*field]),
         }
-        environment.check_value_size(output.len())?;
-        environment.record_work(STEP_COST)?;
-        rest = &specifier[1..];
+        rest = &letter[1..];
     }
     Ok((output + rest).into())
 }

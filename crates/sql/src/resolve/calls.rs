@@ -25,6 +25,24 @@ const MAX_ARGUMENT_COUNT: usize = 127;
 const MAX_PATHS_PER_CALL: usize = 4;
 
 impl Resolver<'_> {
+    /// Resolves the operand of a cast or an assignment. `CURRENT_TIME` has a type that Tenure lacks,
+    /// but converted to `time` it is `LOCALTIME`.
+    pub(super) fn resolve_converted(
+        &mut self,
+        source: &Expr,
+        is_target_time: bool,
+    ) -> Result<Expression> {
+        match source {
+            Expr::Function(call)
+                if is_target_time && fold_builtin_name(&call.name) == "current_time" =>
+            {
+                let arguments = self.resolve_each(list_plain_arguments(call)?)?;
+                self.call_function("localtime", arguments)
+            }
+            _ => self.resolve_expression(source),
+        }
+    }
+
     pub(super) fn resolve_function(&mut self, call: &ast::Function) -> Result<Expression> {
         let name = fold_builtin_name(&call.name);
         let sources = list_plain_arguments(call)?;

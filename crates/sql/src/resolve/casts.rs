@@ -20,7 +20,8 @@ impl Resolver<'_> {
         operand: &Expr,
         data_type: &ast::DataType,
     ) -> Result<Expression> {
-        let operand = self.resolve_expression(operand)?;
+        let operand =
+            self.resolve_converted(operand, matches!(data_type, ast::DataType::Time(..)))?;
         // An object identifier type is the OID where a name is cast, and the name where an OID is.
         let is_name = operand.data_type.is_string() || operand.data_type == Type::Unknown;
         let function = match (&*format_type_name(data_type), is_name) {
