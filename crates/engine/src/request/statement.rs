@@ -283,6 +283,14 @@ impl RunningRequest<'_> {
         // SQLite does not apply some settings while a statement is running.
         self.buffer_cursors().await?;
         if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
+            // SQLite would forget the violations, and commit them.
+            if !is_deferred
+                && (self.session.connection.as_ref())
+                    .is_some_and(|it| it.handle.has_deferred_violations())
+            {
+                let message = "cannot turn defer_foreign_keys off while a foreign key is violated";
+                return Err(SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message));
+            }
             if let Some(transaction) = &mut self.session.transaction {
                 transaction.workspace.defers_foreign_keys = is_deferred;
             }

@@ -88,6 +88,13 @@ impl Handle {
         self.authorizer.table_use.take()
     }
 
+    pub fn has_deferred_violations(&self) -> bool {
+        let (mut current, mut highest) = (0, 0);
+        let operation = ffi::SQLITE_DBSTATUS_DEFERRED_FKS;
+        unsafe { ffi::sqlite3_db_status(self.get_raw(), operation, &mut current, &mut highest, 0) };
+        current != 0
+    }
+
     /// Lets the open transaction commit although it violates a deferred foreign key.
     pub fn forget_foreign_key_violations(&self) -> Result<(), SqlError> {
         // Compiling the PRAGMA has that effect. Running it would also expire every plan.

@@ -188,3 +188,26 @@ async fn query_that_one_replay_has_skipped_is_validated_by_the_next() {
         .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn ending_deferral_does_not_forget_a_violated_foreign_key() {
+    for (clause, start) in [
+        ("DEFERRABLE INITIALLY DEFERRED", "BEGIN"),
+        ("", "BEGIN;; PRAGMA defer_foreign_keys = ON"),
+    ] {
+        let fixture = Fixture::create(&format!(
+            "CREATE TABLE p(id INTEGER PRIMARY KEY);; CREATE TABLE c(id INTEGER REFERENCES p {clause})"
+        ))
+        .await;
+        let [mut client] = fixture.connect();
+        let insert_orphan = format!("{start};; INSERT INTO c VALUES (1)");
+        let end = "PRAGMA defer_foreign_keys = OFF;; COMMIT";
+        client.query(&insert_orphan).await;
+        (client.expect_error(end, SqlState::FOREIGN_KEY_VIOLATION)).await;
+        (client.query(&format!(
+            "{insert_orphan};; INSERT INTO p VALUES (1);; {end}"
+        )))
+        .await;
+        assert_eq!(client.query("SELECT id FROM c").await, ["1"]);
+    }
+}
