@@ -15,7 +15,7 @@ use serde::Serialize;
 use serde_json::Value;
 use tokio::time::sleep;
 
-use crate::local_nodes::wait_for_node_state;
+use crate::local_nodes::{wait_for_node_state, wait_until};
 use crate::{AdminClient, Error, Impairment, Load, LoadResult, LocalNodes};
 
 const PERIOD_AFTER_RECOVERY: Duration = Duration::from_secs(1);
@@ -202,9 +202,16 @@ async fn measure_cut_off_writer(
     proxies.impair_links(writer.as_slice(), &acceptors, Impairment::Cut);
     let start_ns = load.get_time_ns();
     sleep(outage).await;
-    while fault.choose_node(admin, &name, &[]).await? == writer {
-        load.wait_for_commits(1).await?;
-    }
+    // A writer that commits without its acceptors is never replaced.
+    wait_until(
+        writer.as_deref().unwrap_or_default(),
+        "replaced",
+        async || {
+            load.wait_for_commits(1).await?;
+            Ok(fault.choose_node(admin, &name, &[]).await? != writer)
+        },
+    )
+    .await?;
     let end_ns = load.get_time_ns();
     proxies.heal_links();
     sleep(PERIOD_AFTER_RECOVERY).await;

@@ -236,7 +236,7 @@ pub(crate) async fn wait_for_node_state(
     .await
 }
 
-async fn wait_until(
+pub(crate) async fn wait_until(
     id: &str,
     state: &str,
     is_reached: impl AsyncFn() -> Result<bool, Error>,
