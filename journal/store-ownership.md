@@ -37,8 +37,8 @@ read a deletion into missing objects. Each row below has a test on real processe
 | How is a rehearsal told from a disaster? | Probing the backup's nodes, which fails across secrets and networks. A heartbeat object, which is a PUT every few seconds | The restore announces itself in the store, and a page server with a live catalog objects. The backup's controllers are asked as well |
 
 A store of 0.1.0 has no owner, and its catalog no store id. The proof of ownership is then that sealed databases have
-an index with exactly the catalog's LSN and generation. Two clusters that ran the same script with the same timing
-could pass for each other. For a database that is awake only bounds are known, hence the advice to upgrade from a
+an index with exactly the catalog's LSN and generation. Two clusters that ran the same script do pass for
+each other: given the other's store at its upgrade, one read the other's rows. For a database that is awake only bounds are known, hence the advice to upgrade from a
 clean stop. Nothing stronger is stored on both sides.
 
 ## Requests
