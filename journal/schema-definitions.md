@@ -61,6 +61,17 @@ Their types were inferred at each use. Passing their text through the resolver w
 makes `sum(bigint)` a `numeric`, and rejects a column that is missing from `GROUP BY`. So the result rules of
 0.1.0 remain, frozen, in `schema/legacy_view`.
 
+## Names in brackets and backticks
+
+At first they meant the same as double quotes, so after `CREATE TABLE [Album]`, `SELECT * FROM Album` failed.
+
+| Option | Why not |
+| --- | --- |
+| Fold them to lower case | Result columns lose their spelling, and `[Name]` misses `"Name"` |
+| Ignore case whenever no exact match exists | `DROP TABLE IF EXISTS album` would drop `"Album"`, unlike in PostgreSQL |
+
+So a name ignores case if either its definition or the reference has these quotes, and a marker stores that.
+
 ## Export and import
 
 An export replaces Tenure's functions and collations, and keeps the original text in a comment with a

@@ -159,3 +159,31 @@ async fn a_schema_that_plain_sqlite_cannot_keep_is_reported_and_exported_exactly
     assert_eq!(export_database(&cluster, "demo", &path, &[]).await, "");
     create_with_cli(&cluster, &["import", "demo-copy", path.to_str().unwrap()]).await;
 }
+
+#[tokio::test]
+async fn a_table_without_rowid_is_sorted_for_the_collation_of_its_key() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    let sql = "CREATE TABLE rates (amount numeric PRIMARY KEY, label text UNIQUE, extra, \
+               size int GENERATED ALWAYS AS (length(label)) STORED) WITHOUT ROWID; \
+               CREATE TRIGGER keep_rates BEFORE DELETE ON rates BEGIN SELECT raise(IGNORE); END; \
+               INSERT INTO rates SELECT n, 'n' || n, '07' FROM generate_series(1, 1000) n";
+    client.batch_execute(sql).await.unwrap();
+    let path = cluster.get_data_path().join("plain.db");
+    export_database(&cluster, "shop", &path, &[]).await;
+    let plain = Connection::open(&path).unwrap();
+    let copy = import_copy(&cluster, "copy", &path).await;
+    for (sql, expected) in [
+        ("PRAGMA integrity_check", "ok"),
+        (
+            "SELECT label || extra || size FROM rates WHERE amount = 10",
+            "n10073",
+        ),
+        ("SELECT count(*) || '' FROM rates", "1000"),
+    ] {
+        assert_eq!(
+            read_rows(&plain, sql),
+            [[SqliteValue::Text(expected.into())]]
+        );
+        assert_eq!(query_text(&copy, sql).await, expected);
+    }
+}

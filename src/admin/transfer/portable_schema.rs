@@ -1,6 +1,6 @@
 //! Replaces Tenure's functions and collations in an exported file, so that plain SQLite can use it.
 
-use std::hash::{DefaultHasher, Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 
 use anyhow::ensure;
@@ -25,7 +25,7 @@ pub fn convert_schema(path: &Path) -> anyhow::Result<Vec<String>> {
         }
         if portable.has_substitutes && object.kind == "table" {
             rewritten_tables.push((
-                hash_virtual_columns(&connection, &object.name)?,
+                hash_generated_columns(&connection, &object.name)?,
                 object.clone(),
             ));
         }
@@ -42,17 +42,17 @@ pub fn convert_schema(path: &Path) -> anyhow::Result<Vec<String>> {
         let problem: String = connection.query_row(sql, [&table.name], |row| row.get(0))?;
         ensure!(problem == "ok", "{problem}");
         ensure!(
-            hash_virtual_columns(&connection, &table.name)? == hash,
+            hash_generated_columns(&connection, &table.name)? == hash,
             "a generated column of {table} would have other values"
         );
     }
     Ok(notes)
 }
 
-/// Hashes the values of the generated columns that SQLite computes at each read.
-fn hash_virtual_columns(connection: &Connection, table_name: &str) -> rusqlite::Result<u64> {
-    let mut hasher = DefaultHasher::new();
-    let sql = "SELECT name FROM pragma_table_xinfo(?1) WHERE hidden = 2";
+/// Hashes the values of the generated columns in any order, because a table may have been sorted.
+fn hash_generated_columns(connection: &Connection, table_name: &str) -> rusqlite::Result<u64> {
+    let (hasher, mut sum) = (BuildHasherDefault::<DefaultHasher>::new(), 0_u64);
+    let sql = "SELECT name FROM pragma_table_xinfo(?1) WHERE hidden IN (2, 3)";
     for name in connection
         .prepare(sql)?
         .query_map([table_name], |row| row.get::<_, String>(0))?
@@ -66,8 +66,8 @@ fn hash_virtual_columns(connection: &Connection, table_name: &str) -> rusqlite::
             .prepare(&sql)?
             .query_map([], |row| row.get::<_, String>(0))?
         {
-            literal?.hash(&mut hasher);
+            sum = sum.wrapping_add(hasher.hash_one(literal?));
         }
     }
-    Ok(hasher.finish())
+    Ok(sum)
 }

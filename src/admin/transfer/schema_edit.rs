@@ -75,6 +75,10 @@ pub fn replace_definitions(
             .map(|(name, _)| name.clone()),
     );
     for object in objects {
+        if object.kind == "table" && names.remove(&object.name) {
+            sort_table(connection, &object.name)
+                .with_context(|| format!("cannot sort {object}"))?;
+        }
         // The values of a changed table's virtual columns may differ.
         let sql = "SELECT name FROM pragma_index_list(?1) \
                    WHERE name = ?2 OR EXISTS (SELECT 1 FROM pragma_table_xinfo(?2) WHERE hidden = 2)";
@@ -94,9 +98,30 @@ pub fn replace_definitions(
     Ok(())
 }
 
+/// `REINDEX` skips the primary key of a `WITHOUT ROWID` table, so this inserts the rows again. Neither the
+/// scan nor a `DELETE` without a condition compares keys.
+fn sort_table(connection: &Connection, table_name: &str) -> rusqlite::Result<()> {
+    let sql = "SELECT name FROM pragma_table_info(?1)";
+    // With a unary plus, the copy's columns have no affinity.
+    let read_operand =
+        |row: &rusqlite::Row<'_>| Ok(format!("+{}", quote_name(&row.get::<_, String>(0)?)));
+    let operands: Vec<_> = connection
+        .prepare(sql)?
+        .query_map([table_name], read_operand)?
+        .collect::<Result<_, _>>()?;
+    let (operands, table) = (operands.join(", "), quote_name(table_name));
+    connection.execute_batch(&format!(
+        "CREATE TEMP TABLE unsorted AS SELECT {operands} FROM main.{table} NOT INDEXED; \
+         DELETE FROM main.{table}; PRAGMA ignore_check_constraints = ON; \
+         INSERT OR ABORT INTO main.{table} SELECT * FROM temp.unsorted; \
+         PRAGMA ignore_check_constraints = OFF; DROP TABLE temp.unsorted"
+    ))
+}
+
+/// A `WITHOUT ROWID` table counts as an index.
 fn list_index_collations(connection: &Connection) -> rusqlite::Result<BTreeSet<(String, String)>> {
     let sql = "SELECT i.name, group_concat(k.coll) FROM sqlite_schema i, pragma_index_xinfo(i.name) k \
-               WHERE i.type = 'index' GROUP BY i.name";
+               WHERE i.type = 'index' OR i.type = 'table' AND k.key GROUP BY i.name";
     connection
         .prepare(sql)?
         .query_map([], |row| row.try_into())?
