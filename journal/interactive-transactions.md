@@ -1,5 +1,7 @@
 # Interactive transactions across a network
 
+[Private pages](transactions-as-values.md) and [row locks](row-locks.md) have since replaced parts of this design.
+
 ## Problem
 
 A transaction held the write lock from its first write, across its client's round trips. At 2.6 ms, 300

@@ -116,6 +116,7 @@ impl Database {
             return Err(blockers);
         }
         self.shared.is_frozen.set(true);
+        self.shared.get_locks().set_frozen(true);
         self.shared.frozen_head.set(self.shared.store.get_head());
         let mut late_readers = Vec::new();
         for (&session, slot) in self.shared.sessions.borrow().iter() {
@@ -135,6 +136,7 @@ impl Database {
     /// Serves requests again, from this writer's copies of the transactions.
     pub fn thaw(&self) {
         self.shared.is_frozen.set(false);
+        self.shared.get_locks().set_frozen(false);
         self.shared.late_readers.take();
     }
 

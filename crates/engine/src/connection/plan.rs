@@ -89,6 +89,10 @@ impl Plan {
         })
     }
 
+    pub fn is_explain(&self) -> bool {
+        (self.statement.as_ref()).is_some_and(|statement| statement.borrow().is_explain())
+    }
+
     pub fn is_script(&self) -> bool {
         self.translation.statements.len() > 1
     }

@@ -60,6 +60,8 @@ pub(super) struct TableState {
     /// The keys of `locks` that cover several rows.
     multi_row_targets: FxHashMap<TableKey, Vec<LockTarget>>,
     last_owner_number: u64,
+    /// No session can use its predicted locks during a freeze, so they do not expire then.
+    frozen_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -88,10 +90,19 @@ impl LockTable {
         (self.0.borrow().owners.get(&session)).is_some_and(|owner| owner.was_deadlocked)
     }
 
+    pub fn set_frozen(&self, is_frozen: bool) {
+        let (mut state, now) = (self.0.borrow_mut(), Instant::now());
+        let frozen_at = std::mem::replace(&mut state.frozen_at, is_frozen.then_some(now));
+        let owners = state.owners.values_mut();
+        for deadline in owners.filter_map(|owner| owner.prediction_deadline.as_mut()) {
+            *deadline += now - frozen_at.unwrap_or(now);
+        }
+    }
+
     pub fn has_expired_prediction(&self, session: SessionId) -> bool {
         let state = self.0.borrow();
         let deadline = (state.owners.get(&session)).and_then(|owner| owner.prediction_deadline);
-        deadline.is_some_and(|deadline| deadline <= Instant::now())
+        deadline.is_some_and(|deadline| deadline <= state.frozen_at.unwrap_or_else(Instant::now))
     }
 
     /// Makes a predicted lock an ordinary one, unless it has been lost.
@@ -246,7 +257,10 @@ impl LockTable {
                 }
                 true
             });
-            state.get_owner(session).was_deadlocked = was_deadlocked;
+            let owner = state.get_owner(session);
+            owner.was_deadlocked = was_deadlocked;
+            // The timeout starts with the first waiter, since this writer may not serve yet.
+            owner.prediction_deadline = None;
         }
     }
 }
@@ -354,8 +368,9 @@ impl TableState {
         let (now, lock) = (Instant::now(), self.locks.get(&request.target)?);
         let (mut next_check, mut expired_holder) = (now + TIMEOUT_CHECK_INTERVAL, None);
         for holder in lock.holders.iter().filter(|holder| holder.is_predicted) {
-            let owner = &self.owners[&holder.session];
-            match (owner.prediction_deadline).filter(|_| owner.awaited_target.is_none()) {
+            let owner = self.owners.get_mut(&holder.session)?;
+            let deadline = *(owner.prediction_deadline).get_or_insert(now + PREDICTED_LOCK_TIMEOUT);
+            match Some(deadline).filter(|_| owner.awaited_target.is_none()) {
                 Some(deadline) if deadline > now => next_check = next_check.min(deadline),
                 Some(_) if holder.session != session => expired_holder = Some(holder.session),
                 _ => {}

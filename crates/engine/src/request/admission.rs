@@ -186,15 +186,18 @@ impl RunningRequest<'_> {
         self.refresh_snapshot().await.map(|()| Readiness::Restart)
     }
 
+    /// Returns whether the write lock would delay nobody. It then lets the remaining
+    /// statements share one SQLite transaction.
+    fn is_uncontended_batch(&self, lookahead: Lookahead<'_>) -> bool {
+        lookahead.has_commit
+            && !(self.shared.get_locks()).is_requested(&LockTarget::Schema, LockMode::Shared)
+    }
+
     fn can_start_locking(
         &mut self,
         step: &Step,
         lookahead: Lookahead<'_>,
     ) -> Result<bool, SqlError> {
-        let locks = self.shared.get_locks();
-        // The write lock then delays nobody, and the statements share one SQLite transaction.
-        let is_uncontended_batch =
-            lookahead.has_commit && !locks.is_requested(&LockTarget::Schema, LockMode::Shared);
         // A temp trigger can write to a temp table, for which there are no private pages.
         let has_temp_objects = self.session.temp_objects.is_some();
         let transaction = self.get_transaction()?;
@@ -202,7 +205,7 @@ impl RunningRequest<'_> {
             && transaction.workspace.residence == Residence::Detached
             && !transaction.workspace.defers_foreign_keys
             && !has_temp_objects
-            && !is_uncontended_batch
+            && !self.is_uncontended_batch(lookahead)
             && !lookahead.has_schema_statement()
             && self.has_private_space_for(step)?)
     }

@@ -93,6 +93,10 @@ impl RunningRequest<'_> {
         if execution.result_types.is_none() {
             self.outputs.push(describe_plan(&plan, &columns));
         }
+        // Its rows depend on the connection, so a replay must not compare them.
+        if self.session.transaction.is_some() && plan.is_explain() {
+            self.outputs.finish_digest();
+        }
         self.send_rows(cursor, execution.row_limit, sink).await
     }
 

@@ -128,6 +128,29 @@ async fn rebuild_does_not_count_against_the_statement_timeout() {
 }
 
 #[tokio::test]
+async fn explain_does_not_fail_a_rebuild() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client.query("BEGIN;; CREATE TABLE y(x);; ROLLBACK;; BEGIN;; CREATE TABLE y(x);; EXPLAIN SELECT * FROM y").await;
+    hand_off(&fixture, [&mut client]);
+    client.query("COMMIT").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn predicted_lock_outlasts_a_slow_handoff() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let ([mut client], successor) = (fixture.connect(), open_candidate(&fixture));
+    let delay = std::time::Duration::from_secs(1);
+    client.query(&format!("BEGIN;; {SELECT_FIRST}")).await;
+    fixture.database.try_freeze().unwrap();
+    tokio::time::sleep(delay).await;
+    (successor.install_transactions(&fixture.database.create_exporter().export_final())).unwrap();
+    tokio::time::sleep(delay).await;
+    let wait = measure_wait(&mut Client::new(&successor, 2), INCREMENT).await;
+    assert_eq!(wait.as_millis(), 50);
+}
+
+#[tokio::test]
 async fn reader_keeps_the_schema_of_its_snapshot() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client, mut other] = fixture.connect();

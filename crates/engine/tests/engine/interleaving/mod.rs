@@ -364,7 +364,11 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
         "{mode:?}: {commit_count} commits, {replay_count} replays, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
     );
     assert!(commit_count > 3000 && abort_count > 20);
-    assert!(handoff_count > 300 && deadlock_count < commit_count / 20);
+    let max_deadlock_count = match mode {
+        ConcurrencyControl::Lock => 0,
+        _ => commit_count / 36,
+    };
+    assert!(handoff_count > 300 && deadlock_count <= max_deadlock_count);
     assert_eq!(replay_count > 2000, mode != ConcurrencyControl::Lock);
     unjustified_aborts
 }
