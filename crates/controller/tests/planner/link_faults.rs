@@ -113,6 +113,16 @@ fn peer_that_ignores_the_leader_too_makes_no_link_faulty() {
 }
 
 #[test]
+fn silence_from_before_the_pause_of_its_reporter_is_not_a_cut() {
+    let mut leader = Leader::create_running();
+    leader.run_rounds(9, true, &["gateway-1"]);
+    leader.report_links(&["gateway-1"], &["small-1"], CUT);
+    assert_eq!(leader.list_notices("small-1"), [""; 0]);
+    leader.run_rounds(10, true, &[]);
+    assert_eq!(leader.list_notices("small-1").len(), 1);
+}
+
+#[test]
 fn retransmissions_on_a_lossy_link_are_not_a_cut() {
     for (silence_ms, expected) in [(2400, "loses packets"), (2500, "is cut")] {
         let mut leader = Leader::create_running();

@@ -93,7 +93,11 @@ impl FailureDetector {
             let observation = &self.observations[node.get_id()];
             for (peer, report) in &observation.reports {
                 let current = self.create_report(peer, report.status);
-                let report = std::cmp::min_by_key(*report, current, |it| it.unexplained_silence);
+                let mut report =
+                    std::cmp::min_by_key(*report, current, |it| it.unexplained_silence);
+                // A node that was paused reports silence from before its pause.
+                report.unexplained_silence =
+                    report.unexplained_silence.min(observation.responsive_time);
                 reports.insert((node.get_id().clone(), peer.clone()), report);
             }
             let status = observation.paths.get_direct_status();
