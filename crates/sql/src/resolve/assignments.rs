@@ -123,7 +123,7 @@ impl Resolver<'_> {
             return Ok(create_default(relation, column));
         }
         check_writable(column, overrides_identity)?;
-        let value = self.resolve_expression(source)?;
+        let value = self.resolve_converted(source, matches!(column.data_type, Type::Time(_)))?;
         let keeps_text = column.is_legacy && column.data_type == Type::Jsonb;
         let is_string_literal = value.data_type == Type::Unknown && value.as_constant().is_some();
         let target = if keeps_text && is_string_literal {

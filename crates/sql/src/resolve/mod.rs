@@ -150,7 +150,7 @@ impl<'a> Resolver<'a> {
         target: Option<Type>,
     ) -> Result<Expression> {
         self.set_clause(Clause::Scalar("a table's or trigger's definition"));
-        let expression = self.resolve_expression(source)?;
+        let expression = self.resolve_converted(source, matches!(target, Some(Type::Time(_))))?;
         match target {
             Some(Type::Bool) => self.convert_to_condition(expression, "a condition"),
             Some(target) => self.convert_for_assignment(expression, target, "the column"),
