@@ -28,6 +28,10 @@ of the transaction's own write, also lock the rowids, so that two predicates on 
 
 A write of one row still locks nothing until its commit. That is what lets tpcb's increments of ten branches overlap.
 
+A statement that locks after it has run must have read current pages. That was first checked at each page read, which missed a
+commit while the statement waited for a later page. The interleaving test found it as one needless abort in 60 seeds, beyond its
+default 30. The check now follows the lock.
+
 The state in which a transaction held the write lock without being exclusive is gone. It ignored row locks, and would
 have failed the transactions that rely on them. The limits of private transactions rose instead, from 256 KiB of
 statements and about 128 pages to 16 MiB and 2,048.

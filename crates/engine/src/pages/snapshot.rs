@@ -46,8 +46,6 @@ pub struct Snapshot {
     /// The part of `read_set` that the current step has read.
     step_read_set: RefCell<ReadSet>,
     private_pages: RefCell<PrivatePages>,
-    /// A page that was read since this was last cleared has another version at the head.
-    has_stale_read: Cell<bool>,
 }
 
 impl Snapshot {
@@ -59,7 +57,6 @@ impl Snapshot {
             read_set: RefCell::new(read_set),
             step_read_set: RefCell::default(),
             private_pages: RefCell::default(),
-            has_stale_read: Cell::new(false),
         })
     }
 
@@ -92,7 +89,6 @@ impl Snapshot {
     }
 
     pub fn start_step(&self) {
-        self.has_stale_read.set(false);
         self.step_read_set.borrow_mut().clear();
     }
 
@@ -123,9 +119,10 @@ impl Snapshot {
             .any(|number| number != HEADER_PAGE && private_pages.get_page(number).is_some())
     }
 
-    pub fn take_stale_read_flag(&self) -> bool {
-        self.has_stale_read.take()
-            || self.store.get_head().schema_lsn != self.version.get().schema_lsn
+    /// Returns whether the schema, or a page that the current step has read, has changed.
+    pub fn is_step_outdated(&self) -> bool {
+        self.compare_with_head(self.version.get(), &self.step_read_set.borrow())
+            == Staleness::Conflict
     }
 
     /// Includes the versions that are kept for savepoints.
@@ -202,10 +199,6 @@ impl Snapshot {
             self.read_set.borrow_mut().insert(number);
         }
         self.step_read_set.borrow_mut().insert(number);
-        if number != HEADER_PAGE && !self.has_stale_read.get() {
-            let cache = self.store.cache.borrow();
-            (self.has_stale_read).set(cache.is_written_after(number, version.lsn));
-        }
         let private_pages = self.private_pages.borrow();
         private_pages.get_page(number).map(copy).is_some()
     }

@@ -119,6 +119,7 @@ impl RunningRequest<'_> {
         let clauses = &plan.translation.row_access.locking_clauses;
         let mut locked_rows = Some(Vec::<RowKey>::new());
         admission.has_locks = true;
+        self.get_workspace()?.start_step();
         for (index, clause) in clauses.iter().enumerate() {
             let mode = get_clause_mode(clause);
             let (connection, task) = self.get_connection();
@@ -136,7 +137,7 @@ impl RunningRequest<'_> {
                     continue;
                 }
             };
-            if self.get_workspace()?.take_stale_read_flag()
+            if self.get_workspace()?.is_step_outdated()
                 && self.get_snapshot_version().lsn < admission.required_lsn
             {
                 return self.refresh_snapshot().await.map(|()| Readiness::Restart);

@@ -168,7 +168,7 @@ impl RunningRequest<'_> {
     ) -> Result<Attempt, SqlError> {
         let workspace = self.get_workspace()?;
         let had_streaming_cursor = workspace.has_streaming_cursor();
-        workspace.snapshot.iter().for_each(|it| it.start_step());
+        workspace.start_step();
         let has_known_dependencies = !workspace.needs_connection()
             && self.session.temp_objects.is_none()
             && (self.prepared_plan.as_ref()).is_some_and(|plan| !plan.effects.reads_counters);

@@ -95,7 +95,7 @@ impl RunningRequest<'_> {
         let has_unread_rows = plan.is_read_only && outputs.last() == Some(&Output::Suspended);
         let is_outdated = (admission.has_locks || may_lack_row)
             && self.get_snapshot_version().lsn < admission.required_lsn
-            && (has_unread_rows || self.get_workspace()?.take_stale_read_flag());
+            && (has_unread_rows || self.get_workspace()?.is_step_outdated());
         // A replay would give the earlier rows larger rowids than this one.
         let breaks_rowid_order = matches!(attempt.footprint.traits.insert_target, Some((_, None)))
             && self.has_bypassed_sequence();

@@ -82,9 +82,12 @@ impl Workspace {
         self.reservation = (size >= MIN_RESERVED_SIZE).then(|| Reservation::new(account, size));
     }
 
-    /// Returns whether a page that was read since the last call has another version at the head.
-    pub fn take_stale_read_flag(&self) -> bool {
-        (self.snapshot.as_ref()).is_some_and(|snapshot| snapshot.take_stale_read_flag())
+    pub fn start_step(&self) {
+        self.snapshot.iter().for_each(|it| it.start_step());
+    }
+
+    pub fn is_step_outdated(&self) -> bool {
+        (self.snapshot.as_ref()).is_some_and(|snapshot| snapshot.is_step_outdated())
     }
 
     pub fn has_streaming_cursor(&self) -> bool {

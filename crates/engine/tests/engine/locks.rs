@@ -169,6 +169,30 @@ async fn parameters_and_array_parameters_limit_a_lock() {
 }
 
 #[tokio::test]
+async fn row_that_changes_while_its_statement_waits_for_a_page_is_read_again() {
+    let schema = format!(
+        "{SCHEMA};; {};; ALTER TABLE job ADD COLUMN owner INTEGER REFERENCES owner",
+        format_filled_table("owner", 1000)
+    );
+    let fixture = Fixture::create(&schema).await.reopen(100);
+    let [mut client, mut other] = fixture.connect();
+    let increment = "UPDATE job SET priority = priority + 1 WHERE id = 1";
+    other.query(increment).await;
+    fixture.storage.are_fetches_paused.send_replace(true);
+    {
+        // Only the owner's pages are not cached.
+        let mut write = pin!(
+            client.query("BEGIN;; UPDATE job SET owner = 900 WHERE id = 1 RETURNING priority")
+        );
+        assert_blocked(write.as_mut()).await;
+        other.query(increment).await;
+        fixture.storage.are_fetches_paused.send_replace(false);
+        assert_eq!(write.await, ["12"]);
+    }
+    client.query("COMMIT").await;
+}
+
+#[tokio::test]
 async fn read_after_a_write_sees_the_newest_value() {
     let fixture = Fixture::create(SCHEMA).await;
     let [mut client, mut other] = fixture.connect();
