@@ -23,7 +23,7 @@ impl Command {
             transaction_image,
         } = suspension;
         let (request, image) = self.get_request_mut();
-        shorten_timeouts(request, run_time);
+        shorten_statement_timeout(request, run_time);
         let step_count = request.steps.len();
         let finished_count = resume_step.map_or(step_count, |index| index.min(step_count));
         request.steps.drain(..finished_count);
@@ -95,9 +95,10 @@ impl Command {
     }
 }
 
-/// Charges `run_time` to the timeouts, which start again with the step. They apply to each statement
-/// separately, so a request with several keeps them.
-fn shorten_timeouts(request: &mut Request, run_time: Duration) {
+/// Charges `run_time` to `statement_timeout`, which starts again with the step. It applies to each
+/// statement separately, so a request with several keeps it. `lock_timeout` is kept too, since
+/// `run_time` need not include any lock wait.
+fn shorten_statement_timeout(request: &mut Request, run_time: Duration) {
     let statements = request
         .steps
         .iter()
@@ -106,11 +107,9 @@ fn shorten_timeouts(request: &mut Request, run_time: Duration) {
         return;
     }
     let run_time_ms = u32::try_from(run_time.as_millis()).unwrap_or(u32::MAX);
-    let timeouts = &mut request.timeouts;
-    for timeout_ms in [&mut timeouts.statement_ms, &mut timeouts.lock_ms] {
-        // Zero disables a timeout.
-        *timeout_ms = timeout_ms
-            .saturating_sub(run_time_ms)
-            .max((*timeout_ms).min(1));
-    }
+    let timeout_ms = &mut request.timeouts.statement_ms;
+    // Zero disables the timeout.
+    *timeout_ms = timeout_ms
+        .saturating_sub(run_time_ms)
+        .max((*timeout_ms).min(1));
 }
