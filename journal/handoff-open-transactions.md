@@ -23,7 +23,8 @@ These were weighed by their failure schedules and step counts, not measured agai
 | A long statement in a transaction that has written | Undo it, or postpone the freeze | Postpone. Undoing it could starve it under repeated moves |
 
 Postponing alone never ends if such statements overlap. So the sessions that have blocked the
-handoff wait, for at most 4 s, before their next transaction. Other sessions are served.
+handoff wait, for at most 4 s, before their next transaction. Other sessions are served. Jobs that each open a new
+session escape this rule. Holding new sessions too would delay clients that block nothing, so that case stays postponed.
 
 After a failover, a writer knows only the sessions of the gateways that have attached. It used to
 hand off past a paused gateway's pinned session. It now gets the sessions of every gateway first.
@@ -53,8 +54,23 @@ Single runs of `tenure-bench handoff` at 1,500 commits/s, with all processes on 
 Aborts fell from 0.32% to 0.005%. Completion misses its target of 100 ms, mostly because the candidate compiles those
 statements before the freeze. Sessions are served meanwhile, so the wait was preferred to the completion time.
 
-At 3,000 commits/s the writer's thread saturates at 2,461, with or without handoffs. All 12 handoffs of
-that run completed, in at most 364 ms, with a median freeze of 3.4 ms.
+## Results
+
+Three runs of `18ed424` at each rate on that machine, with 20 and 8 handoffs in a run. Every handoff completed.
+
+| | 1,500 commits/s | 5,000 commits/s offered |
+| --- | ---: | ---: |
+| Probes' longest wait, median | 6.4-6.6 ms | 8.6-9.2 s of backlog |
+| The same, maximum | 13-19 ms | 14-15 s |
+| The same without a handoff, median | 3.4-3.8 ms | |
+| Freeze, median | 1.3-1.4 ms | 3.1-3.7 ms |
+| Completion, median | 208-228 ms | 213-231 ms |
+| Completion, maximum | 320 ms | 315 ms |
+| Aborts | 0 | 0.28-0.29% |
+
+The load's intended 3,000 commits/s is out of reach: the writer's thread saturates at about 2,500, with or without
+handoffs. A commit comes with about 4.3 requests. In a profile of an overloaded writer on a busy machine, SQLite took 30% of the CPU
+time and `send` 20%.
 
 ## What the simulator found
 
@@ -82,7 +98,7 @@ Each rule was then removed in turn. Seeds run from 0.
 | The gateway tells the writer the outcome of a request that ended elsewhere | None in 20,000 | |
 | Idle timeouts pause during a freeze | None in 20,000 | |
 
-The last three are left to scripted tests. The simulator's engine has no page collection, id reservations
+Scripted tests catch the last three. The simulator's engine has no page collection, id reservations
 or transactions sent ahead, which `tests/faults/moving_transactions` and the storage tests cover on real processes.
 
 A review found a schedule that the simulator had not: a writer that was deposed before it heard of its successor
