@@ -16,7 +16,10 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::parse::DataStatement;
 use crate::schema::RelationKind;
-use crate::tree::{Action, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target};
+use crate::tree::{
+    Action, Assignment, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target,
+};
+use crate::value::Value;
 
 impl Resolver<'_> {
     pub(super) fn resolve_change(
@@ -270,6 +273,15 @@ impl Resolver<'_> {
         {
             self.refuse_own_cascade(target)?;
         }
+        if let Action::Update {
+            assignments,
+            filter,
+            ..
+        } = action
+        {
+            let is_unique = self.is_unique_search(target, filter.as_ref());
+            self.refuse_cascaded_reads(target, assignments, is_unique, &outputs)?;
+        }
         let can_cascade = !matches!(action, Action::Insert { upserts, .. } if upserts.is_empty());
         self.refuse_changed_reads(target, read_start, can_cascade, "RETURNING")?;
         Ok(outputs)
@@ -285,6 +297,54 @@ impl Resolver<'_> {
         if !self.schema.query_rows(QUERY, &name)?.is_empty() {
             let feature = "RETURNING in a DELETE of several rows that cascades to its own table";
             return refuse(feature, "Select the rows first, in the same transaction.");
+        }
+        Ok(())
+    }
+
+    /// Refuses an `UPDATE` that reads a column of its own table which its foreign key actions change.
+    /// SQLite runs those after each row, and PostgreSQL after the last.
+    fn refuse_cascaded_reads(
+        &self,
+        target: SourceId,
+        assignments: &[Assignment],
+        is_unique: bool,
+        outputs: &[Output],
+    ) -> Result<()> {
+        const QUERY: &str = "SELECT \"from\" FROM pragma_foreign_key_list(?1, ?2) \
+            WHERE \"table\" = ?1 COLLATE NOCASE AND on_update NOT IN ('NO ACTION', 'RESTRICT')";
+        let table = &self.sources[target].relation;
+        let is_assigned = |index| {
+            assignments
+                .iter()
+                .any(|it| it.column_indexes.contains(index))
+        };
+        if !table
+            .unique_keys
+            .iter()
+            .flat_map(|key| &key.column_indexes)
+            .any(is_assigned)
+        {
+            return Ok(());
+        }
+        let values = assignments
+            .iter()
+            .filter(|_| !is_unique)
+            .map(|it| &it.value)
+            .chain(outputs.iter().map(|it| &it.value));
+        for row in self
+            .schema
+            .query_rows(QUERY, &[&table.name, table.namespace.get_sqlite_name()])?
+        {
+            let is_child = |part: &Expression| {
+                let reference = part.as_column().filter(|it| it.source == target);
+                matches!((reference.and_then(|it| self.find_definition(it)), &row[0]), (Some(column), Value::Text(name)) if column.name.eq_ignore_ascii_case(name))
+            };
+            if values.clone().any(|value| value.contains(is_child)) {
+                return refuse(
+                    "reading a column that the same UPDATE changes through a foreign key",
+                    "Change the key in a separate statement.",
+                );
+            }
         }
         Ok(())
     }

@@ -54,6 +54,14 @@ impl Resolver<'_> {
         }
         let has_several_rows = !self.has_at_most_one_row(&rows);
         if !upserts.is_empty() {
+            if relation.name.eq_ignore_ascii_case("excluded")
+                && upserts.iter().any(|upsert| !upsert.assignments.is_empty())
+            {
+                return refuse(
+                    "DO UPDATE on a table that is named excluded",
+                    "Rename the table.",
+                );
+            }
             self.add_pseudo_table(relation, "excluded");
         }
         let upserts = (upserts.iter())

@@ -57,7 +57,8 @@ impl Resolver<'_> {
                 .filter(is_fixed)
                 .map(|term| term.column.index),
         );
-        covers_unique_key(&self.sources[source].relation, &indexes)
+        // A view or trigger can outlive the key.
+        self.stored_in.is_none() && covers_unique_key(&self.sources[source].relation, &indexes)
     }
 
     /// Records a scan for `target` and for each table in `from`.

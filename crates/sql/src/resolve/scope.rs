@@ -252,7 +252,9 @@ impl Resolver<'_> {
 
     pub(super) fn is_never_null(&self, expression: &Expression) -> bool {
         expression.as_column().is_some_and(|reference| {
-            !self.sources[reference.source].is_nullable
+            // A view or trigger can outlive the constraint.
+            self.stored_in.is_none()
+                && !self.sources[reference.source].is_nullable
                 && self
                     .find_definition(reference)
                     .is_none_or(|column| column.is_not_null)

@@ -42,6 +42,14 @@ impl Resolver<'_> {
                 "Use generate_series, unnest, json_each, json_tree or a subquery.",
             );
         };
+        if relation.name == "jsonb_each"
+            && matches!(list_types(&arguments)[..], [Type::Jsonb | Type::Unknown])
+        {
+            return refuse(
+                "jsonb_each",
+                "Use json_each(document, '$'), which is SQLite's function.",
+            );
+        }
         self.read_relations.push(relation.clone());
         if name == "json_each" && matches!(list_types(&arguments)[..], [Type::Json | Type::Unknown])
         {

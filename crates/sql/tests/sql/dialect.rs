@@ -268,6 +268,15 @@ fn refuses_with_a_hint() {
             "INSERT INTO t (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET id = 2",
             "one row",
         ),
+        ("SELECT * FROM t, jsonb_each(j)", "json_each"),
+        (
+            "CREATE TABLE excluded (n int UNIQUE); INSERT INTO excluded AS e VALUES (1) ON CONFLICT (n) DO UPDATE SET n = 1",
+            "Rename",
+        ),
+        (
+            "CREATE TABLE chain (id int PRIMARY KEY, p int REFERENCES chain ON UPDATE CASCADE); UPDATE chain SET id = id + 9 RETURNING p",
+            "separate",
+        ),
         ("SELECT t FROM t", "List the columns"),
         ("SELECT 1 FROM t GROUP BY random()", "subquery"),
         ("SELECT 1 FROM t GROUP BY ROLLUP (id)", "UNION ALL"),
