@@ -281,9 +281,8 @@ impl Type {
         };
         match self.get_collation() {
             Some(collation) => format!("({sql} COLLATE {collation})"),
-            None if matches!(self.get_affinity(), "TEXT" | "")
-                && sql.split(" COLLATE ").skip(1).any(has_type_collation) =>
-            {
+            // Even a number must lose it, because `CAST` to text keeps the collation of a subquery's column.
+            None if sql.split(" COLLATE ").skip(1).any(has_type_collation) => {
                 format!("({sql} COLLATE BINARY)")
             }
             None => sql,
