@@ -55,6 +55,10 @@ An index on `(a IS NULL, a)` has PostgreSQL's order, but SQLite would not use it
 plain. SQLite reads the NULLs of the first sort column in a second pass, so only a later nullable column
 needs a sort, within each group of the earlier ones.
 
+A view outlives a `NOT NULL`. Writing `NULLS LAST` on every key of a view kept it correct, but turned
+`ORDER BY a, b, id LIMIT 5` from an index scan into a sort of the table. So a comment marks each omitted clause,
+and `DROP NOT NULL` adds them to the views and triggers of that table.
+
 ## Views of 0.1.0
 
 Their types were inferred at each use. Passing their text through the resolver would have changed them: it

@@ -143,3 +143,23 @@ INSERT INTO c VALUES (1, NULL), (2, 4);
 ALTER TABLE p ADD FOREIGN KEY (c_id) REFERENCES c ON DELETE CASCADE;
 DELETE FROM p WHERE id = 1 OR p_id = 1;
 DELETE FROM c;
+
+-- A view does not rely on constraints that are dropped later.
+CREATE TABLE t (id int, a int NOT NULL UNIQUE);
+INSERT INTO t VALUES (1, 1);
+CREATE VIEW smallest AS SELECT a FROM t ORDER BY a LIMIT 1;
+CREATE VIEW single AS SELECT (SELECT id FROM t WHERE a = 1);
+ALTER TABLE t ALTER a DROP NOT NULL, DROP CONSTRAINT t_a_key;
+INSERT INTO t VALUES (2, NULL), (3, 1);
+SELECT * FROM smallest;
+SELECT * FROM single;
+DROP VIEW single;
+
+-- A view that groups by a primary key depends on it only if it selects another column.
+CREATE TABLE t (id int PRIMARY KEY, a int);
+CREATE VIEW dependent AS SELECT id, a FROM t GROUP BY id;
+CREATE VIEW independent AS SELECT id, max(a) FROM t GROUP BY id;
+ALTER TABLE t DROP CONSTRAINT t_pkey;
+ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE;
+SELECT * FROM dependent;
+SELECT * FROM independent;

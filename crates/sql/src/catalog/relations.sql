@@ -88,6 +88,8 @@ tenure_relations AS (
 tenure_names AS (
   SELECT oid AS tenure_key, iif(name GLOB '*[^a-z0-9_]*', printf('"%w"', name), name) AS tenure_value
   FROM tenure_relations
+  UNION ALL
+  VALUES (1259, 'pg_class')
 );
 
 -- Each result of tenure_fold_name that denotes a relation, temp relations first.
@@ -95,7 +97,8 @@ tenure_references AS (
   SELECT s.value || '.' || n.value AS tenure_key, r.oid AS tenure_value
   FROM tenure_relations r, json_each(iif(namespace = 2200, '["", "public"]', '["", "pg_temp"]')) s,
     json_each(json_array(r.oid, r.name, iif(
-      r.oid IN (SELECT oid FROM tenure_objects WHERE NOT instr(sql, '/*tenure ')), lower(r.name), NULL))) n
+      r.oid IN (SELECT oid FROM tenure_objects WHERE NOT instr(sql, '/*tenure ')
+        OR instr(sql, '/*tenure ') = instr(sql, '/*tenure {"ignores_case"')), lower(r.name), NULL))) n
   UNION ALL
   VALUES ('.pg_class', 1259), ('pg_catalog.pg_class', 1259)
 );

@@ -5,6 +5,10 @@ use crate::quoting::quote_name;
 use crate::routines::render_parameter;
 use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey, Window};
 
+/// Precedes the direction of a sort key that has no `NULLS` clause because it is `NOT NULL`. With the clause,
+/// SQLite uses an index only for the first key. This is a stored format.
+pub(crate) const OMITTED_NULL_ORDER: &str = "/*tenure:not null*/";
+
 impl Generator<'_> {
     pub fn render_expression(&self, expression: &Expression) -> String {
         let operands = &expression.operands[..];
@@ -73,13 +77,18 @@ impl Generator<'_> {
     pub(super) fn render_order(&self, order: &[SortKey]) -> String {
         join_list(order, |term| {
             // SQLite's default is that NULL is the smallest value.
-            self.render_key(&term.key)
-                + match (term.is_descending, term.are_nulls_first) {
-                    (false, Some(false)) => " NULLS LAST",
-                    (false, _) => "",
-                    (true, Some(true)) => " DESC NULLS FIRST",
-                    (true, _) => " DESC",
-                }
+            let is_default = term.is_descending != term.are_nulls_first;
+            let key = self.render_key(&term.key);
+            let (direction, position) = if term.is_descending {
+                ("DESC", "FIRST")
+            } else {
+                ("ASC", "LAST")
+            };
+            match (is_default, term.is_never_null) {
+                (true, _) => format!("{key} {direction}"),
+                (false, true) => format!("{key} {OMITTED_NULL_ORDER} {direction}"),
+                (false, false) => format!("{key} {direction} NULLS {position}"),
+            }
         })
     }
 

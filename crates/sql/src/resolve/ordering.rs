@@ -151,7 +151,7 @@ fn create_sort_key(key: Expression, is_never_null: bool, term: &OrderByExpr) -> 
     Ok(SortKey {
         key,
         is_descending,
-        are_nulls_first: (!is_never_null)
-            .then(|| term.options.nulls_first.unwrap_or(is_descending)),
+        are_nulls_first: term.options.nulls_first.unwrap_or(is_descending),
+        is_never_null,
     })
 }

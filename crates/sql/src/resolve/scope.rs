@@ -252,8 +252,8 @@ impl Resolver<'_> {
 
     pub(super) fn is_never_null(&self, expression: &Expression) -> bool {
         expression.as_column().is_some_and(|reference| {
-            // A view or trigger can outlive the constraint.
-            self.stored_in.is_none()
+            // Another session's `DROP NOT NULL` cannot edit a temp view or trigger.
+            self.stored_in != Some(Namespace::Temp)
                 && !self.sources[reference.source].is_nullable
                 && self
                     .find_definition(reference)

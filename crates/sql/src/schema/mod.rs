@@ -153,6 +153,13 @@ impl<'a> Schema<'a> {
         }
     }
 
+    /// Returns a schema in which the name of `relation` denotes it. `cache` must be empty.
+    pub(crate) fn with_relation(self, cache: &'a SchemaCache, relation: Relation) -> Self {
+        let key = relation.name.to_ascii_lowercase();
+        cache.0.borrow_mut().insert(key, vec![relation.into()]);
+        Self { cache, ..self }
+    }
+
     /// `name` is in lower case unless it was quoted. Without `namespace`, temp relations come first.
     pub fn find_relation(
         &self,

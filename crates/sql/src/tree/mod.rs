@@ -112,8 +112,8 @@ pub(crate) struct Frame {
 pub(crate) struct SortKey {
     pub key: Expression,
     pub is_descending: bool,
-    /// `None` if the key is never NULL.
-    pub are_nulls_first: Option<bool>,
+    pub are_nulls_first: bool,
+    pub is_never_null: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -83,7 +83,7 @@ fn answers_drivers() {
              WHERE pg_catalog.pg_class.relname = 'names'::VARCHAR AND pg_catalog.pg_class.relkind = ANY (ARRAY['r'::VARCHAR, 'v'::VARCHAR])",
             "names",
         ),
-        ("SELECT to_regclass('public.CHILD'), to_regclass('missing')", "child|NULL"),
+        ("SELECT to_regclass('public.CHILD'), to_regclass('missing'), 'pg_class'::regclass", "child|NULL|pg_class"),
         ("WITH t AS (SELECT tablename FROM pg_tables WHERE schemaname = 'public') SELECT count(*) FROM t", "2"),
         ("SELECT table_type FROM information_schema.tables WHERE table_name = 'names'", "VIEW"),
         ("SELECT data_type, is_nullable FROM information_schema.columns WHERE table_name = 'parent'", "integer|NO"),

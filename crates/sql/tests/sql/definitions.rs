@@ -361,6 +361,7 @@ fn names_in_brackets_and_backticks_match_in_any_case() {
         ("INSERT INTO Album (Title, ArtistId) VALUES ('t', 1) RETURNING Album.AlbumId", "1"),
         ("SELECT \"TITLE\" FROM \"album\" [A] JOIN artist USING ([ARTISTID]) WHERE a.albumid = 1", "t"),
         ("SELECT name FROM pragma_table_info('album')", "AlbumId; Title; ArtistId"),
+        ("SELECT to_regclass('album')", "\"Album\""),
         ("WITH [C] ([X]) AS (SELECT 1) SELECT c.x AS [Total] FROM c ORDER BY total", "1"),
         ("CREATE VIEW [Titles] AS SELECT title, 1 AS [One], 2 AS \"Two\" FROM album", ""),
         ("SELECT title || one FROM titles", "t1"),
@@ -429,4 +430,25 @@ fn a_cascade_cannot_copy_padding_into_text() {
         ("ALTER TABLE c ALTER code TYPE text", "0A000"),
     ];
     check_steps("", &steps);
+}
+
+#[test]
+fn a_stored_query_sorts_by_an_index_until_not_null_is_dropped() {
+    let database = Database::new(
+        "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, b int NOT NULL);
+         CREATE INDEX i ON t (a, b);
+         CREATE VIEW v AS SELECT id FROM t ORDER BY a, b, id;
+         CREATE TABLE log (id int);
+         CREATE TRIGGER r AFTER INSERT ON t BEGIN INSERT INTO log SELECT id FROM t ORDER BY b DESC LIMIT 1; END",
+    );
+    let plan = get_outcome(&database, "EXPLAIN QUERY PLAN SELECT * FROM v");
+    assert!(plan.contains("INDEX i") && !plan.contains("TEMP"), "{plan}");
+    #[rustfmt::skip]
+    let steps = [
+        ("ALTER TABLE t ALTER b DROP NOT NULL, ADD c float8 DEFAULT random()", ""),
+        ("ALTER TABLE t ALTER a DROP NOT NULL; INSERT INTO t VALUES (1, 1, 1), (2, 1, NULL)", ""),
+        ("SELECT * FROM v", "1; 2"),
+        ("SELECT * FROM log", "1; 2"),
+    ];
+    check_cases(&steps, |sql| get_outcome(&database, sql));
 }

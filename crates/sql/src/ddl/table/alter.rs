@@ -8,6 +8,7 @@ use super::TableEditor;
 use super::constraints::create_missing_constraint_error;
 use super::rename::rename_table;
 use super::retype::TypeChange;
+use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::find_object;
 use crate::ddl::script::Script;
@@ -161,7 +162,16 @@ impl TableEditor<'_, '_> {
                 is_optional,
                 cascades,
             } => {
+                let had_primary_key = self.build_relation().get_primary_key().is_some();
                 self.drop_constraint(&name, is_optional, cascades)?;
+                if had_primary_key && self.build_relation().get_primary_key().is_none() {
+                    // A legacy rowid column has no `NOT NULL` of its own.
+                    self.has_dropped_not_null |= self.current.table.is_legacy;
+                    self.drop_grouping_views(
+                        &describe_constraint(&name, &self.object.name),
+                        cascades,
+                    )?;
+                }
             }
             Action::Drop {
                 name,

@@ -142,6 +142,7 @@ impl TableEditor<'_, '_> {
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }
         column.not_null = None;
+        self.has_dropped_not_null = true;
         Ok(())
     }
 }

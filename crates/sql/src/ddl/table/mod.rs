@@ -8,6 +8,7 @@ mod columns;
 mod constraint_names;
 mod constraints;
 mod create;
+mod dependent_queries;
 mod drop_column;
 mod foreign_keys;
 mod identity;
@@ -47,6 +48,7 @@ pub(super) struct TableEditor<'a, 'schema> {
     /// The value of each added or converted column, as an expression over a stored row.
     column_values: HashMap<String, String>,
     needs_rebuild: bool,
+    has_dropped_not_null: bool,
     /// The names of the keys and indexes that the table had when the editor was opened.
     initial_key_names: Vec<String>,
     /// The queries that fail if a row violates a new constraint.
@@ -76,6 +78,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             stored: None,
             column_values: HashMap::new(),
             needs_rebuild: false,
+            has_dropped_not_null: false,
             initial_key_names: Vec::new(),
             validations: Vec::new(),
         }
@@ -132,6 +135,9 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
 
     pub fn finish(mut self) -> Result<(), SqlError> {
         self.write_changes()?;
+        if self.has_dropped_not_null {
+            self.restore_null_orders()?;
+        }
         (self.validations.into_iter()).try_for_each(|query| self.script.add_statement(query))
     }
 

@@ -1,0 +1,82 @@
+//! The views and triggers whose translation relied on a constraint that is being dropped.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::TableEditor;
+use crate::compile::compile_stored_query;
+use crate::ddl::dependencies::{create_dependency_error, list_dependents};
+use crate::ddl::drop::{add_dependent_views, drop_object};
+use crate::generate::OMITTED_NULL_ORDER;
+use crate::lexer::Lexer;
+use crate::schema::definition::ViewDefinition;
+use crate::schema::{ObjectKind, SchemaCache};
+
+impl TableEditor<'_, '_> {
+    /// Adds the `NULLS` clauses that were omitted because a column was `NOT NULL`.
+    pub(super) fn restore_null_orders(&mut self) -> Result<(), SqlError> {
+        let mut is_edited = false;
+        for kind in [ObjectKind::View, ObjectKind::Trigger] {
+            for object in list_dependents(self.script.schema, kind, &self.object)? {
+                let sql = add_null_orders(&object.sql);
+                if sql != object.sql {
+                    self.script
+                        .edit_definition(object.namespace, kind, &object.name, &sql)?;
+                    is_edited = true;
+                }
+            }
+        }
+        // Replacing a table's definition makes SQLite parse the schema again.
+        let table = is_edited.then(|| self.current.table.clone());
+        self.script.replace_definitions(self.get_namespace(), table)
+    }
+
+    /// Drops the views that group by the former primary key and select another column. Without
+    /// `cascades`, such a view is an error about `target`.
+    pub(super) fn drop_grouping_views(
+        &mut self,
+        target: &str,
+        cascades: bool,
+    ) -> Result<(), SqlError> {
+        let cache = SchemaCache::default();
+        let schema = self
+            .script
+            .schema
+            .with_relation(&cache, self.build_relation());
+        let mut views = list_dependents(schema, ObjectKind::View, &self.object)?;
+        views.retain(|view| {
+            let source = ViewDefinition::parse_stored(&view.sql)
+                .ok()
+                .and_then(|it| it.query.source);
+            source.is_some_and(|source| {
+                compile_stored_query(&source, Some(view.namespace), schema)
+                    .is_err_and(|error| error.state == SqlState::GROUPING_ERROR)
+            })
+        });
+        if let (false, Some(view)) = (cascades, views.first()) {
+            return Err(create_dependency_error(target, &view.to_string()));
+        }
+        add_dependent_views(schema, &mut views, true)?;
+        views
+            .iter()
+            .try_for_each(|view| drop_object(self.script, view))
+    }
+}
+
+fn add_null_orders(sql: &str) -> String {
+    let (mut output, mut copied_end) = (String::new(), 0);
+    for token in Lexer::for_stored(sql) {
+        let gap = &sql[copied_end..token.start];
+        let clause = match (gap.contains(OMITTED_NULL_ORDER), token.text) {
+            (true, "ASC") => " NULLS LAST",
+            (true, "DESC") => " NULLS FIRST",
+            _ => "",
+        };
+        output.extend([
+            if clause.is_empty() { gap } else { " " },
+            token.text,
+            clause,
+        ]);
+        copied_end = token.get_end_offset();
+    }
+    output + &sql[copied_end..]
+}
