@@ -95,3 +95,9 @@ dropped connections. One run of the interleaving test has about 800 handoffs in 
 | A read that a freeze had let finish went on after a thaw, created a temp table, and moved without it | The differential test, in one run of six on a busy host |
 | `INSERT`, then a read of an absent id, failed when the replay gave the new row that id | A pgbench test that counted 299 of 300 rows |
 | A cursor that had not been fetched from saw its transaction's later writes | Comparison with PostgreSQL |
+
+The missing pgbench row was not a lost commit. With that fix reverted, 5 of 80 runs ended with 299 rows. In each, pgbench had
+received `40001` for one `COMMIT`, counted 299 transactions and exited with 0.
+
+The temp table was lost only on a busy host because a step's CPU time includes time that its thread is preempted. After 20 ms,
+a `CREATE` that was still reading the schema counted as a long read. The differential test now sets that limit itself.

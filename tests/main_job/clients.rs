@@ -14,13 +14,15 @@ async fn psql_and_pgbench_work() {
     std::fs::write(&script_path, script).unwrap();
     for mode in ["simple", "extended", "prepared"] {
         let arguments = ["-n", "-c", "4", "-t", "25", "-M", mode, "-f"];
-        run_client(
+        let report = run_client(
             Command::new("pgbench")
                 .args(arguments)
                 .arg(&script_path)
                 .arg(&database.uri),
         )
         .await;
+        // pgbench exits with 0 after a serialization failure, which would look like a lost commit.
+        assert!(report.contains("processed: 100/100"), "{report}");
     }
     let query = "SELECT count(*), count(DISTINCT id) FROM items";
     assert_eq!(

@@ -9,7 +9,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_consensus::writer::Timestamp;
-use tenure_engine::{Database, DatabaseConfig, EngineError, Limits, Storage};
+use tenure_engine::{Database, DatabaseConfig, EngineError, Storage};
 use tenure_node::FailureTracker;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::page::{PageNumber, StartupImage};
@@ -68,7 +68,7 @@ impl WriterStorage {
                 time_slice: resources.time_slice,
                 writer: self.writer.id,
                 concurrency_control: self.writer.get_concurrency_control(),
-                limits: Limits::default(),
+                ..DatabaseConfig::default()
             };
             (self.prefetcher).set_candidates(&image, resources.cache_size_bytes);
             Database::open(config, image, Rc::clone(self) as Rc<dyn Storage>)

@@ -22,6 +22,8 @@ pub struct DatabaseConfig {
     pub node_memory: &'static NodeMemory,
     /// How long the database's requests run before they let other work on the thread run.
     pub time_slice: Duration,
+    /// A freeze does not undo a step that has run for longer, including while its thread was preempted.
+    pub max_repeated_cpu_time: Duration,
     pub concurrency_control: ConcurrencyControl,
     pub limits: Limits,
 }
@@ -33,6 +35,7 @@ impl Default for DatabaseConfig {
             cache_size_bytes: 64 << 20,
             node_memory: &UNLIMITED_MEMORY,
             time_slice: Duration::from_micros(500),
+            max_repeated_cpu_time: Duration::from_millis(20),
             concurrency_control: ConcurrencyControl::default(),
             limits: Limits::default(),
         }

@@ -12,8 +12,7 @@ use crate::Database;
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task};
 
-/// A step that has passed either limit is too long to run again.
-const MAX_REPEATED_CPU_TIME: Duration = Duration::from_millis(20);
+/// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
 
 /// A session that postpones a handoff.
@@ -149,15 +148,19 @@ impl Database {
         match slot {
             SessionSlot::Idle(state) => (state.get_mobility().block_reason)
                 .map_or(FreezeAction::Move, FreezeAction::Postpone),
-            SessionSlot::Running(task) => choose_request_action(task, self.is_writing(session)),
+            SessionSlot::Running(task) => choose_request_action(
+                task,
+                self.is_writing(session),
+                self.shared.config.max_repeated_cpu_time,
+            ),
         }
     }
 }
 
-fn choose_request_action(task: &Task, has_locks: bool) -> FreezeAction {
+fn choose_request_action(task: &Task, has_locks: bool, max_cpu_time: Duration) -> FreezeAction {
     let progress = &task.progress;
     let (mobility, is_writing) = (progress.mobility.get(), progress.is_writing.get());
-    let is_long = task.cpu_time.get() - progress.initial_cpu_time.get() > MAX_REPEATED_CPU_TIME
+    let is_long = task.cpu_time.get() - progress.initial_cpu_time.get() > max_cpu_time
         || progress.wait_count.get() > MAX_REPEATED_WAIT_COUNT;
     let can_repeat =
         !progress.has_sent_partial.get() && (!is_long || progress.is_waiting_for_lock.get());

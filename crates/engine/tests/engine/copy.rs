@@ -1,10 +1,13 @@
 //! `COPY FROM`, whose execution carries many rows.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::poll;
+use tenure_engine::DatabaseConfig;
 use tenure_protocol::SqlState;
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::statement::{Execution, Step};
 use tenure_sql::pack_row;
 
@@ -67,7 +70,13 @@ async fn failed_batch_is_undone_by_its_savepoint() {
 #[tokio::test]
 async fn freeze_suspends_a_batch_in_the_middle_of_a_row() {
     let schema = format!("{};; {SCHEMA}", format_filled_table("padding", 1000));
-    let fixture = Fixture::create(&schema).await.reopen(100);
+    let config = DatabaseConfig {
+        cache_size_bytes: 100 * PAGE_SIZE,
+        // A preempted thread would otherwise make the batch postpone the freeze.
+        max_repeated_cpu_time: Duration::MAX,
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::open(Fixture::create(&schema).await.storage.replay(), config);
     let [mut client] = fixture.connect();
     // With session state, a write waits for a page inside SQLite.
     client.query("CREATE TEMP TABLE scratch(n)").await;

@@ -421,6 +421,34 @@ async fn streaming_read_finishes_on_the_old_writer_and_its_transaction_moves_aft
 }
 
 #[tokio::test]
+async fn step_that_was_frozen_during_its_translation_creates_no_temp_table_after_a_thaw() {
+    // Without read-ahead, this schema takes more fetches than a freeze lets a step repeat.
+    let create_view = |index| format!("CREATE VIEW v{index} AS SELECT '{index:4000}'");
+    let schema = Vec::from_iter((0..400).map(create_view)).join(";;");
+    let fixture = Fixture::create(&schema).await.reopen(4);
+    let [mut client] = fixture.connect();
+    let (id, writer) = (client.id, &fixture.database);
+    let create = "CREATE TEMP TABLE scratch(x INTEGER)";
+    client.query("BEGIN").await;
+    {
+        let mut request = pin!(client.send_sql(create));
+        while fixture.storage.fetches.borrow().len() < 300 {
+            assert!(futures::poll!(&mut request).is_pending());
+            tokio::task::yield_now().await;
+        }
+        assert_eq!(writer.try_freeze(), Ok(vec![id]));
+        writer.thaw();
+        assert_eq!(request.await.resume_step, Some(0));
+    }
+    client.database = open_candidate(&fixture);
+    let image = writer.export_late_transaction(id).unwrap();
+    client.database.install_late_transaction(&image).unwrap();
+    client.query(create).await;
+    let sql = "COMMIT;; SELECT count(*) FROM scratch";
+    assert_eq!(client.query(sql).await, ["0"]);
+}
+
+#[tokio::test]
 async fn long_aggregate_is_not_restarted() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();

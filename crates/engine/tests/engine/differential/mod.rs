@@ -58,11 +58,17 @@ impl Run {
         let cache_size_bytes = [8, 40, 200, 5000][self.draw_number(4)] * PAGE_SIZE;
         // Either slice keeps the schedule independent of the clock.
         let time_slice = [Duration::from_nanos(1), Duration::MAX][self.draw_number(2)];
+        // On every fourth writer, a freeze treats each running step as long.
+        let max_repeated_cpu_time = match self.storage.writer_count.get() % 4 {
+            0 => Duration::ZERO,
+            _ => Duration::MAX,
+        };
         Fixture::open(
             self.storage.clone(),
             DatabaseConfig {
                 cache_size_bytes,
                 time_slice,
+                max_repeated_cpu_time,
                 concurrency_control: self.mode,
                 ..Default::default()
             },
