@@ -96,8 +96,8 @@ dropped connections. One run of the interleaving test has about 800 handoffs in 
 | `INSERT`, then a read of an absent id, failed when the replay gave the new row that id | A pgbench test that counted 299 of 300 rows |
 | A cursor that had not been fetched from saw its transaction's later writes | Comparison with PostgreSQL |
 
-The missing pgbench row was not a lost commit. With that fix reverted, 5 of 80 runs ended with 299 rows. In each, pgbench had
-received `40001` for one `COMMIT`, counted 299 transactions and exited with 0.
+The missing pgbench row was not a lost commit. With that fix reverted, 12 of 119 runs ended with 299 or 298 rows. For each
+missing row, pgbench had received `40001` at `COMMIT` and had not counted the transaction. It still exited with 0.
 
 The temp table was lost only on a busy host because a step's CPU time includes time that its thread is preempted. After 20 ms,
 a `CREATE` that was still reading the schema counted as a long read. The differential test now sets that limit itself.

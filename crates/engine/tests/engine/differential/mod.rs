@@ -270,7 +270,13 @@ async fn optimistic_histories_match_plain_sqlite() {
 async fn check_histories(mode: ConcurrencyControl) {
     let (mut replay_count, mut suspension_count) = (0, 0);
     let (mut commit_count, mut conflict_count, mut interrupt_count, mut fetch_count) = (0, 0, 0, 0);
-    for seed in list_seeds(12) {
+    // A seed gives only about 6 conflicts under `Lock`, and that count varies between runs.
+    let seed_count = if mode == ConcurrencyControl::Lock {
+        16
+    } else {
+        12
+    };
+    for seed in list_seeds(seed_count) {
         let run = Run::run_workload(seed, mode).await;
         let history = run.history.borrow();
         let expected = replay_history(&history).unwrap_or_else(|transaction| {
