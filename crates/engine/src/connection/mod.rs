@@ -32,6 +32,7 @@ use self::temp::TempState;
 use self::templates::TemplateCache;
 use self::translation::translate_statement;
 use crate::config::create_limit_error;
+use crate::memory::Reservation;
 use crate::pages::{PageStore, PageView};
 use crate::sqlite::{Handle, TransactionState, check_pragma_change, format_pragma_changes};
 use crate::task::Task;
@@ -255,7 +256,29 @@ impl Connection {
         })
     }
 
-    fn create_plan(&self, sql: &[u8], parameter_types: &[TypeOid]) -> Result<Rc<Plan>, SqlError> {
+    /// Drivers describe a statement without parameter types, and execute it with the inferred ones.
+    /// Both forms share one plan if their translations are equal.
+    fn create_plan(
+        &mut self,
+        sql: &[u8],
+        parameter_types: &[TypeOid],
+    ) -> Result<Rc<Plan>, SqlError> {
+        let (translation, _reservation) = self.translate_sql(sql, parameter_types)?;
+        let other_types = match parameter_types {
+            [] => &*translation.parameter_types,
+            _ => &[],
+        };
+        match self.plans.get(sql, other_types) {
+            Some(plan) if plan.is_reusable() && plan.translation == translation => Ok(plan.clone()),
+            _ => self.compile_translation(translation).map(Rc::new),
+        }
+    }
+
+    fn translate_sql(
+        &self,
+        sql: &[u8],
+        parameter_types: &[TypeOid],
+    ) -> Result<(Rc<Translation>, Option<Reservation>), SqlError> {
         if sql.len() > self.max_sql_size_bytes {
             let limit = self.max_sql_size_bytes as u64;
             return Err(create_limit_error(
@@ -271,7 +294,7 @@ impl Connection {
             .get(sql, parameter_types)
             .cloned();
         if let Some(translation) = cached {
-            return self.compile_translation(translation).map(Rc::new);
+            return Ok((translation, None));
         }
         let sql = str::from_utf8(sql).map_err(|error| {
             SqlError::new(
@@ -279,9 +302,9 @@ impl Connection {
                 format!("the statement is not UTF-8: {error}"),
             )
         })?;
-        let (translation, _reservation) =
+        let (translation, reservation) =
             translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?;
-        self.compile_translation(translation.into()).map(Rc::new)
+        Ok((translation.into(), reservation))
     }
 
     fn get_schema(&self) -> ConnectionSchema<'_> {

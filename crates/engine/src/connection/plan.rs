@@ -15,7 +15,8 @@ use tenure_sql::{Translation, oid};
 use super::row_access::RowAccess;
 use crate::sqlite::{Effects, Handle, Statement, TableUse};
 
-const MAX_CACHED_PLAN_COUNT: usize = 1024;
+/// A statement that is described without parameter types takes two entries.
+const MAX_CACHED_PLAN_COUNT: usize = 2048;
 const MAX_CACHED_SQL_SIZE: usize = 1 << 20;
 
 /// A statement as its client sent it.

@@ -2,6 +2,8 @@
 
 use futures::future::join_all;
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::{Output, Step, TypeOid};
+use tenure_sql::oid;
 
 use crate::support::*;
 
@@ -45,4 +47,36 @@ async fn private_schema_changes_do_not_reach_other_connections() {
     reader
         .expect_error("SELECT c FROM t", SqlState::UNDEFINED_COLUMN)
         .await;
+}
+
+async fn describe_parameters(client: &mut Client, sql: &str, types: &[TypeOid]) -> Vec<TypeOid> {
+    let step = Step::Describe {
+        sql: sql.to_owned().into(),
+        parameter_types: types.to_vec(),
+    };
+    let reply = client.send_steps(vec![step]).await.reply;
+    match &reply.outputs[..] {
+        [Output::Description(description), ..] => description.parameter_types.clone(),
+        _ => panic!("{sql} has no description: {reply:?}"),
+    }
+}
+
+#[tokio::test]
+async fn inferred_parameter_types_share_the_described_plan() {
+    let fixture = Fixture::create("CREATE TABLE t (id bigint PRIMARY KEY, payload text)").await;
+    let [mut client] = fixture.connect();
+    let get_memory_bytes = || fixture.database.get_statistics().memory_bytes;
+    for sql in [
+        "SELECT payload FROM t WHERE id = $1",
+        "INSERT INTO t VALUES ($1, $2)",
+        "UPDATE t SET payload = $2 WHERE id = $1 RETURNING id",
+    ] {
+        let mut types = describe_parameters(&mut client, sql, &[]).await;
+        let initial_bytes = get_memory_bytes();
+        assert_eq!(describe_parameters(&mut client, sql, &types).await, types);
+        assert_eq!(get_memory_bytes(), initial_bytes, "{sql}");
+        types[0] = oid::INT4;
+        assert_eq!(describe_parameters(&mut client, sql, &types).await, types);
+        assert!(get_memory_bytes() > initial_bytes, "{sql}");
+    }
 }
