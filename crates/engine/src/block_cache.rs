@@ -14,12 +14,13 @@ use std::ptr;
 use mimalloc::MiMalloc;
 
 const ALIGNMENT: usize = 8;
-const MAX_BLOCK_SIZE: usize = 4096;
+/// Enough for a page of SQLite's cache with its header.
+const MAX_BLOCK_SIZE: usize = 5120;
 const CLASS_COUNT: usize = CLASS_SIZES.len();
 /// These are sizes of mimalloc's own blocks, so rounding up to them wastes nothing more.
-const CLASS_SIZES: [usize; 28] = [
+const CLASS_SIZES: [usize; 29] = [
     16, 32, 48, 64, 80, 96, 112, 128, 160, 192, 224, 256, 320, 384, 448, 512, 640, 768, 896, 1024,
-    1280, 1536, 1792, 2048, 2560, 3072, 3584, 4096,
+    1280, 1536, 1792, 2048, 2560, 3072, 3584, 4096, 5120,
 ];
 /// The class of each size, in units of the smallest.
 const CLASSES: [u8; MAX_BLOCK_SIZE / CLASS_SIZES[0] + 1] = {
@@ -31,8 +32,8 @@ const CLASSES: [u8; MAX_BLOCK_SIZE / CLASS_SIZES[0] + 1] = {
     }
     classes
 };
-/// For each class, which bounds a thread's stacks to 896 KiB.
-const MAX_STACK_BYTES: usize = 32 << 10;
+/// For each class, which bounds a thread's stacks to 3.6 MiB.
+const MAX_STACK_BYTES: usize = 128 << 10;
 
 /// Each free block starts with a pointer to the one below it.
 struct Stack {
@@ -175,7 +176,17 @@ mod tests {
         let mut layout = Layout::new::<u8>();
         let mut block = unsafe { CachingAllocator.alloc_zeroed(layout) };
         let mut byte = 0;
-        for size in [9, 16, 17, 4096, 4097, 100_000, 4000, 20, 1] {
+        for size in [
+            9,
+            16,
+            17,
+            MAX_BLOCK_SIZE,
+            MAX_BLOCK_SIZE + 1,
+            100_000,
+            4000,
+            20,
+            1,
+        ] {
             block = unsafe { CachingAllocator.realloc(block, layout, size) };
             let kept = unsafe { std::slice::from_raw_parts(block, layout.size().min(size)) };
             assert!(kept.iter().all(|other| *other == byte));
