@@ -7,6 +7,8 @@
 //!
 //! A request's first [`EXEMPT_TIME`] is outside this scheme. Most requests end within it, and a queue
 //! would release them one for each turn of the event loop, so that none shared a log append.
+//! Preempting a request that is about to end costs more than finishing it, so within its first
+//! [`GRACE_TIME`] it may extend the slice, up to a limit for all requests together.
 //!
 //! Work on a large value cannot be divided, and overruns its slice. If other databases are using
 //! the thread, the database then pauses for as long as it ran, so that they can catch up. The
@@ -20,6 +22,11 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::{unconstrained, yield_now};
 
 pub const EXEMPT_TIME: Duration = Duration::from_micros(50);
+/// Enough for a write in a transaction, or a commit that replays a few.
+const GRACE_TIME: Duration = Duration::from_micros(200);
+/// A slice is extended by at most this many slices, and at most [`MAX_EXTENSION`].
+const MAX_EXTENSION_SLICE_COUNT: u32 = 4;
+const MAX_EXTENSION: Duration = Duration::from_millis(1);
 /// Enough to parse a large schema and compile a statement.
 const MAX_SHORT_REQUEST_TIME: Duration = Duration::from_millis(10);
 /// Without a value of this size, an overrun means that the kernel preempted the thread.
@@ -95,9 +102,9 @@ impl CpuShare {
         }
     }
 
-    /// Returns whether a request may run without [`Self::wait_for_slice`]. A database that used at
-    /// most half of the time that its slice lasted gets the next one at once.
-    pub fn can_continue(&self) -> bool {
+    /// Returns whether a request that has used `request_time` may run without [`Self::wait_for_slice`].
+    /// A database that used at most half of the time that its slice lasted gets the next one at once.
+    pub fn can_continue(&self, request_time: Duration) -> bool {
         let slice_time = self.slice_time.get();
         if slice_time < self.time_slice {
             return true;
@@ -107,7 +114,8 @@ impl CpuShare {
         if is_light_user {
             self.start_slice();
         }
-        is_light_user
+        let extension = (self.time_slice * MAX_EXTENSION_SLICE_COUNT).min(MAX_EXTENSION);
+        is_light_user || request_time < GRACE_TIME && slice_time - self.time_slice < extension
     }
 
     /// Returns whether [`Self::wait_for_short_requests`] would wait.
@@ -183,10 +191,22 @@ mod tests {
     fn short_requests_never_spend_the_slice() {
         let share = CpuShare::new(Duration::from_micros(250));
         (0..1000).for_each(|_| share.add_time(EXEMPT_TIME, EXEMPT_TIME));
-        assert!(share.can_continue());
+        assert!(share.can_continue(Duration::MAX));
         assert_eq!(share.get_total_time(), 1000 * EXEMPT_TIME);
         share.add_time(Duration::from_secs(3600), Duration::from_secs(3600));
-        assert!(!share.can_continue());
+        assert!(!share.can_continue(Duration::MAX));
+    }
+
+    #[test]
+    fn requests_within_the_grace_time_extend_the_slice_up_to_a_limit() {
+        let share = CpuShare::new(Duration::from_micros(250));
+        // A queued request keeps the database from counting as a light user.
+        let _permit = share.queue.try_acquire().unwrap();
+        share.add_time(share.time_slice, Duration::MAX);
+        assert!(share.can_continue(GRACE_TIME / 2));
+        assert!(!share.can_continue(GRACE_TIME));
+        share.add_time(MAX_EXTENSION, Duration::MAX);
+        assert!(!share.can_continue(GRACE_TIME / 2));
     }
 
     #[test]

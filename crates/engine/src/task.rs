@@ -239,7 +239,7 @@ impl Task {
     pub fn must_wait_for_slice(&self) -> bool {
         self.can_yield
             && self.cpu_time.get() > EXEMPT_TIME
-            && !self.context.cpu_share.can_continue()
+            && !self.context.cpu_share.can_continue(self.cpu_time.get())
     }
 
     pub fn set_miss_deferral(&self, is_enabled: bool) {
