@@ -225,8 +225,12 @@ impl RunningRequest<'_> {
         let sequence_table = self.find_sequence_table(plan).await?;
         admission.missing_sequences.extend(sequence_table);
         let missing_locks = std::mem::take(&mut admission.missing_locks);
-        if self.acquire_step_locks(missing_locks, admission).await? == Readiness::Restart
-            || self.start_sequences(admission).await? == Readiness::Restart
+        if self.acquire_step_locks(missing_locks, admission).await? == Readiness::Restart {
+            // The previous holder has probably changed the rows. An attempt at the old snapshot would
+            // be discarded, after fetching superseded pages while it holds the locks.
+            return (self.try_refresh_snapshot().await).map(|_| Readiness::Restart);
+        }
+        if self.start_sequences(admission).await? == Readiness::Restart
             || self.lock_reads(plan, execution, admission).await? == Readiness::Restart
         {
             return Ok(Readiness::Restart);
