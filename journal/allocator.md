@@ -27,4 +27,4 @@ machine whose other cores were compiling. Cells are µs of compute CPU for each 
 Each pair favours the stacks, but the ranges overlap. The gateway did not change beyond the noise (27.9 / 27.2
 / 31.1 against 25.8 / 26.1 / 31.6), and `commit_cost` varied too much on that machine to tell.
 
-A thread keeps at most 896 KiB, which it frees when it exits.
+A thread frees its stacks when it exits. [The application load](application-load.md) later raised each to 128 KiB, or 3.6 MiB for a thread.

@@ -70,7 +70,7 @@ Three runs of `18ed424` at each rate on that machine, with 20 and 8 handoffs in 
 
 The load's intended 3,000 commits/s is out of reach: the writer's thread saturates at about 2,500, with or without
 handoffs. A commit comes with about 4.3 requests. In a profile of an overloaded writer on a busy machine, SQLite took 30% of the CPU
-time and `send` 20%.
+time and `send` 20%. [The application load](application-load.md) has the later analysis.
 
 ## What the simulator found
 
