@@ -63,3 +63,12 @@ The copy ended after 16,384 pages. With 25,000 reads a second over a warm cache 
 switch, and waits reached 1.5-6.1 s. Listing 262,144 pages in their order of use walks a linked list without yielding, so only the
 first 8,192 are listed. A pass over the page numbers finds the rest, at most 4,096 lookups for each message. The old
 writer frees a cache above 16 MiB on another thread.
+
+Three alternating runs of two handoffs on an idle 32-core machine, with `--workload reads --keys 8000000 --zipf 0 --rate 25000
+--size large`. The later build also has the bounded pool of connections, so this is not the gain of the copy alone.
+
+| Milliseconds | `8b1b597` | `0b6392a` |
+| --- | --- | --- |
+| Longest wait | 317-798 | 6.0-8.7 |
+| The same in the following second | 414-886 | 4.9-6.4 |
+| Request to completion | 48-77 | 1,374-1,736 |

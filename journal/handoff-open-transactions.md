@@ -103,3 +103,25 @@ or transactions sent ahead, which `tests/faults/moving_transactions` and the sto
 
 A review found a schedule that the simulator had not: a writer that was deposed before it heard of its successor
 dropped its late reads.
+
+## Against the drain
+
+`8b1b597` has the `application` load and the drain. In one run on an idle 32-core machine, its handoff was still postponed
+after 5 s, the probes waited 32 s, and 67,162 arrivals were never sent. That build does not sustain the load without a handoff either.
+
+On seven machines, with `--workload transactions --rate 1000 --zipf 0.5`, three alternating runs of eight handoffs:
+
+| Median, ms | `23ea805` | `e6e9021` |
+| --- | --- | --- |
+| Longest wait above that without a handoff | 64 / 30 / 35 | 11 / 13 / 0.5 |
+| Freeze | 27 / 27 / 28 | 9.4 / 6.5 / 6.0 |
+
+What it costs together with row locks and the typed SQL front end, in three alternating windows of 10 s:
+
+| CPU per commit, µs | `8b1b597` | `0b6392a` |
+| --- | --- | --- |
+| Autocommit at the peak | 50.5 / 48.8 / 56.9 | 55.0 / 50.1 / 49.6 |
+| order | 389 / 377 / 463 | 430 / 355 / 417 |
+| tpcb with Zipf accounts | 1,085 / 1,116 / 1,143 | 1,259 / 1,273 / 1,238 |
+
+Only tpcb's rise of 13% is outside the noise. Its rate fell from 1,939-2,070 to 1,849-1,903 a second.

@@ -27,3 +27,8 @@ SQLite restarts a backup of a temp database at each commit. The freeze copies wh
 sent, whole, and is postponed while that exceeds 2 MiB. For a session that never stops writing, the limit
 doubles every 500 ms up to 128 MiB, so the handoff completes with a longer freeze. A larger temp database
 postpones the handoff until it has been unchanged for as long as its copy takes.
+
+## Result
+
+With 500 MiB beside 3,000 writes a second, on an idle 32-core machine, six handoffs in three runs had longest waits of
+4.6-5.7 ms and completed in about 1.5 s. The earlier build could not move that size.
