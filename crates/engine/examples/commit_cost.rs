@@ -99,6 +99,7 @@ fn create_step(
         result_formats: Vec::new(),
         result_types: Some(result_types.to_vec()),
         result_name_checksum: None,
+        has_time_zone_changed: false,
         row_limit: None,
     })
 }

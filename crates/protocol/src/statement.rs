@@ -149,6 +149,8 @@ pub struct Execution {
     pub result_types: Option<Vec<TypeOid>>,
     /// The [`checksum_names`] of those columns, with which a change of their names fails likewise.
     pub result_name_checksum: Option<u32>,
+    /// `sql` was prepared in another time zone. If a literal depends on that, the step fails likewise.
+    pub has_time_zone_changed: bool,
     pub row_limit: Option<RowLimit>,
 }
 
@@ -172,6 +174,7 @@ impl Execution {
             result_formats: Vec::new(),
             result_types: None,
             result_name_checksum: None,
+            has_time_zone_changed: false,
             row_limit: None,
         }
     }

@@ -14,9 +14,10 @@ use crate::codec::decode_parameter;
 use crate::environment::{Environment, NoEnvironment};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::unquote_text;
-use crate::routines::{CastContext, convert_constant, parse_number_literal};
+use crate::routines::{CastContext, convert_constant, convert_literal, parse_number_literal};
 use crate::schema::Schema;
 use crate::translate::{ParameterSource, Translation, translate};
+use crate::types::Type;
 use crate::value::Value;
 
 /// Extraction cannot yield, and its memory is not accounted.
@@ -151,6 +152,22 @@ impl<'a> Template<'a> {
                 })
             })
         })
+    }
+
+    /// Returns whether converting a literal to its type in `parameter_types` needs the session's time zone.
+    pub(crate) fn has_local_time_literal(&self, parameter_types: &[TypeOid]) -> bool {
+        let mut pairs = self.literals.iter().zip(parameter_types);
+        pairs.any(
+            |(literal, &type_oid)| match (literal, Type::from_oid(type_oid)) {
+                (Value::Text(text), Some(target)) if target.is_temporal() => {
+                    matches!(
+                        convert_literal(text, target, CastContext::Assignment),
+                        Ok(None)
+                    )
+                }
+                _ => false,
+            },
+        )
     }
 
     /// Returns the values to bind, given the `parameter_types` of the template's translation.

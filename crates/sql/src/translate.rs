@@ -18,6 +18,7 @@ use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::Schema;
 use crate::split::split_statements;
 use crate::table_scan::RowAccess;
+use crate::template::Template;
 use crate::tree::Statement;
 use crate::types::Type;
 
@@ -59,11 +60,20 @@ pub struct Translation {
     pub parameter_source: ParameterSource,
     /// In the order of the parameters.
     pub(crate) parameter_casts: Vec<ParameterCast>,
+    pub(crate) has_local_time_literal: bool,
     pub(crate) copy_target: Option<Box<CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }
 
 impl Translation {
+    /// Returns whether a literal of `sql`, which has this translation, depends on the session's time zone.
+    pub fn has_local_time_literal(&self, sql: &[u8]) -> bool {
+        self.has_local_time_literal
+            || self.parameter_source == ParameterSource::Literals
+                && (str::from_utf8(sql).ok().and_then(Template::extract))
+                    .is_some_and(|template| template.has_local_time_literal(&self.parameter_types))
+    }
+
     /// Returns the types of the parameters that the client supplies.
     pub fn describe_parameters(&self) -> Vec<TypeOid> {
         match self.parameter_source {
@@ -204,6 +214,7 @@ fn translate_data_statement(
             .map(find_static_oid)
             .collect(),
         parameter_casts: resolver.parameter_casts,
+        has_local_time_literal: resolver.has_local_time_literal,
         needs_write_lock: !resolver.row_access.locking_clauses.is_empty(),
         row_access: resolver.row_access,
         result_shape: ResultShape::Resolved(columns.collect()),

@@ -46,3 +46,21 @@ SELECT 1, 'a', NULL, true, 1::int8, 1.5::numeric(3, 1), CAST('a' AS varchar(3)),
 SELECT trim(' a'), trim(LEADING FROM ' a'), substring('ab' FROM 2), position('b' IN 'ab'), EXISTS (SELECT 1);
 SELECT CASE WHEN true THEN 1 END, coalesce(1, 2), nullif(1, 2), (SELECT 1 AS x), extract(year FROM date '2024-05-06');
 SELECT 1 AS Upper, 2 AS "Quoted", current_schema();
+
+-- A search path is accepted only if it resolves names as the default does.
+CREATE TABLE t (a int);
+SET search_path = "$user", public;
+SET search_path = other, "public", pg_catalog;
+SELECT current_schema(), count(*) FROM t;
+SET search_path = '';
+SELECT * FROM public.t;
+SET SCHEMA 'public';
+-- refused
+SET search_path = other;
+-- refused
+SET SCHEMA 'other';
+-- refused
+SET search_path = public, pg_temp;
+-- refused
+SET search_path = information_schema, public;
+RESET search_path;

@@ -53,3 +53,23 @@ INSERT INTO t VALUES (date '2024-05-06');
 CREATE TABLE t (a time DEFAULT CURRENT_TIME, b time);
 INSERT INTO t (b) VALUES (CURRENT_TIME) RETURNING a = b, a = LOCALTIME, a = CURRENT_TIME::time;
 DELETE FROM t;
+
+-- A prepared statement never reads its literal in another time zone.
+SET TIME ZONE 'Asia/Tokyo';
+PREPARE local_literal AS SELECT timestamptz '2024-05-06 07:08';
+CREATE TABLE t (at timestamptz);
+PREPARE local_insert AS INSERT INTO t VALUES ('2024-05-06 07:08');
+PREPARE utc_insert AS INSERT INTO t VALUES ('2024-05-06 07:08Z');
+PREPARE array_literal AS SELECT timestamptz '2024-05-06 00:00+09' = ANY ('{2024-05-06}');
+PREPARE independent(timestamptz) AS SELECT $1, timestamptz '2024-05-06 07:08Z', '2024-05-06'::text::timestamptz;
+SET TIME ZONE 'America/New_York';
+-- refused
+EXECUTE local_literal;
+-- refused
+EXECUTE array_literal;
+-- refused
+EXECUTE local_insert;
+EXECUTE utc_insert;
+EXECUTE independent('2024-05-06 07:08');
+SET TIME ZONE 'Asia/Tokyo';
+EXECUTE local_literal;

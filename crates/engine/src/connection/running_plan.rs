@@ -102,16 +102,28 @@ impl Plan {
             || (execution.result_name_checksum)
                 .is_some_and(|checksum| checksum != self.name_checksum)
         {
-            let error = SqlError::new(
-                SqlState::FEATURE_NOT_SUPPORTED,
+            return Err(create_stale_plan_error(
                 "cached plan must not change result type",
-            );
-            return Err(SqlError {
-                routine: Some("RevalidateCachedQuery".into()),
-                ..error
-            });
+            ));
+        }
+        if execution.has_time_zone_changed
+            && self.translation.has_local_time_literal(&execution.sql)
+        {
+            let message =
+                "a literal of this prepared statement depends on TimeZone, which has changed";
+            return Err(create_stale_plan_error(message).with_hint(
+                "Prepare the statement again, or write the literal with a UTC offset.",
+            ));
         }
         Ok(())
+    }
+}
+
+/// Drivers prepare a statement again when they see this error's routine.
+fn create_stale_plan_error(message: &str) -> SqlError {
+    SqlError {
+        routine: Some("RevalidateCachedQuery".into()),
+        ..SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
     }
 }
 

@@ -20,7 +20,12 @@ const ROW_BATCH_SIZE: usize = 256 << 10;
 
 impl Session {
     pub(super) async fn copy_from_client(&mut self, sql: &Bytes, options: CopyOptions) -> Outcome {
-        let statement = Prepared::new(decode_sql(sql)?, None, Vec::new());
+        let statement = Prepared::new(
+            decode_sql(sql)?,
+            None,
+            Vec::new(),
+            self.parameters.get_time_zone(),
+        );
         self.request_description(&statement);
         self.run_batch().await?;
         let (format, column_count) = (

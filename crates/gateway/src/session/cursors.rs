@@ -26,7 +26,12 @@ impl Session {
         sql: &str,
         parameter_types: Vec<TypeOid>,
     ) -> Outcome<Rc<Prepared>> {
-        let query = Prepared::new(sql, Some(QUERY), parameter_types);
+        let query = Prepared::new(
+            sql,
+            Some(QUERY),
+            parameter_types,
+            self.parameters.get_time_zone(),
+        );
         self.request_description(&query);
         self.run_batch().await?;
         Ok(query)

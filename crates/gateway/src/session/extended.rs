@@ -52,15 +52,16 @@ impl Session {
         }
         let classified = classify_statement(sql)?;
         self.check_allowed(&classified)?;
+        let time_zone = self.parameters.get_time_zone();
         let statement = match classified {
             Statement::Engine(engine_statement) => {
-                Prepared::new(sql, Some(engine_statement), declared_types)
+                Prepared::new(sql, Some(engine_statement), declared_types, time_zone)
             }
             session_statement => {
                 let describe =
                     self.describe_session_statement(&session_statement, declared_types.clone());
                 let description = Box::pin(describe).await?;
-                let statement = Prepared::new(sql, None, declared_types);
+                let statement = Prepared::new(sql, None, declared_types, time_zone);
                 statement.description.get_or_init(|| description);
                 statement
             }
@@ -224,7 +225,7 @@ impl Session {
             };
         };
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
-        let execution = arguments.bind_to(&statement);
+        let execution = arguments.bind_to(&statement, self.parameters.get_time_zone());
         self.check_not_failed()?;
         self.push_execution(execution, engine_statement, options);
         Ok(())

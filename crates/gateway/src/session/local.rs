@@ -162,7 +162,12 @@ impl Session {
             let message = "PREPARE takes a name and a SELECT, INSERT, UPDATE, DELETE or VALUES";
             return Err(Interrupt::create_error(SqlState::SYNTAX_ERROR, message));
         };
-        let statement = Prepared::new(sql, Some(engine_statement), types);
+        let statement = Prepared::new(
+            sql,
+            Some(engine_statement),
+            types,
+            self.parameters.get_time_zone(),
+        );
         self.statements.insert(name.into(), statement.clone())?;
         self.request_description(&statement);
         let outcome = self.run_batch().await;

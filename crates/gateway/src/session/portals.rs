@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step};
+use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TimeZoneId};
 use tenure_sql::CommandTag;
 
 use super::Session;
@@ -45,8 +45,9 @@ pub(super) enum Progress {
 }
 
 impl Arguments {
-    pub fn bind_to(self, statement: &Prepared) -> Execution {
+    pub fn bind_to(self, statement: &Prepared, time_zone: TimeZoneId) -> Execution {
         Execution {
+            has_time_zone_changed: statement.time_zone != time_zone,
             parameter_types: statement.get_execution_types(),
             result_name_checksum: statement.get_name_checksum(),
             parameter_formats: self.formats,
@@ -80,6 +81,7 @@ impl Session {
     /// Starts the query of each named portal that has not been executed, so that it does not see the
     /// write that follows.
     pub(super) fn open_bound_queries(&mut self) {
+        let time_zone = self.parameters.get_time_zone();
         let mut executions = Vec::new();
         for (name, portal) in &mut self.portals {
             let is_query =
@@ -98,7 +100,7 @@ impl Session {
                     cursor,
                     row_count: 0,
                 }),
-                ..std::mem::take(&mut portal.arguments).bind_to(&portal.statement)
+                ..std::mem::take(&mut portal.arguments).bind_to(&portal.statement, time_zone)
             });
         }
         for execution in executions {

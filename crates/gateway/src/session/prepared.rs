@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
-use tenure_protocol::statement::{Column, Description, TypeOid, checksum_names};
+use tenure_protocol::statement::{Column, Description, TimeZoneId, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::EngineStatement;
 
@@ -25,6 +25,8 @@ pub(super) struct Prepared {
     /// `None` for a statement that the session runs itself.
     pub engine_statement: Option<EngineStatement>,
     pub declared_types: Vec<TypeOid>,
+    /// The session's time zone when the statement was prepared.
+    pub time_zone: TimeZoneId,
     /// Fixed once the client may have seen it. The writer refuses a result of any other shape.
     pub description: OnceCell<Description>,
     /// The client has sent `Describe` for this statement.
@@ -39,11 +41,13 @@ impl Prepared {
         sql: &str,
         engine_statement: Option<EngineStatement>,
         declared_types: Vec<TypeOid>,
+        time_zone: TimeZoneId,
     ) -> Rc<Self> {
         Rc::new(Self {
             sql: Bytes::copy_from_slice(sql.as_bytes()),
             engine_statement,
             declared_types,
+            time_zone,
             description: OnceCell::new(),
             are_parameters_described: Cell::new(false),
             description_charge: OnceCell::new(),

@@ -171,6 +171,7 @@ impl Session {
         };
         let execution = Execution {
             result_name_checksum: statement.get_name_checksum(),
+            has_time_zone_changed: statement.time_zone != self.parameters.get_time_zone(),
             ..bind_arguments(&statement.sql, &statement.declared_types, arguments)?
         };
         self.push_execution(execution, engine_statement, options);

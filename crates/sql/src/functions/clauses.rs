@@ -113,13 +113,20 @@ pub(super) fn check_window_offset(arguments: &[Value<'_>], _: &dyn Environment) 
     }
 }
 
-/// `pg_raise(SQLSTATE, message)`.
+/// `pg_raise(SQLSTATE, message [, hint])`.
 pub(super) fn raise_error(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
     let state = parse_function_state(&format_value(&arguments[0]));
-    let message = format_value(&arguments[1]);
-    let message = message.chars().take_while(|character| *character != '\0');
-    Err(SqlError::new(
+    let format_text = |value: &Value<'_>| {
+        let text = format_value(value);
+        let characters = text.chars().take_while(|character| *character != '\0');
+        String::from_iter(characters.take(MAX_MESSAGE_LENGTH))
+    };
+    let error = SqlError::new(
         state.unwrap_or(SqlState::RAISE_EXCEPTION),
-        String::from_iter(message.take(MAX_MESSAGE_LENGTH)),
-    ))
+        format_text(&arguments[1]),
+    );
+    Err(match arguments.get(2) {
+        Some(hint) => error.with_hint(format_text(hint)),
+        None => error,
+    })
 }

@@ -3,7 +3,9 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{ParameterCast, Resolver, Result, fail, refuse};
-use crate::routines::{CastContext, Routine, convert_constant, find_cast, find_common_type};
+use crate::routines::{
+    CastContext, Routine, Volatility, convert_constant, find_cast, find_common_type,
+};
 use crate::tree::{Expression, ExpressionKind, Query, QueryBody};
 use crate::types::Type;
 use crate::value::Value;
@@ -45,6 +47,8 @@ impl Resolver<'_> {
                 target,
             });
         }
+        self.has_local_time_literal |=
+            source == Type::Unknown && cast.volatility == Volatility::Stable;
         let call = Expression::new(ExpressionKind::Call(cast.into()), vec![expression], target);
         // A definition keeps the meaning that its literal has in this session's time zone.
         if source == Type::Unknown && self.stored_in.is_some() {

@@ -73,6 +73,8 @@ pub(crate) struct Resolver<'a> {
     /// [`Type::Unknown`] until the client or a context gives one.
     pub parameter_types: Vec<Type>,
     pub parameter_casts: Vec<ParameterCast>,
+    /// The value of a string literal depends on the session's time zone.
+    pub has_local_time_literal: bool,
     pub row_access: RowAccess,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
@@ -96,6 +98,7 @@ impl<'a> Resolver<'a> {
             source_size,
             parameter_types: Vec::new(),
             parameter_casts: Vec::new(),
+            has_local_time_literal: false,
             row_access: RowAccess::default(),
             read_relations: Vec::new(),
             sources: Vec::new(),

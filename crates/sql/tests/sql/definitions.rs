@@ -433,6 +433,18 @@ fn a_cascade_cannot_copy_padding_into_text() {
 }
 
 #[test]
+fn validate_constraint_finds_an_orphan() {
+    #[rustfmt::skip]
+    let steps = [
+        ("CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (p int CONSTRAINT k REFERENCES p)", ""),
+        ("PRAGMA foreign_keys = OFF", ""),
+        ("INSERT INTO c VALUES (1)", ""),
+        ("ALTER TABLE c VALIDATE CONSTRAINT k", "23503"),
+    ];
+    check_steps("", &steps);
+}
+
+#[test]
 fn a_stored_query_sorts_by_an_index_until_not_null_is_dropped() {
     let database = Database::new(
         "CREATE TABLE t (id int PRIMARY KEY, a int NOT NULL, b int NOT NULL);

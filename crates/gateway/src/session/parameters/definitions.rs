@@ -54,6 +54,7 @@ enum Kind {
     Encoding,
     DateStyle,
     TimeZone,
+    SearchPath,
     /// Values that all have the same effect.
     Choice(&'static [&'static str]),
 }
@@ -95,7 +96,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_parameter(LOCK_TIMEOUT, "0", Kind::Duration),
     define_parameter("max_identifier_length", "63", Kind::Constant),
     define_parameter("row_security", "on", Kind::Boolean),
-    define_parameter("search_path", "public", Kind::Text),
+    define_parameter("search_path", "public", Kind::SearchPath),
     define_reported("server_encoding", "UTF8", Kind::Constant),
     define_reported("server_version", tenure_sql::SERVER_VERSION, Kind::Constant),
     define_parameter("server_version_num", "150000", Kind::Constant),
@@ -162,12 +163,29 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
             }
         }
         Kind::TimeZone => Ok(tenure_sql::parse_time_zone(value)?.1.into()),
+        Kind::SearchPath => check_search_path(value).map(|()| value.into()),
         Kind::DateStyle => {
             let is_supported = |part: &str| is_any_of(part.trim(), &["iso", "mdy", "dmy", "ymd"]);
             let is_iso = value.split(',').all(is_supported);
             (is_iso.then(|| definition.default.into())).ok_or_else(|| refuse_value("ISO"))
         }
     }
+}
+
+/// Names always resolve as with the default path, so `path` must not ask for another order. PostgreSQL
+/// skips a schema that does not exist. A script that sets an empty path qualifies its names.
+fn check_search_path(path: &str) -> Result<(), SqlError> {
+    let schemas = Vec::from_iter(path.split(',').map(|name| name.trim().trim_matches('"')));
+    let first_existing = (schemas.iter())
+        .find(|name| is_any_of(name, &["public", "pg_catalog", "information_schema"]));
+    let is_default_order = first_existing.is_some_and(|name| is_any_of(name, &["public"]))
+        && !is_any_of("pg_temp", &schemas);
+    if is_default_order || schemas == [""] {
+        return Ok(());
+    }
+    let message = format!("the search_path \"{path}\" is not supported");
+    Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_hint("A database has one schema. List public first, and omit pg_temp."))
 }
 
 pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool, SqlError> {
