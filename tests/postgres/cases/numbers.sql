@@ -25,25 +25,3 @@ SELECT 1 << 31, 1::int2 << 15, 1::int8 << 63, -1 >> 1, 1 << -1, ~0, 5 & 3 | 8;
 SELECT 1 = ANY('{ 1 , 2 }'), 'a b' = ANY('{a b }'), 'a' = ANY('{"a" }'), 1.0 = ANY('{1}'::int[]), 1 = ANY('{1.0}'::numeric[]), 0.1::float4 = ANY('{0.1}'), 1e308::float8 = ANY('{1e308}');
 SELECT 1 = ANY('{1,}');
 SELECT '1'::bool, 't '::bool, 2::bool, true::text, true::varchar(2), true::char(5), '1e2'::float4, ' 1 '::int, '+1'::numeric, '1e+1'::numeric;
-
--- A column never stores -0 as 0.
-CREATE TABLE t (a float8, b real);
-INSERT INTO t VALUES (0, 0), (NULL, -1);
--- refused
-INSERT INTO t (a) VALUES ('-0');
--- refused
-UPDATE t SET b = -b;
--- refused
-INSERT INTO t SELECT -a, b FROM t;
--- refused
-CREATE TABLE negated AS SELECT -a AS a FROM t;
--- refused
-ALTER TABLE t ALTER a TYPE real USING -a;
--- refused
-ALTER TABLE t ADD c float8 DEFAULT '-0';
--- refused
-ALTER TABLE t ADD c float8 GENERATED ALWAYS AS (-a) STORED;
-UPDATE t SET a = -a + 0, b = -b + 0;
-SELECT a, b, -a FROM t;
-CREATE TABLE keyed (a float8 UNIQUE);
-INSERT INTO keyed SELECT 1 ON CONFLICT (a) DO UPDATE SET a = 2;

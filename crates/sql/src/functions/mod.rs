@@ -160,7 +160,6 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_limit", 1, clauses::check_limit),
     define_deterministic("pg_offset", 1, clauses::check_offset),
     define_deterministic("pg_window_offset", 1, clauses::check_window_offset),
-    define_deterministic("pg_stored_float", 1, stored_form::check_stored_float),
     define_deterministic("pg_raise", 2, clauses::raise_error),
     define_deterministic("pg_raise", 3, clauses::raise_error),
 

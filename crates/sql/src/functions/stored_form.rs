@@ -5,7 +5,6 @@
 
 use super::{FunctionResult, cast_value, get_type_argument};
 use crate::environment::Environment;
-use crate::errors::create_unsupported_error;
 use crate::types::Type;
 use crate::value::Value;
 
@@ -31,19 +30,5 @@ pub(super) fn check_stored_form(
     match is_evident || cast_value(value, Type::Any, data_type, false, environment)? == *value {
         true => Ok(true.into()),
         false => Err(value.create_mismatch_error(data_type)),
-    }
-}
-
-/// `pg_stored_float(value)`. Returns `value` unless it is -0, whose sign a column's affinity would
-/// remove before `pg_check` runs.
-pub(super) fn check_stored_float(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
-    match &arguments[0] {
-        Value::Real(real) if *real == 0.0 && real.is_sign_negative() => {
-            Err(create_unsupported_error(
-                "storing -0 in a column",
-                "Add 0 to the value, which turns -0 into 0.",
-            ))
-        }
-        value => Ok(value.clone().into_owned()),
     }
 }

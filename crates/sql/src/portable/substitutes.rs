@@ -128,7 +128,6 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
         | "pg_int4"
         | "pg_int8"
         | "pg_float4"
-        | "pg_stored_float"
         | "pg_jsonb_wrap"
         | "pg_window_offset"
         | "pg_earliest"

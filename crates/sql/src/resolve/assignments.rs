@@ -16,14 +16,12 @@ use crate::errors::abbreviate_text;
 use crate::identifier::join_path;
 use crate::routines::CastContext;
 use crate::schema::{Column, Generation, Relation};
-use crate::tree::{Assignment, Expression, ExpressionKind, Query, QueryBody, SourceId};
+use crate::tree::{Assignment, Expression, ExpressionKind, Query, SourceId};
 use crate::types::Type;
 use crate::value::Value;
 
 /// Returns its first operand, unless that is NULL.
 pub(super) const NULL_CHECK: &[&str] = &["ifnull(", ", ", ")"];
-/// Returns its operand, unless that is -0.
-pub(super) const SIGN_CHECK: &[&str] = &["pg_stored_float(", ")"];
 
 impl Resolver<'_> {
     pub(super) fn resolve_assignments(
@@ -141,7 +139,7 @@ impl Resolver<'_> {
         if requires_normalization(column) && self.reads_legacy_column(&value) {
             value = self.normalize_value(value)?;
         }
-        Ok(add_column_checks(value, relation, column))
+        Ok(refuse_null_rowid(value, relation, column))
     }
 
     /// Converts the result of `query` for the columns at `indexes`.
@@ -167,24 +165,18 @@ impl Resolver<'_> {
         let query = self.cast_query(query, &types, CastContext::Assignment)?;
         let has_legacy_source = self.sources.iter().any(|source| source.relation.is_legacy);
         let normalizes = |column: &Column| has_legacy_source && requires_normalization(column);
-        let converts_values = columns
+        if !columns
             .iter()
-            .any(|column| column.is_rowid || normalizes(column));
-        if !converts_values && !columns.iter().copied().any(requires_sign_check) {
+            .any(|column| column.is_rowid || normalizes(column))
+        {
             return Ok(query);
         }
-        // Wrapping would hide from an upsert that the query has only one row.
-        let has_plain_outputs = matches!(&query.body, QueryBody::Select(select)
-            if !select.is_distinct && query.order.is_empty());
-        let query = match has_plain_outputs && !converts_values {
-            true => query,
-            false => self.wrap_query(query)?,
-        };
+        let query = self.wrap_query(query)?;
         self.map_outputs(query, |resolver, index, mut value| {
             if normalizes(columns[index]) {
                 value = resolver.normalize_value(value)?;
             }
-            Ok(add_column_checks(value, relation, columns[index]))
+            Ok(refuse_null_rowid(value, relation, columns[index]))
         })
     }
 
@@ -216,28 +208,6 @@ pub(super) fn create_default(relation: &Relation, column: &Column) -> Expression
         ),
         None if column.generation == Generation::None => refuse_null_rowid(null, relation, column),
         None => null,
-    }
-}
-
-/// Makes `value` fail if SQLite would store another value in `column`.
-fn add_column_checks(value: Expression, relation: &Relation, column: &Column) -> Expression {
-    match requires_sign_check(column) {
-        true => refuse_negative_zero(value),
-        false => refuse_null_rowid(value, relation, column),
-    }
-}
-
-fn requires_sign_check(column: &Column) -> bool {
-    !column.is_legacy && column.data_type.is_float()
-}
-
-/// SQLite stores an integral float as an integer, which has no negative zero.
-pub(super) fn refuse_negative_zero(value: Expression) -> Expression {
-    let data_type = value.data_type;
-    let is_negative_zero = |constant: &Value<'_>| matches!(constant, Value::Real(real) if *real == 0.0 && real.is_sign_negative());
-    match data_type.is_float() && value.as_constant().is_none_or(is_negative_zero) {
-        true => Expression::from_syntax(SIGN_CHECK, [value], data_type),
-        false => value,
     }
 }
 

@@ -156,9 +156,7 @@ impl<'a> Resolver<'a> {
         let expression = self.resolve_converted(source, matches!(target, Some(Type::Time(_))))?;
         match target {
             Some(Type::Bool) => self.convert_to_condition(expression, "a condition"),
-            Some(target) => self
-                .convert_for_assignment(expression, target, "the column")
-                .map(assignments::refuse_negative_zero),
+            Some(target) => self.convert_for_assignment(expression, target, "the column"),
             None => self.apply_default_type(expression),
         }
     }

@@ -1,7 +1,7 @@
 //! What a statement's conditions show about the rows that it reads from each table.
 
 use super::Resolver;
-use super::assignments::{NULL_CHECK, SIGN_CHECK};
+use super::assignments::NULL_CHECK;
 use super::membership::MEMBERSHIP_TEST;
 use crate::schema::{Namespace, Relation, RelationKind};
 use crate::table_scan::{Comparison, KeyCondition, Operand, TableScan};
@@ -108,7 +108,7 @@ impl Resolver<'_> {
         };
         let find_term = |&index: &usize| {
             let value = row.get(column_indexes.iter().position(|other| *other == index)?)?;
-            let value = if matches!(value.kind, ExpressionKind::Syntax(NULL_CHECK | SIGN_CHECK)) {
+            let value = if value.kind == ExpressionKind::Syntax(NULL_CHECK) {
                 &value.operands[0]
             } else {
                 value

@@ -86,9 +86,6 @@ fn create_table_from_query(
             .columns
             .push(ColumnDefinition::new(name, type_name, data_type));
         values.push(match has_legacy_source {
-            _ if data_type.is_float() => {
-                format!("pg_stored_float({})", render_conversion(alias, data_type))
-            }
             true => render_conversion(alias, data_type),
             false => alias.clone(),
         });
