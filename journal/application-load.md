@@ -74,3 +74,16 @@ holds the lock for under 10 ms, over 2-3 round trips.
 - Each waiter wakes every 25 ms to check predicted locks. One timer for each lock would do.
 - A lock holder's requests have no priority, and each statement that its session first prepares is a round trip to the writer.
 - Each statement of a transaction starts with an empty SQLite page cache.
+
+## On an idle machine
+
+The four changes together, in three alternating windows of 10 s with 3,000 commits/s offered. The host delayed the machine's
+cores at some time during the first run of the later build.
+
+| | `0b6392a` | `8e4c4b0` |
+| --- | --- | --- |
+| Commits/s | 2,540 / 2,410 / 2,515 | 3,008 / 3,005 / 3,061 |
+| p99, ms | 2,780 / 3,134 / 2,748 | 31 / 956 / 613 |
+| Compute CPU per commit, µs | 393 / 420 / 400 | 334 / 340 / 333 |
+
+That leaves no headroom: with continuous handoffs, a backlog that had formed never cleared.
