@@ -1,5 +1,6 @@
 //! Why a run could not be carried out, and why one request failed.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 
 use tenure_checker::Outcome;
@@ -32,6 +33,13 @@ pub enum Error {
     },
     #[error("only {actual} of {expected} commits arrived in time")]
     NoProgress { expected: u64, actual: u64 },
+    #[error(
+        "a neighbouring database had the errors {error_counts:?}, and its history is {verdict}"
+    )]
+    NeighbourFailed {
+        error_counts: BTreeMap<String, u64>,
+        verdict: String,
+    },
     #[error("cannot read the CPU time of {role} process {pid}: {errno}")]
     CpuTime {
         role: String,

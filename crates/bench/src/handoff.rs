@@ -53,6 +53,9 @@ pub struct HandoffReport {
     /// The same two for the probes of the `application` workload.
     pub probe_longest_wait: Option<Percentiles>,
     pub probe_control_longest_wait: Option<Percentiles>,
+    /// The same two for the other databases on the compute nodes.
+    pub neighbour_longest_wait: Option<Percentiles>,
+    pub neighbour_control_longest_wait: Option<Percentiles>,
     /// The share of the whole run's writing transactions that got `40001` or `40P01`.
     pub abort_fraction: f64,
     /// From the request until the admin API showed `completed`.
@@ -220,7 +223,11 @@ fn compute_abort_fraction(result: &LoadResult) -> f64 {
     abort_count as f64 / (abort_count + result.commit_count).max(1) as f64
 }
 
-pub fn create_report(measurements: &[HandoffMeasurement], result: &LoadResult) -> HandoffReport {
+pub fn create_report(
+    measurements: &[HandoffMeasurement],
+    result: &LoadResult,
+    neighbour_waits: &Waits,
+) -> HandoffReport {
     let mut state_counts = BTreeMap::new();
     for measurement in measurements {
         let state = measurement.status["state"].as_str().unwrap_or("unknown");
@@ -231,6 +238,8 @@ pub fn create_report(measurements: &[HandoffMeasurement], result: &LoadResult) -
         .partition(|measurement| is_completed(&measurement.status));
     let [longest_waits, control_waits] = list_longest_waits(measurements, &result.waits);
     let [probe_waits, probe_control_waits] = list_longest_waits(measurements, &result.probe_waits);
+    let [neighbour_waits, neighbour_control_waits] =
+        list_longest_waits(measurements, neighbour_waits);
     let convert_to_ms =
         |waits: &[Duration]| (waits.iter().map(|wait| wait.as_micros() as f64 / 1e3)).collect();
     let get_freeze_time = |measurement: &&HandoffMeasurement| {
@@ -246,6 +255,8 @@ pub fn create_report(measurements: &[HandoffMeasurement], result: &LoadResult) -
         control_longest_wait: Percentiles::from_samples(control_waits),
         probe_longest_wait: Percentiles::from_samples(probe_waits),
         probe_control_longest_wait: Percentiles::from_samples(probe_control_waits),
+        neighbour_longest_wait: Percentiles::from_samples(neighbour_waits),
+        neighbour_control_longest_wait: Percentiles::from_samples(neighbour_control_waits),
         abort_fraction: compute_abort_fraction(result),
         completion_time: Percentiles::from_samples(
             completed

@@ -65,6 +65,9 @@ pub enum Command {
         /// Add a session that holds a temp table of this size; needs --statements named
         #[arg(long, value_name = "MIB", default_value_t = 0)]
         temp_table_mib: u32,
+        /// Also time this many other databases on each compute node of either size
+        #[arg(long = "neighbours", value_name = "N", default_value_t = 0)]
+        neighbour_count: usize,
         #[command(flatten)]
         run: RunArguments,
     },

@@ -23,6 +23,7 @@ use tenure_bench::fleet;
 use tenure_bench::handoff::{self, HandoffOptions};
 use tenure_bench::interactive::{measure_interactive, run_relay};
 use tenure_bench::link_faults::measure_link_fault;
+use tenure_bench::neighbours::Neighbours;
 use tenure_bench::postponed::{self, PostponedOptions};
 use tenure_bench::runaway::{self, Runaway, RunawayOptions};
 use tenure_bench::{Load, LoadResult, Statements, Target, commit};
@@ -130,6 +131,7 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
             handoff_timeout,
             no_control,
             temp_table_mib,
+            neighbour_count,
             run,
         } => {
             let target = run.target.resolve_target()?;
@@ -143,9 +145,13 @@ async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
                 temp_table_mib,
             };
             let measure = async |load: &Load| {
+                let neighbours =
+                    Neighbours::start(&target, load, &options.sizes, neighbour_count).await?;
                 let measurements = handoff::measure_handoffs(load, admin, &options).await?;
+                let neighbour_waits = neighbours.stop(&target).await?;
                 Ok(move |result: &LoadResult| {
-                    Figures::Handoff(handoff::create_report(&measurements, result).into())
+                    let report = handoff::create_report(&measurements, result, &neighbour_waits);
+                    Figures::Handoff(report.into())
                 })
             };
             run_measurement(&target, &run, json, measure).await

@@ -133,18 +133,26 @@ fn write_handoff_rows(formatter: &mut Formatter<'_>, report: &HandoffReport) -> 
     if let Some(status) = &report.first_incomplete {
         write_row(formatter, "  first incomplete", status)?;
     }
-    write_percentiles(formatter, "longest wait", report.longest_wait)?;
-    write_percentiles(
-        formatter,
-        "  without a handoff",
-        report.control_longest_wait,
-    )?;
-    write_percentiles(formatter, "probes' longest wait", report.probe_longest_wait)?;
-    write_percentiles(
-        formatter,
-        "  without a handoff",
-        report.probe_control_longest_wait,
-    )?;
+    for (label, wait, control_wait) in [
+        (
+            "longest wait",
+            report.longest_wait,
+            report.control_longest_wait,
+        ),
+        (
+            "probes' longest wait",
+            report.probe_longest_wait,
+            report.probe_control_longest_wait,
+        ),
+        (
+            "neighbours' longest",
+            report.neighbour_longest_wait,
+            report.neighbour_control_longest_wait,
+        ),
+    ] {
+        write_percentiles(formatter, label, wait)?;
+        write_percentiles(formatter, "  without a handoff", control_wait)?;
+    }
     write_row(
         formatter,
         "aborts",
