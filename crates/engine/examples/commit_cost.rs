@@ -100,6 +100,7 @@ fn create_step(
         result_types: Some(result_types.to_vec()),
         result_name_checksum: None,
         has_time_zone_changed: false,
+        prepare_time_s: None,
         row_limit: None,
     })
 }

@@ -151,6 +151,9 @@ pub struct Execution {
     pub result_name_checksum: Option<u32>,
     /// `sql` was prepared in another time zone. If a literal depends on that, the step fails likewise.
     pub has_time_zone_changed: bool,
+    /// The Unix time at which `sql` was prepared, if that was in an earlier transaction. If a literal
+    /// such as `'today'` had another value then, the step fails likewise.
+    pub prepare_time_s: Option<u32>,
     pub row_limit: Option<RowLimit>,
 }
 
@@ -175,6 +178,7 @@ impl Execution {
             result_types: None,
             result_name_checksum: None,
             has_time_zone_changed: false,
+            prepare_time_s: None,
             row_limit: None,
         }
     }

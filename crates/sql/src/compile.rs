@@ -63,6 +63,12 @@ pub(crate) fn compile_stored_query(
 ) -> Result<CompiledQuery, SqlError> {
     let mut resolver = Resolver::new(schema, stored_in, source.len());
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
+    for data_type in query.list_types() {
+        if let Type::Catalog(_) | Type::Array(Type::Catalog(_)) = data_type {
+            let feature = format!("a column of type {data_type}");
+            return Err(create_unsupported_error(&feature, "Cast it to text."));
+        }
+    }
     if !resolver.parameter_types.is_empty() {
         let hint = "Create the table, and then run INSERT ... SELECT.";
         return Err(create_unsupported_error(

@@ -10,6 +10,7 @@ use tenure_protocol::{SqlError, SqlState};
 use crate::catalog::adapt_client_query;
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
+use crate::datetime::ClockLiteral;
 use crate::ddl::translate_definition;
 use crate::errors::create_unsupported_error;
 use crate::parse::parse_data_statement;
@@ -61,6 +62,7 @@ pub struct Translation {
     /// In the order of the parameters.
     pub(crate) parameter_casts: Vec<ParameterCast>,
     pub(crate) has_local_time_literal: bool,
+    pub clock_literal: Option<ClockLiteral>,
     pub(crate) copy_target: Option<Box<CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }
@@ -215,6 +217,7 @@ fn translate_data_statement(
             .collect(),
         parameter_casts: resolver.parameter_casts,
         has_local_time_literal: resolver.has_local_time_literal,
+        clock_literal: resolver.clock_literal,
         needs_write_lock: !resolver.row_access.locking_clauses.is_empty(),
         row_access: resolver.row_access,
         result_shape: ResultShape::Resolved(columns.collect()),

@@ -8,3 +8,22 @@ SELECT conname, conkey, confupdtype::text, condeferrable, condeferred, pg_get_co
 SELECT relname, relkind::text FROM pg_class WHERE relnamespace = 2200;
 SELECT s.relname, d.refobjsubid FROM pg_class s JOIN pg_depend d ON d.objid = s.oid AND d.refclassid = 'pg_class'::regclass WHERE s.relkind = 'S';
 SELECT to_regclass('Users') IS NULL, to_regclass('"T"') IS NULL, to_regclass('"Users"') IS NULL;
+
+-- The catalog's own types have PostgreSQL's OIDs and text.
+CREATE TABLE b (id int PRIMARY KEY, "Name" text, at date);
+CREATE TABLE "A" (id int REFERENCES b);
+SELECT relname, relkind, relpersistence FROM pg_class WHERE relnamespace = 2200 AND relkind IN ('r', 'i'::"char");
+SELECT attname, attidentity, attgenerated, atttypid::regtype, atttypid::regtype::text FROM pg_attribute WHERE attrelid = 'b'::regclass AND attnum > 0;
+SELECT 'int4'::regtype, to_regtype('text[]'), to_regtype('missing'), 'abc'::"char", 'pg_class'::regclass, 0::regclass, 7::regclass, to_regclass('missing');
+SELECT * FROM (SELECT 'pg_class'::regclass AS c UNION SELECT 7::regclass) s ORDER BY c;
+SELECT c::text, c::oid = 'b'::regclass FROM (SELECT oid::regclass AS c FROM pg_class WHERE relnamespace = 2200 AND relkind = 'r') s ORDER BY s.c;
+SELECT 'type ' || 23::regtype, 'pg_class'::regclass::int;
+SELECT typname, typcategory, typtype, typdelim FROM pg_type WHERE oid IN (16, 17, 18, 19, 23, 26, 114, 701, 1007, 1043, 1083, 1184, 1700, 2205, 2950);
+-- refused
+SELECT concat('b'::regclass);
+-- refused
+CREATE TABLE kinds (kind "char");
+-- refused
+CREATE TABLE relations (relation regclass);
+-- refused
+CREATE VIEW types AS SELECT 'int4'::regtype;

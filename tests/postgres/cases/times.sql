@@ -73,3 +73,15 @@ EXECUTE utc_insert;
 EXECUTE independent('2024-05-06 07:08');
 SET TIME ZONE 'Asia/Tokyo';
 EXECUTE local_literal;
+
+-- A prepared statement never reads the clock again for its literal.
+PREPARE day_literal AS SELECT date 'tomorrow' - date 'yesterday';
+EXECUTE day_literal;
+BEGIN;
+PREPARE clock_literal AS SELECT timestamptz ' NOW ' = now();
+PREPARE clock_cast AS SELECT 'now'::text::timestamptz = now();
+EXECUTE clock_literal;
+COMMIT;
+EXECUTE clock_cast;
+-- refused
+EXECUTE clock_literal;

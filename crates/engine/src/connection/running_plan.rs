@@ -117,6 +117,19 @@ impl Plan {
         }
         Ok(())
     }
+
+    /// Runs on a coroutine, which has the transaction's time.
+    fn check_clock_literal(&self, execution: &Execution) -> Result<(), SqlError> {
+        if let Some(literal) = self.translation.clock_literal
+            && let Some(time_s) = execution.prepare_time_s
+            && literal.has_changed_since(time_s, &SystemEnvironment)
+        {
+            let message = "a literal of this prepared statement, such as 'now' or 'today', \
+                has changed its value since the statement was prepared";
+            return Err(create_stale_plan_error(message).with_hint("Use now() or CURRENT_DATE."));
+        }
+        Ok(())
+    }
 }
 
 /// Drivers prepare a statement again when they see this error's routine.
@@ -141,6 +154,7 @@ impl RunningPlan {
     }
 
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
+        plan.check_clock_literal(execution)?;
         plan.is_running.set(true);
         let running_plan = Self {
             columns: plan.columns.clone(),

@@ -24,7 +24,7 @@ impl Session {
             decode_sql(sql)?,
             None,
             Vec::new(),
-            self.parameters.get_time_zone(),
+            self.get_literal_context(),
         );
         self.request_description(&statement);
         self.run_batch().await?;

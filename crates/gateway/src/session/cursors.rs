@@ -30,7 +30,7 @@ impl Session {
             sql,
             Some(QUERY),
             parameter_types,
-            self.parameters.get_time_zone(),
+            self.get_literal_context(),
         );
         self.request_description(&query);
         self.run_batch().await?;

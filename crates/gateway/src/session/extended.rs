@@ -52,16 +52,16 @@ impl Session {
         }
         let classified = classify_statement(sql)?;
         self.check_allowed(&classified)?;
-        let time_zone = self.parameters.get_time_zone();
+        let context = self.get_literal_context();
         let statement = match classified {
             Statement::Engine(engine_statement) => {
-                Prepared::new(sql, Some(engine_statement), declared_types, time_zone)
+                Prepared::new(sql, Some(engine_statement), declared_types, context)
             }
             session_statement => {
                 let describe =
                     self.describe_session_statement(&session_statement, declared_types.clone());
                 let description = Box::pin(describe).await?;
-                let statement = Prepared::new(sql, None, declared_types, time_zone);
+                let statement = Prepared::new(sql, None, declared_types, context);
                 statement.description.get_or_init(|| description);
                 statement
             }
@@ -225,7 +225,7 @@ impl Session {
             };
         };
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
-        let execution = arguments.bind_to(&statement, self.parameters.get_time_zone());
+        let execution = arguments.bind_to(&statement, self.get_literal_context());
         self.check_not_failed()?;
         self.push_execution(execution, engine_statement, options);
         Ok(())

@@ -166,7 +166,7 @@ impl Session {
             sql,
             Some(engine_statement),
             types,
-            self.parameters.get_time_zone(),
+            self.get_literal_context(),
         );
         self.statements.insert(name.into(), statement.clone())?;
         self.request_description(&statement);

@@ -41,6 +41,8 @@ pub(crate) struct Session {
     state: SessionState,
     batch: Batch,
     transaction: Transaction,
+    /// Changes whenever a transaction ends.
+    transaction_number: u32,
     is_transaction_read_only: bool,
     /// Whether the transaction has a statement that can write.
     has_write: bool,
@@ -74,6 +76,7 @@ impl Session {
             state: SessionState::default(),
             batch: Batch::default(),
             transaction: Transaction::Idle,
+            transaction_number: 0,
             is_transaction_read_only: false,
             has_write: false,
             is_prepared_pin_reported: false,

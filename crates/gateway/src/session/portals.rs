@@ -5,12 +5,12 @@ use std::rc::Rc;
 use bytes::Bytes;
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TimeZoneId};
+use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step};
 use tenure_sql::CommandTag;
 
 use super::Session;
 use super::batch::{StepOutput, measure_values};
-use super::prepared::Prepared;
+use super::prepared::{LiteralContext, Prepared};
 use crate::wire::{Interrupt, Outcome};
 
 const MAX_PORTAL_COUNT: usize = 256;
@@ -45,15 +45,14 @@ pub(super) enum Progress {
 }
 
 impl Arguments {
-    pub fn bind_to(self, statement: &Prepared, time_zone: TimeZoneId) -> Execution {
-        Execution {
-            has_time_zone_changed: statement.time_zone != time_zone,
+    pub fn bind_to(self, statement: &Prepared, context: LiteralContext) -> Execution {
+        let execution = Execution {
             parameter_types: statement.get_execution_types(),
-            result_name_checksum: statement.get_name_checksum(),
             parameter_formats: self.formats,
             parameters: self.values,
             ..Execution::new(statement.sql.clone())
-        }
+        };
+        statement.guard_execution(execution, context)
     }
 }
 
@@ -81,7 +80,7 @@ impl Session {
     /// Starts the query of each named portal that has not been executed, so that it does not see the
     /// write that follows.
     pub(super) fn open_bound_queries(&mut self) {
-        let time_zone = self.parameters.get_time_zone();
+        let context = self.get_literal_context();
         let mut executions = Vec::new();
         for (name, portal) in &mut self.portals {
             let is_query =
@@ -100,7 +99,7 @@ impl Session {
                     cursor,
                     row_count: 0,
                 }),
-                ..std::mem::take(&mut portal.arguments).bind_to(&portal.statement, time_zone)
+                ..std::mem::take(&mut portal.arguments).bind_to(&portal.statement, context)
             });
         }
         for execution in executions {

@@ -8,7 +8,9 @@ use std::sync::Arc;
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
-use tenure_protocol::statement::{Column, Description, TimeZoneId, TypeOid, checksum_names};
+use tenure_protocol::statement::{
+    Column, Description, Execution, TimeZoneId, TypeOid, checksum_names,
+};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::EngineStatement;
 
@@ -20,13 +22,23 @@ const MAX_STATEMENT_COUNT: usize = 10_000;
 const MAX_TOTAL_SIZE: usize = 64 << 20;
 const TYPICAL_DESCRIPTION_SIZE: usize = 1024;
 
+/// What the value of a date or time literal depends on. PostgreSQL fixes that value when it
+/// prepares the statement.
+#[derive(Clone, Copy)]
+pub(super) struct LiteralContext {
+    pub time_zone: TimeZoneId,
+    pub transaction_number: u32,
+    /// The start of the transaction, if the writer has reported it.
+    pub transaction_time_us: Option<u64>,
+}
+
 pub(super) struct Prepared {
     pub sql: Bytes,
     /// `None` for a statement that the session runs itself.
     pub engine_statement: Option<EngineStatement>,
     pub declared_types: Vec<TypeOid>,
-    /// The session's time zone when the statement was prepared.
-    pub time_zone: TimeZoneId,
+    context: LiteralContext,
+    prepare_time_s: u32,
     /// Fixed once the client may have seen it. The writer refuses a result of any other shape.
     pub description: OnceCell<Description>,
     /// The client has sent `Describe` for this statement.
@@ -41,18 +53,33 @@ impl Prepared {
         sql: &str,
         engine_statement: Option<EngineStatement>,
         declared_types: Vec<TypeOid>,
-        time_zone: TimeZoneId,
+        context: LiteralContext,
     ) -> Rc<Self> {
+        let time_us = context
+            .transaction_time_us
+            .unwrap_or_else(tenure_node::get_unix_time_us);
         Rc::new(Self {
             sql: Bytes::copy_from_slice(sql.as_bytes()),
             engine_statement,
             declared_types,
-            time_zone,
+            context,
+            prepare_time_s: (time_us / 1_000_000) as u32,
             description: OnceCell::new(),
             are_parameters_described: Cell::new(false),
             description_charge: OnceCell::new(),
             name_checksum: OnceCell::new(),
         })
+    }
+
+    /// Adds what lets the writer refuse an `execution` whose column names or literals have changed.
+    pub fn guard_execution(&self, execution: Execution, context: LiteralContext) -> Execution {
+        let is_later_transaction = self.context.transaction_number != context.transaction_number;
+        Execution {
+            result_name_checksum: self.get_name_checksum(),
+            has_time_zone_changed: self.context.time_zone != context.time_zone,
+            prepare_time_s: is_later_transaction.then_some(self.prepare_time_s),
+            ..execution
+        }
     }
 
     /// Keeps an earlier description. Even a short statement can have a large one.
@@ -98,7 +125,7 @@ impl Prepared {
         Some(columns.iter().map(|column| column.type_oid).collect())
     }
 
-    pub fn get_name_checksum(&self) -> Option<u32> {
+    fn get_name_checksum(&self) -> Option<u32> {
         let columns = &self.description.get()?.columns;
         Some(*self.name_checksum.get_or_init(|| checksum_names(columns)))
     }

@@ -169,11 +169,8 @@ impl Session {
                 message,
             ));
         };
-        let execution = Execution {
-            result_name_checksum: statement.get_name_checksum(),
-            has_time_zone_changed: statement.time_zone != self.parameters.get_time_zone(),
-            ..bind_arguments(&statement.sql, &statement.declared_types, arguments)?
-        };
+        let execution = bind_arguments(&statement.sql, &statement.declared_types, arguments)?;
+        let execution = statement.guard_execution(execution, self.get_literal_context());
         self.push_execution(execution, engine_statement, options);
         Ok(())
     }

@@ -11,6 +11,7 @@ use tenure_sql::{CommandTag, Statement, TransactionOptions};
 
 use super::Session;
 use super::batch::{Response, StepOutput};
+use super::prepared::LiteralContext;
 use crate::wire::backend::TransactionStatus;
 use crate::wire::{Interrupt, Outcome};
 
@@ -46,6 +47,14 @@ impl Transaction {
 }
 
 impl Session {
+    pub(super) fn get_literal_context(&self) -> LiteralContext {
+        LiteralContext {
+            time_zone: self.parameters.get_time_zone(),
+            transaction_number: self.transaction_number,
+            transaction_time_us: self.state.transaction_time_us,
+        }
+    }
+
     pub(super) fn push_step(&mut self, step: Step, output: StepOutput) {
         // Any later step can fail, even a `Describe`, and must then roll the statement back.
         if matches!(self.transaction, Transaction::Lone { step_index }
@@ -235,6 +244,7 @@ impl Session {
 
     async fn roll_back_transaction(&mut self) -> Outcome {
         self.transaction = Transaction::Idle;
+        self.transaction_number = self.transaction_number.wrapping_add(1);
         self.has_write = false;
         self.parameters.roll_back_changes();
         self.drop_portals();
@@ -280,6 +290,7 @@ impl Session {
 
     fn push_commit(&mut self, output: StepOutput) {
         let previous = std::mem::replace(&mut self.transaction, Transaction::Idle);
+        self.transaction_number = self.transaction_number.wrapping_add(1);
         if matches!(previous, Transaction::Implicit | Transaction::Open) {
             self.push_step(Step::Commit, output);
         }

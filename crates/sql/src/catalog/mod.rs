@@ -20,7 +20,7 @@ use crate::lexer::Lexer;
 use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};
 use crate::split::split_statements;
-use crate::types::{TYPES, Type};
+use crate::types::{Type, iter_type_infos};
 
 /// The one role, which owns every object.
 pub(crate) const OWNER_NAME: &str = "tenure";
@@ -28,14 +28,15 @@ pub(crate) const OWNER_NAME: &str = "tenure";
 /// The functions that read the catalog, each with its result type, its relation and its key. The relation
 /// has the columns `tenure_key` and `tenure_value`, which cannot hide a column of the calling query.
 #[rustfmt::skip]
-const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 7] = [
+const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 8] = [
     ("pg_get_constraintdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_indexdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_triggerdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_viewdef", Type::Text, "tenure_definitions", "$1"),
-    ("to_regclass", Type::Oid, "tenure_references", "tenure_fold_name($1)"),
-    ("regclass", Type::Oid, "tenure_references", "tenure_fold_name($1)"),
+    ("to_regclass", Type::REGCLASS, "tenure_references", "tenure_fold_name($1)"),
+    ("regclass", Type::REGCLASS, "tenure_references", "tenure_fold_name($1)"),
     ("regclassout", Type::Text, "tenure_names", "$1"),
+    ("tenure_named_regclass", Type::REGCLASS, "tenure_names", "$1"),
 ];
 
 pub(crate) struct CatalogRelation {
@@ -62,7 +63,7 @@ struct Definition {
 
 /// In dependency order.
 static DEFINITIONS: LazyLock<Vec<Definition>> = LazyLock::new(|| {
-    let type_rows = TYPES.iter().map(|info| {
+    let type_rows = iter_type_infos().map(|info| {
         let name = info.get_catalog_name();
         format!(
             "({}, '{name}', {}, {})",
@@ -88,10 +89,10 @@ fn parse_definition(
     let name = parser.take_name()?.text;
     let columns = parser.take_optional_list(|cursor| {
         let name = cursor.take_name()?;
-        Ok(Column::new(
-            name,
-            Type::from_name(cursor.take_until(&[",", ")"])?, &[])?,
-        ))
+        let type_name = cursor.take_until(&[",", ")"])?;
+        let data_type = Type::from_catalog_name(type_name)
+            .map_or_else(|| Type::from_name(type_name, &[]), Ok)?;
+        Ok(Column::new(name, data_type))
     })?;
     parser.expect("AS")?;
     let query = parser.take_until(&[])?;
@@ -153,5 +154,11 @@ pub(crate) fn find_function(name: &str) -> Option<CatalogFunction> {
     let (_, with_clause) = find_definition(relation)?;
     let sql =
         format!("({with_clause} SELECT tenure_value FROM {relation} WHERE tenure_key = {key})");
+    let add_default = |sql| format!("coalesce({sql}, iif($1 = 0, '-', CAST($1 AS TEXT)))");
+    let sql = match name {
+        "regclassout" => add_default(sql),
+        "tenure_named_regclass" => format!("($1 || ' ' || {})", add_default(sql)),
+        _ => sql,
+    };
     Some(CatalogFunction { result_type, sql })
 }

@@ -119,18 +119,18 @@ tenure_definitions AS (
   FROM tenure_constraints c
 );
 
-pg_namespace(oid oid, nspname name, nspowner oid, nspacl text[]) AS (
+pg_namespace(oid oid, nspname name, nspowner oid, nspacl aclitem[]) AS (
   VALUES (11, 'pg_catalog', 10, NULL), (2200, 'public', 10, NULL), (2201, 'pg_temp', 10, NULL)
 );
 
 pg_am(oid oid, amname name) AS (VALUES (2, 'heap'), (403, 'btree'));
 
 pg_class(
-  oid oid, relname name, relnamespace oid, relkind text, relowner oid, relam oid, relpersistence text,
+  oid oid, relname name, relnamespace oid, relkind "char", relowner oid, relam oid, relpersistence "char",
   relchecks int2, relhasindex bool, relhastriggers bool, relhasrules bool, relhassubclass bool,
   relrowsecurity bool, relforcerowsecurity bool, relispartition bool, reltablespace oid, reloftype oid,
-  reltoastrelid oid, relreplident text, reltuples float4, relpages int4, relpartbound text,
-  reloptions text[], relacl text[]
+  reltoastrelid oid, relreplident "char", reltuples float4, relpages int4, relpartbound pg_node_tree,
+  reloptions text[], relacl aclitem[]
 ) AS (
   SELECT r.oid, r.name, r.namespace, r.kind, 10, CASE r.kind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END,
     iif(r.namespace = 2200, 'p', 't'), ifnull(c.check_count, 0),
@@ -144,35 +144,44 @@ pg_class(
 );
 
 pg_type(
-  oid oid, typname name, typlen int2, typcategory text, typelem oid, typarray oid, typnamespace oid,
-  typtype text, typdelim text, typbasetype oid, typrelid oid, typcollation oid, typtypmod int4,
+  oid oid, typname name, typlen int2, typcategory "char", typelem oid, typarray oid, typnamespace oid,
+  typtype "char", typdelim "char", typbasetype oid, typrelid oid, typcollation oid, typtypmod int4,
   typnotnull bool, typdefault text
 ) AS (
   SELECT *, 11, 'b', ',', 0, 0, 0, -1, false, NULL
   FROM (
-    SELECT oid, name, size, 'U', 0, array_oid FROM tenure_types
+    SELECT oid, name, size, CASE
+        WHEN name = 'bool' THEN 'B'
+        WHEN name = 'int2vector' THEN 'A'
+        WHEN name IN ('char', 'pg_node_tree') THEN 'Z'
+        WHEN name IN ('text', 'name', 'bpchar', 'varchar') THEN 'S'
+        WHEN name = 'date' OR name GLOB 'time*' THEN 'D'
+        WHEN name IN ('numeric', 'oid') OR name GLOB '*[248]' OR name GLOB 'reg*' THEN 'N'
+        ELSE 'U' END,
+      iif(name = 'int2vector', 21, 0), array_oid
+    FROM tenure_types
     UNION ALL
-    SELECT array_oid, '_' || name, -1, 'A', oid, 0 FROM tenure_types
+    SELECT array_oid, '_' || name, -1, 'A', oid, 0 FROM tenure_types WHERE array_oid <> 0
   )
 );
 
 pg_attribute(
   attrelid oid, attname name, attnum int2, atttypid oid, atttypmod int4, attlen int2, attnotnull bool,
-  atthasdef bool, attidentity text, attgenerated text, attisdropped bool, attcollation oid,
-  attstorage text, attcompression text, attstattarget int4
+  atthasdef bool, attidentity "char", attgenerated "char", attisdropped bool, attcollation oid,
+  attstorage "char", attcompression "char", attstattarget int4
 ) AS (
   SELECT table_oid, c.name, number, type_oid, modifier, ifnull(t.size, -1), is_not_null,
     default_sql IS NOT NULL, identity, iif(is_generated, 's', ''), false, 0, 'p', '', -1
   FROM tenure_columns c LEFT JOIN tenure_types t ON t.oid = c.type_oid
 );
 
-pg_attrdef(adrelid oid, adnum int2, adbin text) AS (
+pg_attrdef(adrelid oid, adnum int2, adbin pg_node_tree) AS (
   SELECT table_oid, number, default_sql FROM tenure_columns WHERE default_sql IS NOT NULL
 );
 
 pg_index(
   indexrelid oid, indrelid oid, indisprimary bool, indisunique bool, indnkeyatts int2, indnatts int2,
-  indpred text, indkey text, indoption text, indisvalid bool, indimmediate bool, indisclustered bool,
+  indpred pg_node_tree, indkey int2vector, indoption int2vector, indisvalid bool, indimmediate bool, indisclustered bool,
   indisreplident bool, indnullsnotdistinct bool
 ) AS (
   SELECT oid, table_oid, kind IS 'p', description ->> 'is_unique', json_array_length(description, '$.keys'),
@@ -189,8 +198,8 @@ tenure_actions(name text, code text) AS (
 );
 
 pg_constraint(
-  oid oid, conname name, contype text, connamespace oid, conrelid oid, conindid oid, confrelid oid,
-  conkey int2[], confupdtype text, confdeltype text, condeferrable bool, condeferred bool,
+  oid oid, conname name, contype "char", connamespace oid, conrelid oid, conindid oid, confrelid oid,
+  conkey int2[], confupdtype "char", confdeltype "char", condeferrable bool, condeferred bool,
   convalidated bool, conparentid oid
 ) AS (
   SELECT c.oid, c.name, kind, c.namespace, table_oid, index_oid, ifnull(p.oid, 0), numbers,
@@ -213,13 +222,13 @@ pg_tenure_key_columns(oid oid, column_names name[], orderings text[], has_expres
   FROM pg_tenure_index_keys GROUP BY indexrelid
 );
 
-pg_trigger(oid oid, tgname name, tgrelid oid, tgenabled text, tgisinternal bool, tgparentid oid) AS (
+pg_trigger(oid oid, tgname name, tgrelid oid, tgenabled "char", tgisinternal bool, tgparentid oid) AS (
   SELECT g.oid, g.name, t.oid, 'O', false, 0
   FROM tenure_objects g JOIN tenure_objects t USING (table_key)
   WHERE g.type = 'trigger' AND t.type IN ('table', 'view')
 );
 
-pg_depend(classid oid, objid oid, refclassid oid, refobjid oid, refobjsubid int4, deptype text) AS (
+pg_depend(classid oid, objid oid, refclassid oid, refobjid oid, refobjsubid int4, deptype "char") AS (
   SELECT 1259, oid, 1259, table_oid, column_number, 'a' FROM tenure_sequences
 );
 

@@ -13,7 +13,7 @@ use crate::decimal::Decimal;
 use crate::environment::Environment;
 use crate::errors::{create_input_error, create_range_error, create_unsupported_error};
 use crate::json;
-use crate::types::Type;
+use crate::types::{CatalogType, Type, find_type_or_array};
 use crate::value::{Value, decode_utf8};
 
 const MAX_NAME_SIZE: usize = 63;
@@ -75,6 +75,15 @@ pub(crate) fn parse_text<'a>(
         Type::Text | Type::Varchar(_) | Type::Char(_) => Ok(text.into()),
         Type::Name => Ok(text[..text.floor_char_boundary(MAX_NAME_SIZE)].into()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => parse_integer(data_type, text),
+        Type::REGTYPE if let Some(found) = find_type_or_array(text) => {
+            Ok(Value::Integer(found.0.into()))
+        }
+        Type::REGCLASS | Type::REGTYPE => parse_integer(Type::Oid, text),
+        Type::Catalog(CatalogType::Char) => text
+            .get(..text.len().min(1))
+            .map(Value::from)
+            .ok_or_else(create_error),
+        Type::Catalog(_) => Ok(text.into()),
         Type::Float4 | Type::Float8 => float::parse_text(data_type, text),
         Type::Numeric(_) => Decimal::parse(text)?.to_value(),
         Type::LegacyNumeric => {
@@ -118,7 +127,9 @@ pub(super) fn parse_binary<'a>(
         (Type::Int8, 8) => Ok(Value::Integer(input.get_i64())),
         (Type::Int4, 4) => Ok(Value::Integer(input.get_i32().into())),
         (Type::Int2, 2) => Ok(Value::Integer(input.get_i16().into())),
-        (Type::Oid, 4) => Ok(Value::Integer(input.get_u32().into())),
+        (Type::Oid | Type::REGCLASS | Type::REGTYPE, 4) => {
+            Ok(Value::Integer(input.get_u32().into()))
+        }
         (Type::Bool, 1) => Ok((bytes[0] != 0).into()),
         (Type::Float8, 8) => float::create_real(input.get_f64()),
         (Type::Float4, 4) => float::create_real(input.get_f32().into()),

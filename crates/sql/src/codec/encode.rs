@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::decode::{check_integer_range, parse_bool};
 use super::float::format_real;
-use super::{array, numeric};
+use super::{array, catalog, numeric};
 use crate::datetime::{self, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
@@ -124,6 +124,7 @@ fn write_text(
         Type::Array(element_type) => {
             return array::write_text(value, *element_type, environment, output);
         }
+        Type::Catalog(data_type) => &catalog::format_text(value, data_type)?,
         Type::Json | Type::Jsonb if matches!(value, Value::Blob(_)) => {
             return Err(value.create_mismatch_error(data_type));
         }
@@ -148,6 +149,7 @@ fn write_binary(
         Type::Numeric(_) | Type::LegacyNumeric => {
             numeric::write_binary(&Decimal::from_value(value)?.to_string(), output);
         }
+        Type::Catalog(data_type) => catalog::write_binary(value, data_type, output)?,
         Type::Bool => output.push(get_bool(value)?.into()),
         Type::Bytea => output.put_slice(get_bytes(value)?),
         Type::Uuid => output.put_slice(get_uuid(value)?.as_bytes()),

@@ -2,6 +2,7 @@
 //! [`Type`](crate::Type).
 
 pub(crate) mod array;
+mod catalog;
 mod decode;
 mod encode;
 pub(crate) mod float;

@@ -3,6 +3,7 @@
 //! The stored text has a four-digit year and no trailing zeros, so it sorts in time order and equals
 //! what SQLite's `datetime()` returns for the same instant.
 
+mod clock_literal;
 mod parser;
 mod time_zone;
 
@@ -14,6 +15,7 @@ use jiff::civil::DateTime;
 use jiff::tz::TimeZone;
 use tenure_protocol::{SqlError, SqlState};
 
+pub use self::clock_literal::ClockLiteral;
 pub(crate) use self::parser::{parse_stored, parse_text};
 pub(crate) use self::time_zone::{convert_to_local, convert_to_utc, find_named_zone};
 pub use self::time_zone::{load_time_zone, parse_time_zone};

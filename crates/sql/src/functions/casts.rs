@@ -101,9 +101,10 @@ fn convert_value(
                 .create_mismatch_error(Bool)
                 .with_hint("Use true, false, 1 or 0.")),
         },
-        (Bool | Int2 | Int4 | Int8 | Oid, Int2 | Int4 | Int8 | Oid) => {
-            check_integer_range(value.get_integer()?, target)
-        }
+        (
+            Bool | Int2 | Int4 | Int8 | Oid | Type::REGCLASS | Type::REGTYPE,
+            Int2 | Int4 | Int8 | Oid,
+        ) => check_integer_range(value.get_integer()?, target),
         (Float4 | Float8, Int2 | Int4 | Int8) => {
             let rounded = value.get_real()?.round_ties_even() as i128;
             check_integer_range(i64::try_from(rounded).ok(), target)

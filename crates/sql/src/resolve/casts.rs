@@ -6,10 +6,9 @@ use tenure_protocol::SqlState;
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
-use crate::routines::{CastContext, resolve_function};
-use crate::tree::{Expression, ExpressionKind};
+use crate::routines::CastContext;
+use crate::tree::{Expression, ExpressionKind, Query};
 use crate::types::Type;
-use crate::value::Value;
 
 /// PostgreSQL's `"C"` collation. The quotes tell it from SQLite's `BINARY`.
 const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];
@@ -22,50 +21,29 @@ impl Resolver<'_> {
     ) -> Result<Expression> {
         let operand =
             self.resolve_converted(operand, matches!(data_type, ast::DataType::Time(..)))?;
-        // An object identifier type is the OID where a name is cast, and the name where an OID is.
-        let is_name = operand.data_type.is_string() || operand.data_type == Type::Unknown;
-        let function = match (&*format_type_name(data_type), is_name) {
-            ("regclass", true) => "regclass",
-            ("regclass", false) => "regclassout",
-            ("regtype", true) => "to_regtype",
-            ("regtype", false) => return self.find_type_name(operand),
-            ("blob", _) => {
-                let operand = self.apply_default_type(operand)?;
-                return Ok(Expression::from_syntax(
-                    &["CAST(", " AS BLOB)"],
-                    [operand],
-                    Type::Bytea,
-                ));
-            }
-            (name, _) => {
-                let target = parse_type_name(name)?;
-                let operand = match target.is_string() {
-                    true => self.show_object_name(operand)?,
-                    false => operand,
-                };
-                return self.cast_expression(operand, target, CastContext::Explicit);
-            }
-        };
-        self.call_function(function, vec![operand])
-    }
-
-    fn find_type_name(&mut self, type_oid: Expression) -> Result<Expression> {
-        let modifier = Expression::from_constant(Value::Null, Type::Unknown);
-        self.call_function("format_type", vec![type_oid, modifier])
-    }
-
-    /// A `regclass` or `regtype` compares as an OID, but prints as a name. Other values are unchanged.
-    pub(super) fn show_object_name(&mut self, value: Expression) -> Result<Expression> {
-        match &value.kind {
-            _ if value.data_type != Type::Oid => Ok(value),
-            ExpressionKind::Stored(_) => self.call_function("regclassout", vec![value]),
-            ExpressionKind::Call(routine)
-                if **routine == resolve_function("to_regtype", &[Type::Text])? =>
-            {
-                self.find_type_name(value)
-            }
-            _ => Ok(value),
+        if format_type_name(data_type) == "blob" {
+            let operand = self.apply_default_type(operand)?;
+            let syntax = &["CAST(", " AS BLOB)"];
+            return Ok(Expression::from_syntax(syntax, [operand], Type::Bytea));
         }
+        let is_name = operand.data_type.is_string() || operand.data_type == Type::Unknown;
+        match resolve_type(data_type)? {
+            Type::REGCLASS if is_name => self.call_function("regclass", vec![operand]),
+            Type::REGTYPE if is_name => self.call_function("to_regtype", vec![operand]),
+            target => self.cast_expression(operand, target, CastContext::Explicit),
+        }
+    }
+
+    /// A `regclass` compares as an OID, but its text format is the relation's name.
+    pub(super) fn add_relation_names(&mut self, query: Query) -> Result<Query> {
+        if !query.list_types().contains(&Type::REGCLASS) {
+            return Ok(query);
+        }
+        let query = self.wrap_query(query)?;
+        self.map_outputs(query, |resolver, _, output| match output.data_type {
+            Type::REGCLASS => resolver.call_function("tenure_named_regclass", vec![output]),
+            _ => Ok(output),
+        })
     }
 
     pub(super) fn resolve_collation(
@@ -118,11 +96,15 @@ pub(super) fn refuse_ascii_collation(operands: &[Expression]) -> Result<()> {
     }
 }
 
-/// Returns the name with its modifiers, in lower case and without quotes or schema.
+/// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
 fn format_type_name(data_type: &ast::DataType) -> String {
-    let text = data_type.to_string().to_ascii_lowercase().replace('"', "");
-    text.strip_prefix("pg_catalog.")
-        .map_or(text.clone(), str::to_owned)
+    let text = data_type.to_string().to_ascii_lowercase();
+    let unquoted = text.replace('"', "");
+    let name = unquoted.strip_prefix("pg_catalog.").unwrap_or(&unquoted);
+    match name {
+        "char" | "char[]" if name != text => name.replace("char", "\"char\""),
+        _ => name.to_owned(),
+    }
 }
 
 pub(super) fn resolve_type(data_type: &ast::DataType) -> Result<Type> {
@@ -130,6 +112,9 @@ pub(super) fn resolve_type(data_type: &ast::DataType) -> Result<Type> {
 }
 
 fn parse_type_name(text: &str) -> Result<Type> {
+    if let Some(data_type) = Type::from_catalog_name(text) {
+        return Ok(data_type);
+    }
     let (head, rest) = text.split_once('(').unwrap_or((text, ")"));
     let (list, tail) = rest.split_once(')').unwrap_or((rest, ""));
     let modifiers = (list.split_terminator(','))

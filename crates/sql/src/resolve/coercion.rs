@@ -3,6 +3,7 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{ParameterCast, Resolver, Result, fail, refuse};
+use crate::datetime::ClockLiteral;
 use crate::routines::{
     CastContext, Routine, Volatility, convert_constant, find_cast, find_common_type,
 };
@@ -24,6 +25,10 @@ impl Resolver<'_> {
         let source = expression.data_type;
         if source == target {
             return Ok(expression);
+        }
+        if source == Type::REGCLASS && target.is_string() && context > CastContext::Implicit {
+            let name = self.call_function("regclassout", vec![expression])?;
+            return self.cast_expression(name, target, context);
         }
         let Some(cast) = find_cast(source, target, context) else {
             return fail(
@@ -47,8 +52,12 @@ impl Resolver<'_> {
                 target,
             });
         }
-        self.has_local_time_literal |=
-            source == Type::Unknown && cast.volatility == Volatility::Stable;
+        if source == Type::Unknown && cast.volatility == Volatility::Stable {
+            self.has_local_time_literal = true;
+            if let Some(Value::Text(text)) = expression.as_constant() {
+                self.clock_literal = self.clock_literal.max(ClockLiteral::find_in(text));
+            }
+        }
         let call = Expression::new(ExpressionKind::Call(cast.into()), vec![expression], target);
         // A definition keeps the meaning that its literal has in this session's time zone.
         if source == Type::Unknown && self.stored_in.is_some() {

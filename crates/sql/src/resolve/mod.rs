@@ -37,6 +37,7 @@ use tenure_protocol::{SqlError, SqlState};
 use self::common_tables::CommonTableEntry;
 pub(crate) use self::from::create_relation_error;
 use self::scope::{Clause, Scope};
+use crate::datetime::ClockLiteral;
 use crate::errors::create_unsupported_error;
 use crate::generate::Generator;
 use crate::parse::{DataStatement, create_depth_error};
@@ -75,6 +76,7 @@ pub(crate) struct Resolver<'a> {
     pub parameter_casts: Vec<ParameterCast>,
     /// The value of a string literal depends on the session's time zone.
     pub has_local_time_literal: bool,
+    pub clock_literal: Option<ClockLiteral>,
     pub row_access: RowAccess,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
@@ -99,6 +101,7 @@ impl<'a> Resolver<'a> {
             parameter_types: Vec::new(),
             parameter_casts: Vec::new(),
             has_local_time_literal: false,
+            clock_literal: None,
             row_access: RowAccess::default(),
             read_relations: Vec::new(),
             sources: Vec::new(),
@@ -123,7 +126,10 @@ impl<'a> Resolver<'a> {
                 ast::SetExpr::Insert(statement)
                 | ast::SetExpr::Update(statement)
                 | ast::SetExpr::Delete(statement) => (query.with.as_ref(), statement),
-                _ => return Ok(Statement::Query(self.resolve_result_query(query)?.into())),
+                _ => {
+                    let query = self.resolve_result_query(query)?;
+                    return Ok(Statement::Query(self.add_relation_names(query)?.into()));
+                }
             },
             statement => (None, statement),
         };

@@ -77,9 +77,7 @@ impl Resolver<'_> {
         if query.columns.is_empty() {
             return refuse("a result without columns", "Select a constant.");
         }
-        self.map_outputs(query, |resolver, _, output| {
-            resolver.show_object_name(output)
-        })
+        Ok(query)
     }
 
     pub(super) fn resolve_query(&mut self, source: &ast::Query) -> Result<Query> {

@@ -40,7 +40,7 @@ pub(super) fn get_category(data_type: Type) -> Category {
         Type::Array(_) => Category::Array,
         Type::Bool => Category::Boolean,
         Type::Any | Type::SqliteJson | Type::Unknown => Category::Untyped,
-        _ if data_type.is_number() || data_type == Type::Oid => Category::Number,
+        _ if data_type.is_number() || data_type.is_object_identifier() => Category::Number,
         _ if data_type.is_string() => Category::String,
         _ if data_type.is_temporal() => Category::Temporal,
         _ => Category::Other,
@@ -69,13 +69,15 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
     use {CastContext::*, Type::*};
     Some(match (source, target) {
         _ if source.without_modifier() == target.without_modifier() => Implicit,
-        (Unknown | Any | SqliteJson, _) | (_, Any) | (Int2 | Int4 | Int8, Oid) => Implicit,
+        (Unknown | Any | SqliteJson, _) | (_, Any) => Implicit,
+        (Int2 | Int4 | Int8 | Oid, _) if target.is_object_identifier() => Implicit,
+        (_, Oid) if source.is_object_identifier() => Implicit,
+        (_, Int4 | Int8) if source.is_object_identifier() => Assignment,
         (Array(source), Array(target)) => find_required_context(*source, *target)?,
         _ if source.is_string() && target.is_string() => Implicit,
         _ if target.is_string() => Assignment,
         _ if source.is_string() => Explicit,
-        (Oid, Int4 | Int8)
-        | (Int2 | Int4 | Int8, Bool)
+        (Int2 | Int4 | Int8, Bool)
         | (Timestamp(_) | Timestamptz(_), Time(_))
         | (Json, Jsonb)
         | (Jsonb, Json) => Assignment,
@@ -132,6 +134,7 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
     Some(match (source, target) {
         _ if source == target || source.without_modifier() == target => IDENTITY_TEMPLATE,
         (Numeric(_), Any) => return None,
+        _ if source.is_object_identifier() && target.is_object_identifier() => IDENTITY_TEMPLATE,
         (_, Any)
         | (Int2, Int4)
         | (Int2 | Int4 | Oid, Int8)

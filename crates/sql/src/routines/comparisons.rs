@@ -34,7 +34,7 @@ fn find_operand_types(left: Type, right: Type) -> Option<[Type; 2]> {
         [left, right] if left == right => types,
         [Char(_), Varchar(_)] | [Varchar(_), Char(_)] => [Char(None); 2],
         _ if are_all(Type::is_string) => [Text; 2],
-        _ if are_all(|operand| operand.is_integer() || operand == Oid) => types,
+        _ if are_all(|operand| operand.is_integer() || operand.is_object_identifier()) => types,
         _ if are_all(|operand| operand.is_temporal() && operand != Type::TIME) => types,
         _ if !are_all(Type::is_number) => return None,
         _ if left.is_float() || right.is_float() => {

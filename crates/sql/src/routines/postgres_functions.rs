@@ -144,8 +144,8 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define_native("pg_get_userbyid", &[OID], NAME),
     define_native("obj_description", &[OID, NAME], TEXT).variadic(),
     define_native("col_description", &[OID, INT8], TEXT),
-    define_native("pg_get_expr", &[TEXT, OID, BOOL], TEXT).variadic(),
+    define_native("pg_get_expr", &[NODE_TREE, OID, BOOL], TEXT).variadic(),
     define_native("pg_partition_ancestors", &[OID], OID),
     define("format_type", &[OID, INT8], TEXT, "pg_format_type({*})"),
-    define_native("to_regtype", &[TEXT], OID),
+    define_native("to_regtype", &[TEXT], REGTYPE),
 ];

@@ -45,6 +45,8 @@ pub(super) mod patterns {
         INT4 = Type::Int4,
         INT8 = Type::Int8,
         OID = Type::Oid,
+        REGTYPE = Type::REGTYPE,
+        NODE_TREE = Type::Catalog(crate::types::CatalogType::NodeTree),
         FLOAT4 = Type::Float4,
         FLOAT8 = Type::Float8,
         NUMERIC = Type::NUMERIC,

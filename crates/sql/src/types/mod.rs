@@ -3,6 +3,7 @@
 //! Each type has one stored form. Under the type's collation, SQLite compares and sorts stored forms
 //! as PostgreSQL does the values, so indexes and unique constraints need nothing else.
 
+mod catalog;
 mod names;
 mod oids;
 
@@ -10,6 +11,8 @@ use std::fmt;
 
 use tenure_protocol::statement::TypeOid;
 
+use self::catalog::CATALOG_TYPES;
+pub use self::catalog::CatalogType;
 pub(crate) use self::oids::*;
 pub use self::oids::{get_type_size, oid};
 
@@ -62,6 +65,7 @@ pub enum Type {
     Jsonb,
     /// A JSON array of stored forms, with blobs in hexadecimal. No column has this type.
     Array(&'static Type),
+    Catalog(CatalogType),
     /// A `numeric` column of an unmarked table: an integer or a real.
     LegacyNumeric,
     /// SQLite's dynamic type: a value of any storage class.
@@ -96,6 +100,12 @@ static BASE_TYPES: [Type; 20] = [
     Type::Jsonb,
 ];
 
+fn iter_base_types() -> impl Iterator<Item = &'static Type> {
+    BASE_TYPES
+        .iter()
+        .chain(CATALOG_TYPES.iter().map(|(data_type, _)| data_type))
+}
+
 impl Type {
     pub const NUMERIC: Self = Self::Numeric(None);
     pub const TIME: Self = Self::Time(None);
@@ -104,7 +114,7 @@ impl Type {
 
     /// Returns `None` for a type that Tenure lacks, and `Unknown` for an unspecified one.
     pub fn from_oid(type_oid: TypeOid) -> Option<Self> {
-        let base_type = BASE_TYPES.iter().find(|base| base.get_oid() == type_oid);
+        let base_type = iter_base_types().find(|base| base.get_oid() == type_oid);
         match (base_type, type_oid) {
             (Some(base_type), _) => Some(*base_type),
             (None, TypeOid::UNSPECIFIED | UNKNOWN) => Some(Self::Unknown),
@@ -135,6 +145,7 @@ impl Type {
             Self::Uuid => oid::UUID,
             Self::Json | Self::SqliteJson => oid::JSON,
             Self::Jsonb => oid::JSONB,
+            Self::Catalog(data_type) => CATALOG_TYPES[data_type as usize].1.oid,
             Self::Array(element) => find_array_type(element.get_oid()).unwrap_or(oid::TEXT),
         }
     }
@@ -168,7 +179,7 @@ impl Type {
     /// Returns the array type with these elements, or `None` if this is an array.
     pub fn to_array(self) -> Option<Self> {
         let is_element = |base: &&Self| base.get_oid() == self.get_oid();
-        BASE_TYPES.iter().find(is_element).map(Self::Array)
+        iter_base_types().find(is_element).map(Self::Array)
     }
 
     /// Returns PostgreSQL's `atttypmod`.
@@ -234,8 +245,8 @@ impl Type {
     pub fn is_string(self) -> bool {
         matches!(
             self,
-            Self::Text | Self::Name | Self::Varchar(_) | Self::Char(_)
-        )
+            Self::Text | Self::Name | Self::Varchar(_) | Self::Char(_) | Self::Catalog(_)
+        ) && !self.is_object_identifier()
     }
 
     pub fn is_temporal(self) -> bool {

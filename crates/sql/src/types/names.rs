@@ -38,6 +38,10 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         ],
         "Use a column for each bound.",
     ),
+    (
+        &["regclass", "regtype", "int2vector", "aclitem"],
+        "Use text.",
+    ),
     (&["inet", "cidr", "macaddr", "xml"], "Use text."),
 ];
 

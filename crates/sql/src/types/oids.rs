@@ -2,6 +2,8 @@
 
 use tenure_protocol::statement::TypeOid;
 
+use super::catalog::CATALOG_TYPES;
+
 pub(crate) struct TypeInfo {
     pub oid: TypeOid,
     /// The array type whose elements have this type.
@@ -9,7 +11,7 @@ pub(crate) struct TypeInfo {
     /// `pg_type.typlen`.
     pub size: i16,
     /// The name in `pg_type`, then the name that messages show, then other spellings.
-    names: &'static [&'static str],
+    pub(super) names: &'static [&'static str],
 }
 
 impl TypeInfo {
@@ -65,8 +67,14 @@ define_types! {
 /// PostgreSQL's `unknown`, which some drivers declare in place of [`TypeOid::UNSPECIFIED`].
 pub(crate) const UNKNOWN: TypeOid = TypeOid(705);
 
+pub(crate) fn iter_type_infos() -> impl Iterator<Item = &'static TypeInfo> {
+    TYPES
+        .iter()
+        .chain(CATALOG_TYPES.iter().map(|(_, info)| info))
+}
+
 pub(crate) fn find_type_info(type_oid: TypeOid) -> Option<&'static TypeInfo> {
-    TYPES.iter().find(|info| info.oid == type_oid)
+    iter_type_infos().find(|info| info.oid == type_oid)
 }
 
 pub(crate) fn find_type(name: &str) -> Option<TypeOid> {
@@ -91,9 +99,8 @@ pub(crate) fn find_array_type(element_type: TypeOid) -> Option<TypeOid> {
 }
 
 pub(crate) fn find_element_type(array_type: TypeOid) -> Option<TypeOid> {
-    TYPES
-        .iter()
-        .find(|info| info.array_oid == array_type)
+    iter_type_infos()
+        .find(|info| info.array_oid == array_type && array_type != TypeOid::UNSPECIFIED)
         .map(|info| info.oid)
 }
 

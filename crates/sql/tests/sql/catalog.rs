@@ -123,7 +123,7 @@ fn lists_keys_and_indexes() {
             "CREATE UNIQUE INDEX parent_pkey ON parent USING btree (id)",
         ),
         (
-            "SELECT indkey, indpred FROM pg_index WHERE indrelid = CAST('child' AS regclass) ORDER BY 1",
+            "SELECT indkey, pg_get_expr(indpred, indrelid) FROM pg_index WHERE indrelid = CAST('child' AS regclass) ORDER BY 1",
             "0|id > 1; 1 2|NULL; 2|NULL",
         ),
     ];

@@ -72,6 +72,12 @@ impl TypeName {
         if let Some(data_type) = self.find_serial_type() {
             return Ok(data_type);
         }
+        if self.words == ["\"char\""] {
+            return Err(create_unsupported_error(
+                "the type \"char\"",
+                "Use char(1).",
+            ));
+        }
         let modifiers: Result<Vec<_>, _> = self.modifiers.iter().map(|text| text.parse()).collect();
         let modifiers = modifiers.map_err(|_| {
             let text = self.to_string();
