@@ -19,7 +19,7 @@ SQL leaves open which of two equal values a group shows (`1.0` or `1.00`), and w
 fails is evaluated for a row that a filter removes. Tolerating those differences in the comparison would also
 hide real ones. So the generator avoids them: its templates are either total, and go anywhere, or fallible,
 and go only where every row evaluates them. A group's key is printed in one spelling, and a limit follows a
-total order. A float that is stored has 0 added, which hides [the loss of -0](sql-values.md#what-still-differs).
+total order.
 
 Two tolerances remain, only for statements with fallible parts, and each is counted and bounded:
 

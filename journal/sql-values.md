@@ -57,11 +57,13 @@ ASCII and the text's other characters.
   so `json_object('a', 1) ->> '$.a'` would be NULL. They return a dynamic type that clients see as `json`.
 - That casting constants at plan time is free. `'a'::char(10000000)` has 19 bytes and its value 10 MB, which
   no limit counted. A constant that grows by more than about 400 bytes is now cast at run time.
+- That `REAL` affinity stores -0 as the integer 0. On that belief the generator added 0 to each stored float, the
+  manual listed the loss, a refusal was built and reverted, and columns without affinity were written. Then the test
+  that should have failed first passed: the bundled SQLite 3.55 checks the sign in `sqlite3VdbeIntegerAffinity`. Only
+  the tests remain, and the generator now stores -0.
 
 ## What still differs
 
-- A float column stores -0 as 0, because of SQLite's `REAL` affinity. A column without affinity would keep
-  the sign, but would not be a number column to other tools that open an export.
 - NaN, and an infinite `numeric`, are refused. SQLite stores NaN as NULL.
 - Dates are read only as ISO 8601, in the years 1 to 9999.
 - A row of a `COPY` cannot reference a later row unless the key is deferred, since each row is one `INSERT`.

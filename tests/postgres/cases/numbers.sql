@@ -25,3 +25,40 @@ SELECT 1 << 31, 1::int2 << 15, 1::int8 << 63, -1 >> 1, 1 << -1, ~0, 5 & 3 | 8;
 SELECT 1 = ANY('{ 1 , 2 }'), 'a b' = ANY('{a b }'), 'a' = ANY('{"a" }'), 1.0 = ANY('{1}'::int[]), 1 = ANY('{1.0}'::numeric[]), 0.1::float4 = ANY('{0.1}'), 1e308::float8 = ANY('{1e308}');
 SELECT 1 = ANY('{1,}');
 SELECT '1'::bool, 't '::bool, 2::bool, true::text, true::varchar(2), true::char(5), '1e2'::float4, ' 1 '::int, '+1'::numeric, '1e+1'::numeric;
+
+-- A column keeps the sign of -0, by every path that writes it.
+CREATE TABLE t (id int PRIMARY KEY, a float8, b real, g float8 GENERATED ALWAYS AS (-a) STORED);
+CREATE INDEX ON t (a);
+INSERT INTO t VALUES (1, 0, 0), (2, '-0', '-0'), (3, 7, -1);
+-- parameters: ["-0", "-0"]
+INSERT INTO t VALUES (4, $1, $2);
+-- data: "5\t-0\t-0\n"
+COPY t FROM STDIN;
+UPDATE t SET b = -b WHERE id < 4;
+INSERT INTO t SELECT id + 10, -a, b FROM t ORDER BY a;
+INSERT INTO t VALUES (1, '-0'), (20, '-0') ON CONFLICT (id) DO UPDATE SET a = excluded.a;
+-- parameters: ["{-0,1,1e20}"]
+INSERT INTO t SELECT 30 + n, x FROM unnest($1::float8[]) WITH ORDINALITY u (x, n);
+INSERT INTO t SELECT * FROM (SELECT 40, id::float8 FROM t WHERE id = 1 UNION ALL SELECT 41, '-0') u;
+CREATE TABLE negated AS SELECT id, -a AS a FROM t;
+ALTER TABLE negated ALTER a TYPE real USING -a;
+ALTER TABLE t ADD c float8 DEFAULT '-0', ADD d real DEFAULT 2;
+UPDATE t SET d = d / 4 WHERE id = 2;
+SELECT a FROM t WHERE a = 0;
+SELECT id, a FROM t WHERE a >= '-0' ORDER BY a, id;
+WITH m AS MATERIALIZED (SELECT id, a FROM t) SELECT id, a, lag(a) OVER (ORDER BY id) FROM m;
+
+-- -0 and 0 are one key.
+CREATE TABLE parent (a float8 PRIMARY KEY, b real UNIQUE);
+CREATE TABLE child (a float8 REFERENCES parent ON UPDATE CASCADE, n int REFERENCES parent);
+INSERT INTO parent VALUES ('-0', 0), (1, 1);
+INSERT INTO parent VALUES (0, 2);
+INSERT INTO parent VALUES (2, '-0');
+INSERT INTO child VALUES (0, 0), (1, NULL);
+UPDATE parent SET a = 3 WHERE a = 1;
+DELETE FROM parent WHERE a = 0;
+
+-- A cast of a typed constant fails in the order of evaluation.
+-- parameters: ["2024-03-10"]
+SELECT mod(extract(hour FROM $1::date), 'a'::char(12)::numeric);
+SELECT CASE WHEN false THEN 'a'::text::int ELSE 1 END;

@@ -2,7 +2,7 @@
 
 use rand::RngExt;
 
-use super::expressions::{Context, canonicalize};
+use super::expressions::Context;
 use super::values::find_type;
 use super::{Column, Generator, Relation};
 use crate::statement::Expectation;
@@ -80,11 +80,7 @@ impl Generator {
             other => other,
         };
         let source_type = find_type(&self.choose_word(source_names, ' '));
-        let expression = self.create_expression(source_type, context);
-        match source_type.name {
-            "float4" | "float8" => canonicalize(&expression, source_type),
-            _ => expression,
-        }
+        self.create_expression(source_type, context)
     }
 
     pub(super) fn create_insert(&mut self, table: &Relation, ids: &[u32]) -> String {

@@ -40,10 +40,18 @@ impl Resolver<'_> {
             expression.data_type = target;
             return Ok(expression);
         }
-        if let Some(value) = expression.as_constant()
-            && let Some(value) = convert_constant(value, cast.argument_types[0], target, context)?
-        {
-            return Ok(Expression::from_constant(value, target));
+        if let Some(value) = expression.as_constant() {
+            // PostgreSQL evaluates a cast of a typed constant in order with the other constant expressions.
+            // With a table, the cast must also fail for no row, so it cannot wait for execution.
+            let defers_error = source != Type::Unknown
+                && context == CastContext::Explicit
+                && self.sources.is_empty()
+                && self.stored_in.is_none();
+            match convert_constant(value, cast.argument_types[0], target, context) {
+                Ok(Some(value)) => return Ok(Expression::from_constant(value, target)),
+                Err(error) if !defers_error => return Err(error),
+                _ => {}
+            }
         }
         if let ExpressionKind::Parameter(index) = expression.kind {
             self.parameter_casts.push(ParameterCast {
