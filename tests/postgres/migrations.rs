@@ -33,11 +33,14 @@ const GRAMMAR: &[(&str, &[&str])] = &[
         "ALTER id SET DEFAULT {number}", "ALTER {column} DROP DEFAULT",
         "ALTER {any} SET NOT NULL", "ALTER {any} DROP NOT NULL", "ADD {constraint}",
         "ADD CONSTRAINT k{number} {constraint}", "DROP CONSTRAINT IF EXISTS {name}{cascade}",
+        "ADD CONSTRAINT k{number} FOREIGN KEY ({column}) {reference} NOT VALID", "VALIDATE CONSTRAINT {name}",
+        "ADD FOREIGN KEY ({column}) REFERENCES {table} NOT VALID",
     ]),
     ("write", &[
         "INSERT INTO {table} (id) VALUES ({number})", "INSERT INTO {table} (id, a, b) VALUES ({number}, {number}, {number})",
         "INSERT INTO {table} (id, {column}) VALUES ({number}, {number}.5)", "INSERT INTO {table} ({column}) VALUES ({number})",
         "UPDATE {table} SET {any} = {number} WHERE id = {number}", "DELETE FROM {table} WHERE id = {number}",
+        "DELETE FROM {table} WHERE id <> {number}", "UPDATE {table} SET {column} = CASE id WHEN {number} THEN {number} END",
     ]),
     ("constraint", &[
         "PRIMARY KEY ({any})", "UNIQUE ({column})", "UNIQUE (id, {column})", "CHECK ({any} / 2 <> {number})",
@@ -65,7 +68,7 @@ const STATE_QUERIES: [&str; 6] = [
     "TABLE w",
     "SELECT table_name::text, column_name::text, is_nullable::text, data_type::text, column_default::text \
      FROM information_schema.columns WHERE table_schema = 'public'",
-    "SELECT conname, conrelid::regclass::text FROM pg_constraint WHERE connamespace = 2200",
+    "SELECT conname, convalidated, conrelid::regclass::text FROM pg_constraint WHERE connamespace = 2200",
     "SELECT indexname, tablename FROM pg_indexes WHERE schemaname = 'public'",
 ];
 

@@ -130,3 +130,49 @@ async fn a_file_is_refused_with_the_location_of_its_error() {
     }
     cluster.get("/v1/databases/new").await.expect_status(404);
 }
+
+#[tokio::test]
+async fn constraints_hold_after_plain_sqlite_has_written_to_an_export() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let database = create_with_cli(&cluster, &["create", "source"]).await;
+    let schema =
+        "CREATE TABLE t (id int PRIMARY KEY, parent int REFERENCES t, s text CHECK (s = lower(s)))";
+    cluster
+        .connect(&database)
+        .await
+        .batch_execute(schema)
+        .await
+        .unwrap();
+    let path = cluster.get_data_path().join("export.db");
+    assert!(
+        cluster
+            .run_cli(&["db", "export", "source", path.to_str().unwrap()])
+            .await
+            .status
+            .success()
+    );
+    for (table, definition) in [
+        ("t", ""),
+        (
+            "legacy",
+            "CREATE TABLE Legacy (Id INTEGER PRIMARY KEY, Parent REFERENCES legacy, s)",
+        ),
+    ] {
+        let sql = format!(
+            "PRAGMA foreign_keys = OFF; {definition}; INSERT INTO {table} (id, parent) VALUES (1, NULL), (2, 1), (3, 90)"
+        );
+        let path = create_foreign_file(&cluster, "export.db", &sql);
+        let client = cluster
+            .connect(&create_with_cli(&cluster, &["import", table, &path]).await)
+            .await;
+        let result = client
+            .batch_execute(&format!("DELETE FROM {table} WHERE id <> 2"))
+            .await;
+        assert_eq!(support::get_sqlstate(&result), Some("23503"), "{table}");
+    }
+    let path = create_foreign_file(&cluster, "export.db", "UPDATE t SET s = 'É' WHERE id = 2");
+    assert_refusal(
+        &cluster.run_cli(&["db", "import", "refused", &path]).await,
+        "rowid 2: the row violates the check \"t_s_check\"",
+    );
+}

@@ -3,10 +3,11 @@
 use std::collections::HashMap;
 use std::path::Path;
 
-use anyhow::{Context, anyhow, ensure};
-use rusqlite::Connection;
+use anyhow::{Context, anyhow, bail, ensure};
 use rusqlite::config::DbConfig;
-use tenure_sql::portable::restore_exported_sql;
+use rusqlite::{Connection, OptionalExtension};
+use tenure_sql::portable::{TypedTable, restore_exported_sql};
+use tenure_sql::schema::invalidate_foreign_keys;
 
 use super::imported_values::TableConversion;
 use super::schema_edit::{SchemaObject, list_objects, open_for_edits, replace_definitions};
@@ -35,6 +36,14 @@ impl Conversion {
         {
             tables.extend(TableConversion::plan(connection, table)?);
         }
+        // Plain SQLite may have written to an export, and by default it checks no foreign key.
+        for table in objects.iter_mut().filter(|it| it.kind == "table") {
+            if let Some(sql) = invalidate_foreign_keys(&table.sql)
+                && (!tables.is_empty() || may_have_orphans(connection, &table.name))
+            {
+                table.sql = sql;
+            }
+        }
         tables
             .iter()
             .try_for_each(|table| table.check_literals(&objects))?;
@@ -62,7 +71,13 @@ impl Conversion {
                 .rowid;
         }
         replace_definitions(&connection, &self.objects)?;
-        if self.tables.is_empty() {
+        Self::convert_tables(&connection, self.tables)?;
+        (self.objects.iter().filter(|it| it.kind == "table"))
+            .try_for_each(|table| check_restored_table(&connection, table))
+    }
+
+    fn convert_tables(connection: &Connection, tables: Vec<TableConversion>) -> anyhow::Result<()> {
+        if tables.is_empty() {
             return Ok(());
         }
         // The query fails if a foreign key has no parent key, and then no conversion can break that key.
@@ -73,15 +88,38 @@ impl Conversion {
                 .ok()
         };
         let orphan_count = count_orphans();
-        self.tables
+        tables
             .into_iter()
-            .try_for_each(|table| table.apply_to(&connection))?;
+            .try_for_each(|table| table.apply_to(connection))?;
         ensure!(
             count_orphans() <= orphan_count,
             "converting its values breaks a foreign key; declare one type for the columns at both ends"
         );
         Ok(())
     }
+}
+
+fn may_have_orphans(connection: &Connection, table_name: &str) -> bool {
+    (connection.prepare("SELECT 1 FROM pragma_foreign_key_check(?1)"))
+        .and_then(|mut query| query.exists([table_name]))
+        .unwrap_or(true)
+}
+
+/// In an export, the substitute of a check can accept rows that the original refuses.
+fn check_restored_table(connection: &Connection, table: &SchemaObject) -> anyhow::Result<()> {
+    let Ok(Some(definition)) = TypedTable::parse(&table.sql) else {
+        return Ok(());
+    };
+    for (name, query) in definition.list_violation_queries() {
+        let row_label: Option<String> = (connection
+            .query_row(&query, [], |row| row.get(0))
+            .optional())
+        .with_context(|| format!("{table}, constraint {name:?}"))?;
+        if let Some(row_label) = row_label {
+            bail!("{table}, {row_label}: the row violates the check {name:?}");
+        }
+    }
+    Ok(())
 }
 
 fn index_objects(connection: &Connection) -> rusqlite::Result<HashMap<String, SchemaObject>> {

@@ -4,6 +4,7 @@
 //! transaction. It keeps one only for temp objects, a streaming cursor or the write lock. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
+mod foreign_keys;
 mod lock_targets;
 mod plan;
 mod pool;
@@ -20,6 +21,7 @@ use tenure_protocol::statement::{PragmaSet, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{Template, Translation, is_schema_edit};
 
+use self::foreign_keys::PendingViolations;
 pub use self::lock_targets::ScanTarget;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
@@ -47,6 +49,7 @@ pub struct Connection {
     pub handle: Rc<Handle>,
     pub view: Rc<PageView>,
     pub temp: TempState,
+    pub pending_violations: PendingViolations,
     plans: StatementCache<Rc<Plan>>,
     templates: TemplateCache,
     relations: Rc<RelationCache>,
@@ -72,6 +75,7 @@ impl Connection {
             handle: Handle::open(view.clone(), &limits)?,
             view,
             temp: TempState::default(),
+            pending_violations: PendingViolations::default(),
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
             relations: Rc::default(),
@@ -104,6 +108,7 @@ impl Connection {
     /// Rolls back SQLite's transaction, if it has one, and releases the snapshot. No statement may be
     /// running. After a failure the connection must be closed.
     pub fn release_snapshot(&mut self) -> Result<(), SqlError> {
+        self.pending_violations = PendingViolations::default();
         // A rollback reads only memory.
         if !self.handle.is_autocommit() {
             self.handle.execute_cached("ROLLBACK")?;
@@ -127,10 +132,10 @@ impl Connection {
     pub fn commit_privately(&self) -> Result<bool, SqlError> {
         match self.handle.execute_cached("COMMIT") {
             Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => {
-                self.handle.forget_foreign_key_violations()?;
+                self.handle.set_foreign_key_deferral(false)?;
                 self.handle.execute_cached("COMMIT").map(|()| false)
             }
-            result => result.map(|()| true),
+            result => result.map(|()| self.pending_violations.is_empty()),
         }
     }
 
@@ -319,7 +324,7 @@ impl Connection {
             [statement] => Some(statement.as_str()),
             _ => None,
         };
-        Plan::compile(&self.handle, translation.clone(), statement)
+        Plan::compile(self, translation.clone(), statement)
     }
 
     /// Compiles the statement at `index` of a script, after those before it have run. An edit of
@@ -333,7 +338,7 @@ impl Connection {
         if let Some(edit) = sql.take_if(|sql| is_schema_edit(sql)) {
             self.handle.edit_schema(edit)?;
         }
-        Plan::compile(&self.handle, translation.clone(), sql).map(Rc::new)
+        Plan::compile(self, translation.clone(), sql).map(Rc::new)
     }
 
     /// Must follow this connection's own schema changes and their rollback.

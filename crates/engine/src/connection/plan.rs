@@ -12,8 +12,10 @@ use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{Translation, oid};
 
+use super::Connection;
+use super::foreign_keys::KeyEnforcement;
 use super::row_access::RowAccess;
-use crate::sqlite::{Effects, Handle, Statement, TableUse};
+use crate::sqlite::{Effects, Statement, TableUse};
 
 /// A statement that is described without parameter types takes two entries.
 const MAX_CACHED_PLAN_COUNT: usize = 2048;
@@ -40,15 +42,17 @@ pub struct Plan {
     pub needs_write_lock: bool,
     pub(super) is_running: Cell<bool>,
     pub(super) row_access: RowAccess,
+    pub(super) key_enforcement: KeyEnforcement,
 }
 
 impl Plan {
     /// Compiles `sql`, which is one of the statements of `translation`.
     pub(super) fn compile(
-        handle: &Rc<Handle>,
+        connection: &Connection,
         translation: Rc<Translation>,
         sql: Option<&str>,
     ) -> Result<Self, SqlError> {
+        let handle = &connection.handle;
         let (statement, mut effects) = match sql {
             Some(sql) => handle.prepare_client_statement(sql)?,
             None => Default::default(),
@@ -74,7 +78,7 @@ impl Plan {
             }
         }
         let is_read_only = statement.as_ref().is_none_or(Statement::is_read_only);
-        Ok(Self {
+        let mut plan = Self {
             needs_write_lock: translation.needs_write_lock
                 || (!is_read_only && effects.writes_main_database),
             translation,
@@ -87,7 +91,10 @@ impl Plan {
             is_read_only,
             is_running: Cell::new(false),
             row_access: RowAccess::default(),
-        })
+            key_enforcement: KeyEnforcement::default(),
+        };
+        plan.key_enforcement = connection.choose_key_enforcement(&plan, sql.unwrap_or_default())?;
+        Ok(plan)
     }
 
     pub fn is_explain(&self) -> bool {

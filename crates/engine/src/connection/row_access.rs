@@ -121,7 +121,7 @@ impl Connection {
     }
 
     pub(super) fn compile_variant(&self, plan: &Plan, sql: &str) -> Option<Rc<Plan>> {
-        let variant = Plan::compile(&self.handle, plan.translation.clone(), Some(sql));
+        let variant = Plan::compile(self, plan.translation.clone(), Some(sql));
         variant.ok().map(Rc::new)
     }
 }

@@ -9,6 +9,7 @@ use tenure_protocol::{Lsn, SqlError};
 use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
 use tenure_sql::{RowidTable, Translation, has_insert_into};
 
+use super::foreign_keys::KeyCache;
 use super::plan::StatementCache;
 use crate::sqlite::{Handle, read_rows};
 
@@ -17,6 +18,7 @@ use crate::sqlite::{Handle, read_rows};
 pub(super) struct RelationCache {
     pub schema: SchemaCache,
     pub translations: RefCell<StatementCache<Rc<Translation>>>,
+    pub keys: KeyCache,
     /// By lowercase name.
     rowid_kinds: RefCell<HashMap<String, RowidKind>>,
 }

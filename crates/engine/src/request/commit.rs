@@ -65,7 +65,10 @@ impl RunningRequest<'_> {
         }
         let result = match private_snapshot.filter(|it| it.get_private_page_count() > 0) {
             Some(snapshot) => coroutine::run(&self.task, || snapshot.commit()).await,
-            None => self.execute_if_attached("COMMIT").await,
+            None => match self.check_pending_violations().await {
+                Ok(()) => self.execute_if_attached("COMMIT").await,
+                failure => failure,
+            },
         };
         match result {
             Ok(()) => self.end_transaction(),

@@ -16,6 +16,9 @@ impl RunningRequest<'_> {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         self.control_savepoint("SAVEPOINT", index).await?;
+        if let Some(connection) = &mut self.session.connection {
+            connection.pending_violations.create_savepoint(index);
+        }
         let workspace = self.get_workspace()?;
         let undo_position = (workspace.snapshot.as_ref()).map(|it| it.create_savepoint());
         workspace.savepoints.push(Savepoint {
@@ -50,6 +53,9 @@ impl RunningRequest<'_> {
             connection.clear_plans();
         }
         self.control_savepoint("ROLLBACK TO", index).await?;
+        if let Some(connection) = &mut self.session.connection {
+            connection.pending_violations.roll_back_to(index);
+        }
         let workspace = self.get_workspace()?;
         workspace.savepoints.truncate(index + 1);
         if let Some(snapshot) = &workspace.snapshot {

@@ -205,7 +205,7 @@ impl RunningRequest<'_> {
         let max_size = self.get_free_buffer_size();
         let (mut rows, limits) = (Vec::new(), &self.shared.config.limits);
         let mut columns = plan.columns.clone();
-        let run_plan = |connection: &mut Connection, task: &Task| {
+        let mut write = |connection: &Connection, task: &Task| {
             count_changes(connection, task, plan.is_row_change(), || {
                 let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
                 if plan.translation.parameter_source == ParameterSource::CopyRows {
@@ -223,7 +223,12 @@ impl RunningRequest<'_> {
                 result.inspect_err(|error| report_failure(error.clone()))
             })
         };
-        let effect = match plan.effects.changes_schema {
+        let defers_keys =
+            (self.session.transaction.as_ref()).is_some_and(|it| it.workspace.defers_foreign_keys);
+        let run_plan = |connection: &mut Connection, task: &Task| {
+            connection.enforce_foreign_keys(task, &plan, defers_keys, |it| write(it, task))
+        };
+        let effect = match plan.effects.changes_schema || plan.invalidates_foreign_keys() {
             true => Effect::SchemaChange,
             false => Effect::Write,
         };
@@ -287,6 +292,9 @@ impl RunningRequest<'_> {
         // SQLite does not apply some settings while a statement is running.
         self.buffer_cursors().await?;
         if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
+            if !is_deferred {
+                self.check_pending_violations().await?;
+            }
             // SQLite would forget the violations, and commit them.
             if !is_deferred
                 && (self.session.connection.as_ref())

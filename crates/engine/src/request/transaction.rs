@@ -38,13 +38,14 @@ impl Workspace {
     /// Starts SQLite's transaction, if that has not happened yet. Runs on a coroutine.
     pub(super) fn attach(
         &mut self,
-        connection: &Connection,
+        connection: &mut Connection,
         is_private: bool,
     ) -> Result<(), SqlError> {
         if self.residence == Residence::Attached {
             return Ok(());
         }
         self.residence = Residence::Attached;
+        connection.pending_violations = Default::default();
         let handle = &connection.handle;
         let savepoint_count = if is_private { 0 } else { self.savepoints.len() };
         let begin = || {
@@ -277,6 +278,16 @@ impl RunningRequest<'_> {
         let (transaction, connection) = (&self.session.transaction, &self.session.connection);
         (transaction.as_ref()).is_some_and(|it| it.workspace.residence == Residence::Attached)
             && (connection.as_ref()).is_none_or(|connection| connection.handle.is_autocommit())
+    }
+
+    /// Fails if a deferred foreign key has a violation that SQLite does not count.
+    pub(super) async fn check_pending_violations(&mut self) -> Result<(), SqlError> {
+        match &mut self.session.connection {
+            Some(it) if !it.pending_violations.is_empty() && !it.handle.is_autocommit() => {
+                Box::pin(it.run(&self.task, |it| it.check_pending_violations())).await
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Does nothing unless SQLite's transaction has started.

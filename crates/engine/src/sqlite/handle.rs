@@ -9,11 +9,13 @@ use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags, ffi};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::map_error;
+use tenure_sql::schema::Row;
+use tenure_sql::{Value, map_error};
 
 use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
 use super::row_hook::set_row_hook;
+use super::rows::read_rows;
 use super::statement::{Statement, convert_string};
 use super::text_functions::register_text_functions;
 use super::vfs::{File, VFS_NAME, attach_main_file};
@@ -95,14 +97,11 @@ impl Handle {
         current != 0
     }
 
-    /// Lets the open transaction commit although it violates a deferred foreign key.
-    pub fn forget_foreign_key_violations(&self) -> Result<(), SqlError> {
+    /// Turning the deferral off makes SQLite forget every violation, also those of deferred keys.
+    pub fn set_foreign_key_deferral(&self, is_deferred: bool) -> Result<(), SqlError> {
         // Compiling the PRAGMA has that effect. Running it would also expire every plan.
-        self.run_trusted(|connection| {
-            connection
-                .prepare("PRAGMA defer_foreign_keys = OFF")
-                .map(drop)
-        })
+        let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
+        self.run_trusted(|connection| connection.prepare(&sql).map(drop))
     }
 
     /// Runs the engine's own SQL, which the authorizer does not restrict.
@@ -125,12 +124,46 @@ impl Handle {
 
     /// Runs the engine's own UPDATE of `sqlite_schema`. The caller must then make SQLite reload it.
     pub fn edit_schema(&self, sql: &str) -> Result<(), SqlError> {
+        self.run_with_writable_schema(|connection| connection.execute_batch(sql))
+    }
+
+    /// Replaces each table definition in the database `schema` for which `edit` returns a new text.
+    pub fn edit_tables(
+        &self,
+        schema: &str,
+        edit: fn(&str) -> Option<String>,
+    ) -> Result<(), SqlError> {
+        let query = format!("SELECT rowid, sql FROM {schema}.sqlite_master WHERE type = 'table'");
+        let edit_row = |row: Row| match &row[..] {
+            [Value::Integer(rowid), Value::Text(sql)] => Some((*rowid, edit(sql)?)),
+            _ => None,
+        };
+        let rows = self.run_trusted(|connection| read_rows(connection, &query, &[]))?;
+        let edits = Vec::from_iter(rows.into_iter().filter_map(edit_row));
+        if edits.is_empty() {
+            return Ok(());
+        }
+        self.run_with_writable_schema(|connection| {
+            let update = format!("UPDATE {schema}.sqlite_master SET sql = ?2 WHERE rowid = ?1");
+            for edit in edits {
+                connection.execute(&update, edit)?;
+            }
+            let pragma = format!("PRAGMA {schema}.schema_version");
+            let version: i32 = connection.query_row(&pragma, [], |row| row.get(0))?;
+            connection.execute_batch(&format!("{pragma} = {}", version.wrapping_add(1)))
+        })
+    }
+
+    fn run_with_writable_schema(
+        &self,
+        function: impl FnOnce(&Connection) -> rusqlite::Result<()>,
+    ) -> Result<(), SqlError> {
         self.run_trusted(|connection| {
             let set_writable = |is_writable: bool| {
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_writable)?;
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable)
             };
-            let result = set_writable(true).and_then(|_| connection.execute_batch(sql));
+            let result = set_writable(true).and_then(|_| function(connection));
             set_writable(false).and(result)
         })
     }

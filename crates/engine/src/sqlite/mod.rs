@@ -10,6 +10,7 @@ mod environment;
 mod functions;
 mod handle;
 mod imported;
+mod key_hook;
 mod pattern;
 mod pragma;
 mod row_hook;
@@ -30,7 +31,10 @@ pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::confine_definition;
-pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
+pub use key_hook::{ChangedKeys, record_keys};
+pub use pragma::{
+    PragmaAssignment, are_foreign_keys_enabled, check_pragma_change, format_pragma_changes,
+};
 pub use rows::read_rows;
 pub use statement::{Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};

@@ -6,6 +6,7 @@ mod contention;
 mod copy;
 mod differential;
 mod exclusion;
+mod foreign_keys;
 mod functions;
 mod handoff;
 mod interleaving;

@@ -124,7 +124,8 @@ pub(crate) fn describe_constraints(
                     true => String::new(),
                     false => format!("({})", join_items(names.iter().map(|name| format_name(name)))),
                 });
-                let (parent, clauses) = (format_name(&key.parent), key.render_clauses());
+                let (parent, mut clauses) = (format_name(&key.parent), key.render_clauses());
+                clauses.extend((key.is_validated == Some(false)).then_some(" NOT VALID"));
                 json!({
                     "kind": "f",
                     "definition": format!("FOREIGN KEY {columns} REFERENCES {parent}{parent_columns}"),
@@ -136,6 +137,7 @@ pub(crate) fn describe_constraints(
                     "on_delete": key.on_delete,
                     "is_deferrable": key.is_deferrable,
                     "is_deferred": key.is_deferred,
+                    "is_validated": key.is_validated,
                 })
             }
         };

@@ -205,7 +205,8 @@ pg_constraint(
   SELECT c.oid, c.name, kind, c.namespace, table_oid, index_oid, ifnull(p.oid, 0), numbers,
     ifnull((SELECT code FROM tenure_actions a WHERE a.name = description ->> 'on_update'), ' '),
     ifnull((SELECT code FROM tenure_actions a WHERE a.name = description ->> 'on_delete'), ' '),
-    description ->> 'is_deferrable' IS 1, description ->> 'is_deferred' IS 1, true, 0
+    description ->> 'is_deferrable' IS 1, description ->> 'is_deferred' IS 1,
+    description ->> 'is_validated' IS NOT 0, 0
   FROM tenure_constraints c
     LEFT JOIN tenure_objects p ON (p.type, p.namespace, p.table_key) = ('table', c.namespace, c.parent_key)
 );

@@ -6,7 +6,6 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::names::qualify_name;
-use crate::errors::create_unsupported_error;
 use crate::quoting::quote_string;
 use crate::schema::definition::{Constraint, ConstraintKind, Expression, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
@@ -138,11 +137,4 @@ impl<'a> Script<'a> {
 /// Returns the SQLite expression that fails with this error.
 pub(super) fn render_error(state: SqlState, message: &str) -> String {
     format!("pg_raise('{state}', {})", quote_string(message))
-}
-
-/// Returns the SQLite expression that fails with `0A000` and `hint`.
-pub(super) fn render_unsupported_error(feature: &str, hint: &str) -> String {
-    let error = create_unsupported_error(feature, hint);
-    let [message, hint] = [&*error.message, hint].map(quote_string);
-    format!("pg_raise('{}', {message}, {hint})", error.state)
 }

@@ -113,7 +113,7 @@ pub(super) fn check_window_offset(arguments: &[Value<'_>], _: &dyn Environment) 
     }
 }
 
-/// `pg_raise(SQLSTATE, message [, hint])`.
+/// `pg_raise(SQLSTATE, message)`.
 pub(super) fn raise_error(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
     let state = parse_function_state(&format_value(&arguments[0]));
     let format_text = |value: &Value<'_>| {
@@ -121,12 +121,8 @@ pub(super) fn raise_error(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
         let characters = text.chars().take_while(|character| *character != '\0');
         String::from_iter(characters.take(MAX_MESSAGE_LENGTH))
     };
-    let error = SqlError::new(
+    Err(SqlError::new(
         state.unwrap_or(SqlState::RAISE_EXCEPTION),
         format_text(&arguments[1]),
-    );
-    Err(match arguments.get(2) {
-        Some(hint) => error.with_hint(format_text(hint)),
-        None => error,
-    })
+    ))
 }

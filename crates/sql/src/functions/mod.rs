@@ -161,7 +161,6 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_offset", 1, clauses::check_offset),
     define_deterministic("pg_window_offset", 1, clauses::check_window_offset),
     define_deterministic("pg_raise", 2, clauses::raise_error),
-    define_deterministic("pg_raise", 3, clauses::raise_error),
 
     define_deterministic("tenure_describe_relation", 1, catalog::describe_relation),
     define_deterministic("tenure_describe_constraints", 1, catalog::describe_constraints),

@@ -10,7 +10,7 @@ use crate::functions::{CHECK_JSON_SIZE_FUNCTION, cast_value};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
 use crate::routines::{CastContext, find_cast};
-use crate::schema::definition::{Parser, TableDefinition};
+use crate::schema::definition::{ConstraintKind, Parser, TableDefinition};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -60,6 +60,24 @@ impl TypedTable {
             values if values.is_empty() => "'rowid ' || _rowid_".to_owned(),
             values => format!("'primary key ' || {}", values.join(" || ', ' || ")),
         }
+    }
+
+    /// Returns the name of each translated check, and the query for the labels of the rows that violate it.
+    pub fn list_violation_queries(&self) -> Vec<(&str, String)> {
+        let (label, table) = (self.render_row_label(), quote_name(&self.0.name));
+        Vec::from_iter(
+            self.0
+                .constraints
+                .iter()
+                .filter_map(|constraint| match &constraint.kind {
+                    ConstraintKind::Check(condition) if condition.source.is_some() => {
+                        let query =
+                            format!("SELECT {label} FROM {table} WHERE NOT ({})", condition.sql);
+                        Some((&*constraint.name, query))
+                    }
+                    _ => None,
+                }),
+        )
     }
 
     /// Makes the column's default yield the stored form. `stored_value` is one of its values in that form.

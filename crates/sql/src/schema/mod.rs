@@ -5,6 +5,7 @@
 //! comes from Tenure 0.1.0 or from a foreign file, and keeps the types and names that it had there.
 
 pub(crate) mod definition;
+mod foreign_keys;
 mod legacy_view;
 mod load;
 mod relation;
@@ -17,6 +18,7 @@ use std::sync::Arc;
 use tenure_protocol::SqlError;
 
 use self::definition::{Marker, Parser};
+pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
 pub use self::relation::{Column, Generation, Relation, RelationKind, UniqueKey};
 use crate::identifier::{Identifier, LookupName};
 use crate::value::Value;

@@ -214,6 +214,11 @@ impl TableEditor<'_, '_> {
                     self.resolve_foreign_key(key, &self.build_relation())?;
                 }
                 self.validate_constraint(&constraint);
+                if let ConstraintKind::Foreign(key) =
+                    &mut self.current.table.constraints[index].kind
+                {
+                    key.is_validated = Some(true);
+                }
             }
         }
         Ok(())

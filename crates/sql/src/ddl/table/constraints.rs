@@ -7,7 +7,6 @@ use super::constraint_names::get_key_label;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
 use crate::ddl::names::create_missing_error;
-use crate::ddl::script::render_unsupported_error;
 use crate::identifier::{Identifier, LookupName};
 use crate::schema::definition::{
     Constraint, ConstraintKind, IndexDefinition, IndexKey, Key, KeyKind, KeyOperand, generate_names,
@@ -43,7 +42,7 @@ impl TableEditor<'_, '_> {
         Ok(())
     }
 
-    /// `checks_rows` is false for `NOT VALID`, which only changes the error for a violated foreign key.
+    /// `checks_rows` is false for `NOT VALID`.
     pub(super) fn add_constraint(
         &mut self,
         mut constraint: Constraint,
@@ -62,6 +61,7 @@ impl TableEditor<'_, '_> {
                 )?;
             }
             ConstraintKind::Foreign(key) => {
+                key.is_validated = Some(checks_rows);
                 self.resolve_foreign_key(key, &self.build_relation())?
             }
         }
@@ -75,17 +75,9 @@ impl TableEditor<'_, '_> {
             }
             false => self.check_new_name(&constraint.name, constraint.get_key().is_some())?,
         }
-        match constraint.get_foreign_key() {
-            // SQLite only counts violations, so removing an existing one would hide a new one.
-            Some(key) if !checks_rows => {
-                let error = render_unsupported_error(
-                    "a NOT VALID foreign key that existing rows violate",
-                    "Delete or update the rows that have no parent first.",
-                );
-                self.reject_rows(&self.render_orphan_condition(key), &error);
-            }
-            // SQLite skips a check when an `UPDATE` changes none of its columns, so it must always hold.
-            _ => self.validate_constraint(&constraint),
+        // SQLite skips a check when an `UPDATE` changes none of its columns, so it must always hold.
+        if checks_rows || constraint.get_foreign_key().is_none() {
+            self.validate_constraint(&constraint);
         }
         // A separate index spares an existing table the rebuild that a key in its definition needs.
         match self.current.table.convert_to_index(&constraint) {

@@ -213,13 +213,8 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
 
     /// Fails the statement if a row, which `violation` may call `checked`, satisfies `violation`.
     fn validate_rows(&mut self, violation: &str, state: SqlState, message: &str) {
-        self.reject_rows(violation, &render_error(state, message));
-    }
-
-    /// Evaluates the SQLite expression `error` if a row satisfies `violation`.
-    fn reject_rows(&mut self, violation: &str, error: &str) {
         if self.stored.is_some() {
-            let table = self.get_qualified_name();
+            let (table, error) = (self.get_qualified_name(), render_error(state, message));
             self.validations.push(format!(
                 "SELECT {error} FROM {table} AS checked WHERE {violation}"
             ));

@@ -172,23 +172,19 @@ impl TableEditor<'_, '_> {
             .iter()
             .any(|key| key.column_indexes.contains(&index));
         let mut pairs = Vec::new();
-        for constraint in table
-            .constraints
-            .iter()
-            .filter(|it| table.list_constraint_columns(&it.kind).contains(&index))
-        {
-            pairs.extend(
-                constraint
-                    .get_foreign_key()
-                    .map(|key| (&table.name, &key.parent.text)),
-            );
+        for child in self.current.iter_tables() {
+            for constraint in &child.constraints {
+                let is_affected = is_referenced
+                    && constraint.get_reference_to(&table.name).is_some()
+                    || child.name == table.name
+                        && table
+                            .list_constraint_columns(&constraint.kind)
+                            .contains(&index);
+                let key = (constraint.get_foreign_key())
+                    .filter(|key| is_affected && key.is_validated != Some(false));
+                pairs.extend(key.map(|key| (&child.name, &key.parent.text)));
+            }
         }
-        pairs.extend(
-            self.current
-                .iter_tables()
-                .filter(|_| is_referenced)
-                .map(|child| (&child.name, &table.name)),
-        );
         let namespace = self.get_namespace().get_sqlite_name();
         self.validations.extend(pairs.into_iter().map(|(child, parent)| {
             let [child, parent] = [child, parent].map(|name| quote_string(name));

@@ -5,7 +5,9 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
 
-use super::{ColumnDefinition, Expression, IndexKey, Parser, TypeName, join_items, join_names};
+use super::{
+    ColumnDefinition, Expression, IndexKey, Marker, Parser, TypeName, join_items, join_names,
+};
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
@@ -55,6 +57,8 @@ pub(crate) struct ForeignKey {
     pub on_delete: &'static str,
     pub is_deferrable: bool,
     pub is_deferred: bool,
+    /// True if no row is an orphan, false after `NOT VALID`, and `None` if rows were written unchecked.
+    pub is_validated: Option<bool>,
 }
 
 impl Constraint {
@@ -129,7 +133,11 @@ impl fmt::Display for Constraint {
             ConstraintKind::Check(condition) => write!(formatter, "CHECK ({condition})"),
             ConstraintKind::Foreign(key) => {
                 let (columns, parent) = (join_names(&key.columns), quote_name(&key.parent));
-                write!(formatter, "FOREIGN KEY ({columns}) REFERENCES {parent}")?;
+                write!(formatter, "FOREIGN KEY ({columns}) ")?;
+                if let Some(is_validated) = key.is_validated {
+                    write!(formatter, "{} ", Marker::for_foreign_key(is_validated))?;
+                }
+                write!(formatter, "REFERENCES {parent}")?;
                 if !key.parent_columns.is_empty() {
                     write!(formatter, " ({})", join_names(&key.parent_columns))?;
                 }
@@ -265,6 +273,7 @@ impl Parser<'_> {
     }
 
     fn take_reference(&mut self, columns: Vec<Identifier>) -> Result<ForeignKey, SqlError> {
+        let marker = self.peek_marker();
         self.expect("REFERENCES")?;
         let parent = self.take_qualified_name()?;
         let mut key = ForeignKey {
@@ -276,6 +285,7 @@ impl Parser<'_> {
             on_delete: NO_ACTION,
             is_deferrable: false,
             is_deferred: false,
+            is_validated: marker.and_then(|marker| marker.is_validated),
         };
         loop {
             if self.accept("ON UPDATE") {

@@ -33,12 +33,22 @@ pub(crate) struct Marker {
     /// After a view's name: the PostgreSQL types of its columns.
     #[serde(rename = "types", skip_serializing_if = "Option::is_none")]
     pub type_names: Option<Vec<String>>,
+    /// Before `REFERENCES`: see [`super::ForeignKey::is_validated`].
+    #[serde(rename = "validated", skip_serializing_if = "Option::is_none")]
+    pub is_validated: Option<bool>,
     /// Before an expression or a query: what the client wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
 }
 
 impl Marker {
+    pub fn for_foreign_key(is_validated: bool) -> Self {
+        Self {
+            is_validated: Some(is_validated),
+            ..Self::default()
+        }
+    }
+
     /// `gap` is the text between two tokens.
     pub fn find_in(gap: &str) -> Option<Self> {
         let (json, _) = gap.split_once(PREFIX)?.1.split_once("*/")?;

@@ -126,7 +126,7 @@ impl TypeName {
     }
 
     /// Applies SQLite's rules, in their order.
-    fn get_affinity(&self) -> &'static str {
+    pub fn get_affinity(&self) -> &'static str {
         let name = self.get_folded_name();
         let rules = [
             ("int", "INTEGER"),

@@ -1,0 +1,235 @@
+//! Enforces foreign keys in a database that may have orphans, where SQLite's count of violations is
+//! unreliable.
+//!
+//! There the engine discards that count after each statement, and looks up every key value that the
+//! statement changed. A database whose keys are all validated runs none of this.
+
+use std::cell::OnceCell;
+use std::sync::Arc;
+
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::schema::{KeyCheck, KeyEnd, Schema, invalidate_foreign_keys};
+
+use super::{Connection, Plan, Progress};
+use crate::locks::TableKey;
+use crate::sqlite::{ChangedKeys, TransactionState, are_foreign_keys_enabled, record_keys};
+use crate::task::Task;
+
+/// What a plan needs besides SQLite's own checks.
+#[derive(Default)]
+pub enum KeyEnforcement {
+    #[default]
+    None,
+    /// It writes to the tables of these keys, and some key is not validated.
+    Lookup(Vec<Arc<KeyCheck>>),
+    /// It runs with `foreign_keys` off, so afterwards no key counts as validated.
+    Invalidation,
+    /// It may rename or drop what a pending violation refers to, or add a key that is not validated.
+    SchemaChange,
+}
+
+#[derive(Default)]
+pub(super) struct KeyCache {
+    checks: OnceCell<Vec<Arc<KeyCheck>>>,
+    has_validated_key: OnceCell<bool>,
+}
+
+/// The violations of deferred keys in SQLite's open transaction. Later writes may have repaired them.
+#[derive(Default)]
+pub struct PendingViolations {
+    changes: Vec<ChangedKeys>,
+    /// The length of `changes` at each savepoint. A missing one is zero.
+    savepoint_lengths: Vec<usize>,
+}
+
+impl PendingViolations {
+    pub fn create_savepoint(&mut self, index: usize) {
+        self.savepoint_lengths.resize(index, 0);
+        self.savepoint_lengths.push(self.changes.len());
+    }
+
+    pub fn roll_back_to(&mut self, index: usize) {
+        let length = self.savepoint_lengths.get(index);
+        self.changes.truncate(length.copied().unwrap_or(0));
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.changes.is_empty()
+    }
+}
+
+impl Plan {
+    pub fn invalidates_foreign_keys(&self) -> bool {
+        matches!(self.key_enforcement, KeyEnforcement::Invalidation)
+    }
+
+    fn writes_to(&self, end: &KeyEnd) -> bool {
+        (self.table_use.written_tables).contains(&TableKey::new(end.table_name.as_bytes()))
+    }
+}
+
+/// These run on a coroutine.
+impl Connection {
+    /// `plan` was compiled from `sql`.
+    pub(super) fn choose_key_enforcement(
+        &self,
+        plan: &Plan,
+        sql: &str,
+    ) -> Result<KeyEnforcement, SqlError> {
+        let changes_schema = plan.effects.changes_schema;
+        if plan.is_read_only || !plan.is_row_change() && !changes_schema {
+            return Ok(KeyEnforcement::None);
+        }
+        let enforcement = if !are_foreign_keys_enabled(self.pragmas) {
+            let cell = &self.relations.keys.has_validated_key;
+            (changes_schema || *self.load_once(cell, |it| it.has_validated_foreign_key())?)
+                .then_some(KeyEnforcement::Invalidation)
+        } else if changes_schema {
+            (sql.starts_with("ALTER") || sql.starts_with("DROP"))
+                .then_some(KeyEnforcement::SchemaChange)
+        } else {
+            let checks = (self.list_key_checks()?.iter())
+                .filter(|check| plan.writes_to(&check.child) || plan.writes_to(&check.parent));
+            let checks = Vec::from_iter(checks.cloned());
+            (!checks.is_empty()).then_some(KeyEnforcement::Lookup(checks))
+        };
+        Ok(enforcement.unwrap_or_default())
+    }
+
+    /// Runs `write`, which executes `plan`. `defers_all` is the value of `PRAGMA defer_foreign_keys`.
+    pub fn enforce_foreign_keys(
+        &mut self,
+        task: &Task,
+        plan: &Plan,
+        defers_all: bool,
+        write: impl FnOnce(&Self) -> Result<Progress, SqlError>,
+    ) -> Result<Progress, SqlError> {
+        match &plan.key_enforcement {
+            KeyEnforcement::None => write(self),
+            KeyEnforcement::SchemaChange => self.check_schema_change().and_then(|()| write(self)),
+            KeyEnforcement::Invalidation => self
+                .run_atomically(|connection| (write(connection), connection.invalidate_all_keys())),
+            KeyEnforcement::Lookup(checks) => {
+                let (can_defer, account) =
+                    (!self.handle.is_autocommit(), &task.context.memory_account);
+                let create_changes =
+                    |check: &Arc<KeyCheck>| ChangedKeys::new(check.clone(), account);
+                let mut changes = Vec::from_iter(checks.iter().map(create_changes));
+                // Deferral keeps SQLite from failing an update that leaves an orphan's key as it is. It
+                // also disables `RESTRICT`.
+                let defers_count = defers_all
+                    || !(checks.iter())
+                        .any(|it| it.has_restrict_action && plan.writes_to(&it.parent));
+                self.run_atomically(|connection| {
+                    let handle = &connection.handle;
+                    let result = (handle.set_foreign_key_deferral(defers_count))
+                        .and_then(|()| record_keys(handle, &mut changes, || write(connection)));
+                    let check_changes = || {
+                        connection.handle.set_foreign_key_deferral(false)?;
+                        if defers_all {
+                            connection.handle.set_foreign_key_deferral(true)?;
+                        }
+                        changes.into_iter().try_for_each(|keys| {
+                            let is_deferred = can_defer && (defers_all || keys.check.is_deferred);
+                            connection.check_changed_keys(keys, is_deferred)
+                        })
+                    };
+                    (result, check_changes())
+                })
+            }
+        }
+    }
+
+    /// Fails if a deferred key is still violated. SQLite's `COMMIT` does not know of those.
+    pub fn check_pending_violations(&self) -> Result<(), SqlError> {
+        for keys in &self.pending_violations.changes {
+            match keys.has_orphan(&self.handle) {
+                Ok(true) => return Err(create_violation_error(&keys.check)),
+                // `check_schema_change` found it repaired before the name was changed.
+                Ok(false)
+                | Err(SqlError {
+                    state: SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_COLUMN,
+                    ..
+                }) => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(())
+    }
+
+    fn check_changed_keys(&mut self, keys: ChangedKeys, is_deferred: bool) -> Result<(), SqlError> {
+        match keys.has_orphan(&self.handle)? {
+            true if is_deferred => self.pending_violations.changes.push(keys),
+            true => return Err(create_violation_error(&keys.check)),
+            false => {}
+        }
+        Ok(())
+    }
+
+    fn check_schema_change(&self) -> Result<(), SqlError> {
+        if self.handle.is_autocommit() {
+            return Ok(());
+        }
+        match self.check_pending_violations() {
+            Ok(())
+                if self.handle.has_deferred_violations() && !self.list_key_checks()?.is_empty() => {
+            }
+            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => {}
+            result => return result,
+        }
+        let message = "cannot change the schema while a deferred foreign key is violated";
+        Err(SqlError::new(SqlState::OBJECT_IN_USE, message).with_hint("Repair the rows first."))
+    }
+
+    /// `function` returns the results of a write and of its follow-up, whose failure undoes the write.
+    /// A write that fails may keep rows, as with `OR FAIL`.
+    fn run_atomically(
+        &mut self,
+        function: impl FnOnce(&mut Self) -> (Result<Progress, SqlError>, Result<(), SqlError>),
+    ) -> Result<Progress, SqlError> {
+        let rollback = match self.handle.is_autocommit() {
+            true => "ROLLBACK",
+            false => "ROLLBACK TO statement; RELEASE statement",
+        };
+        self.handle.execute_cached("SAVEPOINT statement")?;
+        let (result, follow_up) = function(self);
+        let end = follow_up.and_then(|()| self.handle.execute_cached("RELEASE statement"));
+        if end.is_err()
+            && !self.handle.is_autocommit()
+            && self.handle.execute_trusted(rollback).is_err()
+        {
+            self.handle.execute_cached("ROLLBACK")?;
+        }
+        result.and_then(|progress| end.map(|()| progress))
+    }
+
+    fn invalidate_all_keys(&self) -> Result<(), SqlError> {
+        ([c"main", c"temp"].into_iter())
+            .filter(|schema| self.handle.get_transaction_state(schema) == TransactionState::Write)
+            .try_for_each(|schema| {
+                (self.handle).edit_tables(&schema.to_string_lossy(), invalidate_foreign_keys)
+            })
+    }
+
+    fn list_key_checks(&self) -> Result<&Vec<Arc<KeyCheck>>, SqlError> {
+        self.load_once(&self.relations.keys.checks, |it| it.list_key_checks())
+    }
+
+    fn load_once<'a, T>(
+        &self,
+        cell: &'a OnceCell<T>,
+        load: impl FnOnce(Schema<'_>) -> Result<T, SqlError>,
+    ) -> Result<&'a T, SqlError> {
+        if let Some(value) = cell.get() {
+            return Ok(value);
+        }
+        let value = load(Schema::new(&*self.handle, &self.relations.schema))?;
+        Ok(cell.get_or_init(|| value))
+    }
+}
+
+fn create_violation_error(check: &KeyCheck) -> SqlError {
+    let (name, table) = (&check.name, &check.child.table_name);
+    let message = format!("FOREIGN KEY constraint failed: \"{name}\" of table \"{table}\"");
+    SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message)
+}

@@ -1,0 +1,162 @@
+//! An orphan that a write removes or repairs does not hide a new violation.
+
+use tenure_protocol::SqlState;
+
+use crate::support::*;
+
+const VIOLATION: Option<SqlState> = Some(SqlState::FOREIGN_KEY_VIOLATION);
+const DEFERRED: &str = "DEFERRABLE INITIALLY DEFERRED";
+const ROWS: &str = "INSERT INTO t (id, parent) VALUES (1, NULL), (2, 1), (3, 90)";
+
+/// Each makes row 3 of `t` an orphan. `clause` follows the foreign key.
+fn list_setups(clause: &str) -> Vec<String> {
+    let insert_unchecked = |table: &str| {
+        format!("{table};; PRAGMA foreign_keys = OFF;; {ROWS};; PRAGMA foreign_keys = ON")
+    };
+    let add_not_valid = |table: &str| {
+        format!(
+            "{table};; {ROWS};; ALTER TABLE t ADD FOREIGN KEY (parent) REFERENCES t {clause} NOT VALID"
+        )
+    };
+    let body = format!("t (id int PRIMARY KEY, parent int REFERENCES t {clause})");
+    vec![
+        insert_unchecked(&format!("CREATE TABLE {body}")),
+        insert_unchecked(&format!("CREATE TEMP TABLE {body}")),
+        format!(
+            "CREATE TABLE {body};; PRAGMA foreign_keys = OFF;; BEGIN;; SAVEPOINT s;; {ROWS};; \
+             ROLLBACK TO s;; {ROWS};; COMMIT;; PRAGMA foreign_keys = ON"
+        ),
+        add_not_valid("CREATE TABLE t (id int PRIMARY KEY, parent int)"),
+        add_not_valid("CREATE TABLE t (parent numeric(4, 1), id numeric PRIMARY KEY)"),
+        add_not_valid("CREATE TABLE t (parent int, id numeric(4, 1) PRIMARY KEY)"),
+        add_not_valid("CREATE TABLE t (v AS (1), parent, id int PRIMARY KEY) WITHOUT ROWID"),
+    ]
+}
+
+/// Sends the statements of `script` one at a time or together, and returns the first error.
+async fn run_script(client: &mut Client, script: &str, is_batch: bool) -> Option<SqlState> {
+    for sql in script.splitn(if is_batch { 1 } else { usize::MAX }, ";; ") {
+        if let Err(error) = client.try_query(sql).await {
+            return Some(error.state);
+        }
+    }
+    None
+}
+
+async fn check_scripts(setups: &[String], cases: &[(&str, Option<SqlState>)]) {
+    for (setup, is_batch) in setups.iter().flat_map(|it| [(it, false), (it, true)]) {
+        for (script, expected) in cases {
+            let fixture = Fixture::create("SELECT 1").await;
+            let [mut client] = fixture.connect();
+            assert_eq!(run_script(&mut client, setup, false).await, None, "{setup}");
+            let initial_rows = client.query("TABLE t").await;
+            let actual = run_script(&mut client, script, is_batch).await;
+            assert_eq!(actual, *expected, "{setup}: {script}");
+            if actual.is_some() {
+                assert_eq!(client.query("ROLLBACK;; TABLE t").await, initial_rows);
+            }
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_statement_cannot_exchange_orphans() {
+    #[rustfmt::skip]
+    let cases = [
+        ("UPDATE t SET parent = CASE id WHEN 2 THEN 91 END WHERE id > 1", VIOLATION),
+        ("UPDATE t SET id = 90 WHERE id = 1 RETURNING id", VIOLATION),
+        ("DELETE FROM t WHERE id <> 2", VIOLATION),
+        ("INSERT INTO t (id, parent) VALUES (4, 91), (90, NULL)", VIOLATION),
+        ("INSERT INTO t (id, parent) VALUES (4, 90)", VIOLATION),
+        ("BEGIN;; DELETE FROM t WHERE id <> 2", VIOLATION),
+        ("INSERT INTO t (id, parent) VALUES (4, 90), (90, NULL)", None),
+        ("UPDATE t SET parent = parent", None),
+        ("UPDATE t SET id = 4 WHERE id = 3", None),
+        ("DELETE FROM t", None),
+    ];
+    check_scripts(&list_setups(""), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_transaction_cannot_exchange_orphans() {
+    #[rustfmt::skip]
+    let cases = [
+        ("UPDATE t SET parent = 91 WHERE id = 2;; DELETE FROM t WHERE id = 3", VIOLATION),
+        ("DELETE FROM t WHERE id = 1;; INSERT INTO t (id) VALUES (90)", VIOLATION),
+        ("DELETE FROM t WHERE id = 1;; SAVEPOINT s;; DELETE FROM t;; ROLLBACK TO s", VIOLATION),
+        ("DELETE FROM t WHERE id <> 2;; PRAGMA defer_foreign_keys = OFF;; DELETE FROM t", VIOLATION),
+        ("DELETE FROM t WHERE id <> 2;; ALTER TABLE t RENAME TO u", Some(SqlState::OBJECT_IN_USE)),
+        ("DELETE FROM t WHERE id = 1;; DELETE FROM t WHERE id = 2;; ALTER TABLE t RENAME TO u", None),
+        ("SAVEPOINT s;; UPDATE t SET parent = 90;; ROLLBACK TO s", None),
+        ("UPDATE t SET parent = 90;; ROLLBACK;; BEGIN;; DELETE FROM t WHERE id = 2", None),
+        ("UPDATE t SET parent = 90;; INSERT INTO t (id) VALUES (90)", None),
+        ("UPDATE t SET parent = parent", None),
+    ];
+    for (clause, start) in [
+        (DEFERRED, "BEGIN"),
+        ("", "BEGIN;; PRAGMA defer_foreign_keys = ON"),
+    ] {
+        for (script, expected) in cases {
+            let script = format!("{start};; {script};; COMMIT");
+            check_scripts(&list_setups(clause), &[(&script, expected)]).await;
+        }
+    }
+    let autocommit = [("DELETE FROM t WHERE id <> 2", VIOLATION)];
+    check_scripts(&list_setups(DEFERRED), &autocommit).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_orphan_of_one_key_hides_no_violation_of_another() {
+    let tables = format!(
+        "CREATE TABLE p (id int PRIMARY KEY);; CREATE TABLE t (id int REFERENCES p {DEFERRED});; \
+         CREATE TABLE c (id int);; INSERT INTO c VALUES (90)"
+    );
+    let add_key = format!("ALTER TABLE c ADD FOREIGN KEY (id) REFERENCES p {DEFERRED}");
+    let setups = [
+        format!("{tables};; {add_key} NOT VALID"),
+        format!(
+            "{tables};; INSERT INTO p VALUES (90);; {add_key};; PRAGMA foreign_keys = OFF;; \
+             DROP TABLE p;; PRAGMA foreign_keys = ON;; CREATE TABLE p (id int PRIMARY KEY)"
+        ),
+    ];
+    let script = "BEGIN;; INSERT INTO t VALUES (1);; DELETE FROM c;; COMMIT";
+    check_scripts(&setups, &[(script, VIOLATION)]).await;
+    let script = format!("BEGIN;; INSERT INTO t VALUES (1);; {add_key} NOT VALID");
+    check_scripts(&[tables], &[(&script, Some(SqlState::OBJECT_IN_USE))]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn keys_match_with_the_affinity_and_collation_of_the_parent() {
+    let setups = [
+        ("id int PRIMARY KEY", "r", "1", "'1'"),
+        ("id text PRIMARY KEY", "r", "'1'", "1"),
+        ("id text COLLATE NOCASE PRIMARY KEY", "r text", "'a'", "'A'"),
+        ("id int PRIMARY KEY", "n int, r int AS (n)", "1", "1"),
+    ];
+    let setups = setups.map(|(parent, child, parent_value, child_value)| {
+        format!(
+            "CREATE TABLE t ({parent});; CREATE TABLE c ({child});; INSERT INTO t VALUES ({parent_value});; \
+             INSERT INTO c VALUES ({child_value}), ('90');; \
+             ALTER TABLE c ADD FOREIGN KEY (r) REFERENCES t {DEFERRED} NOT VALID"
+        )
+    });
+    check_scripts(&setups, &[("UPDATE t SET id = '90'", VIOLATION)]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn validation_lasts_until_the_next_unchecked_write() {
+    const QUERY: &str = "SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%\"validated\":true%'";
+    const VALIDATE: &str = "ALTER TABLE t VALIDATE CONSTRAINT t_parent_fkey";
+    let fixture = Fixture::create(&list_setups("")[0]).await;
+    let [mut client] = fixture.connect();
+    assert_eq!(run_script(&mut client, VALIDATE, true).await, VIOLATION);
+    for (sql, expected_count) in [
+        ("DELETE FROM t WHERE id = 3", "0"),
+        (VALIDATE, "1"),
+        ("PRAGMA foreign_keys = OFF;; TABLE t;; VACUUM", "1"),
+        ("DELETE FROM t WHERE id = 1", "0"),
+    ] {
+        client.query(sql).await;
+        assert_eq!(client.query(QUERY).await, [expected_count], "{sql}");
+    }
+}
