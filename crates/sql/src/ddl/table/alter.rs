@@ -209,6 +209,10 @@ impl TableEditor<'_, '_> {
                     .find_constraint(&name)
                     .ok_or_else(|| create_missing_constraint_error(&name))?;
                 let mut constraint = self.current.table.constraints[index].clone();
+                if constraint.get_key().is_some() {
+                    let message = format!("constraint \"{name}\" is not a foreign key or a check");
+                    return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+                }
                 if let ConstraintKind::Foreign(key) = &mut constraint.kind {
                     key.parent_namespace = Some(self.get_namespace());
                     self.resolve_foreign_key(key, &self.build_relation())?;
