@@ -2,7 +2,9 @@
 
 import http.client
 import json
+import os
 import random
+import subprocess
 import time
 import urllib.request
 from collections.abc import Callable
@@ -24,8 +26,11 @@ def wait_until(is_done: Callable[[], object], description: str, timeout: float =
 class Admin:
     urls: list[str]
     token: str
+    binary: str
 
-    def call_api(self, method: str, path: str, body: Json | None = None) -> Json | None:
+    def call_api(
+        self, method: str, path: str, body: Json | None = None, timeout: float = 5
+    ) -> Json | None:
         """Calls a random controller. Returns None if it refuses the call or does not answer."""
         request = urllib.request.Request(
             f"{random.choice(self.urls)}/v1/{path}",
@@ -34,12 +39,26 @@ class Admin:
             method=method,
         )
         try:
-            with urllib.request.urlopen(request, timeout=5) as response:
+            with urllib.request.urlopen(request, timeout=timeout) as response:
                 result: Json = json.loads(response.read() or "{}")
                 return result
         except (OSError, http.client.HTTPException):
             return None
 
+    def run_command(self, *arguments: str) -> bytes:
+        """Runs `tenure` with `arguments`, and returns its standard output."""
+        variables = {"TENURE_ADMIN_URL": ",".join(self.urls), "TENURE_ADMIN_TOKEN": self.token}
+        argv = [self.binary, *arguments]
+        return subprocess.run(
+            argv, env=os.environ | variables, check=True, capture_output=True, timeout=90
+        ).stdout
+
+    def list_nodes(self) -> list[Json]:
+        """Returns an empty list if the call fails."""
+        nodes: list[Json] = (self.call_api("GET", "nodes") or {}).get("nodes", [])
+        return nodes
+
     def are_all_nodes_up(self) -> bool:
-        listing = self.call_api("GET", "nodes")
-        return listing is not None and all(node["state"] == "up" for node in listing["nodes"])
+        nodes = self.list_nodes()
+        has_cut = any("is cut" in notice for node in nodes for notice in node["notices"])
+        return {node["state"] for node in nodes} == {"up"} and not has_cut

@@ -5,90 +5,88 @@ It uses only public interfaces, and shares no code with Tenure's own load genera
 
 import argparse
 import contextlib
-import os
+import multiprocessing
 import random
 import signal
 import sqlite3
-import subprocess
 import sys
 import threading
 import time
 import traceback
 from collections import Counter
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from multiprocessing.connection import Connection
 from pathlib import Path
-from typing import NamedTuple
 
 from admin import Admin, wait_until
-from clients import Database
+from clients import Database, Profile
+from copies import run_copies
 from local_cluster import LocalCluster
 from promises import check_record, summarize_record
 from record import Event, Failure, Fault, get_time, load_events, save_events
 from schema import SCHEMA, read_final_state
 from transactions import run_load, run_transaction
 
-
-class Profile(NamedTuple):
-    concurrency_control: str
-    session_state: str
-    thread_count: int
-    is_intermittent: bool = False
-
-
 PROFILES = [
     Profile("hybrid", "pin", 8),
-    Profile("hybrid", "migrate", 8),
+    Profile("hybrid", "migrate", 8, keeps_history=False),
+    Profile("hybrid", "migrate", 2, autocommit_thread_count=12),
+    Profile("hybrid", "migrate", 0, autocommit_thread_count=8),
     Profile("optimistic", "migrate", 4),
-    Profile("lock", "pin", 3),
+    Profile("lock", "pin", 3, autocommit_thread_count=3),
+    Profile("changing", "migrate", 3),
     Profile("hybrid", "migrate", 1),
     Profile("hybrid", "pin", 1, is_intermittent=True),
-    Profile("hybrid", "pin", 1, is_intermittent=True),
+    Profile("hybrid", "pin", 1, is_intermittent=True, keeps_history=False),
     Profile("hybrid", "migrate", 1, is_intermittent=True),
 ]
 
 
 class Audit:
-    def __init__(self, admin: Admin, gateways: list[str], events: list[Event]) -> None:
+    def __init__(
+        self, admin: Admin, gateways: list[str], events: list[Event], directory: Path
+    ) -> None:
         self.admin = admin
         self.events = events
+        self.directory = directory
         self.finished = threading.Event()
-        self.databases: list[Database] = []
-        self.threads: list[threading.Thread] = []
-        for concurrency_control, session_state, thread_count, is_intermittent in PROFILES:
-            name = f"{concurrency_control}_{session_state}_{random.randbytes(3).hex()}"
-            settings = {
-                "name": name,
-                "concurrency_control": concurrency_control,
-                "session_state": session_state,
-                "idle_timeout_ms": 30,
-            }
-            created = admin.call_api("POST", "databases", settings)
-            if created is None:
-                raise RuntimeError(f"cannot create the database {settings}")
-            is_conflict_free = thread_count == 1
-            database = Database(
-                name,
-                created["password"],
-                session_state,
-                is_intermittent,
-                is_conflict_free,
-                gateways,
-                admin,
-                events,
-                self.finished,
-            )
-            with database.open_connection() as connection:
-                connection.execute(SCHEMA)
-                events.append(run_transaction(connection, name, run_load))
-            self.databases.append(database)
-            tasks = [database.run_transactions] * thread_count
-            tasks += [database.run_handoffs, database.run_stops]
-            if not is_intermittent:
-                tasks += [database.run_stateful_sessions] * (1 if session_state == "pin" else 3)
-            self.threads += [
-                threading.Thread(target=self.run_task, args=[task], daemon=True) for task in tasks
-            ]
+        self.databases = [self.create_database(profile, gateways) for profile in PROFILES]
+
+    def create_database(self, profile: Profile, gateways: list[str]) -> Database:
+        name = f"{profile.concurrency_control}_{profile.session_state}_{random.randbytes(3).hex()}"
+        settings = {"name": name, "session_state": profile.session_state, "idle_timeout_ms": 30}
+        if profile.concurrency_control != "changing":
+            settings["concurrency_control"] = profile.concurrency_control
+        if not profile.keeps_history:
+            settings["retention_ms"] = 1000
+        created = self.admin.call_api("POST", "databases", settings)
+        if created is None:
+            raise RuntimeError(f"cannot create the database {settings}")
+        database = Database(
+            name, created["password"], profile, gateways, self.admin, self.events, self.finished
+        )
+        with database.open_connection() as connection:
+            connection.execute(SCHEMA)
+            self.events.append(run_transaction(connection, name, run_load))
+        return database
+
+    def list_tasks(self, database: Database) -> list[Callable[[], None]]:
+        profile = database.profile
+        tasks: list[Callable[[], None]] = [
+            database.run_handoffs,
+            database.run_stops,
+            partial(run_copies, database, self.directory),
+        ]
+        tasks += [database.run_transactions] * profile.thread_count
+        tasks += [
+            partial(database.run_transactions, is_autocommit=True)
+        ] * profile.autocommit_thread_count
+        if not profile.is_intermittent:
+            tasks += [database.run_stateful_sessions] * (1 if profile.session_state == "pin" else 3)
+        if profile.concurrency_control == "changing":
+            tasks.append(database.run_mode_changes)
+        return tasks
 
     def run_task(self, task: Callable[..., None], *arguments: object) -> None:
         """Records an exception instead of raising it, so that the rest is still checked."""
@@ -97,19 +95,39 @@ class Audit:
         except Exception:  # noqa: BLE001
             self.events.append(Failure(start=get_time(), description=traceback.format_exc()))
 
-    def run_clients(self, inject_faults: Callable[[], None], binary: str, directory: Path) -> None:
-        for thread in self.threads:
-            thread.start()
+    def run_clients(self, inject_faults: Callable[[], None]) -> None:
+        """Gives each database a process, since one interpreter would limit the load."""
+        context = multiprocessing.get_context("fork")
+        pipes = []
+        for database in self.databases:
+            pipe, child_pipe = context.Pipe()
+            context.Process(
+                target=self.run_database, args=[database, child_pipe], daemon=True
+            ).start()
+            child_pipe.close()
+            pipes.append(pipe)
         self.run_task(inject_faults)
-        self.finished.set()
-        self.run_task(
-            wait_until, lambda: not any(t.is_alive() for t in self.threads), "all clients end"
-        )
-        with ThreadPoolExecutor(len(self.databases)) as pool:
-            for database in self.databases:
-                pool.submit(self.run_task, self.read_final_states, database, binary, directory)
+        for pipe in pipes:
+            pipe.send("finish")
+        for pipe in pipes:
+            self.events.extend(pipe.recv())
 
-    def read_final_states(self, database: Database, binary: str, directory: Path) -> None:
+    def run_database(self, database: Database, pipe: Connection) -> None:
+        """Runs in a forked process until `pipe` has a message, and answers with its events."""
+        self.events.clear()
+        threads = [
+            threading.Thread(target=self.run_task, args=[task], daemon=True)
+            for task in self.list_tasks(database)
+        ]
+        for thread in threads:
+            thread.start()
+        pipe.recv()
+        self.finished.set()
+        self.run_task(wait_until, lambda: not any(t.is_alive() for t in threads), "all clients end")
+        self.run_task(self.read_final_states, database)
+        pipe.send(list(self.events))
+
+    def read_final_states(self, database: Database) -> None:
         """Reads `database` from its current writer, after a stop and a wake, and from an export."""
         name = database.name
         for source in ["writer", "wake"]:
@@ -120,15 +138,8 @@ class Audit:
             wait_until(
                 lambda: self.admin.call_api("POST", f"databases/{name}/stop"), f"{name} stops"
             )
-        path = directory / f"{name}.sqlite"
-        variables = {
-            "TENURE_ADMIN_URL": ",".join(self.admin.urls),
-            "TENURE_ADMIN_TOKEN": self.admin.token,
-        }
-        argv = [binary, "db", "export", name, str(path)]
-        subprocess.run(
-            argv, env=os.environ | variables, check=True, capture_output=True, timeout=90
-        )
+        path = self.directory / f"{name}.sqlite"
+        self.admin.run_command("db", "export", name, str(path))
         with contextlib.closing(sqlite3.connect(path)) as export:
             self.events.append(
                 read_final_state(name, "export", lambda sql: export.execute(sql).fetchall())
@@ -137,25 +148,31 @@ class Audit:
 
 def record_local_run(options: argparse.Namespace, events: list[Event]) -> None:
     cluster = LocalCluster(options.binary, options.output / "cluster", options.base_port, events)
+    injectors = [cluster.inject_process_fault]
+    if not options.handoffs_only and not options.no_link_faults:
+        cluster.add_proxies()
+        injectors.append(cluster.inject_link_fault)
 
     def inject_faults() -> None:
         deadline = get_time() + options.seconds
         while get_time() < deadline:
             time.sleep(random.uniform(1, 3))
             if not options.handoffs_only:
-                cluster.inject_random_fault()
+                random.choice(injectors)()
 
     try:
         cluster.start_nodes()
-        audit = Audit(cluster.admin, cluster.gateways, events)
-        audit.run_clients(inject_faults, options.binary, options.output)
+        audit = Audit(cluster.admin, cluster.gateways, events, options.output)
+        audit.run_clients(inject_faults)
     finally:
         cluster.kill_nodes()
     cluster.check_logs()
 
 
 def record_remote_run(options: argparse.Namespace, events: list[Event]) -> None:
-    admin = Admin(options.admin_urls.split(","), options.admin_token_file.read_text().strip())
+    admin = Admin(
+        options.admin_urls.split(","), options.admin_token_file.read_text().strip(), options.binary
+    )
 
     def wait_for_faults() -> None:
         time.sleep(options.quiet_seconds)
@@ -174,8 +191,8 @@ def record_remote_run(options: argparse.Namespace, events: list[Event]) -> None:
             fault.end = get_time()
         time.sleep(options.quiet_seconds)
 
-    audit = Audit(admin, options.gateways.split(","), events)
-    audit.run_clients(wait_for_faults, options.binary, options.output)
+    audit = Audit(admin, options.gateways.split(","), events, options.output)
+    audit.run_clients(wait_for_faults)
 
 
 def parse_options() -> argparse.Namespace:
@@ -184,6 +201,9 @@ def parse_options() -> argparse.Namespace:
     local = commands.add_parser("local", help="start a cluster and inject random faults")
     local.add_argument("--base-port", type=int, default=6430)
     local.add_argument("--handoffs-only", action="store_true", help="inject no fault")
+    local.add_argument(
+        "--no-link-faults", action="store_true", help="connect the nodes without proxies"
+    )
     remote = commands.add_parser("remote", help="use a cluster into which you inject faults")
     remote.add_argument("--admin-urls", required=True, help="separated by commas")
     remote.add_argument("--admin-token-file", type=Path, required=True)

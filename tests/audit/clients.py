@@ -18,10 +18,15 @@ from record import (
     Session,
     StateRead,
     Stop,
+    Transaction,
     get_time,
 )
 from recorder import Connection, record_error
-from transactions import run_random_transaction
+from transactions import AUTOCOMMIT_WEIGHTS, MIXED_WEIGHTS, run_random_transaction
+
+# Autocommit sessions send at multiples of this time, so that their writes arrive together.
+BURST_INTERVAL = 0.02
+CONCURRENCY_CONTROLS = ["hybrid", "optimistic", "lock"]
 
 
 @dataclass(frozen=True)
@@ -66,15 +71,39 @@ STATE_KINDS = [
 ]
 
 
+@dataclass(frozen=True)
+class Profile:
+    """The settings and the load of one database."""
+
+    # One of `CONCURRENCY_CONTROLS`, or "changing" for all of them in turn.
+    concurrency_control: str
+    session_state: str
+    thread_count: int
+    autocommit_thread_count: int = 0
+    # Whether its sessions are so short and rare that it keeps stopping.
+    is_intermittent: bool = False
+    # Otherwise its retention period is 1 s, so that only open transactions keep their snapshots.
+    keeps_history: bool = True
+
+    def permits_conflict(self, transaction: Transaction) -> bool:
+        if self.thread_count + self.autocommit_thread_count == 1:
+            return False
+        starts_with_write = any(
+            sql.startswith(("INSERT", "UPDATE", "DELETE")) for sql, _ in transaction.statements[:1]
+        )
+        # The query of a cursor is recorded only once all its rows are fetched.
+        return (
+            self.concurrency_control != "lock"
+            or not starts_with_write
+            or transaction.kind == "cursor"
+        )
+
+
 @dataclass
 class Database:
     name: str
     password: str
-    session_state: str
-    # Whether its sessions are so short and rare that it keeps stopping.
-    is_intermittent: bool
-    # Whether it runs one transaction at a time, so that none may fail for a conflict.
-    is_conflict_free: bool
+    profile: Profile
     gateways: list[str]
     admin: Admin
     events: list[Event]
@@ -92,7 +121,9 @@ class Database:
         )
 
     def connect_repeatedly(self, *, names_statements: bool = False) -> Iterator[Connection]:
-        while not self.finished.wait(random.expovariate(1.5 if self.is_intermittent else 5)):
+        while not self.finished.wait(
+            random.expovariate(1.5 if self.profile.is_intermittent else 5)
+        ):
             connect = Connect(start=get_time(), database=self.name)
             self.events.append(connect)
             try:
@@ -108,27 +139,31 @@ class Database:
             with contextlib.closing(connection):
                 yield connection
 
-    def run_transactions(self) -> None:
-        names_statements = self.session_state == "migrate" and random.random() < 0.7
+    def run_transactions(self, *, is_autocommit: bool = False) -> None:
+        weights = AUTOCOMMIT_WEIGHTS if is_autocommit else MIXED_WEIGHTS
+        names_statements = self.profile.session_state == "migrate" and random.random() < 0.7
         for connection in self.connect_repeatedly(names_statements=names_statements):
             session = Session(start=get_time(), database=self.name)
             self.events.append(session)
-            for _ in range(random.randint(1, 4 if self.is_intermittent else 2000)):
+            for _ in range(random.randint(1, 4 if self.profile.is_intermittent else 2000)):
                 if self.finished.is_set() or connection.closed:
                     break
-                transaction = run_random_transaction(connection, self.name)
-                transaction.may_conflict &= not self.is_conflict_free
+                transaction = run_random_transaction(connection, self.name, weights)
+                transaction.may_conflict &= self.profile.permits_conflict(transaction)
                 self.events.append(transaction)
                 if transaction.error is None:
                     session.end = transaction.start
+                if is_autocommit:
+                    time.sleep(-get_time() % BURST_INTERVAL)
+                    continue
                 # An intermittent database's sessions idle for longer than its idle timeout.
-                time.sleep(random.expovariate(10 if self.is_intermittent else 100))
+                time.sleep(random.expovariate(10 if self.profile.is_intermittent else 100))
 
     def run_stateful_sessions(self) -> None:
         for connection in self.connect_repeatedly():
             self.use_session_state(connection, random.choice(STATE_KINDS))
             connection.close()
-            if self.session_state == "pin":
+            if self.profile.session_state == "pin":
                 self.finished.wait(random.uniform(1, 4))
 
     def use_session_state(self, connection: Connection, kind: StateKind) -> None:
@@ -144,7 +179,7 @@ class Database:
         session = Session(start=get_time(), database=self.name, is_pinning=kind.is_pinning)
         self.events.append(session)
         expected = [str(value)]
-        for _ in range(random.randint(5, 30 if self.session_state == "pin" else 150)):
+        for _ in range(random.randint(5, 30 if self.profile.session_state == "pin" else 150)):
             if connection.closed or self.finished.wait(random.expovariate(20)):
                 return
             read = StateRead(
@@ -170,7 +205,7 @@ class Database:
 
     def run_handoffs(self) -> None:
         path = f"databases/{self.name}/handoffs"
-        while not self.finished.wait(random.expovariate(3 if self.is_intermittent else 20)):
+        while not self.finished.wait(random.expovariate(3 if self.profile.is_intermittent else 20)):
             start = get_time()
             size = random.choice(["small", "medium", "large"])
             handoff = self.admin.call_api("POST", path, {"size": size})
@@ -191,12 +226,17 @@ class Database:
                         end=get_time(),
                         database=self.name,
                         state=handoff["state"],
-                        session_state=self.session_state,
+                        session_state=self.profile.session_state,
                     )
                 )
 
+    def run_mode_changes(self) -> None:
+        while not self.finished.wait(random.expovariate(2)):
+            settings = {"concurrency_control": random.choice(CONCURRENCY_CONTROLS)}
+            self.admin.call_api("PATCH", f"databases/{self.name}", settings)
+
     def run_stops(self) -> None:
-        while not self.finished.wait(random.expovariate(8 if self.is_intermittent else 2)):
+        while not self.finished.wait(random.expovariate(8 if self.profile.is_intermittent else 2)):
             start = get_time()
             method, suffix = random.choice([("GET", ""), ("GET", ""), ("POST", "/stop")])
             status = self.admin.call_api(method, f"databases/{self.name}{suffix}")

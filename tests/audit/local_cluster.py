@@ -6,10 +6,13 @@ import shutil
 import signal
 import subprocess
 import time
+from collections import defaultdict
 from dataclasses import dataclass
 from pathlib import Path
 
 from admin import Admin, wait_until
+from link_faults import choose_link_fault
+from link_proxy import NODE_HOST, LinkProxy
 from record import Event, Failure, Fault, get_time
 
 REDUNDANT_ROLES = ["acceptor", "controller", "page-server"]
@@ -24,8 +27,18 @@ class Node:
     log_path: Path
     process: subprocess.Popen[bytes] | None = None
     is_corrupt: bool = False
+    proxy: LinkProxy | None = None
+
+    def add_proxy(self) -> None:
+        index = self.argv.index("--listen") + 1
+        port = int(self.argv[index].rpartition(":")[2])
+        self.argv.append(f"--advertise={self.argv[index]}")
+        self.argv[index] = f"{NODE_HOST}:{port}"
+        self.proxy = LinkProxy(port)
 
     def start_process(self) -> None:
+        if self.proxy is not None:
+            self.proxy.start_process()
         with self.log_path.open("ab") as log:
             self.process = subprocess.Popen(self.argv, stdout=log, stderr=log)
 
@@ -38,6 +51,9 @@ class Node:
             self.process.kill()
             self.process.wait()
             self.process = None
+        # The advertised port of a dead node must refuse connections.
+        if self.proxy is not None:
+            self.proxy.kill_process()
 
     def damage_disk(self, damage: str) -> None:
         """Damages the disk of a node that is down. `outdated` swaps it with an earlier copy."""
@@ -80,7 +96,7 @@ class LocalCluster:
                 description = json.loads(description_path.read_text())
             finally:
                 up.terminate()
-        self.admin = Admin(description["admin_urls"], description["admin_token"])
+        self.admin = Admin(description["admin_urls"], description["admin_token"], binary)
         self.gateways: list[str] = description["gateways"]
         self.nodes = [
             Node(
@@ -92,6 +108,10 @@ class LocalCluster:
             )
             for node in description["nodes"]
         ]
+
+    def add_proxies(self) -> None:
+        for node in self.nodes:
+            node.add_proxy()
 
     def start_nodes(self) -> None:
         for node in self.nodes:
@@ -147,16 +167,50 @@ class LocalCluster:
             ]
         )
 
-    def inject_random_fault(self) -> None:
+    def inject_link_fault(self) -> None:
+        ids_by_role = defaultdict(list)
+        for node in self.nodes:
+            ids_by_role[node.role].append(node.id)
+        leaders = [node["id"] for node in self.admin.list_nodes() if node["is_leader"]]
+        link_fault = choose_link_fault(ids_by_role, (leaders or ids_by_role["controller"])[0])
+        links = link_fault.choose_links()
+        # These fail while the links are faulty.
+        nodes = self.choose_nodes() if random.random() < 0.2 else []
+        duration = random.choice([0.5, 2, 4, 7, 12])
+        fault = Fault(
+            start=get_time(),
+            description=f"for {duration} s: {link_fault.impairment} on {links}; ",
+            is_tolerated=link_fault.is_tolerated and not nodes,
+            affects_gateway=any(node.role == "gateway" for node in nodes),
+            may_delay=True,
+        )
+        self.events.append(fault)
+        proxies = {node.id: node.proxy for node in self.nodes if node.proxy}
+        try:
+            for id, proxy in proxies.items():
+                callers = [caller for caller, callee in links if callee == id]
+                proxy.set_impairments(dict.fromkeys(callers, link_fault.impairment))
+            time.sleep(duration)
+            if nodes:
+                fault.description += self.interrupt_nodes(nodes, 1, may_damage=False)
+            fault.impaired_chunk_count = sum(p.set_impairments({}) for p in proxies.values())
+            self.wait_for_recovery()
+            time.sleep(1)
+        finally:
+            fault.end = get_time()
+
+    def inject_process_fault(self) -> None:
         nodes = self.choose_nodes()
         # These fail while the first ones recover.
         later_nodes = self.choose_nodes() if random.random() < 0.3 else []
         roles = [node.role for node in nodes + later_nodes]
         is_rolling = random.random() < 0.12 and len(nodes) <= 6 and not later_nodes
+        is_redundant = (is_rolling or len(roles) == 1) and set(roles) <= set(REDUNDANT_ROLES)
         fault = Fault(
             start=get_time(),
             description="rolling restart: " if is_rolling else "",
-            is_tolerated=(is_rolling or len(roles) == 1) and set(roles) <= set(REDUNDANT_ROLES),
+            is_tolerated=is_redundant or set(roles) == {"controller"},
+            may_refuse_connects=not is_redundant,
             affects_gateway="gateway" in roles,
         )
         self.events.append(fault)

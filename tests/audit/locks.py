@@ -1,16 +1,20 @@
 """Checks the locking clauses of one database against docs/transactions.md."""
 
 import bisect
-import itertools
 from collections import defaultdict
 from collections.abc import Callable, Iterator
 
 from record import Transaction
 from replay import Violation
 
+# How long a writer may take to notice that a client has disconnected.
+RELEASE_TIMEOUT = 3
+
+Predicate = Callable[[Transaction], object]
+
 
 def check_locks(
-    transactions: list[Transaction], has_fault: Callable[[Transaction], object]
+    transactions: list[Transaction], has_fault: Predicate, has_delay: Predicate
 ) -> Iterator[Violation]:
     by_seat = defaultdict(list)
     for transaction in transactions:
@@ -23,20 +27,25 @@ def check_locks(
         ]
         yield from check_exclusion(holders)
         yield from check_refusals(
-            [t for t in attempts if t.is_lock_refused and not has_fault(t)],
+            [t for t in attempts if t.is_lock_refused and not has_delay(t)],
             [t for t in attempts if not t.is_lock_refused],
         )
 
 
 def check_exclusion(holders: list[Transaction]) -> Iterator[Violation]:
-    for first, second in itertools.pairwise(sorted(holders, key=lambda t: t.lock_start)):
-        if second.lock_start < first.open_end:
-            yield Violation("lock_held_twice", f"{second} locked the row of {first}")
+    current: list[Transaction] = []
+    for holder in sorted(holders, key=lambda t: t.lock_start):
+        current = [other for other in current if holder.lock_start < other.open_end]
+        for other in current:
+            if not (holder.is_lock_shared and other.is_lock_shared):
+                yield Violation("lock_held_twice", f"{holder} locked the row of {other}")
+        current.append(holder)
 
 
 def check_refusals(refusals: list[Transaction], others: list[Transaction]) -> Iterator[Violation]:
     """NOWAIT fails, and SKIP LOCKED skips, only while one of `others` may have the row."""
-    starts, ends = sorted(t.start for t in others), sorted(t.end for t in others)
+    starts = sorted(t.start for t in others)
+    ends = sorted(t.end + t.is_abandoned * RELEASE_TIMEOUT for t in others)
     for refusal in refusals:
         if bisect.bisect(starts, refusal.end) == bisect.bisect(ends, refusal.start):
             yield Violation("lock_without_holder", str(refusal))

@@ -9,6 +9,7 @@ from record import (
     DISCONNECTED,
     REFUSED,
     Connect,
+    Copy,
     Event,
     Failure,
     Fault,
@@ -22,15 +23,30 @@ from record import (
     select_events,
 )
 from replay import Violation, check_database
+from tokens import check_tokens
 
 MAX_HANDOFF_WAIT = 10
 MAX_CONNECT_WAIT = 15
 LEASE_TIMEOUT = 60
 
 
+def find_overlaps(faults: list[Fault], event: Event) -> list[Fault]:
+    return [fault for fault in faults if fault.start < event.end and event.start < fault.end]
+
+
 def find_faults(faults: list[Fault], event: Event) -> list[Fault]:
-    """Returns the faults that may be visible to `event`."""
-    return [f for f in faults if not f.is_tolerated and f.start < event.end and event.start < f.end]
+    """Returns the faults that may fail `event`. An admin call can go to a controller that is down."""
+    return [
+        fault
+        for fault in find_overlaps(faults, event)
+        if not fault.is_tolerated
+        or isinstance(event, Copy)
+        or (isinstance(event, Connect) and fault.may_refuse_connects)
+    ]
+
+
+def has_delay(faults: list[Fault], event: Event) -> bool:
+    return any(fault.may_delay or not fault.is_tolerated for fault in find_overlaps(faults, event))
 
 
 def check_record(events: list[Event]) -> Iterator[Violation]:
@@ -38,28 +54,34 @@ def check_record(events: list[Event]) -> Iterator[Violation]:
     for failure in select_events(events, Failure):
         yield Violation("failure", str(failure))
     for request in select_events(events, Request):
-        yield from check_request(request, find_faults(faults, request))
+        yield from check_request(request, find_faults(faults, request), has_delay(faults, request))
     for database in sorted({event.database for event in events} - {""}):
         own_events = [event for event in events if event.database == database]
         yield from check_sessions(own_events, faults)
         transactions = select_events(own_events, Transaction)
-        yield from check_locks(transactions, lambda t: find_faults(faults, t))
+        yield from check_locks(
+            transactions, lambda t: find_faults(faults, t), lambda t: has_delay(faults, t)
+        )
         finals = select_events(own_events, FinalState)
         if not finals:
             yield Violation("no_final_state", database)
             continue
-        yield from check_database(transactions, finals[0])
+        copies = [copy for copy in select_events(own_events, Copy) if copy.last_commit]
+        yield from check_database(transactions, copies, finals[0])
+        yield from check_tokens(transactions, finals[0])
         for final in finals[1:]:
             if dataclasses.replace(finals[0], start=final.start, source=final.source) != final:
                 yield Violation("final_states_differ", f"{final.source} of {database}")
 
 
 def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
-    permitted = ["40001"] if isinstance(request, Transaction) and request.may_conflict else []
-    if isinstance(request, Transaction) and request.has_timeout:
-        permitted.append("57014")
+    permitted = []
+    if isinstance(request, Transaction):
+        permitted += request.expected_errors
+        if request.may_conflict:
+            permitted += ["40001", "40P01"] if request.may_deadlock else ["40001"]
     if faults:
-        permitted += [REFUSED] if isinstance(request, Connect) else ["40001", "57P03"]
+        permitted += [REFUSED] if isinstance(request, Connect | Copy) else ["40001", "57P03"]
         # A transaction has failed for certain if it is interrupted before its commit is sent.
         if not isinstance(request, Transaction) or request.outcome == "unknown":
             permitted.append("08007")
@@ -73,14 +95,14 @@ def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
     return permitted
 
 
-def check_request(request: Request, faults: list[Fault]) -> Iterator[Violation]:
+def check_request(request: Request, faults: list[Fault], may_wait: bool) -> Iterator[Violation]:
     if request.error is not None and request.error not in list_permitted_errors(request, faults):
         yield Violation("undocumented_error" if faults else "error_without_fault", str(request))
     match request:
         case Connect() if request.end - request.start > MAX_CONNECT_WAIT:
             if not any(fault.affects_gateway for fault in faults):
                 yield Violation("slow_connect", str(request))
-        case Transaction() if request.longest_wait > MAX_HANDOFF_WAIT and not faults:
+        case Transaction() if request.longest_wait > MAX_HANDOFF_WAIT and not may_wait:
             yield Violation("slow_request", str(request))
         case StateRead() if request.observed not in [None, *request.expected]:
             yield Violation("session_state_lost", str(request))
@@ -126,6 +148,9 @@ def summarize_record(events: list[Event]) -> Iterator[str]:
     connects = select_events(events, Connect)
     yield f"events: {dict(Counter(type(event).__name__ for event in events))}"
     yield f"tolerated faults: {sum(fault.is_tolerated for fault in faults)}"
+    yield f"link faults that met traffic: {sum(f.impaired_chunk_count > 0 for f in faults)}"
+    yield f"commits: {dict(Counter(t.kind for t in transactions if t.outcome == 'committed'))}"
+    yield f"copies: {dict(Counter(c.source for c in select_events(events, Copy) if c.last_commit))}"
     yield f"outcomes: {dict(Counter(t.outcome for t in transactions))}"
     yield f"errors: {dict(Counter(r.error for r in select_events(events, Request) if r.error))}"
     yield f"handoffs: {dict(Counter(h.state for h in select_events(events, Handoff)))}"
@@ -133,7 +158,7 @@ def summarize_record(events: list[Event]) -> Iterator[str]:
     yield f"open for a whole handoff: {moved.total()} transactions, {dict(moved)}"
     lock_count = sum(t.lock_start > 0 for t in transactions)
     yield f"row locks: {lock_count} granted, {sum(t.is_lock_refused for t in transactions)} refused"
-    waits = [t.longest_wait for t in transactions if not find_faults(faults, t)]
+    waits = [t.longest_wait for t in transactions if not has_delay(faults, t)]
     yield f"without a visible fault: {len(waits)} transactions, waits to {max(waits, default=0):.2f} s"
     waits = [
         connect.end - connect.start

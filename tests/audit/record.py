@@ -47,7 +47,9 @@ class Transaction(Request):
     kind: str
     outcome: Outcome = "failed"
     may_conflict: bool = False
-    has_timeout: bool = False
+    may_deadlock: bool = False
+    # The SQLSTATEs that it provokes, with a timeout, a cancel or an invalid row.
+    expected_errors: list[str] = field(default_factory=list)
     longest_wait: float = 0
     # Each statement as plain SQLite runs it, with the client's result as JSON if it read one.
     statements: list[tuple[str, str | None]] = field(default_factory=list)
@@ -58,6 +60,22 @@ class Transaction(Request):
     seat_id: int | None = None
     lock_start: float = 0
     is_lock_refused: bool = False
+    is_lock_shared: bool = False
+    # Its client disconnected, and so cannot know when the lock was released.
+    is_abandoned: bool = False
+    # The unique name that it inserted, and the id that it was told.
+    token_name: str | None = None
+    token_id: int | None = None
+
+
+@dataclass(kw_only=True)
+class Copy(Request):
+    """A branch or restored export, of a state from between `start` and `position_end`."""
+
+    source: str
+    position_end: float = 0
+    last_commit: str | None = None
+    table_digests: dict[str, str] = field(default_factory=dict)
 
 
 @dataclass(kw_only=True)
@@ -91,11 +109,16 @@ class Stop(Event):
 
 @dataclass(kw_only=True)
 class Fault(Event):
-    """From a fault until every node is up. A tolerated fault must be invisible to requests."""
+    """From a fault until every node is up. A tolerated fault must fail no request."""
 
     description: str
     is_tolerated: bool = False
     affects_gateway: bool = False
+    # What a tolerated fault may still do.
+    may_delay: bool = False
+    may_refuse_connects: bool = False
+    # For a link fault, the number of chunks of data that it affected.
+    impaired_chunk_count: int = 0
 
 
 @dataclass(kw_only=True)
@@ -113,6 +136,7 @@ class FinalState(Event):
     commit_order: list[str]
     table_digests: dict[str, str]
     counters: list[int]
+    token_ids: dict[str, int]
     integrity: str
 
 
@@ -121,6 +145,7 @@ EventT = TypeVar("EventT", bound=Event)
 _EVENT_TYPES: list[type[Event]] = [
     Connect,
     Transaction,
+    Copy,
     StateRead,
     Session,
     Handoff,

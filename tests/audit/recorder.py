@@ -32,6 +32,8 @@ class Recorder:
         self.transaction = transaction
         self.is_open = False
         self.is_committing = False
+        self.ends_session = False
+        self.changed_setting: str | None = None
 
     @contextlib.contextmanager
     def time_request(self) -> Iterator[None]:
@@ -60,6 +62,18 @@ class Recorder:
         self.transaction.statements[index] = (sql, json.dumps(result))
         self.pause_randomly()
         return result
+
+    def record_rows(self, query: str, rows: list[Any]) -> None:
+        """For a query that plain SQLite must run in another form than the client did."""
+        self.transaction.statements.append((query, json.dumps(rows)))
+        self.pause_randomly()
+
+    def insert_ledger_row(self) -> None:
+        self.execute(INSERT_LEDGER, self.transaction.id)
+
+    def begin_transaction(self, begin: str = "BEGIN") -> None:
+        self.send(begin)
+        self.is_open = True
 
     def pause_randomly(self) -> None:
         """The rare long pause keeps the transaction open for a whole handoff."""
@@ -111,14 +125,13 @@ class Recorder:
     def open_transaction(
         self, begin: str = "BEGIN", *, has_ledger: bool = True, rollback_probability: float = 0.03
     ) -> Iterator[None]:
-        self.send(begin)
-        self.is_open = True
+        self.begin_transaction(begin)
         is_ledger_first = random.random() < 0.25
         if has_ledger and is_ledger_first:
-            self.execute(INSERT_LEDGER, self.transaction.id)
+            self.insert_ledger_row()
         yield
         if has_ledger and not is_ledger_first:
-            self.execute(INSERT_LEDGER, self.transaction.id)
+            self.insert_ledger_row()
         if random.random() < rollback_probability:
             self.send("ROLLBACK")
             return

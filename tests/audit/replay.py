@@ -12,7 +12,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from typing import NamedTuple
 
-from record import FinalState, Transaction
+from record import Copy, FinalState, Transaction
 from schema import SCHEMA, compute_table_digests
 
 # The gateway reports 08007 once the outcome is final, or else after this many seconds.
@@ -24,7 +24,9 @@ class Violation(NamedTuple):
     details: str
 
 
-def check_database(transactions: list[Transaction], final: FinalState) -> Iterator[Violation]:
+def check_database(
+    transactions: list[Transaction], copies: list[Copy], final: FinalState
+) -> Iterator[Violation]:
     if final.integrity != "ok":
         yield Violation("integrity", f"{final.database}: {final.integrity}")
     writes = {t.id: t for t in transactions if t.kind not in ["read", "increment"]}
@@ -44,7 +46,24 @@ def check_database(transactions: list[Transaction], final: FinalState) -> Iterat
     serial_order.sort(key=lambda entry: (entry[0], entry[1].start))
     ordered = [transaction for _, transaction in serial_order]
     yield from check_real_time_order(ordered)
-    yield from replay_transactions(ordered, final)
+    commits = [t for t in ordered if t.kind != "read"]
+    for copy in copies:
+        yield from check_copy_position(copy, commits, positions)
+    yield from replay_transactions(ordered, copies, final)
+
+
+def check_copy_position(
+    copy: Copy, commits: list[Transaction], positions: dict[str, int]
+) -> Iterator[Violation]:
+    if copy.last_commit not in positions:
+        yield Violation("dirty_copy", f"its last commit is not in the original: {copy}")
+        return
+    for commit in commits:
+        is_included = positions[commit.id] <= positions[copy.last_commit]
+        if is_included and copy.position_end < commit.start:
+            yield Violation("copy_too_new", f"{copy} has {commit}")
+        elif not is_included and commit.outcome == "committed" and commit.end < copy.start:
+            yield Violation("copy_too_old", f"{copy} lacks {commit}")
 
 
 def check_outcomes(writes: dict[str, Transaction], final: FinalState) -> Iterator[Violation]:
@@ -90,8 +109,14 @@ def execute_on_model(model: sqlite3.Connection, sql: str) -> str:
         return str(error)
 
 
-def replay_transactions(ordered: list[Transaction], final: FinalState) -> Iterator[Violation]:
+def replay_transactions(
+    ordered: list[Transaction], copies: list[Copy], final: FinalState
+) -> Iterator[Violation]:
     with contextlib.closing(create_model()) as model:
+
+        def compute_digests() -> dict[str, str]:
+            return compute_table_digests(lambda sql: model.execute(sql).fetchall())
+
         for transaction in ordered:
             model.execute("BEGIN")
             for sql, observed in transaction.statements:
@@ -99,8 +124,15 @@ def replay_transactions(ordered: list[Transaction], final: FinalState) -> Iterat
                 if observed is not None and observed != expected:
                     details = f"{sql[:200]} returned {observed}, expected {expected}: {transaction}"
                     yield Violation("wrong_result", details)
-            model.execute("COMMIT")
-        digests = compute_table_digests(lambda sql: model.execute(sql).fetchall())
+            try:
+                model.execute("COMMIT")
+            except sqlite3.Error as error:
+                model.rollback()
+                yield Violation("wrong_result", f"it cannot commit: {error}: {transaction}")
+            for copy in copies:
+                if copy.last_commit == transaction.id and copy.table_digests != compute_digests():
+                    yield Violation("wrong_copy", f"{copy}, expected {compute_digests()}")
+        digests = compute_digests()
     if digests != final.table_digests:
         yield Violation("wrong_final_state", f"{final.table_digests}, expected {digests}")
 

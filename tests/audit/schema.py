@@ -7,6 +7,7 @@ Neither table has a unique key on the id, so a transaction that ran twice appear
 
 import hashlib
 import json
+import random
 from collections.abc import Callable
 from typing import Any
 
@@ -37,7 +38,26 @@ CREATE TRIGGER record_edit AFTER UPDATE OF editor ON documents BEGIN
   UPDATE documents SET version = version + 1 WHERE id = new.id * 7 % {DOCUMENT_COUNT};
 END;
 CREATE TABLE counters (id INTEGER PRIMARY KEY, n INTEGER, padding TEXT);
-CREATE TABLE seats (id INTEGER PRIMARY KEY, booking_count INTEGER);
+CREATE TABLE seats (id INTEGER PRIMARY KEY, booking_count INTEGER, editor TEXT);
+CREATE TRIGGER record_seat_update AFTER UPDATE OF editor ON seats BEGIN
+  INSERT INTO ledger VALUES (new.editor);
+END;
+CREATE TABLE shifts (day INTEGER, owner TEXT);
+CREATE TABLE tokens (
+  id INTEGER PRIMARY KEY,
+  name TEXT UNIQUE,
+  owner TEXT,
+  account_id INTEGER REFERENCES accounts,
+  payer_id INTEGER REFERENCES accounts DEFERRABLE INITIALLY DEFERRED,
+  amount INTEGER NOT NULL CHECK (amount >= 0)
+);
+CREATE TRIGGER record_token AFTER INSERT ON tokens BEGIN
+  INSERT INTO ledger VALUES (new.owner);
+END;
+CREATE TRIGGER check_token BEFORE INSERT ON tokens BEGIN
+  SELECT RAISE(ROLLBACK, 'invalid owner') WHERE new.owner = 'rollback';
+  SELECT RAISE(FAIL, 'invalid owner') WHERE new.owner = 'fail';
+END;
 CREATE TABLE imports (remaining_row_count INTEGER, transaction_id TEXT);
 CREATE TABLE import_sizes (transaction_id TEXT, row_count INTEGER);
 CREATE TRIGGER finish_import AFTER INSERT ON imports WHEN new.remaining_row_count = 0 BEGIN
@@ -48,24 +68,40 @@ END;
 WITH RECURSIVE ids (id) AS (SELECT 0 UNION ALL SELECT id + 1 FROM ids LIMIT {ACCOUNT_COUNT})
   INSERT INTO accounts SELECT id, 100, hex(zeroblob(300)) FROM ids;
 INSERT INTO counters SELECT id, 0, hex(zeroblob(1500)) FROM accounts WHERE id < {COUNTER_COUNT};
-INSERT INTO seats SELECT id, 0 FROM accounts WHERE id < {SEAT_COUNT};
-INSERT INTO ledger VALUES ('schema');
+INSERT INTO seats SELECT id, 0, '' FROM accounts WHERE id < {SEAT_COUNT};
+INSERT INTO tokens VALUES (1, 'schema', 'schema', 0, 0, 0);
 """
 
+ADD_BALANCE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
 INSERT_LEDGER = "INSERT INTO ledger VALUES (%s)"
 SELECT_LAST_COMMIT = "SELECT transaction_id FROM commit_order ORDER BY id DESC LIMIT 1"
 
 Query = Callable[[str], list[Any]]
 
 
+def choose_account() -> int:
+    return int(ACCOUNT_COUNT * random.random() ** 3)
+
+
+def choose_document() -> int:
+    return int(DOCUMENT_COUNT * random.random() ** 2)
+
+
+def format_slow_count(count: int) -> str:
+    series = f"r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < {count})"
+    return f"(WITH RECURSIVE {series} SELECT count(*) FROM r)"
+
+
 def compute_table_digests(query: Query) -> dict[str, str]:
     digests = {}
     tables = ["ledger", "commit_order", "accounts", "orders", "order_lines", "claims", "documents"]
-    tables += ["seats", "imports", "import_sizes"]
-    document_columns = "id, version, editor, hex(substr(body, length(body) - 11))"
+    tables += ["seats", "shifts", "tokens", "imports", "import_sizes"]
+    columns = {
+        "documents": "id, version, editor, hex(substr(body, length(body) - 11))",
+        "tokens": "owner, coalesce(name, '')",
+    }
     for table in tables:
-        columns = document_columns if table == "documents" else "*"
-        rows = sorted(query(f"SELECT {columns} FROM {table}"))
+        rows = sorted(query(f"SELECT {columns.get(table, '*')} FROM {table}"))
         digests[table] = f"{len(rows)} rows {hashlib.sha256(json.dumps(rows).encode()).hexdigest()}"
     return digests
 
@@ -79,5 +115,6 @@ def read_final_state(database: str, source: str, query: Query) -> FinalState:
         commit_order=[id for (id,) in query("SELECT transaction_id FROM commit_order ORDER BY id")],
         table_digests=compute_table_digests(query),
         counters=[n for (n,) in query("SELECT n FROM counters ORDER BY id")],
+        token_ids=dict(query("SELECT owner, id FROM tokens")),
         integrity=" ".join(str(value) for row in problems for value in row),
     )

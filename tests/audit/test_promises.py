@@ -11,6 +11,7 @@ from record import (
     DISCONNECTED,
     REFUSED,
     Connect,
+    Copy,
     Event,
     Failure,
     Fault,
@@ -29,6 +30,7 @@ from schema import SELECT_LAST_COMMIT, read_final_state
 
 NAME = "shop"
 READ_BALANCE = "SELECT balance FROM accounts WHERE id = 1"
+INSERT_ORPHAN = "INSERT INTO tokens VALUES (9, 'c', 'orphan', 0, -1, 0)"
 DEPOSIT = "UPDATE accounts SET balance = balance + 5 WHERE id = 1"
 
 
@@ -66,6 +68,16 @@ def create_booking(id: str, start: float) -> Transaction:
     return booking
 
 
+def create_token(id: str, start: float, name: str, token_id: int | None) -> Transaction:
+    """Without `token_id`, it fails with a unique violation."""
+    insert = f"INSERT INTO tokens VALUES ({token_id}, '{name}', '{id}', 0, 0, 0)"
+    token = create_transaction(id, "token", start, [(insert, "1")], "committed")
+    update_event(token, token_name=name, token_id=token_id, expected_errors=["23505"])
+    if token_id is None:
+        update_event(token, outcome="failed", error="23505")
+    return token
+
+
 class Record:
     """A correct record with a fault from second 100 to 120. `applied` is what the server ran."""
 
@@ -80,7 +92,17 @@ class Record:
         self.uncertain.error = "08007"
         self.last = create_write("last", 130, DEPOSIT)
         increments = [create_increment(40, 0), create_increment(42, 1)]
-        self.applied = [self.deposit, self.order, *increments, self.uncertain, self.last]
+        self.token = create_token("token", 5, "a", 7)
+        self.duplicate = create_token("duplicate", 4.5, "a", None)
+        self.copy = Copy(start=15, position_end=16, end=25, database=NAME, source="lsn")
+        self.applied = [
+            self.token,
+            self.deposit,
+            self.order,
+            *increments,
+            self.uncertain,
+            self.last,
+        ]
         self.fault = Fault(start=100, end=120, description="kill the writer")
         self.connect = Connect(start=101, end=115, database=NAME, error=REFUSED)
         self.state_read = StateRead(
@@ -97,7 +119,7 @@ class Record:
         self.final_changes: dict[str, object] = {}
         self.events: list[Event] = [
             *self.applied,
-            *[self.holder, self.waiter, self.refusal],
+            *[self.holder, self.waiter, self.refusal, self.duplicate, self.copy],
             *[self.read, self.rejected, self.fault, self.connect, self.state_read],
             *[self.stop, self.handoff, Session(start=50, end=60, database=NAME, is_pinning=True)],
         ]
@@ -112,27 +134,55 @@ class Record:
         self.events.append(transaction)
         self.applied.append(transaction)
 
+    def fill_copy(self, **changes: object) -> None:
+        """Gives it the state after the deposit, and then applies `changes`."""
+        state = create_final_state(self.applied[:2], "copy", {})
+        update_event(self.copy, last_commit="deposit", table_digests=state.table_digests)
+        update_event(self.copy, **changes)
+
+    def share_seat(self, *holders: Transaction) -> None:
+        self.holder.open_end = 80.99
+        for holder in holders:
+            holder.is_lock_shared = True
+
+    def add_tolerated_fault(self, request: Event, **effects: object) -> None:
+        fault = Fault(start=200, end=220, description="tolerated", is_tolerated=True)
+        update_event(fault, **effects)
+        update_event(request, start=201, end=213, database=NAME)
+        self.events += [fault, request]
+
     def delay_uncertain_commit(self, longest_wait: float) -> None:
         """Makes it land after its 08007, which is permitted only after the gateway's timeout."""
         self.uncertain.longest_wait = longest_wait
         self.applied.append(self.applied.pop(-2))
 
-    def create_final_state(self, source: str, changes: dict[str, object]) -> FinalState:
-        with contextlib.closing(create_model()) as server:
-            for transaction in self.applied:
-                for sql, _ in transaction.statements:
-                    server.execute(sql.replace("INTO orders", "OR IGNORE INTO orders"))
-            final = read_final_state(NAME, source, lambda sql: server.execute(sql).fetchall())
-        vars(final).update(changes)
-        return final
-
     def list_failed_checks(self, directory: Path) -> set[str]:
         finals = [
-            self.create_final_state("writer", self.final_changes),
-            self.create_final_state("export", self.final_changes | self.export_changes),
+            create_final_state(self.applied, "writer", self.final_changes),
+            create_final_state(self.applied, "export", self.final_changes | self.export_changes),
         ]
         save_events([*self.events, *finals], directory / "record.jsonl")
         return {check for check, _ in check_record(load_events(directory / "record.jsonl"))}
+
+
+def create_final_state(
+    applied: list[Transaction], source: str, changes: dict[str, object]
+) -> FinalState:
+    with contextlib.closing(create_model()) as server:
+        server.execute("PRAGMA foreign_keys = OFF")
+        for transaction in applied:
+            for sql, _ in transaction.statements:
+                server.execute(sql.replace("INTO orders", "OR IGNORE INTO orders"))
+        server.execute("DELETE FROM tokens WHERE payer_id < 0")
+        final = read_final_state(NAME, source, lambda sql: server.execute(sql).fetchall())
+    vars(final).update(changes)
+    return final
+
+
+def create_rollback(**changes: object) -> Transaction:
+    rollback = create_transaction("rollback", "write", 0, [], "failed")
+    update_event(rollback, **changes)
+    return rollback
 
 
 def update_event(event: Event, **changes: object) -> None:
@@ -148,8 +198,15 @@ PERMITTED_CHANGES: list[Change] = [
     lambda r: update_event(r.handoff, end=58, session_state="migrate"),
     lambda r: r.delay_uncertain_commit(longest_wait=10),
     lambda r: update_event(r.holder, open_end=80.99, seat_id=1),
-    lambda r: update_event(r.holder, error="57014", has_timeout=True),
+    lambda r: update_event(r.holder, error="57014", expected_errors=["57014"]),
     lambda r: update_event(r.refusal, start=110, end=111),
+    lambda r: update_event(r.holder, error="40P01", may_conflict=True, may_deadlock=True),
+    lambda r: update_event(r.waiter, end=81.4, is_abandoned=True),
+    lambda r: r.share_seat(r.holder, r.waiter),
+    lambda r: r.fill_copy(),
+    lambda r: r.add_commit(create_token("later", 140, "b", 8)),
+    lambda r: r.add_tolerated_fault(create_rollback(longest_wait=11), may_delay=True),
+    lambda r: r.add_tolerated_fault(Connect(start=0, error=REFUSED), may_refuse_connects=True),
 ]
 
 PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
@@ -181,6 +238,35 @@ PLANTED_VIOLATIONS: list[tuple[str, Change]] = [
     ("lock_without_holder", lambda r: update_event(r.refusal, start=78, end=79)),
     ("lock_without_holder", lambda r: update_event(r.refusal, seat_id=1)),
     ("error_without_fault", lambda r: update_event(r.holder, error="57014", may_conflict=True)),
+    ("lock_held_twice", lambda r: r.share_seat(r.holder)),
+    ("lock_held_twice", lambda r: r.share_seat(r.waiter)),
+    ("lock_without_holder", lambda r: update_event(r.waiter, start=70, end=71, is_abandoned=True)),
+    ("error_without_fault", lambda r: update_event(r.holder, error="40P01", may_conflict=True)),
+    ("error_without_fault", lambda r: update_event(r.duplicate, error="23503")),
+    ("conflict_without_commit", lambda r: update_event(r.duplicate, token_name="b")),
+    ("conflict_without_commit", lambda r: update_event(r.duplicate, end=4.9)),
+    ("wrong_generated_id", lambda r: update_event(r.token, token_id=8)),
+    ("descending_id", lambda r: r.add_commit(create_token("later", 140, "b", 6))),
+    (
+        "wrong_result wrong_final_state",
+        lambda r: r.add_commit(
+            create_transaction("orphan", "write", 140, [(INSERT_ORPHAN, "1")], "committed")
+        ),
+    ),
+    ("copy_too_old", lambda r: r.fill_copy(start=22, position_end=23)),
+    ("copy_too_new", lambda r: r.fill_copy(start=8, position_end=9)),
+    ("dirty_copy", lambda r: r.fill_copy(last_commit="rejected")),
+    ("wrong_copy", lambda r: r.fill_copy(table_digests={})),
+    ("error_without_fault", lambda r: update_event(r.copy, error=REFUSED)),
+    (
+        "error_without_fault",
+        lambda r: r.add_tolerated_fault(Connect(start=0, error=REFUSED), may_delay=True),
+    ),
+    (
+        "error_without_fault",
+        lambda r: r.add_tolerated_fault(create_rollback(error="57P03"), may_refuse_connects=True),
+    ),
+    ("slow_request", lambda r: r.add_tolerated_fault(create_rollback(longest_wait=11))),
     ("slow_request", lambda r: update_event(r.deposit, longest_wait=10.1)),
     ("slow_connect", lambda r: update_event(r.connect, end=116.1)),
     ("session_state_lost", lambda r: update_event(r.state_read, observed="0")),

@@ -1,38 +1,30 @@
 """The transactions that clients run."""
 
 import contextlib
-import json
 import random
+import threading
+import time
 import uuid
 from collections.abc import Callable
 
+import autocommit
+import locking
 import psycopg
 from record import Transaction, get_time
-from recorder import Connection, Recorder, format_literal_sql, record_error
+from recorder import Connection, Recorder, record_error
 from schema import (
     ACCOUNT_COUNT,
+    ADD_BALANCE,
     COUNTER_COUNT,
     DOCUMENT_COUNT,
-    INSERT_LEDGER,
-    SEAT_COUNT,
     SELECT_LAST_COMMIT,
+    choose_account,
+    choose_document,
+    format_slow_count,
 )
 
+Script = Callable[[Recorder], None]
 
-def choose_account() -> int:
-    return int(ACCOUNT_COUNT * random.random() ** 3)
-
-
-def choose_document() -> int:
-    return int(DOCUMENT_COUNT * random.random() ** 2)
-
-
-def format_slow_count(count: int) -> str:
-    series = f"r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < {count})"
-    return f"(WITH RECURSIVE {series} SELECT count(*) FROM r)"
-
-
-ADD_BALANCE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
 SELECT_BALANCES = "SELECT id, balance FROM accounts ORDER BY id"
 
 
@@ -43,13 +35,6 @@ def run_load(recorder: Recorder) -> None:
         recorder.execute(insert, DOCUMENT_COUNT)
 
 
-def run_edit(recorder: Recorder) -> None:
-    """An autocommit write whose trigger inserts into the ledger and then changes another page."""
-    recorder.is_committing = True
-    update = "UPDATE documents SET editor = %s WHERE id = %s RETURNING version"
-    recorder.execute(update, recorder.transaction.id, choose_document())
-
-
 def run_rewrite(recorder: Recorder) -> None:
     """Commits a record of several megabytes."""
     recorder.transaction.may_conflict = True
@@ -58,26 +43,6 @@ def run_rewrite(recorder: Recorder) -> None:
     first_id = choose_document()
     with recorder.open_transaction():
         recorder.execute(update, recorder.transaction.id, first_id, first_id + 2000)
-
-
-def run_autocommit(recorder: Recorder) -> None:
-    recorder.is_committing = True
-    recorder.execute(INSERT_LEDGER, recorder.transaction.id)
-
-
-def run_batch(recorder: Recorder) -> None:
-    statements = [
-        format_literal_sql(ADD_BALANCE, 3, choose_account()),
-        format_literal_sql(ADD_BALANCE, -3, choose_account()),
-        format_literal_sql(INSERT_LEDGER, recorder.transaction.id),
-    ]
-    recorder.transaction.statements += [(sql, None) for sql in statements]
-    if random.random() < 0.5:
-        # A freeze during the query finds the request half run.
-        statements = ["BEGIN", *statements, "COMMIT", f"SELECT {format_slow_count(10_000)}"]
-    recorder.is_committing = True
-    with recorder.time_request():
-        recorder.connection.execute("; ".join(statements))
 
 
 def run_transfer(recorder: Recorder) -> None:
@@ -129,19 +94,15 @@ def run_order(recorder: Recorder) -> None:
             recorder.execute(line, order_id, recorder.transaction.id)
 
 
-def run_import(recorder: Recorder) -> None:
-    """An autocommit COPY that is long enough for a freeze to interrupt it."""
-    recorder.is_committing = True
-    recorder.copy_rows("imports", [(n, recorder.transaction.id) for n in reversed(range(4000))])
-
-
 def run_savepoints(recorder: Recorder) -> None:
     with recorder.open_transaction():
         recorder.execute("SAVEPOINT outer_scope")
         recorder.execute(ADD_BALANCE, 2, choose_account())
         recorder.execute("SAVEPOINT inner_scope")
         recorder.execute(ADD_BALANCE, 500, choose_account())
-        recorder.execute_failing("INSERT INTO seats VALUES (0, 0)", psycopg.errors.UniqueViolation)
+        recorder.execute_failing(
+            "INSERT INTO seats VALUES (0, 0, '')", psycopg.errors.UniqueViolation
+        )
         recorder.pause_randomly()
         recorder.execute("ROLLBACK TO inner_scope")
         recorder.execute(ADD_BALANCE, -2, choose_account())
@@ -162,35 +123,6 @@ def run_write_after_long_read(recorder: Recorder) -> None:
     with recorder.open_transaction():
         [(balance, _)] = recorder.execute(select, account_id)
         recorder.execute("UPDATE accounts SET balance = %s WHERE id = %s", balance + 1, account_id)
-
-
-def lock_seat(recorder: Recorder, seat_id: int) -> int | None:
-    """Returns the seat's number of bookings, or None if another transaction has locked it."""
-    transaction = recorder.transaction
-    select = f"SELECT booking_count FROM seats WHERE id = {seat_id}"
-    clause = random.choice(["FOR UPDATE", "FOR UPDATE NOWAIT", "FOR UPDATE SKIP LOCKED"])
-    rows = []
-    recorder.execute("SAVEPOINT attempt")
-    transaction.seat_id = seat_id
-    try:
-        rows = recorder.send(f"{select} {clause}").fetchall()
-    except psycopg.errors.LockNotAvailable:
-        recorder.execute("ROLLBACK TO attempt")
-    if not rows:
-        transaction.is_lock_refused = True
-        return None
-    transaction.lock_start = get_time()
-    transaction.statements.append((select, json.dumps(rows)))
-    recorder.pause_randomly()
-    return int(rows[0][0])
-
-
-def run_booking(recorder: Recorder) -> None:
-    seat_id = random.randrange(SEAT_COUNT)
-    with recorder.open_transaction(rollback_probability=0.2):
-        if (count := lock_seat(recorder, seat_id)) is not None:
-            update = "UPDATE seats SET booking_count = %s WHERE id = %s"
-            recorder.execute(update, count + 1, seat_id)
 
 
 def run_purge(recorder: Recorder) -> None:
@@ -228,8 +160,10 @@ def run_read(recorder: Recorder) -> None:
         recorder.is_committing = True
         recorder.execute(f"SELECT ({SELECT_LAST_COMMIT}), sum(balance * id) FROM accounts")
         return
-    with recorder.open_transaction(has_ledger=False):
+    with recorder.open_transaction(random.choice(["BEGIN", "BEGIN READ ONLY"]), has_ledger=False):
         recorder.execute(SELECT_LAST_COMMIT)
+        if random.random() < 0.01:
+            stream_documents(recorder)
         row_count = 3000 if random.random() < 0.02 else 5
         rows = "SELECT version FROM documents WHERE id >= %s ORDER BY id LIMIT %s"
         recorder.execute(f"SELECT sum(version) FROM ({rows})", choose_document(), row_count)
@@ -242,47 +176,101 @@ def run_read(recorder: Recorder) -> None:
         )
 
 
+def stream_documents(recorder: Recorder) -> None:
+    """Reads megabytes slowly, so that the read outlasts a handoff. It records a sum of the rows."""
+    query = f"SELECT version, body FROM documents WHERE id >= {choose_document()} ORDER BY id LIMIT 2000"
+    versions = []
+    with recorder.connection.cursor() as cursor:
+        for version, _ in cursor.stream(query):
+            versions.append(version)
+            if len(versions) == 1:
+                time.sleep(random.random())
+    recorder.record_rows(
+        f"SELECT count(*), sum(version) FROM ({query})", [(len(versions), sum(versions))]
+    )
+
+
+INTERRUPTED_SCRIPTS = [
+    autocommit.run_edit,
+    autocommit.run_seat_update,
+    run_transfer,
+    run_guarded_transfer,
+    run_order,
+]
+
+
 def run_with_timeout(recorder: Recorder) -> None:
     """The timeout is about as long as a freeze. A transaction that gets it must not commit."""
-    recorder.transaction.has_timeout = True
-    recorder.send(f"SET statement_timeout = {random.randint(1, 20)}")
-    random.choice([run_edit, run_transfer, run_guarded_transfer, run_order])(recorder)
+    setting, error = random.choice([("statement_timeout", "57014"), ("lock_timeout", "55P03")])
+    recorder.transaction.expected_errors.append(error)
+    recorder.changed_setting = setting
+    recorder.send(f"SET {setting} = {random.randint(1, 20)}")
+    random.choice(INTERRUPTED_SCRIPTS)(recorder)
 
 
-WEIGHTS: dict[Callable[[Recorder], None], float] = {
-    run_autocommit: 8,
-    run_edit: 15,
+def run_with_cancel(recorder: Recorder) -> None:
+    """Ends the session, since the cancel could otherwise reach a later transaction."""
+
+    def send_cancel() -> None:
+        with contextlib.suppress(psycopg.OperationalError):
+            recorder.connection.cancel_safe()
+
+    recorder.transaction.expected_errors.append("57014")
+    recorder.ends_session = True
+    timer = threading.Timer(random.expovariate(1000), send_cancel)
+    timer.start()
+    try:
+        random.choice(INTERRUPTED_SCRIPTS)(recorder)
+    finally:
+        timer.join()
+
+
+AUTOCOMMIT_WEIGHTS: dict[Script, float] = {
+    autocommit.run_autocommit: 8,
+    autocommit.run_edit: 15,
+    autocommit.run_seat_update: 3,
+    autocommit.run_token: 10,
+    autocommit.run_invalid_token: 5,
+    autocommit.run_pipeline: 3,
+    run_read: 5,
+}
+
+MIXED_WEIGHTS: dict[Script, float] = AUTOCOMMIT_WEIGHTS | {
+    autocommit.run_batch: 5,
+    autocommit.run_import: 1,
+    locking.run_booking: 20,
+    locking.run_abandoned_booking: 0.1,
+    locking.run_shift: 5,
+    locking.run_unordered_locks: 5,
     run_rewrite: 0.2,
-    run_batch: 5,
     run_transfer: 15,
     run_guarded_transfer: 10,
     run_read_modify_write: 8,
     run_order: 12,
-    run_import: 1,
     run_savepoints: 5,
     run_cursor: 3,
     run_write_after_long_read: 1,
-    run_booking: 20,
     run_purge: 3,
     run_claim: 5,
     run_schema_change: 0.2,
     run_increment: 7,
     run_read: 20,
     run_with_timeout: 10,
+    run_with_cancel: 1,
 }
 
+# Class 23 is that of violated constraints.
+DEFINITE_ERRORS = ("23", "P0001", "40001", "40P01", "55P03", "57014", "57P02", "57P03")
 
-DEFINITE_ERRORS = ["40001", "57014", "57P02", "57P03"]
 
-
-def run_random_transaction(connection: Connection, database: str) -> Transaction:
-    [script] = random.choices(list(WEIGHTS), list(WEIGHTS.values()))
+def run_random_transaction(
+    connection: Connection, database: str, weights: dict[Script, float]
+) -> Transaction:
+    [script] = random.choices(list(weights), list(weights.values()))
     return run_transaction(connection, database, script)
 
 
-def run_transaction(
-    connection: Connection, database: str, script: Callable[[Recorder], None]
-) -> Transaction:
+def run_transaction(connection: Connection, database: str, script: Script) -> Transaction:
     kind = script.__name__.removeprefix("run_")
     transaction = Transaction(
         start=get_time(), database=database, id=uuid.uuid4().hex[:12], kind=kind
@@ -293,14 +281,16 @@ def run_transaction(
     except psycopg.Error as error:
         transaction.end = get_time()
         record_error(transaction, error)
-        if recorder.is_committing and transaction.error not in DEFINITE_ERRORS:
+        if recorder.is_committing and not str(transaction.error).startswith(DEFINITE_ERRORS):
             transaction.outcome = "unknown"
         recorder.end_failed_transaction()
     else:
         transaction.end = get_time()
         if recorder.is_committing:
             transaction.outcome = "committed"
-    if transaction.has_timeout:
+    if recorder.ends_session:
+        connection.close()
+    elif recorder.changed_setting:
         with contextlib.suppress(psycopg.OperationalError):
-            connection.execute("RESET statement_timeout")
+            connection.execute(f"RESET {recorder.changed_setting}")
     return transaction
