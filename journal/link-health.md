@@ -33,6 +33,7 @@ from its acceptors was replaced after 1,249 / 1,277 / 1,248 ms before, and 1,636
 | A peer is alive if the leader has counted no silence | A leader that resumed from a pause took crashed peers for cut links, in 7 of 60,000 seeds | Its pause discards that evidence for every node |
 | A report describes the present | A node that resumed reported the silence from before its pause, in 3 of 100,000 seeds | Both ends must have answered the leader for the whole silence |
 | 1 s of silence is a cut | With 10% loss on real machines, retransmissions last longer, which would turn a handoff into a failover | 2.5 s on a link that is already slow |
+| That covers packet loss | In 1 of 31,000 link-matrix seeds, one ping lost two packets each way before the link counted as slow, and a client got `08007`. Backoff makes one connection's silence a single sample. Extending the 2.5 s to any link with one slow sample would miss the first ping, and delay real cuts | A silent ping is repeated on new connections after 300, 400, 500 and 600 ms, and any answer ends the silence: 0 of 31,000. A cut is found as early as before |
 | A handoff off a slow node can prepare as usual | With 400 ms on a whole machine, preparing took 7.3 s and recovery 14.4 s | No early page copy over a degraded link, and a constant lag counts as caught up: 7.7 s |
 | Any gateway's suspicion means a stuck request | A long statement through a healthy gateway failed over a pinned writer, because an unused gateway was cut off | Only a gateway behind the cut counts |
 

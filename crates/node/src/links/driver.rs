@@ -26,6 +26,7 @@ pub struct Links {
     monitor: Mutex<LinkMonitor>,
     plan: watch::Sender<LinkPlan>,
     clients: ClientPool<PingService>,
+    secret: ClusterSecret,
     created_at: Instant,
 }
 
@@ -35,6 +36,7 @@ impl Links {
             monitor: Mutex::default(),
             plan: watch::Sender::default(),
             clients: ClientPool::new(secret),
+            secret: secret.clone(),
             created_at: Instant::now(),
         })
     }
@@ -122,6 +124,9 @@ impl Links {
                     links.monitor.lock().record_ping(&address, round_trip);
                 });
             }
+            for address in self.monitor.lock().list_hedged_pings() {
+                pings.spawn(Arc::clone(&self).send_hedged_ping(address));
+            }
             self.publish_plan(self.monitor.lock().get_plan());
             sleep_until(now + ROUND_INTERVAL).await;
         }
@@ -139,6 +144,14 @@ impl Links {
     async fn wait_for_plan(&self, is_match: impl FnMut(&LinkPlan) -> bool) {
         // The wait fails only without a sender, which `self` holds.
         let _ = self.plan.subscribe().wait_for(is_match).await;
+    }
+
+    async fn send_hedged_ping(self: Arc<Self>, address: SmolStr) {
+        let clients = ClientPool::<PingService>::new(&self.secret);
+        let path = NetworkPath::from(address);
+        if clients.call(&path, 0, &(), PING_TIMEOUT).await.is_ok() {
+            self.monitor.lock().record_hedged_answer(&path.address);
+        }
     }
 
     async fn send_ping(&self, address: SmolStr, timeout: Duration) -> Option<RoundTrip> {

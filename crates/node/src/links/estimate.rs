@@ -5,6 +5,7 @@
 //! both ends is subtracted from each round trip, and one fast round trip ends a slowdown.
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use tenure_protocol::messages::links::LinkStatus;
@@ -20,6 +21,9 @@ const STALL_WINDOW_ROUND_COUNT: u64 = 100;
 /// A slowdown thus takes several samples, however long one of them is.
 const MAX_SLOW_TIME_PER_SAMPLE: Duration = Duration::from_millis(750);
 const MAX_SLOW_SAMPLE_COUNT: usize = 5;
+/// Longer than one retransmission, and short enough for a handshake to end before a cut is declared.
+const HEDGED_SILENCE: RangeInclusive<Duration> =
+    Duration::from_millis(300)..=Duration::from_millis(600);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct RoundTrip {
@@ -87,6 +91,21 @@ impl LinkEstimate {
         }
     }
 
+    /// Returns whether this round must also ping on a new connection. TCP doubles its timeout with
+    /// each loss of a segment, so one connection can be silent for seconds on a link that works.
+    pub(super) fn needs_hedged_ping(&self) -> bool {
+        let status = self.get_status();
+        let round_trip = Some(status.round_trip).filter(|_| status.is_degraded());
+        let excess = (status.silence).saturating_sub(round_trip.unwrap_or_default());
+        self.is_answering && HEDGED_SILENCE.contains(&excess)
+    }
+
+    /// Its round trip is no sample, since it includes a handshake.
+    pub(super) fn record_hedged_answer(&mut self) {
+        self.is_answering = true;
+        self.silence = self.silence.map(|_| Duration::ZERO);
+    }
+
     pub fn get_status(&self) -> LinkStatus {
         LinkStatus {
             silence: self.silence.unwrap_or_default(),
@@ -133,6 +152,31 @@ mod tests {
         );
         let lossy = estimate_status(&[(1, 2), (204, 2), (1, 2), (1, 2), (1, 2)]);
         assert_eq!((lossy.slow_time, lossy.stall_count), (Duration::ZERO, 12));
+    }
+
+    /// Returns the longest silence and the number of hedged pings while one ping stalls for 2 s.
+    fn stall_ping(is_link_cut: bool) -> (Duration, u32) {
+        let mut estimate = LinkEstimate::default();
+        estimate.finish_ping(Some(RoundTrip::default()));
+        assert!(estimate.start_ping());
+        let (mut max_silence, mut hedged_count) = (Duration::ZERO, 0);
+        for _ in 0..20 {
+            estimate.begin_round();
+            max_silence = max_silence.max(estimate.get_status().silence);
+            if estimate.needs_hedged_ping() {
+                hedged_count += 1;
+                if !is_link_cut {
+                    estimate.record_hedged_answer();
+                }
+            }
+        }
+        (max_silence, hedged_count)
+    }
+
+    #[test]
+    fn silence_lasts_only_if_new_connections_are_silent_too() {
+        assert_eq!(stall_ping(false), (Duration::from_millis(300), 6));
+        assert_eq!(stall_ping(true), (Duration::from_secs(2), 4));
     }
 
     #[test]

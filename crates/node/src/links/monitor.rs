@@ -64,19 +64,28 @@ impl LinkMonitor {
         self.links.iter_mut().filter_map(start_ping).collect()
     }
 
+    /// Returns the addresses that this round also pings on a new connection.
+    pub fn list_hedged_pings(&self) -> Vec<SmolStr> {
+        let stalled = self.links.iter().filter(|(_, it)| it.needs_hedged_ping());
+        stalled.map(|(peer, _)| peer.address.clone()).collect()
+    }
+
     pub fn get_scheduling_delay(&self, now: Duration) -> Duration {
         self.round_timer.get_scheduling_delay(now)
     }
 
     /// `round_trip` is `None` if the ping failed.
     pub fn record_ping(&mut self, address: &str, round_trip: Option<RoundTrip>) {
-        for (_, estimate) in self
-            .links
-            .iter_mut()
-            .filter(|(peer, _)| peer.address == address)
-        {
-            estimate.finish_ping(round_trip);
-        }
+        (self.iter_estimates_mut(address)).for_each(|it| it.finish_ping(round_trip));
+    }
+
+    pub fn record_hedged_answer(&mut self, address: &str) {
+        (self.iter_estimates_mut(address)).for_each(LinkEstimate::record_hedged_answer);
+    }
+
+    fn iter_estimates_mut(&mut self, address: &str) -> impl Iterator<Item = &mut LinkEstimate> {
+        let links = self.links.iter_mut();
+        links.filter_map(move |(peer, estimate)| (peer.address == address).then_some(estimate))
     }
 
     pub fn list_abnormal_links(&self) -> Vec<(NodeId, LinkStatus)> {

@@ -19,7 +19,7 @@ use crate::runtime::random::{draw_bool, draw_duration, draw_integer};
 use crate::runtime::{NodeIndex, Signal};
 
 pub use call::{Call, call_node, call_path};
-pub use ping::{PingFailure, send_ping, start_ping};
+pub use ping::{PingFailure, ping_on_new_connection, send_ping, start_ping};
 pub use stream::{
     Sender, Stream, break_connection, close_session_streams, create_stream, run_keepalive,
 };

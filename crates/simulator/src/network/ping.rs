@@ -8,7 +8,9 @@ use tenure_protocol::messages::links::NetworkPath;
 
 use super::list_hops;
 use crate::cluster::get_cluster;
-use crate::runtime::{NodeIndex, ProcessState, get_current_node, get_time, sleep, spawn};
+use crate::runtime::{
+    NodeIndex, ProcessState, get_current_node, get_time, run_with_timeout, sleep, spawn,
+};
 
 const RETRANSMISSION_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -33,6 +35,18 @@ pub fn start_ping(path: &NetworkPath, finish: impl FnOnce(PingResult) + 'static)
 pub async fn send_ping(path: NetworkPath) -> PingResult {
     let hops = list_hops(&path);
     complete_ping(&hops, draw_round_trip(&hops)).await
+}
+
+/// Returns whether the ping was answered, after the handshakes of TCP and `tenure_rpc`.
+pub async fn ping_on_new_connection(path: NetworkPath) -> bool {
+    const ROUND_TRIP_COUNT: usize = 3;
+    let exchange = async {
+        for _ in 0..ROUND_TRIP_COUNT {
+            send_ping(path.clone()).await.ok()?;
+        }
+        Some(())
+    };
+    run_with_timeout(PING_TIMEOUT, exchange).await == Some(Some(()))
 }
 
 async fn complete_ping(hops: &[NodeIndex], mut attempt: PingResult) -> PingResult {

@@ -9,9 +9,9 @@ use tenure_node::links::{LinkMonitor, ROUND_INTERVAL, RoundTrip};
 use tenure_protocol::Peer;
 use tenure_protocol::messages::links::{LINK_CHECK_TIMEOUT, LinkPlan, NetworkPath};
 
-use crate::network::{Call, close_session_streams, send_ping, start_ping};
+use crate::network::{Call, close_session_streams, ping_on_new_connection, send_ping, start_ping};
 use crate::runtime::random::draw_integer;
-use crate::runtime::{NodeIndex, get_time, run_with_timeout, sleep, spawn_on};
+use crate::runtime::{NodeIndex, get_time, run_with_timeout, sleep, spawn, spawn_on};
 
 #[derive(Default)]
 pub struct Links {
@@ -79,6 +79,14 @@ impl Links {
                         .monitor
                         .borrow_mut()
                         .record_ping(&address, round_trip.ok());
+                });
+            }
+            for address in self.monitor.borrow().list_hedged_pings() {
+                let links = self.clone();
+                spawn(async move {
+                    if ping_on_new_connection(address.clone().into()).await {
+                        links.monitor.borrow_mut().record_hedged_answer(&address);
+                    }
                 });
             }
             sleep(ROUND_INTERVAL).await;
