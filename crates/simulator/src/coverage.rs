@@ -63,9 +63,13 @@ define_events! {
     FinalStateSent,
     FinalStateReceived,
     TempObjectsMigrated,
+    TransactionSentAhead,
+    /// A transaction committed on the old writer after the candidate had been sent its writes.
+    SentTransactionCommitted,
     TransactionMoved,
+    TransactionMovedAgain,
     WriteLockMoved,
-/// A long read ended on a writer that had handed off.
+    /// A long read ended on a writer that had handed off.
     LateReadFinished,
     LateTransactionMoved,
     /// A freeze was refused because a transaction could not move.
@@ -88,6 +92,7 @@ define_events! {
     StaleTermRefused,
     LogTruncated,
     LogTrimmed,
+    HistoryCollected,
     RecordsReadFromPeer,
     TrimmedRecordsSkipped,
     RecoveredFromSeal,

@@ -128,8 +128,12 @@ pub fn inject_after_event(event: Event) {
         return lose_serving_candidate(get_current_node());
     }
     let percent = match event {
-        FinalStateSent | FinalStateReceived | ThawRecordAppended | CandidateContested
-        | LateTransactionMoved => 200,
+        FinalStateSent
+        | FinalStateReceived
+        | ThawRecordAppended
+        | CandidateContested
+        | LateTransactionMoved
+        | SentTransactionCommitted => 200,
         HandoffTermIssued
         | Frozen
         | WriteLockMoved

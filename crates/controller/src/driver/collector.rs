@@ -13,7 +13,6 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::get_unix_time_us;
-use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::{DatabaseId, Lsn};
 use tokio::sync::Notify;
@@ -21,9 +20,9 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Controller;
-use crate::catalog::{Catalog, Cleanup, Command, Database, DatabaseCommand, HistoryCommand};
+use crate::catalog::{Catalog, Command, Database, DatabaseCommand, HistoryCommand};
 use crate::planner::{Call, Reply};
-use crate::requests::fetch_released_lsn;
+use crate::requests::{fetch_oldest_snapshot, fetch_released_lsn};
 
 /// Expired history takes at most this fraction of the space of the retained history.
 const COLLECTIONS_PER_RETENTION: u32 = 8;
@@ -182,34 +181,6 @@ impl Controller {
             .map(drop)
     }
 
-    /// Returns an LSN that no present or future transaction reads before. It is unknown while a
-    /// writer starts, and while an earlier one may still run a read.
-    async fn fetch_oldest_snapshot(&self, id: DatabaseId) -> Option<Lsn> {
-        let read_entry = |catalog: &Catalog, database: &Database| {
-            let is_retiring = |cleanup: &Cleanup| matches!(cleanup, Cleanup::RemoveWriter { writer, is_retiring: true } if !catalog.get_nodes().is_lost(writer));
-            let writer = database
-                .get_assignment()
-                .map(|it| it.writer.location.clone());
-            (
-                database.get_seal(),
-                writer.filter(|_| !database.cleanups.iter().any(is_retiring)),
-            )
-        };
-        let writer = match self.read_database(id, read_entry).ok()? {
-            (Some(seal), _) => return Some(seal.lsn),
-            (None, writer) => writer?,
-        };
-        let call = Call::Compute(
-            writer.node,
-            writer.shard,
-            ComputeRequest::GetOldestSnapshot(writer.id),
-        );
-        match self.execute_call(&call).await? {
-            Reply::Compute(ComputeResponse::OldestSnapshot(lsn)) => Some(lsn),
-            _ => None,
-        }
-    }
-
     /// Returns the command that records the collection, if the catalog has anything to learn.
     async fn collect_garbage(self: &Arc<Self>, id: DatabaseId) -> Option<Option<HistoryCommand>> {
         if self.read_database(id, |_, database| database.needs_collection()) != Ok(true) {
@@ -222,7 +193,7 @@ impl Controller {
         let released_lsn = fetch_released_lsn(self, id).await.ok()?;
         // A deposed leader could apply a retention period that has since been extended.
         self.confirm_leadership().await.ok()?;
-        let pinned_lsn = self.fetch_oldest_snapshot(id).await?;
+        let pinned_lsn = fetch_oldest_snapshot(self, id).await?;
         let read_entry = |catalog: &Catalog, database: &Database| {
             let call = build_collection_call(catalog, database, pinned_lsn, released_lsn)?;
             Some((

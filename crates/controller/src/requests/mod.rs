@@ -6,6 +6,7 @@ mod candidate_check;
 mod error;
 mod object_store;
 mod routes;
+mod snapshots;
 mod watchers;
 mod writers;
 
@@ -20,6 +21,7 @@ use tenure_protocol::{DatabaseId, NodeId, Peer};
 
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
+pub use snapshots::fetch_oldest_snapshot;
 pub use watchers::Watchers;
 pub(crate) use writers::list_sessions;
 

@@ -3,6 +3,7 @@
 
 mod catalog;
 pub mod liveness;
+mod snapshots;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,6 +20,7 @@ use crate::runtime::{check, get_time};
 
 #[derive(Default)]
 pub struct Oracle {
+    pub snapshots: snapshots::Snapshots,
     histories: RefCell<BTreeMap<DatabaseId, History>>,
     value_count: Cell<Value>,
     executed_values: RefCell<BTreeSet<Value>>,

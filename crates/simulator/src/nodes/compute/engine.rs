@@ -2,7 +2,7 @@
 //! A deferred transaction takes the lock only at its commit, and validates its reads there.
 //! It keeps the real engine's contract with the writer, and none of its storage.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -18,7 +18,15 @@ use crate::statement::{
 };
 
 /// A log record. The writer's id makes the empty records of different writers differ.
-type Record = (WriterId, Vec<(Key, Value)>);
+type Record = (WriterId, Vec<Write>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Write {
+    key: Key,
+    value: Value,
+    /// Generated when the statement runs, like one that `INSERT ... RETURNING` shows.
+    row_id: u64,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Interrupt {
@@ -36,6 +44,11 @@ pub struct Engine {
     /// The first one holds the write lock.
     pub(super) lock_queue: VecDeque<SessionId>,
     pub(super) is_frozen: bool,
+    committed_row_ids: BTreeSet<u64>,
+    /// The largest id that is committed, or that a transaction has reserved.
+    pub(super) last_row_id: u64,
+    /// The writes that the predecessor has sent ahead. No request uses them.
+    pub(super) staged_writes: HashMap<StateId, Vec<Write>>,
     state_count: u64,
 }
 
@@ -43,22 +56,28 @@ pub struct Engine {
 pub(super) struct Session {
     pub is_running: bool,
     pub is_in_long_read: bool,
+    /// The snapshot of the running read, which outlasts an autocommit `transaction`.
+    read_lsn: Option<Lsn>,
     pub interrupt: Option<Interrupt>,
     pub transaction: Option<Transaction>,
     pub temp_id: Option<StateId>,
     temp_list: Vec<Value>,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(super) struct Transaction {
-    id: StateId,
+    pub id: StateId,
     step_count: u32,
     /// It has held the write lock since its start.
     pub is_exclusive: bool,
     /// The length of each list at its start.
     snapshot: BTreeMap<Key, usize>,
+    snapshot_lsn: Lsn,
     read_keys: Vec<Key>,
-    pub writes: Vec<(Key, Value)>,
+    pub writes: Vec<Write>,
+    #[serde(skip)]
+    pub is_sent_ahead: bool,
+    pub move_count: u32,
     pub temp_writes: Vec<Value>,
 }
 
@@ -71,6 +90,9 @@ impl Engine {
             sessions: BTreeMap::new(),
             lock_queue: VecDeque::new(),
             is_frozen: false,
+            committed_row_ids: BTreeSet::new(),
+            last_row_id: 0,
+            staged_writes: HashMap::new(),
             state_count: 0,
         }
     }
@@ -79,14 +101,33 @@ impl Engine {
         Lsn(self.log.len() as u64)
     }
 
+    pub fn get_oldest_snapshot_lsn(&self) -> Lsn {
+        let get_lsn = |session: &Session| {
+            let transaction = session.transaction.as_ref();
+            transaction.map(|it| it.snapshot_lsn).or(session.read_lsn)
+        };
+        let oldest_lsn = self.sessions.values().filter_map(get_lsn).min();
+        oldest_lsn.unwrap_or(self.get_head_lsn())
+    }
+
+    /// Returns the snapshot of the session's latest step, if that was a read.
+    pub fn finish_read(&mut self, id: SessionId) -> Option<Lsn> {
+        self.get_session(id).read_lsn.take()
+    }
+
     pub fn apply_record(&mut self, record: Bytes) {
-        for (key, value) in decode_value::<Record>(&record).1 {
+        for Write { key, value, row_id } in decode_value::<Record>(&record).1 {
+            check!(
+                self.committed_row_ids.insert(row_id),
+                "generated id: two committed rows have the id {row_id}"
+            );
+            self.last_row_id = self.last_row_id.max(row_id);
             self.lists.entry(key).or_default().push(value);
         }
         self.log.push(record);
     }
 
-    pub fn commit_writes(&mut self, writes: Vec<(Key, Value)>) {
+    pub fn commit_writes(&mut self, writes: Vec<Write>) {
         self.apply_record(encode_value(&(self.writer, writes)));
     }
 
@@ -168,7 +209,7 @@ impl Engine {
         state.transaction = session.transaction.as_ref().map(|it| it.id);
         state.step_count = session.transaction.as_ref().map_or(0, |it| it.step_count);
         state.temp_objects = session.temp_id;
-        session.is_running = false;
+        (session.is_running, session.read_lsn) = (false, None);
         if let Some(interrupt) = session.interrupt.take() {
             self.interrupt_session(id, interrupt);
         }
@@ -238,15 +279,18 @@ impl Engine {
         match statement {
             Statement::Append(key, value) => {
                 get_cluster().oracle.check_single_execution(value);
-                transaction.writes.push((key, value));
+                self.last_row_id += 1;
+                let row_id = self.last_row_id;
+                transaction.writes.push(Write { key, value, row_id });
             }
             Statement::Read(key, max_value_count)
             | Statement::SlowRead(key, max_value_count, _) => {
                 transaction.read_keys.push(key);
+                session.read_lsn = Some(transaction.snapshot_lsn);
                 let committed = self.lists.get(&key).map_or(&[][..], Vec::as_slice);
                 values = committed[..transaction.snapshot.get(&key).map_or(0, |it| *it)].to_vec();
-                let writes = transaction.writes.iter().filter(|write| write.0 == key);
-                values.extend(writes.map(|write| write.1));
+                let writes = transaction.writes.iter().filter(|write| write.key == key);
+                values.extend(writes.map(|write| write.value));
                 length = values.len();
                 values.drain(..length.saturating_sub(max_value_count));
             }
@@ -286,12 +330,15 @@ impl Engine {
         let snapshot = self.lists.iter().map(|(key, list)| (*key, list.len()));
         let transaction = Transaction {
             snapshot: snapshot.collect(),
+            snapshot_lsn: self.get_head_lsn(),
             id: self.create_state_id(),
             step_count: 1,
             is_exclusive: mode == TransactionMode::Immediate,
             read_keys: Vec::new(),
             writes: Vec::new(),
             temp_writes: Vec::new(),
+            is_sent_ahead: false,
+            move_count: 0,
         };
         self.get_session(id).transaction = Some(transaction);
     }
@@ -314,8 +361,11 @@ impl Engine {
                 );
                 return Err(create_conflict_error());
             }
-            if (transaction.writes.iter()).any(|write| !is_current(&write.0)) {
+            if (transaction.writes.iter()).any(|write| !is_current(&write.key)) {
                 record_event(Event::TransactionReplayed);
+            }
+            if transaction.is_sent_ahead {
+                record_event(Event::SentTransactionCommitted);
             }
             self.commit_writes(transaction.writes);
         }

@@ -66,7 +66,7 @@ impl HostedWriter {
             error: result.err(),
             state,
         };
-        let export = || Some(engine.export_transactions(|id| id == session));
+        let export = || engine.export_late_transaction(session);
         self.update(|machine, now| {
             machine.handle_completion(execution, reply, resume_step, export, now)
         });
@@ -89,6 +89,9 @@ impl HostedWriter {
             rows.extend(self.update_engine(|engine| engine.run_step(session, step, state))?);
             if let Some(run_time) = get_run_time(step) {
                 self.run_long_read(session, run_time).await?;
+            }
+            if let Some(lsn) = self.engine.borrow_mut().finish_read(session) {
+                (get_cluster().oracle.snapshots).check_read(self.database, lsn);
             }
         }
         Ok(None)

@@ -20,6 +20,7 @@ use tenure_protocol::{Lsn, SessionId, SqlError, WriterId, WriterLocation};
 use super::Compute;
 use super::engine::{Engine, Interrupt};
 use super::hosted_writer::HostedWriter;
+use super::transfer::TransactionExporter;
 use crate::coverage::{Event, record_event};
 use crate::network::{CONNECT_TIMEOUT, Call, Sender, Stream, call_node, create_stream};
 use crate::runtime::{NodeIndex, Signal, check, get_local_time, run_with_timeout, sleep, spawn};
@@ -87,6 +88,7 @@ impl HostedWriter {
             engine: self.engine.clone(),
             pending_temp_objects: self.machine.borrow().list_movable_temp_objects(),
             sent_temp_objects: Vec::new(),
+            transactions: TransactionExporter::default(),
         };
         // The stand-in engine has no pages, so its candidate needs the whole log.
         let mut feed = Feed::new(source);
@@ -126,6 +128,7 @@ pub(super) struct EngineSource {
     engine: Rc<RefCell<Engine>>,
     pending_temp_objects: Vec<(SessionId, StateId)>,
     sent_temp_objects: Vec<(SessionId, StateId)>,
+    transactions: TransactionExporter,
 }
 
 impl EngineSource {
@@ -144,7 +147,12 @@ impl FeedSource for EngineSource {
     fn start_copy(&mut self, _cache_page_capacity: usize, _now: Timestamp) {}
 
     fn take_part(&mut self, _now: Timestamp) -> Option<StatePart> {
-        let (session, id) = self.pending_temp_objects.pop()?;
+        let Some((session, id)) = self.pending_temp_objects.pop() else {
+            let part = self
+                .transactions
+                .export_ahead(&mut self.engine.borrow_mut());
+            return part.map(StatePart::StagedTransactions);
+        };
         self.export_temp_objects(session, id)
     }
 
@@ -157,7 +165,7 @@ impl FeedSource for EngineSource {
                 parts.extend(self.export_temp_objects(lease.session, id));
             }
         }
-        let transactions = self.engine.borrow().export_transactions(|_| true);
+        let transactions = self.transactions.export_final(&self.engine.borrow());
         parts.push(StatePart::Transactions(transactions));
         Ok(parts)
     }
@@ -200,6 +208,7 @@ impl FeedTarget for EngineTarget {
                 record_event(Event::TempObjectsMigrated);
                 engine.import_temp_objects(session, id, &image);
             }
+            StatePart::StagedTransactions(part) => engine.stage_transactions(&part),
             StatePart::Transactions(image) => engine.install_transactions(&image),
             part => unreachable!("the stand-in engine never exports {part:?}"),
         }

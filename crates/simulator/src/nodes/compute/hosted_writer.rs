@@ -179,7 +179,7 @@ impl HostedWriter {
             }
             Action::ThawEngine => self.update_engine(|engine| engine.is_frozen = false),
             Action::InstallTransaction(_, image) => {
-                self.update_engine(|it| it.install_transactions(&image))
+                self.update_engine(|it| it.install_late_transaction(&image))
             }
             Action::FeedCandidate(candidate) => self.start_feed(candidate),
             Action::SendFinalState(state) => {

@@ -5,6 +5,7 @@ mod execution;
 mod freeze;
 mod handoff;
 mod hosted_writer;
+mod transfer;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -16,7 +17,7 @@ use tenure_protocol::messages::compute_control::{
     ComputeRequest, ComputeResponse, HandoffProgress, WriterCommand, WriterStatus,
 };
 use tenure_protocol::messages::session::{GatewayMessage, WriterMessage};
-use tenure_protocol::{DatabaseId, NodeId, Role, SessionId, WriterId};
+use tenure_protocol::{DatabaseId, Lsn, NodeId, Role, SessionId, WriterId};
 
 use super::acceptor::OpenAppendStream;
 use crate::cluster::get_cluster;
@@ -119,6 +120,11 @@ impl Compute {
 }
 
 impl HostedWriter {
+    fn find_oldest_snapshot(&self) -> Option<Lsn> {
+        let is_known = self.machine.borrow().has_all_transactions(get_local_time());
+        is_known.then(|| self.engine.borrow().get_oldest_snapshot_lsn())
+    }
+
     fn read_status(&self) -> Option<WriterStatus> {
         let mut machine = self.machine.borrow_mut();
         match machine.handle_command(WriterCommand::GetStatus, get_local_time()) {
@@ -174,7 +180,10 @@ impl Call for ComputeRequest {
                 }
                 ComputeResponse::Done
             }
-            Self::TakeLoad | Self::CountLateReaders | Self::GetOldestSnapshot(_) => {
+            Self::GetOldestSnapshot(id) => (compute.get_writer(id))
+                .and_then(|writer| writer.find_oldest_snapshot())
+                .map_or(ComputeResponse::Busy, ComputeResponse::OldestSnapshot),
+            Self::TakeLoad | Self::CountLateReaders => {
                 unreachable!("the simulated controller never sends {self:?}")
             }
             Self::ListWriters => {

@@ -5,10 +5,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::join3;
 use tenure_controller::catalog::{Catalog, Command, Outcome};
 use tenure_controller::planner::{Call, FailureDetector, Planner, Reply, iter_unsettled_databases};
-use tenure_controller::requests::Watchers;
+use tenure_controller::requests::{Watchers, fetch_oldest_snapshot};
 use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_protocol::{DatabaseId, Peer};
@@ -20,6 +20,7 @@ use crate::runtime::{NodeIndex, Signal, get_local_time, run_with_timeout, sleep,
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 pub struct Leader {
@@ -59,7 +60,12 @@ impl Leader {
         leader.schedule_consequences(&Command::SetHealth(Vec::new()));
         let task_leader = leader.clone();
         spawn_on(node, async move {
-            join(task_leader.run_planners(), task_leader.monitor_nodes()).await;
+            join3(
+                task_leader.run_planners(),
+                task_leader.monitor_nodes(),
+                task_leader.collect_garbage(),
+            )
+            .await;
         });
         leader
     }
@@ -126,6 +132,20 @@ impl Leader {
             let has_work =
                 || self.has_stepped_down.get() || !self.ready_databases.borrow().is_empty();
             run_with_timeout(timeout, self.changed.wait_until(has_work)).await;
+        }
+    }
+
+    /// The retention period is zero, so only open transactions keep any history.
+    async fn collect_garbage(&self) {
+        let cluster = get_cluster();
+        while !self.has_stepped_down.get() {
+            sleep(COLLECTION_INTERVAL).await;
+            let databases = cluster.databases.borrow().clone();
+            for id in databases {
+                if let Some(lsn) = fetch_oldest_snapshot(self, id).await {
+                    cluster.oracle.snapshots.record_collection(id, lsn);
+                }
+            }
         }
     }
 
