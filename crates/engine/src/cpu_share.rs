@@ -8,7 +8,8 @@
 //! A request's first [`EXEMPT_TIME`] is outside this scheme. Most requests end within it, and a queue
 //! would release them one for each turn of the event loop, so that none shared a log append.
 //! Preempting a request that is about to end costs more than finishing it, so within its first
-//! [`GRACE_TIME`] it may extend the slice, up to a limit for all requests together.
+//! [`GRACE_TIME`] it may extend the slice, up to a limit for all requests together. A request with
+//! priority, whose locks other sessions wait for, has [`PRIORITY_GRACE_TIME`] and twice that limit.
 //!
 //! Work on a large value cannot be divided, and overruns its slice. If other databases are using
 //! the thread, the database then pauses for as long as it ran, so that they can catch up. The
@@ -24,6 +25,7 @@ use tokio::task::{unconstrained, yield_now};
 pub const EXEMPT_TIME: Duration = Duration::from_micros(50);
 /// Enough for a write in a transaction, or a commit that replays a few.
 const GRACE_TIME: Duration = Duration::from_micros(200);
+const PRIORITY_GRACE_TIME: Duration = Duration::from_millis(1);
 /// A slice is extended by at most this many slices, and at most [`MAX_EXTENSION`].
 const MAX_EXTENSION_SLICE_COUNT: u32 = 4;
 const MAX_EXTENSION: Duration = Duration::from_millis(1);
@@ -104,7 +106,7 @@ impl CpuShare {
 
     /// Returns whether a request that has used `request_time` may run without [`Self::wait_for_slice`].
     /// A database that used at most half of the time that its slice lasted gets the next one at once.
-    pub fn can_continue(&self, request_time: Duration) -> bool {
+    pub fn can_continue(&self, request_time: Duration, has_priority: bool) -> bool {
         let slice_time = self.slice_time.get();
         if slice_time < self.time_slice {
             return true;
@@ -115,7 +117,11 @@ impl CpuShare {
             self.start_slice();
         }
         let extension = (self.time_slice * MAX_EXTENSION_SLICE_COUNT).min(MAX_EXTENSION);
-        is_light_user || request_time < GRACE_TIME && slice_time - self.time_slice < extension
+        let (grace_time, extension) = match has_priority {
+            true => (PRIORITY_GRACE_TIME, 2 * extension),
+            false => (GRACE_TIME, extension),
+        };
+        is_light_user || request_time < grace_time && slice_time - self.time_slice < extension
     }
 
     /// Returns whether [`Self::wait_for_short_requests`] would wait.
@@ -191,10 +197,10 @@ mod tests {
     fn short_requests_never_spend_the_slice() {
         let share = CpuShare::new(Duration::from_micros(250));
         (0..1000).for_each(|_| share.add_time(EXEMPT_TIME, EXEMPT_TIME));
-        assert!(share.can_continue(Duration::MAX));
+        assert!(share.can_continue(Duration::MAX, false));
         assert_eq!(share.get_total_time(), 1000 * EXEMPT_TIME);
         share.add_time(Duration::from_secs(3600), Duration::from_secs(3600));
-        assert!(!share.can_continue(Duration::MAX));
+        assert!(!share.can_continue(Duration::MAX, false));
     }
 
     #[test]
@@ -203,10 +209,14 @@ mod tests {
         // A queued request keeps the database from counting as a light user.
         let _permit = share.queue.try_acquire().unwrap();
         share.add_time(share.time_slice, Duration::MAX);
-        assert!(share.can_continue(GRACE_TIME / 2));
-        assert!(!share.can_continue(GRACE_TIME));
+        assert!(share.can_continue(GRACE_TIME / 2, false));
+        assert!(!share.can_continue(GRACE_TIME, false));
         share.add_time(MAX_EXTENSION, Duration::MAX);
-        assert!(!share.can_continue(GRACE_TIME / 2));
+        assert!(!share.can_continue(GRACE_TIME / 2, false));
+        assert!(share.can_continue(GRACE_TIME, true));
+        assert!(!share.can_continue(PRIORITY_GRACE_TIME, true));
+        share.add_time(MAX_EXTENSION, Duration::MAX);
+        assert!(!share.can_continue(GRACE_TIME / 2, true));
     }
 
     #[test]

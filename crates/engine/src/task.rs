@@ -99,6 +99,8 @@ pub struct Task {
     deferral_start: Cell<Option<Duration>>,
     /// Cleared for work that its caller cannot await.
     pub can_yield: bool,
+    /// Other sessions wait for its session's row locks, so any delay of it delays them too.
+    pub has_priority: Cell<bool>,
     interrupt: Cell<Option<Interrupt>>,
     waker: Cell<Option<Waker>>,
     deadline: Cell<Option<Instant>>,
@@ -132,6 +134,7 @@ impl Task {
             deferred_miss: Cell::new(None),
             deferral_start: Cell::new(None),
             can_yield: true,
+            has_priority: Cell::new(false),
             is_committing: Cell::new(false),
             failure: RefCell::new(None),
         }
@@ -239,7 +242,7 @@ impl Task {
     pub fn must_wait_for_slice(&self) -> bool {
         self.can_yield
             && self.cpu_time.get() > EXEMPT_TIME
-            && !self.context.cpu_share.can_continue(self.cpu_time.get())
+            && !(self.context.cpu_share).can_continue(self.cpu_time.get(), self.has_priority.get())
     }
 
     pub fn set_miss_deferral(&self, is_enabled: bool) {

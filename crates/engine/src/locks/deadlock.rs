@@ -73,8 +73,7 @@ impl TableState {
 
     fn find_waiter(&self, session: SessionId) -> Option<(&Lock, &Waiter)> {
         let lock = &self.locks[self.owners.get(&session)?.awaited_target.as_ref()?];
-        let waiter = lock.waiters.iter().rfind(|it| it.session == session)?;
-        Some((lock, waiter))
+        Some((lock, &lock.waiters[lock.find_waiter_index(session)?]))
     }
 
     fn remove_wait(&mut self, wait: Wait) {
@@ -93,19 +92,14 @@ impl TableState {
         let target = self.get_owner(wait.waiter).awaited_target.clone();
         let target = target.expect("a waiter awaits a target");
         self.update_lock(&target, |lock| {
-            let holder_count = lock.holders.len();
-            if target != LockTarget::Schema && wait.purpose.is_none() {
+            if target != LockTarget::Schema
+                && wait.purpose.is_none()
+                && lock.holders.contains_entry(wait.holder, LockMode::Write)
+            {
                 // The holder checks its rows again before it commits.
-                (lock.holders).retain(|it| (it.session, it.mode) != (wait.holder, LockMode::Write));
-            }
-            if lock.holders.len() < holder_count {
-                return;
-            }
-            let waiter = (lock.waiters.iter_mut()).rfind(|waiter| waiter.session == wait.waiter);
-            let waiter = waiter.expect("a waiter is in the queue of its target");
-            waiter.ignored_holders.push(wait.holder);
-            if waiter.purpose == LockPurpose::Read {
-                waiter.mode = LockMode::Shared;
+                (lock.holders).remove_entries(wait.holder, |it| it.mode == LockMode::Write);
+            } else {
+                lock.ignore_holder(wait.waiter, wait.holder);
             }
         });
     }

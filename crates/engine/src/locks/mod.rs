@@ -5,6 +5,8 @@
 //! too much or too little, and a deadlock can end with one side ignoring the other's lock.
 
 mod deadlock;
+mod expiry;
+mod holders;
 mod key;
 mod predictions;
 mod queue;
@@ -13,9 +15,10 @@ mod target;
 mod ticket;
 mod write_lock;
 
+pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
 pub use key::Key;
 pub use predictions::{Fingerprint, Predictions};
-pub use table::{HeldLock, LockTable, PREDICTED_LOCK_TIMEOUT, WaitOutcome};
+pub use table::{HeldLock, LockTable, WaitOutcome};
 pub use target::{
     ColumnFilter, KeyFilter, LockMode, LockPurpose, LockRequest, LockTarget, RowKey, RowWrite,
     TableKey,

@@ -3,22 +3,18 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::task::{Poll, Waker};
-use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 use tokio::time::Instant;
 
-use super::queue::{Holder, Lock};
+use super::expiry::WriteDelay;
+use super::queue::Lock;
 use super::{LockMode, LockPurpose, LockRequest, LockTarget, RowWrite, TableKey, Ticket};
 
-/// A session that has not waited for a lock for this long loses a predicted lock to any waiter.
-pub const PREDICTED_LOCK_TIMEOUT: Duration = Duration::from_millis(50);
-/// A read goes on without its predicted lock once the queue has not moved for this long.
-const PREDICTED_WAIT_TIMEOUT: Duration = Duration::from_millis(500);
-/// How often a waiter checks those timeouts, unless one is about to expire.
-const TIMEOUT_CHECK_INTERVAL: Duration = Duration::from_millis(25);
+/// Only this many of a session's locks are searched for waiters, so that the time is bounded.
+const MAX_SEARCHED_LOCK_COUNT: usize = 32;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum WaitOutcome {
@@ -49,7 +45,8 @@ pub(super) struct Owner {
     held_targets: Vec<LockTarget>,
     wait_outcome: WaitOutcome,
     waker: Option<Waker>,
-    prediction_deadline: Option<Instant>,
+    /// The start of the timeout of its predicted locks.
+    pub predicted_at: Option<Instant>,
 }
 
 #[derive(Default)]
@@ -59,6 +56,7 @@ pub(super) struct TableState {
     pub owners: FxHashMap<SessionId, Owner>,
     /// The keys of `locks` that cover several rows.
     multi_row_targets: FxHashMap<TableKey, Vec<LockTarget>>,
+    pub write_delay: WriteDelay,
     last_owner_number: u64,
     /// No session can use its predicted locks during a freeze, so they do not expire then.
     frozen_at: Option<Instant>,
@@ -75,15 +73,20 @@ impl LockTable {
     pub fn holds_lock(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
         let mut state = self.0.borrow_mut();
         let lock = state.locks.get_mut(target);
-        lock.is_some_and(|lock| lock.find_covering_holder(session, mode).is_some())
+        lock.is_some_and(|lock| lock.holders.find_covering_entry(session, mode).is_some())
     }
 
     /// Returns whether any session holds or awaits `target` in `mode`.
     pub fn is_requested(&self, target: &LockTarget, mode: LockMode) -> bool {
         self.0.borrow().locks.get(target).is_some_and(|lock| {
-            lock.holders.iter().any(|holder| holder.mode == mode)
+            lock.holders.contains_mode(mode)
                 || lock.waiters.iter().any(|waiter| waiter.mode == mode)
         })
+    }
+
+    /// Returns whether another session waits for a row or range that `session` has locked.
+    pub fn is_awaited(&self, session: SessionId) -> bool {
+        self.0.borrow().is_awaited(session)
     }
 
     pub fn was_deadlocked(&self, session: SessionId) -> bool {
@@ -94,21 +97,32 @@ impl LockTable {
         let (mut state, now) = (self.0.borrow_mut(), Instant::now());
         let frozen_at = std::mem::replace(&mut state.frozen_at, is_frozen.then_some(now));
         let owners = state.owners.values_mut();
-        for deadline in owners.filter_map(|owner| owner.prediction_deadline.as_mut()) {
-            *deadline += now - frozen_at.unwrap_or(now);
+        for time in owners.filter_map(|owner| owner.predicted_at.as_mut()) {
+            *time += now - frozen_at.unwrap_or(now);
         }
     }
 
     pub fn has_expired_prediction(&self, session: SessionId) -> bool {
         let state = self.0.borrow();
-        let deadline = (state.owners.get(&session)).and_then(|owner| owner.prediction_deadline);
+        let start = (state.owners.get(&session)).and_then(|owner| owner.predicted_at);
+        let deadline = start.map(|time| time + state.write_delay.get_lock_timeout());
         deadline.is_some_and(|deadline| deadline <= state.frozen_at.unwrap_or_else(Instant::now))
+    }
+
+    /// Learns how long a predicted lock must last.
+    pub fn record_first_write(&self, session: SessionId) {
+        let mut state = self.0.borrow_mut();
+        if let Some(time) = (state.owners.get(&session)).and_then(|owner| owner.predicted_at) {
+            state.write_delay.add_sample(time.elapsed());
+        }
     }
 
     /// Makes a predicted lock an ordinary one, unless it has been lost.
     pub fn confirm_prediction(&self, session: SessionId, target: &LockTarget) {
         if let Some(lock) = self.0.borrow_mut().locks.get_mut(target)
-            && let Some(holder) = lock.find_covering_holder(session, LockMode::Exclusive)
+            && let Some(holder) = lock
+                .holders
+                .find_covering_entry(session, LockMode::Exclusive)
         {
             holder.is_predicted = false;
         }
@@ -126,16 +140,22 @@ impl LockTable {
     /// `target`, since a plain read must not make `NOWAIT` fail or `SKIP LOCKED` skip.
     pub fn make_available(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
         let mut state = self.0.borrow_mut();
-        let is_revoked = |holder: &Holder| holder.is_predicted && holder.session != session;
-        while (state.locks.get(target)).is_some_and(|lock| lock.holders.iter().any(is_revoked)) {
-            state.update_lock(target, |lock| lock.holders.retain(|it| !is_revoked(it)));
+        let find_predicted_holder = |lock: &Lock| {
+            let mut holders = lock.holders.iter();
+            Some((holders.find(|it| it.is_predicted && it.session != session))?.session)
+        };
+        while let Some(holder) = state.locks.get(target).and_then(find_predicted_holder) {
+            state.update_lock(target, |lock| {
+                lock.holders.remove_entries(holder, |it| it.is_predicted)
+            });
         }
         state.locks.get_mut(target).is_none_or(|lock| {
-            lock.find_covering_holder(session, mode).is_some() || lock.is_free_for(session, mode)
+            lock.holders.find_covering_entry(session, mode).is_some()
+                || lock.is_free_for(session, mode)
         })
     }
 
-    /// Waits in the order of tickets, after [`Self::try_acquire`] has failed. Dropping the future
+    /// Waits in the lock's queue, after [`Self::try_acquire`] has failed. Dropping the future
     /// leaves the queue, but keeps a lock that has been granted meanwhile.
     pub async fn wait_for_lock(
         &self,
@@ -152,29 +172,36 @@ impl LockTable {
 
         let _cancel = CancelOnDrop(self, session);
         self.0.borrow_mut().start_wait(session, request, ticket);
+        let mut next_check = None;
         loop {
-            let next_check = self.0.borrow_mut().expire_predictions(session, request);
-            let outcome = poll_fn(|context| {
+            // Also ends, without an outcome, when the session has to start the lock's timer.
+            let event = poll_fn(|context| {
                 let mut state = self.0.borrow_mut();
+                let timer = state.locks.get(&request.target).map(|lock| &lock.timer);
+                let has_timer = timer.is_some_and(|timer| timer.session == Some(session));
                 let owner = state.get_owner(session);
                 if owner.awaited_target.is_none() {
-                    return Poll::Ready(owner.wait_outcome);
+                    return Poll::Ready(Some(owner.wait_outcome));
+                } else if has_timer && next_check.is_none() {
+                    return Poll::Ready(None);
                 }
                 owner.waker = Some(context.waker().clone());
                 Poll::Pending
             });
-            let Some(next_check) = next_check else {
-                return outcome.await;
+            let outcome = match next_check {
+                Some(time) => tokio::time::timeout_at(time, event).await.ok().flatten(),
+                None => event.await,
             };
-            if let Ok(outcome) = tokio::time::timeout_at(next_check, outcome).await {
+            if let Some(outcome) = outcome {
                 return outcome;
             }
+            next_check = (self.0.borrow_mut()).expire_predictions(&request.target, next_check);
         }
     }
 
     pub fn release_lock(&self, session: SessionId, target: &LockTarget, mode: LockMode) {
         self.0.borrow_mut().update_lock(target, |lock| {
-            (lock.holders).retain(|holder| (holder.session, holder.mode) != (session, mode))
+            lock.holders.remove_entries(session, |it| it.mode == mode)
         });
     }
 
@@ -184,7 +211,7 @@ impl LockTable {
         let owner = state.owners.remove(&session);
         for target in owner.iter().flat_map(|owner| &owner.held_targets) {
             state.update_lock(target, |lock| {
-                lock.holders.retain(|holder| holder.session != session)
+                lock.holders.remove_entries(session, |_| true)
             });
         }
     }
@@ -235,7 +262,8 @@ impl LockTable {
         let (state, mut held_locks) = (self.0.borrow(), Vec::new());
         let owner = state.owners.get(&session);
         for target in owner.iter().flat_map(|owner| &owner.held_targets) {
-            let holders = (state.locks.get(target).into_iter()).flat_map(|lock| &lock.holders);
+            let holders =
+                (state.locks.get(target).into_iter()).flat_map(|lock| lock.holders.iter());
             let holders =
                 holders.filter(|it| it.session == session && !(it.is_predicted && is_expired));
             held_locks.extend(holders.map(|holder| HeldLock {
@@ -252,7 +280,11 @@ impl LockTable {
         let mut state = self.0.borrow_mut();
         for held in locks {
             state.add_holder(session, &held.target, held.is_predicted, |lock| {
-                if lock.find_covering_holder(session, held.mode).is_none() {
+                if lock
+                    .holders
+                    .find_covering_entry(session, held.mode)
+                    .is_none()
+                {
                     lock.add_holder(session, held.mode, held.is_predicted);
                 }
                 true
@@ -260,7 +292,7 @@ impl LockTable {
             let owner = state.get_owner(session);
             owner.was_deadlocked = was_deadlocked;
             // The timeout starts with the first waiter, since this writer may not serve yet.
-            owner.prediction_deadline = None;
+            owner.predicted_at = None;
         }
     }
 }
@@ -295,12 +327,12 @@ impl TableState {
         try_grant: impl FnOnce(&mut Lock) -> bool,
     ) -> bool {
         let lock = self.get_or_create_lock(target);
-        let (was_holder, is_granted) = (lock.is_held_by(session), try_grant(lock));
+        let (was_holder, is_granted) = (lock.holders.contains_session(session), try_grant(lock));
         if is_granted && !was_holder {
             let owner = self.get_owner(session);
             owner.held_targets.push(target.clone());
-            if is_predicted && owner.prediction_deadline.is_none() {
-                owner.prediction_deadline = Some(Instant::now() + PREDICTED_LOCK_TIMEOUT);
+            if is_predicted && owner.predicted_at.is_none() {
+                owner.predicted_at = Some(Instant::now());
             }
         }
         is_granted
@@ -312,7 +344,7 @@ impl TableState {
             return;
         };
         change(lock);
-        lock.grant_to_waiters(|waiter, was_holder| {
+        lock.grant_to_waiters(target, |waiter, was_holder| {
             let owner = self.owners.get_mut(&waiter.session);
             let owner = owner.expect("a waiter is an owner");
             if !was_holder {
@@ -321,6 +353,16 @@ impl TableState {
             let is_predicted = waiter.purpose == LockPurpose::Prediction;
             owner.end_wait(WaitOutcome::Granted, is_predicted);
         });
+        let is_waiting = |session| {
+            (self.owners.get(&session)).is_some_and(|it| it.awaited_target.as_ref() == Some(target))
+        };
+        // The last waiter will stay longest, so the timer seldom moves.
+        if *target != LockTarget::Schema && !lock.timer.session.is_some_and(is_waiting) {
+            lock.timer.session = lock.waiters.back().map(|waiter| waiter.session);
+            if let Some(owner) = (lock.timer.session).and_then(|it| self.owners.get_mut(&it)) {
+                owner.wake_request();
+            }
+        }
         if !lock.holders.is_empty() {
             return;
         }
@@ -336,16 +378,47 @@ impl TableState {
     }
 
     fn start_wait(&mut self, session: SessionId, request: &LockRequest, ticket: Ticket) {
+        let LockRequest {
+            target,
+            mode,
+            purpose,
+        } = request;
+        let is_stalled = self.get_or_create_lock(target).timer.is_stalled;
         let owner = self.get_owner(session);
-        owner.awaited_target = Some(request.target.clone());
+        if is_stalled && *purpose == LockPurpose::Prediction {
+            return owner.end_wait(WaitOutcome::Abandoned, false);
+        }
+        owner.awaited_target = Some(target.clone());
         let can_deadlock = !owner.held_targets.is_empty();
-        self.get_or_create_lock(&request.target);
-        self.update_lock(&request.target, |lock| {
-            lock.add_waiter(session, request.mode, request.purpose, ticket)
+        self.update_lock(target, |lock| {
+            lock.add_waiter(session, *mode, *purpose, ticket)
         });
         if can_deadlock {
             self.resolve_deadlocks(session);
         }
+        self.promote_awaited_sessions(session, target);
+    }
+
+    /// A session that waits in a long queue would stop the queues of all the locks that it holds.
+    fn promote_awaited_sessions(&mut self, new_waiter: SessionId, target: &LockTarget) {
+        let lock = (self.locks.get(target)).filter(|_| *target != LockTarget::Schema);
+        let holders = lock.into_iter().flat_map(|lock| lock.holders.iter());
+        let mut sessions = Vec::from_iter(holders.map(|holder| holder.session));
+        sessions.extend(self.is_awaited(new_waiter).then_some(new_waiter));
+        for session in sessions {
+            let target = self.owners[&session].awaited_target.clone();
+            if let Some(target) = target.filter(|target| *target != LockTarget::Schema) {
+                self.update_lock(&target, |lock| lock.promote_waiter(session));
+            }
+        }
+    }
+
+    fn is_awaited(&self, session: SessionId) -> bool {
+        let targets = (self.owners.get(&session).into_iter()).flat_map(|it| &it.held_targets);
+        targets.take(MAX_SEARCHED_LOCK_COUNT).any(|target| {
+            *target != LockTarget::Schema
+                && (self.locks.get(target)).is_some_and(|lock| !lock.waiters.is_empty())
+        })
     }
 
     /// Does nothing if `session` is not waiting.
@@ -354,38 +427,8 @@ impl TableState {
             && let Some(target) = owner.awaited_target.take()
         {
             owner.end_wait(outcome, false);
-            self.update_lock(&target, |lock| {
-                lock.waiters.retain(|waiter| waiter.session != session)
-            });
+            self.update_lock(&target, |lock| lock.remove_waiter(session));
         }
-    }
-
-    /// Applies both timeouts to the lock that `session` awaits, and returns when to do so again.
-    fn expire_predictions(&mut self, session: SessionId, request: &LockRequest) -> Option<Instant> {
-        if request.target == LockTarget::Schema {
-            return None;
-        }
-        let (now, lock) = (Instant::now(), self.locks.get(&request.target)?);
-        let (mut next_check, mut expired_holder) = (now + TIMEOUT_CHECK_INTERVAL, None);
-        for holder in lock.holders.iter().filter(|holder| holder.is_predicted) {
-            let owner = self.owners.get_mut(&holder.session)?;
-            let deadline = *(owner.prediction_deadline).get_or_insert(now + PREDICTED_LOCK_TIMEOUT);
-            match Some(deadline).filter(|_| owner.awaited_target.is_none()) {
-                Some(deadline) if deadline > now => next_check = next_check.min(deadline),
-                Some(_) if holder.session != session => expired_holder = Some(holder.session),
-                _ => {}
-            }
-        }
-        if expired_holder.is_some() {
-            self.update_lock(&request.target, |lock| {
-                (lock.holders).retain(|it| !it.is_predicted || Some(it.session) != expired_holder)
-            });
-        } else if request.purpose == LockPurpose::Prediction
-            && (lock.stalled_since).is_some_and(|start| now - start >= PREDICTED_WAIT_TIMEOUT)
-        {
-            self.cancel_wait(session, WaitOutcome::Abandoned);
-        }
-        Some(next_check)
     }
 }
 
@@ -393,9 +436,13 @@ impl Owner {
     fn end_wait(&mut self, outcome: WaitOutcome, is_prediction_granted: bool) {
         self.awaited_target = None;
         self.wait_outcome = outcome;
-        if is_prediction_granted || self.prediction_deadline.is_some() {
-            self.prediction_deadline = Some(Instant::now() + PREDICTED_LOCK_TIMEOUT);
+        if is_prediction_granted || self.predicted_at.is_some() {
+            self.predicted_at = Some(Instant::now());
         }
+        self.wake_request();
+    }
+
+    fn wake_request(&mut self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }

@@ -174,13 +174,16 @@ impl RunningRequest<'_> {
             Phase::Reading => is_replayable(plan) && self.can_start_locking(step, lookahead)?,
             Phase::ReadOnly | Phase::Locking => false,
         };
+        if self.get_phase() == Some(Phase::Reading) {
+            (self.shared.predictions.borrow_mut()).mark_writing_session(self.id);
+            self.shared.get_locks().record_first_write(self.id);
+        }
         if !can_lock_rows {
             return self.become_exclusive().await.map(|()| Readiness::Restart);
         }
         let request = LockRequest::new(LockTarget::Schema, LockMode::Shared, LockPurpose::Read);
         (self.acquire_lock(&request).await)
             .inspect_err(|_| self.shared.release_schema_lock(self.id, LockMode::Shared))?;
-        (self.shared.predictions.borrow_mut()).mark_writing_session(self.id);
         self.get_transaction()?.phase = Phase::Locking;
         // If what the transaction has read is outdated, it fails now instead of at `COMMIT`.
         self.refresh_snapshot().await.map(|()| Readiness::Restart)
@@ -225,12 +228,8 @@ impl RunningRequest<'_> {
         let sequence_table = self.find_sequence_table(plan).await?;
         admission.missing_sequences.extend(sequence_table);
         let missing_locks = std::mem::take(&mut admission.missing_locks);
-        if self.acquire_step_locks(missing_locks, admission).await? == Readiness::Restart {
-            // The previous holder has probably changed the rows. An attempt at the old snapshot would
-            // be discarded, after fetching superseded pages while it holds the locks.
-            return (self.try_refresh_snapshot().await).map(|_| Readiness::Restart);
-        }
-        if self.start_sequences(admission).await? == Readiness::Restart
+        if self.acquire_step_locks(missing_locks, admission).await? == Readiness::Restart
+            || self.start_sequences(admission).await? == Readiness::Restart
             || self.lock_reads(plan, execution, admission).await? == Readiness::Restart
         {
             return Ok(Readiness::Restart);
@@ -256,7 +255,9 @@ impl RunningRequest<'_> {
         }
         drop(self.acquire_write_lock().await?);
         admission.required_lsn = self.shared.store.get_head().content_lsn;
-        Ok(Readiness::Restart)
+        // The previous holder has probably changed the rows. An attempt at the old snapshot would be
+        // discarded, after fetching superseded pages while it holds the locks.
+        (self.try_refresh_snapshot().await).map(|_| Readiness::Restart)
     }
 
     /// Returns false if [`Self::acquire_step_locks`] would wait.

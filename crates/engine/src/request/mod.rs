@@ -184,6 +184,9 @@ impl<'a> RunningRequest<'a> {
         sink: &mut impl OutputSink,
     ) -> Result<Option<usize>, SqlError> {
         self.check_state(&request.state)?;
+        if self.session.transaction.is_some() {
+            self.update_priority();
+        }
         let size = request.steps.iter().map(measure_step).sum();
         let account = &self.task.context.memory_account;
         let reservation = (size >= MIN_RESERVED_SIZE).then(|| Reservation::try_new(account, size));

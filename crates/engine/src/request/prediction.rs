@@ -10,7 +10,7 @@ use super::RunningRequest;
 use super::admission::Readiness;
 use crate::connection::Plan;
 use crate::locks::{
-    Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, PREDICTED_LOCK_TIMEOUT,
+    Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, MIN_PREDICTED_LOCK_TIMEOUT,
 };
 use crate::transaction::{LoggedStep, ObservedRead, Phase, WriteSet};
 
@@ -67,7 +67,7 @@ impl RunningRequest<'_> {
         self.acquire_lock(request).await?;
         // The holder of the write lock may have checked its rows before this one was locked.
         if self.shared.write_lock.get_holder().is_some() {
-            let timeout_ms = PREDICTED_LOCK_TIMEOUT.as_millis() as u32;
+            let timeout_ms = MIN_PREDICTED_LOCK_TIMEOUT.as_millis() as u32;
             let session_timeout_ms = std::mem::replace(&mut self.lock_timeout_ms, timeout_ms);
             drop(self.acquire_write_lock().await);
             self.lock_timeout_ms = session_timeout_ms;

@@ -134,7 +134,10 @@ impl RunningRequest<'_> {
         let cpu_share = &self.task.context.cpu_share;
         // A preempted request keeps its connection. Taking a colder one would compile the statement again,
         // which spends the slice and so preempts the next request.
-        if cpu_share.has_unfinished_short_request() && pool.has_many_statements() {
+        if cpu_share.has_unfinished_short_request()
+            && !self.task.has_priority.get()
+            && pool.has_many_statements()
+        {
             Box::pin(self.task.wait(cpu_share.wait_for_short_requests())).await?;
         }
         let schema_lsn = self.get_snapshot_version().schema_lsn;

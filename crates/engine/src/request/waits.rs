@@ -24,7 +24,9 @@ impl RunningRequest<'_> {
         }
         self.session.release_connection(self.shared);
         let acquisition = Box::pin(locks.wait_for_lock(self.id, request, self.get_ticket()));
-        match self.wait_within_lock_timeout(acquisition).await {
+        let result = self.wait_within_lock_timeout(acquisition).await;
+        self.update_priority();
+        match result {
             Ok(WaitOutcome::Granted | WaitOutcome::Abandoned) => Ok(true),
             Ok(WaitOutcome::Deadlock) => Err(SqlError::new(
                 SqlState::DEADLOCK_DETECTED,
@@ -35,6 +37,11 @@ impl RunningRequest<'_> {
             Err(_) if request.purpose == LockPurpose::Prediction => Ok(true),
             Err(error) => Err(error),
         }
+    }
+
+    pub(super) fn update_priority(&self) {
+        let has_priority = self.shared.get_locks().is_awaited(self.id);
+        self.task.has_priority.set(has_priority);
     }
 
     /// Waits for the holders of `targets`, and keeps others from locking them.

@@ -24,7 +24,10 @@ const GATE_TIME: Duration = Duration::from_millis(2);
 struct Load {
     fixture: Fixture,
     random: RefCell<SmallRng>,
+    commits_per_second: f64,
     end: Instant,
+    /// Of the transactions that ended before `end`.
+    timely_count: Cell<usize>,
     latencies: RefCell<Vec<Duration>>,
     abort_count: Cell<usize>,
 }
@@ -70,9 +73,10 @@ impl Load {
             Client::new(&self.fixture.database, sequence),
             Instant::now(),
         );
-        while due < self.end {
+        while Instant::now() < self.end {
             let interval = -self.random.borrow_mut().random::<f64>().ln();
-            due += Duration::from_secs_f64(interval * SESSION_COUNT as f64 / COMMITS_PER_SECOND);
+            due +=
+                Duration::from_secs_f64(interval * SESSION_COUNT as f64 / self.commits_per_second);
             sleep_until(due).await;
             for sql in self.create_script() {
                 if let Some(state) = self.send_statement(&mut client, &sql).await {
@@ -82,6 +86,7 @@ impl Load {
                 }
             }
             self.latencies.borrow_mut().push(due.elapsed());
+            (self.timely_count).update(|count| count + usize::from(Instant::now() < self.end));
         }
     }
 
@@ -99,8 +104,8 @@ impl Load {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn hot_rows_cause_few_aborts_and_no_backlog() {
+/// Checks that no increment is lost, and that at most 0.1% of the transactions abort.
+async fn run_load(commits_per_second: f64) -> Load {
     let schema = format!(
         "CREATE TABLE item(id INTEGER PRIMARY KEY, value INTEGER);; CREATE TABLE event(value INTEGER);;\
          INSERT INTO item SELECT i, 0 FROM {}",
@@ -113,7 +118,9 @@ async fn hot_rows_cause_few_aborts_and_no_backlog() {
     let load = Load {
         fixture: Fixture::create_with_config(config, &schema).await,
         random: RefCell::new(SmallRng::seed_from_u64(0)),
+        commits_per_second,
         end: Instant::now() + DURATION,
+        timely_count: Cell::new(0),
         latencies: RefCell::default(),
         abort_count: Cell::new(0),
     };
@@ -121,14 +128,31 @@ async fn hot_rows_cause_few_aborts_and_no_backlog() {
         join_all((0..SESSION_COUNT).map(|sequence| load.run_writing_session(sequence))),
         join_all((0..READER_COUNT).map(|sequence| load.run_reading_session(sequence))),
     );
-    let (mut latencies, abort_count) = (load.latencies.take(), load.abort_count.get());
-    latencies.sort_unstable();
-    let (count, [mut client]) = (latencies.len(), load.fixture.connect());
+    let (count, abort_count) = (load.latencies.borrow().len(), load.abort_count.get());
+    let [mut client] = load.fixture.connect();
     let total = client.query("SELECT sum(value) FROM item").await;
     assert_eq!(total, [(count - abort_count).to_string()]);
     assert!(
         abort_count <= count / 1000,
         "{abort_count} of {count} aborted"
     );
-    assert!(latencies[count * 99 / 100] < 100 * ROUND_TRIP_TIME);
+    load
+}
+
+#[tokio::test(start_paused = true)]
+async fn hot_rows_cause_few_aborts_and_no_backlog() {
+    let mut latencies = run_load(COMMITS_PER_SECOND).await.latencies.take();
+    latencies.sort_unstable();
+    assert!(latencies[latencies.len() * 99 / 100] < 100 * ROUND_TRIP_TIME);
+}
+
+/// Most sessions then wait for the hottest row, some of them while they hold other hot rows.
+#[tokio::test(start_paused = true)]
+async fn backlog_causes_few_aborts_and_is_served_faster_than_the_usual_load() {
+    let load = run_load(10.0 * COMMITS_PER_SECOND).await;
+    let commits_per_second = load.timely_count.get() as f64 / DURATION.as_secs_f64();
+    assert!(
+        commits_per_second > 1.5 * COMMITS_PER_SECOND,
+        "{commits_per_second}"
+    );
 }

@@ -13,6 +13,7 @@ mod interleaving;
 mod interrupts;
 mod limits;
 mod literals;
+mod lock_queues;
 mod locks;
 mod many_statements;
 mod moves;

@@ -105,3 +105,35 @@ async fn read_that_no_write_follows_takes_no_lock() {
     reader.query(BEGIN_READING).await;
     assert_blocked(pin!(other.query(INCREMENT))).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn timeout_of_a_predicted_lock_follows_the_delay_of_recent_writes() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    for (delay_ms, write_count, expected_timeout_ms) in
+        [(900, 1, 50), (80, 1, 160), (200, 1, 250), (1, 200, 50)]
+    {
+        for _ in 0..write_count {
+            client.query(BEGIN_READING).await;
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            client.query(&format!("{INCREMENT};; COMMIT")).await;
+        }
+        client.query(BEGIN_READING).await;
+        let wait = measure_wait(&mut other, INCREMENT).await;
+        assert_eq!(wait.as_millis(), expected_timeout_ms);
+        client.query("COMMIT").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn stall_of_the_writer_neither_expires_nor_abandons_a_predicted_lock() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut waiter] = fixture.connect();
+    holder.query(BEGIN_READING).await;
+    let mut read = pin!(waiter.query(BEGIN_READING));
+    assert_blocked(read.as_mut()).await;
+    tokio::time::advance(Duration::from_secs(1)).await;
+    assert_blocked(read.as_mut()).await;
+    holder.query(&format!("{INCREMENT};; COMMIT")).await;
+    assert_eq!(read.await, ["11"]);
+}

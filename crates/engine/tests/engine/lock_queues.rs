@@ -1,0 +1,70 @@
+//! The order in which the waiters of one lock get it. Time is paused, so it passes only in a wait.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use tenure_protocol::ConcurrencyControl;
+use tokio::time::{Instant, sleep};
+
+use crate::optimistic::create_fixture;
+use crate::support::*;
+
+const HOLD_TIME: Duration = Duration::from_secs(1);
+
+/// Starts the transactions in order. Each takes its locks, given as a row id and a locking clause, and
+/// commits [`HOLD_TIME`] later. Returns when each got its last lock, in multiples of that time.
+async fn list_grant_times(transactions: &[&[&str]]) -> Vec<u64> {
+    let (fixture, start) = (
+        create_fixture(ConcurrencyControl::Hybrid).await,
+        Instant::now(),
+    );
+    let [mut client] = fixture.connect();
+    client
+        .query("REPLACE INTO account(id, value) VALUES (3, 0)")
+        .await;
+    let run_transaction = async |(index, locks): (u64, &&[&str])| {
+        let mut client = Client::new(&fixture.database, index);
+        sleep(Duration::from_millis(index)).await;
+        client.query("BEGIN").await;
+        for lock in *locks {
+            client
+                .query(&format!("SELECT 1 FROM account WHERE id = {lock}"))
+                .await;
+        }
+        let grant_time = start.elapsed().as_secs() / HOLD_TIME.as_secs();
+        sleep(HOLD_TIME).await;
+        client.query("COMMIT").await;
+        grant_time
+    };
+    join_all((0..).zip(transactions).map(run_transaction)).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiters_that_can_share_a_lock_get_it_together() {
+    let (exclusive, shared): (&[_], &[_]) = (&["1 FOR UPDATE"], &["1 FOR SHARE"]);
+    let transactions = [shared, exclusive, shared, exclusive, shared, exclusive];
+    assert_eq!(list_grant_times(&transactions).await, [0, 1, 2, 3, 2, 4]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn waiter_is_promoted_only_if_another_session_waits_for_it() {
+    let [first, second] = ["1 FOR UPDATE", "2 FOR UPDATE"];
+    let transactions: [&[_]; _] = [&[first], &[first], &[first], &[second, first], &[second]];
+    assert_eq!(list_grant_times(&transactions[..4]).await, [0, 1, 2, 3]);
+    assert_eq!(list_grant_times(&transactions).await, [0, 2, 3, 1, 2]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn promoted_waiters_alternate_with_the_others() {
+    let [first, second, third] = ["1 FOR UPDATE", "2 FOR UPDATE", "3 FOR UPDATE"];
+    let transactions: [&[_]; _] = [
+        &[first],
+        &[first],
+        &[first],
+        &[second, first],
+        &[third, first],
+        &[second],
+        &[third],
+    ];
+    assert_eq!(list_grant_times(&transactions).await, [0, 2, 4, 1, 3, 2, 4]);
+}
