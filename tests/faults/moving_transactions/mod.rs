@@ -1,9 +1,11 @@
 //! Scripted schedules in which a transaction or a running request meets a handoff.
 
 mod blockers;
+mod interrupts;
 mod late_reads;
 mod lost_writers;
 mod moves;
+mod row_locks;
 
 use std::ops::Deref;
 
@@ -11,7 +13,7 @@ use serde_json::json;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::cluster::{Failpoint, FaultCluster};
-use crate::support::TestDatabase;
+use crate::support::{TestDatabase, get_sqlstate, wait_until};
 
 const NAME: &str = "bank";
 /// Its result exceeds every buffer between a writer and a client that does not read.
@@ -59,6 +61,19 @@ impl Bank {
         run_script(&client, "SELECT balance FROM accounts ORDER BY id").await
     }
 
+    async fn is_locked(&self, account: u32) -> bool {
+        let client = self.connect(&self.database).await;
+        let result = client.batch_execute(&format_lock(account, "NOWAIT")).await;
+        run_script(&client, "ROLLBACK").await;
+        assert!(result.is_ok() || get_sqlstate(&result) == Some("55P03"));
+        result.is_err()
+    }
+
+    async fn wait_until_locked(&self, account: u32) {
+        let description = format!("account {account} is locked");
+        wait_until(&description, async || self.is_locked(account).await).await;
+    }
+
     /// Returns the handoff's path, its candidate's node, and the failpoint that holds it.
     async fn hold_handoff(&self, failpoint_name: &str) -> (String, String, Failpoint) {
         let old_node = self.get_writer_node(NAME).await;
@@ -77,6 +92,10 @@ fn format_deposit(account: u32, amount: u32) -> String {
 
 fn format_open_deposit(account: u32, amount: u32) -> String {
     format!("BEGIN; {}", format_deposit(account, amount))
+}
+
+fn format_lock(account: u32, wait_policy: &str) -> String {
+    format!("BEGIN; SELECT id FROM accounts WHERE id = {account} FOR UPDATE {wait_policy}")
 }
 
 /// Returns the first column of every row.

@@ -99,6 +99,7 @@ impl Writer {
             self.sessions.schedule_verification(now);
         }
         self.sessions.unconfirmed_links.remove(&link);
+        self.sessions.attach_deadlines.remove(&holder);
         let ids: BTreeSet<_> = sessions.iter().map(|session| session.id).collect();
         let mut closed_sessions = self.sessions.list_sessions_of(holder);
         closed_sessions.retain(|id| !ids.contains(id));

@@ -94,8 +94,8 @@ pub(super) struct Sessions {
     /// False if a gateway may have sessions that it has not stated to this writer.
     pub are_complete: bool,
     pub lock_timers: LockTimers,
-    /// When the transactions of holders that have not attached are rolled back.
-    attach_deadline: Option<Timestamp>,
+    /// When the transactions of each holder that has yet to attach are rolled back.
+    pub attach_deadlines: BTreeMap<LeaseHolder, Timestamp>,
     census: Census,
     /// When the last lease ended, and the earliest time for the next idle report.
     idle_timer: Option<(Timestamp, Timestamp)>,
@@ -183,6 +183,8 @@ impl Sessions {
             // A late read's transaction follows through the gateway.
             transaction: session.transaction.filter(|_| session.request.is_none()),
             idle_timeout: self.lock_timers.get_remaining_time(*id, now),
+            attach_timeout: (self.attach_deadlines.get(&session.holder))
+                .map(|deadline| deadline.saturating_sub(now)),
         };
         self.table.iter().map(convert).collect()
     }
@@ -197,8 +199,9 @@ impl Sessions {
             if let Some(timeout) = lease.idle_timeout {
                 self.lock_timers.start_timer(lease.session, timeout, now);
             }
+            let deadline = now + lease.attach_timeout.unwrap_or(ATTACH_TIMEOUT);
+            self.attach_deadlines.insert(lease.holder, deadline);
         }
-        self.attach_deadline = Some(now + ATTACH_TIMEOUT);
         self.schedule_verification(now);
     }
 
@@ -232,20 +235,21 @@ impl Sessions {
     pub fn require_new_attachments(&mut self, now: Timestamp) {
         self.unconfirmed_links = self.iter_links().collect();
         (self.are_complete, self.census) = (false, Census::default());
-        self.attach_deadline = Some(now + ATTACH_TIMEOUT);
+        for session in self.table.values() {
+            (self.attach_deadlines).insert(session.holder, now + ATTACH_TIMEOUT);
+        }
         self.schedule_verification(now);
     }
 
     /// Returns the sessions whose transaction has waited too long for its holder to attach.
     pub fn poll_attach_timeout(&mut self, now: Timestamp) -> BTreeSet<SessionId> {
-        if self
-            .attach_deadline
-            .take_if(|deadline| *deadline <= now)
-            .is_none()
-        {
+        let expired = (self.attach_deadlines).extract_if(.., |_, deadline| *deadline <= now);
+        let holders: Vec<_> = expired.map(|(holder, _)| holder).collect();
+        if holders.is_empty() {
             return BTreeSet::new();
         }
         let mut ids = self.list_unattached();
+        ids.retain(|id| holders.contains(&self.table[id].holder));
         // A running request has a live link, on which its gateway waits for the reply.
         ids.retain(|id| self.table[id].transaction.is_some() && self.table[id].request.is_none());
         ids
@@ -340,7 +344,7 @@ impl Sessions {
         [
             self.get_idle_deadline(idle_timeout),
             self.lock_timers.get_deadline(),
-            self.attach_deadline,
+            self.attach_deadlines.values().min().copied(),
             verification_deadline,
         ]
         .into_iter()

@@ -1,5 +1,7 @@
 //! The order in which waiting steps get locks, which outlasts a handoff.
 
+use std::time::Duration;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
@@ -12,7 +14,7 @@ pub struct Ticket(u64);
 pub struct Tickets {
     last_ticket: Ticket,
     /// Each is for its session's next request. It reserves nothing, in case that never comes.
-    suspended_tickets: FxHashMap<SessionId, Ticket>,
+    suspended_tickets: FxHashMap<SessionId, (Ticket, Duration)>,
 }
 
 impl Tickets {
@@ -21,11 +23,12 @@ impl Tickets {
         self.last_ticket
     }
 
-    pub fn save_ticket(&mut self, session: SessionId, ticket: Ticket) {
-        self.suspended_tickets.insert(session, ticket);
+    /// `wait_time` is how long the suspended step has waited for its current lock.
+    pub fn save_ticket(&mut self, session: SessionId, ticket: Ticket, wait_time: Duration) {
+        self.suspended_tickets.insert(session, (ticket, wait_time));
     }
 
-    pub fn take_saved_ticket(&mut self, session: SessionId) -> Option<Ticket> {
+    pub fn take_saved_ticket(&mut self, session: SessionId) -> Option<(Ticket, Duration)> {
         self.suspended_tickets.remove(&session)
     }
 }

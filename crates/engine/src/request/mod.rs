@@ -21,6 +21,7 @@ mod waits;
 
 use std::collections::hash_map::Entry;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step};
@@ -100,6 +101,8 @@ struct RunningRequest<'a> {
     prepared_plan: Option<Rc<Plan>>,
     /// Present once the current step has waited for a lock.
     ticket: Option<Ticket>,
+    /// The part of `lock_timeout` that the step used before a freeze suspended its wait.
+    suspended_wait_time: Duration,
     is_finished: bool,
 }
 
@@ -136,6 +139,7 @@ impl<'a> RunningRequest<'a> {
                 }
             },
         };
+        let (ticket, wait_time) = shared.tickets.borrow_mut().take_saved_ticket(id).unzip();
         Ok(Some(Self {
             shared,
             id,
@@ -148,7 +152,8 @@ impl<'a> RunningRequest<'a> {
             can_defer_misses: false,
             is_lock_missing: false,
             prepared_plan: None,
-            ticket: shared.tickets.borrow_mut().take_saved_ticket(id),
+            ticket,
+            suspended_wait_time: wait_time.unwrap_or_default(),
             is_finished: false,
         }))
     }
@@ -244,12 +249,13 @@ impl<'a> RunningRequest<'a> {
             _ => self.run_step(step, sink).await,
         };
         let ticket = self.ticket.take();
+        let wait_time = std::mem::take(&mut self.suspended_wait_time);
         if result.as_ref().is_err_and(is_suspension_error) && self.task.get_interrupt().is_some() {
             if let Some(ticket) = ticket {
                 self.shared
                     .tickets
                     .borrow_mut()
-                    .save_ticket(self.id, ticket);
+                    .save_ticket(self.id, ticket, wait_time);
             }
             self.outputs.truncate(output_position);
             if !was_in_transaction {

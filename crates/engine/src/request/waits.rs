@@ -4,6 +4,7 @@ use std::future::poll_fn;
 use std::time::Duration;
 
 use tenure_protocol::{SqlError, SqlState};
+use tokio::time::Instant;
 
 use super::RunningRequest;
 use crate::locks::{
@@ -84,18 +85,31 @@ impl RunningRequest<'_> {
     }
 
     async fn wait_within_lock_timeout<T>(
-        &self,
+        &mut self,
         acquisition: impl Future<Output = T>,
     ) -> Result<T, SqlError> {
         let acquire = self.task.wait(acquisition);
         let timeout = Duration::from_millis(self.lock_timeout_ms.into());
+        let (started_at, earlier_time) = (
+            Instant::now(),
+            std::mem::take(&mut self.suspended_wait_time),
+        );
         self.task.progress.is_waiting_for_lock.set(true);
         let result = match timeout {
             Duration::ZERO => Ok(acquire.await),
             // Boxed to keep the timer out of every request's future.
-            _ => Box::pin(tokio::time::timeout(timeout, acquire)).await,
+            _ => {
+                Box::pin(tokio::time::timeout(
+                    timeout.saturating_sub(earlier_time),
+                    acquire,
+                ))
+                .await
+            }
         };
         self.task.progress.is_waiting_for_lock.set(false);
+        if let Ok(Err(_)) = result {
+            self.suspended_wait_time = earlier_time + started_at.elapsed();
+        }
         result.map_err(|_| {
             SqlError::new(
                 SqlState::LOCK_NOT_AVAILABLE,

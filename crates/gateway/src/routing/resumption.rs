@@ -96,8 +96,7 @@ impl Command {
 }
 
 /// Charges `run_time` to `statement_timeout`, which starts again with the step. It applies to each
-/// statement separately, so a request with several keeps it. `lock_timeout` is kept too, since
-/// `run_time` need not include any lock wait.
+/// statement separately, so a request with several keeps it. The engine charges `lock_timeout`.
 fn shorten_statement_timeout(request: &mut Request, run_time: Duration) {
     let statements = request
         .steps

@@ -83,6 +83,8 @@ pub struct Lease {
     pub transaction: Option<TransactionVersion>,
     /// What is left of the transaction's idle timeout, if others may be waiting for it.
     pub idle_timeout: Option<Duration>,
+    /// What is left of the time for `holder` to attach, if it has not since an earlier handoff.
+    pub attach_timeout: Option<Duration>,
 }
 
 /// The state of a drained writer, and the candidate's permission to take over from it.
