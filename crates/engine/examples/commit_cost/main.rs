@@ -1,21 +1,24 @@
 //! Measures the engine's CPU time for each request, without a network or a log.
 //!
-//! `cargo run --release -p tenure-engine --example commit_cost [database_count]`
+//! `cargo run --release -p tenure-engine --example commit_cost [database_count [workload...]]`
 //!
 //! Requests go to the databases in rotation, so with many of them each request finds the processor's
 //! caches cold, as on a busy node. The interactive transactions run on one database, whose sessions take
 //! turns statement by statement.
 
+mod interactive;
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Context, Poll};
-use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
-use tenure_engine::{CachingAllocator, Database, DatabaseConfig, OutputSink, Storage};
+use tenure_engine::{
+    CachingAllocator, Database, DatabaseConfig, OutputSink, Storage, get_thread_time,
+};
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::statement::{
     Execution, Output, Request, SessionState, Step, Timeouts, TransactionMode,
@@ -30,29 +33,17 @@ const REQUEST_COUNT: usize = 200_000;
 const INSERT: &str = "INSERT INTO t(key, body) VALUES ($1, $2)";
 const UPDATE: &str = "UPDATE t SET body = $2 WHERE id = $1";
 const SELECT: &str = "SELECT body FROM t WHERE id = $1";
-const SESSION_COUNT: usize = 300;
-const INTERACTIVE_SCHEMA: [&str; 7] = [
-    "CREATE TABLE account(id BIGINT PRIMARY KEY, balance BIGINT)",
-    "CREATE TABLE branch(id BIGINT PRIMARY KEY, balance BIGINT)",
-    "CREATE TABLE event(id BIGSERIAL PRIMARY KEY, account BIGINT)",
-    "CREATE TABLE line(id BIGSERIAL PRIMARY KEY, account BIGINT REFERENCES account)",
-    "CREATE INDEX line_account ON line(account)",
-    "INSERT INTO account SELECT i, 0 FROM generate_series(0, 99999) AS s(i)",
-    "INSERT INTO branch SELECT * FROM account WHERE id < 100",
-];
-const INSERT_LINE: &str = "INSERT INTO line(account) VALUES ($1)";
-const ORDER: [&str; 4] = [
-    "INSERT INTO event(account) VALUES ($1) RETURNING id",
-    INSERT_LINE,
-    INSERT_LINE,
-    INSERT_LINE,
-];
-const TPCB: [&str; 5] = [
-    "UPDATE account SET balance = balance + 1 WHERE id = $1",
-    "SELECT balance FROM account WHERE id = $1",
-    "UPDATE branch SET balance = balance + 1 WHERE id = $1 % 100",
-    "UPDATE branch SET balance = balance + 1 WHERE id = $1 % 10",
-    "INSERT INTO event(account) VALUES ($1)",
+const WORKLOADS: [&str; 10] = [
+    "write",
+    "write, indexed",
+    "write, literals",
+    "write, new connection",
+    "read",
+    "begin, write, commit",
+    "begin, read, write, commit",
+    "order",
+    "tpcb",
+    "application",
 ];
 
 /// Discards the log. The cache holds the whole database, so nothing is fetched.
@@ -194,14 +185,14 @@ async fn measure_workload(workload: &str, database_count: usize) {
         .map(|_| create_steps(workload, row_count, &mut random))
         .collect();
     storage.log_size.set(0);
-    let start_time = Instant::now();
+    let start_time = get_thread_time();
     for (steps, database) in requests.into_iter().zip(databases.iter().cycle()) {
         if is_cold {
             database.release_memory();
         }
         run_steps(database, steps, 1).await;
     }
-    let time_us = start_time.elapsed().as_secs_f64() * 1e6 / request_count as f64;
+    let time_us = (get_thread_time() - start_time).as_secs_f64() * 1e6 / request_count as f64;
     println!(
         "{workload:<28}{time_us:>6.2} µs{:>6} log bytes",
         storage.log_size.get() / request_count
@@ -223,48 +214,13 @@ async fn send_steps(
         gateway: Revision(1),
         sequence,
     };
-    let reply = (database
-        .execute(session, request, &mut DiscardingSink)
-        .await)
+    // As on a compute node, each request has an allocation of its own.
+    let reply = Box::pin(database.execute(session, request, &mut DiscardingSink))
+        .await
         .reply;
     assert_eq!(reply.error, None);
     *state = reply.state;
     reply.outputs
-}
-
-async fn measure_interactive_workload(name: &str, statements: &'static [&'static str]) {
-    let storage = Rc::new(CountingStorage::default());
-    let database = Database::open(DatabaseConfig::default(), StartupImage::default(), storage)
-        .expect("the image is empty");
-    let schema = INTERACTIVE_SCHEMA.map(|sql| create_step(sql, &[], &[]));
-    send_steps(&database, 0, &mut SessionState::default(), schema.into()).await;
-    let transaction_count = REQUEST_COUNT / statements.len() / SESSION_COUNT;
-    let sessions = tokio::task::LocalSet::new();
-    for sequence in 0..SESSION_COUNT as u64 {
-        let (database, mut state) = (database.clone(), SessionState::default());
-        let mut random = SmallRng::seed_from_u64(sequence);
-        sessions.spawn_local(async move {
-            for _ in 0..transaction_count {
-                let account = [random.random_range(0..100_000).to_string().into()];
-                let executions = statements.iter().map(|sql| {
-                    let column_count =
-                        usize::from(sql.contains("RETURNING") || sql.starts_with("SELECT"));
-                    create_step(*sql, &account, &[oid::INT8][..column_count])
-                });
-                let begin = Step::Begin(TransactionMode::Deferred);
-                for step in [begin].into_iter().chain(executions).chain([Step::Commit]) {
-                    send_steps(&database, sequence, &mut state, vec![step]).await;
-                    tokio::task::yield_now().await;
-                }
-            }
-        });
-    }
-    let start_time = Instant::now();
-    sessions.await;
-    let commit_count = (transaction_count * SESSION_COUNT) as f64;
-    let time_us = start_time.elapsed().as_secs_f64() * 1e6 / commit_count;
-    let step_count = database.get_statistics().replayed_step_count as f64 / commit_count;
-    println!("{name:<28}{time_us:>6.2} µs{step_count:>6.1} replayed steps");
 }
 
 #[tokio::main(flavor = "current_thread")]
@@ -272,18 +228,14 @@ async fn main() -> Result<(), std::num::ParseIntError> {
     let database_count = std::env::args()
         .nth(1)
         .map_or(Ok(1), |argument| argument.parse())?;
-    for workload in [
-        "write",
-        "write, indexed",
-        "write, literals",
-        "write, new connection",
-        "read",
-        "begin, write, commit",
-        "begin, read, write, commit",
-    ] {
-        measure_workload(workload, database_count).await;
+    let selected_workloads: Vec<_> = std::env::args().skip(2).collect();
+    for workload in WORKLOADS {
+        match workload {
+            _ if !selected_workloads.is_empty()
+                && !selected_workloads.contains(&workload.into()) => {}
+            "order" | "tpcb" | "application" => interactive::measure_workload(workload).await,
+            _ => measure_workload(workload, database_count).await,
+        }
     }
-    measure_interactive_workload("interactive order", &ORDER).await;
-    measure_interactive_workload("interactive tpcb", &TPCB).await;
     Ok(())
 }
