@@ -15,6 +15,7 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 use super::header::{HEADER_PAGE, has_schema_change};
 use super::history::{History, PageVersion};
 use super::last_written::LastWrittenLsns;
+use super::stamped_page::{StampedPage, copy_page};
 use crate::DatabaseConfig;
 use crate::memory::{CacheShare, free_memory};
 
@@ -48,7 +49,7 @@ impl Version {
 struct CachedPage {
     /// At or after the page's last write.
     first_lsn: Lsn,
-    data: Box<Page>,
+    data: StampedPage,
 }
 
 pub struct PageCache {
@@ -122,7 +123,7 @@ impl PageCache {
     }
 
     /// Returns the page as of `lsn`, and marks it as recently used.
-    pub fn read_page(&mut self, number: PageNumber, lsn: Lsn) -> Option<&Page> {
+    pub fn read_page(&mut self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
         match self.pages.raw_entry_mut().from_key(&number) {
             RawEntryMut::Occupied(mut entry)
                 if entry.get().first_lsn <= lsn || self.recent_writes.get(number) <= lsn =>
@@ -136,7 +137,7 @@ impl PageCache {
 
     pub fn get_head_page(&self, number: PageNumber) -> Option<&Page> {
         let page = self.pages.get(&number)?;
-        (number <= self.head.page_count).then_some(&page.data)
+        (number <= self.head.page_count).then_some(&*page.data)
     }
 
     /// Returns an LSN after which the page has not been written.
@@ -169,7 +170,7 @@ impl PageCache {
 
     pub fn install_superseded_page(&mut self, version: PageVersion) {
         if let Ok(page) = <&Page>::try_from(&*version.data) {
-            (self.history).insert(version.number, version.lsns, Box::new(*page));
+            (self.history).insert(version.number, version.lsns, StampedPage::copy_from(page));
         }
     }
 
@@ -202,7 +203,10 @@ impl PageCache {
         if self.contains_page(number, lsn) {
             return;
         }
-        let (first_lsn, data) = (self.get_last_written_lsn(number), Box::new(*data));
+        let (first_lsn, data) = (
+            self.get_last_written_lsn(number),
+            StampedPage::copy_from(data),
+        );
         if first_lsn <= lsn {
             self.pages.insert(number, CachedPage { first_lsn, data });
         } else {
@@ -228,7 +232,7 @@ impl PageCache {
         &mut self,
         lsn: Lsn,
         page_count: u32,
-        changes: impl IntoIterator<Item = (PageNumber, Option<Box<Page>>)>,
+        changes: impl IntoIterator<Item = (PageNumber, Option<StampedPage>)>,
     ) {
         let has_snapshots = self.is_following || self.get_oldest_snapshot_lsn().is_some();
         for (number, data) in changes {
@@ -279,12 +283,12 @@ impl PageCache {
                 Base::Zero => Some(&ZERO_PAGE),
                 Base::Previous => self.get_head_page(delta.page_number),
             };
-            let mut data = base.map(|base| Box::new(*base));
+            let mut data = base.map(copy_page);
             if let Some(data) = &mut data {
                 delta.apply(data)?;
                 delta.verify(data)?;
             }
-            changes.push((delta.page_number, data));
+            changes.push((delta.page_number, data.map(StampedPage::new)));
         }
         self.is_following = true;
         self.advance(self.head.lsn.next(), record.page_count, changes);

@@ -26,22 +26,36 @@ pub fn restore_change_counter(previous: &Page, current: &mut Page) {
     }
 }
 
-/// Returns whether two versions of page 1 differ at most in their unallocated space, which is most of
-/// the page in a small schema. Every commit asks this, and would otherwise read 4 KiB of cold memory.
+/// Returns whether two versions of page 1 differ at most in their change counter and their unallocated
+/// space. That is most of the page in a small schema, and would be 4 KiB of cold memory in each commit.
 pub fn is_equivalent(previous: &Page, current: &Page) -> bool {
     let read_field = |offset| u16::from_be_bytes([current[offset], current[offset + 1]]);
     let pointers_end = MAX_HEADERS_SIZE + 2 * usize::from(read_field(CELL_COUNT_OFFSET));
     let content_start = usize::from(read_field(CONTENT_START_OFFSET));
-    previous.get(..pointers_end) == current.get(..pointers_end)
-        && (pointers_end..=PAGE_SIZE).contains(&content_start)
-        && previous[content_start..] == current[content_start..]
+    let [counter, copy] = CHANGE_COUNTERS;
+    let ranges = [
+        0..counter.start,
+        counter.end..copy.start,
+        copy.end..pointers_end,
+        content_start..PAGE_SIZE,
+    ];
+    (pointers_end..=PAGE_SIZE).contains(&content_start)
+        && ranges
+            .into_iter()
+            .all(|range| previous[range.clone()] == current[range])
 }
 
 /// Returns whether two versions of page 1 differ in more than [`COUNTERS`]. Every schema change does,
 /// since it increments the schema cookie.
 pub fn has_schema_change(previous: &Page, current: &Page) -> bool {
-    previous[..COUNTERS.start] != current[..COUNTERS.start]
-        || previous[COUNTERS.end..] != current[COUNTERS.end..]
+    let [_, copy] = CHANGE_COUNTERS;
+    [
+        0..COUNTERS.start,
+        COUNTERS.end..copy.start,
+        copy.end..PAGE_SIZE,
+    ]
+    .into_iter()
+    .any(|range| previous[range.clone()] != current[range])
 }
 
 #[cfg(test)]
@@ -49,14 +63,16 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_unallocated_bytes_are_ignored() {
+    fn only_change_counters_and_unallocated_bytes_are_ignored() {
         let mut page = [0; PAGE_SIZE];
         page[CELL_COUNT_OFFSET..][..2].copy_from_slice(&3_u16.to_be_bytes());
         page[CONTENT_START_OFFSET..][..2].copy_from_slice(&4000_u16.to_be_bytes());
         for offset in 0..PAGE_SIZE {
             let mut changed_page = page;
             changed_page[offset] ^= 0xFF;
-            let expected = (118..4000).contains(&offset);
+            let expected = [24..28, 92..96, 118..4000]
+                .iter()
+                .any(|it| it.contains(&offset));
             assert_eq!(is_equivalent(&page, &changed_page), expected, "{offset}");
         }
     }

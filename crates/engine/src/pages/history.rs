@@ -9,7 +9,9 @@ use std::ops::RangeInclusive;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::Lsn;
-use tenure_protocol::page::{Page, PageNumber};
+use tenure_protocol::page::PageNumber;
+
+use super::stamped_page::StampedPage;
 
 /// A page and the last LSN at which a version of it was current.
 type VersionKey = (PageNumber, Lsn);
@@ -29,11 +31,11 @@ pub(super) struct History {
     /// Each snapshot LSN with its number of readers, in ascending order.
     snapshots: VecDeque<(Lsn, usize)>,
     /// Each version's contents and the first LSN at which they are known to be current.
-    versions: BTreeMap<VersionKey, (Lsn, Box<Page>)>,
+    versions: BTreeMap<VersionKey, (Lsn, StampedPage)>,
     insertion_order: VecDeque<VersionKey>,
     capacity: usize,
     /// The newest versions that a candidate has superseded, whether or not it has a snapshot of them.
-    unclaimed_versions: VecDeque<(PageNumber, RangeInclusive<Lsn>, Box<Page>)>,
+    unclaimed_versions: VecDeque<(PageNumber, RangeInclusive<Lsn>, StampedPage)>,
 }
 
 impl History {
@@ -82,17 +84,21 @@ impl History {
         }
     }
 
-    pub fn get(&self, number: PageNumber, lsn: Lsn) -> Option<&Page> {
+    pub fn get(&self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
         self.find_version(number, lsn).map(|(_, page)| page)
     }
 
     pub fn copy_version(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
         let (lsns, page) = self.find_version(number, lsn)?;
-        let data = Bytes::copy_from_slice(page);
+        let data = Bytes::copy_from_slice(&**page);
         Some(PageVersion { number, lsns, data })
     }
 
-    fn find_version(&self, number: PageNumber, lsn: Lsn) -> Option<(RangeInclusive<Lsn>, &Page)> {
+    fn find_version(
+        &self,
+        number: PageNumber,
+        lsn: Lsn,
+    ) -> Option<(RangeInclusive<Lsn>, &StampedPage)> {
         let candidates = (number, lsn)..=(number, Lsn(u64::MAX));
         let ((_, last_lsn), (first_lsn, page)) = self.versions.range(candidates).next()?;
         (*first_lsn <= lsn).then_some((*first_lsn..=*last_lsn, page))
@@ -103,7 +109,7 @@ impl History {
         &mut self,
         number: PageNumber,
         lsns: RangeInclusive<Lsn>,
-        page: Box<Page>,
+        page: StampedPage,
     ) {
         self.unclaimed_versions.push_back((number, lsns, page));
         self.limit_unclaimed_versions(self.capacity.min(MAX_UNCLAIMED_VERSION_COUNT));
@@ -128,7 +134,7 @@ impl History {
     }
 
     /// Keeps `page`, which was current at `lsns`, if an open snapshot can read it.
-    pub fn insert(&mut self, number: PageNumber, lsns: RangeInclusive<Lsn>, page: Box<Page>) {
+    pub fn insert(&mut self, number: PageNumber, lsns: RangeInclusive<Lsn>, page: StampedPage) {
         if !self.is_visible(&lsns) {
             return;
         }

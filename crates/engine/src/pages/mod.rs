@@ -12,6 +12,7 @@ mod private_pages;
 mod read_ahead;
 mod read_set;
 mod snapshot;
+mod stamped_page;
 mod store;
 mod view;
 
@@ -22,5 +23,6 @@ pub use last_written::LastWrittenLsns;
 pub use private_pages::UndoPosition;
 pub use read_set::ReadSet;
 pub use snapshot::{QueryPages, Snapshot, Staleness};
+pub use stamped_page::PageStamp;
 pub use store::PageStore;
 pub use view::PageView;

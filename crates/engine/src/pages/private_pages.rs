@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use tenure_protocol::page::{Page, PageNumber};
+use tenure_protocol::page::PageNumber;
+
+use super::stamped_page::StampedPage;
 
 /// The state of the private pages at a savepoint. The default precedes every write.
 #[derive(Clone, Copy, Default)]
@@ -12,7 +14,7 @@ pub struct UndoPosition {
 }
 
 struct PrivatePage {
-    data: Box<Page>,
+    data: StampedPage,
     /// The `epoch` in which it was written.
     epoch: u32,
 }
@@ -30,7 +32,7 @@ pub(super) struct PrivatePages {
 }
 
 impl PrivatePages {
-    pub fn get_page(&self, number: PageNumber) -> Option<&Page> {
+    pub fn get_page(&self, number: PageNumber) -> Option<&StampedPage> {
         Some(&self.pages.get(&number)?.data)
     }
 
@@ -42,7 +44,7 @@ impl PrivatePages {
         self.pages.len() + self.undo_log.len()
     }
 
-    pub fn add_pages(&mut self, pages: BTreeMap<PageNumber, Box<Page>>, page_count: u32) {
+    pub fn add_pages(&mut self, pages: BTreeMap<PageNumber, StampedPage>, page_count: u32) {
         let epoch = self.epoch;
         for (number, data) in pages {
             let previous = self.pages.insert(number, PrivatePage { data, epoch });
@@ -83,7 +85,7 @@ impl PrivatePages {
         self.has_savepoint = false;
     }
 
-    pub fn into_pages(self) -> BTreeMap<PageNumber, Box<Page>> {
+    pub fn into_pages(self) -> BTreeMap<PageNumber, StampedPage> {
         let pages = self.pages.into_iter();
         pages.map(|(number, page)| (number, page.data)).collect()
     }

@@ -2,18 +2,19 @@
 //!
 //! Each statement commits into the private pages, so the next one can run on any connection.
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use tenure_protocol::SqlError;
-use tenure_protocol::page::{Page, PageNumber};
+use tenure_protocol::page::PageNumber;
 
 use super::cache::Version;
-use super::header::{HEADER_PAGE, is_equivalent, restore_change_counter};
+use super::header::HEADER_PAGE;
 use super::history::PageVersion;
 use super::private_pages::{PrivatePages, UndoPosition};
 use super::read_set::ReadSet;
+use super::stamped_page::StampedPage;
 use super::store::PageStore;
 
 /// How the head differs from a snapshot, in the pages that were read from it.
@@ -192,8 +193,16 @@ impl Snapshot {
         private_count.unwrap_or(self.version.get().page_count)
     }
 
+    pub(super) fn get_private_page(&self, number: PageNumber) -> Option<Ref<'_, StampedPage>> {
+        Ref::filter_map(self.private_pages.borrow(), |it| it.get_page(number)).ok()
+    }
+
     /// Records a read of the page, and passes its private version to `copy` if it has one.
-    pub(super) fn read_private_page(&self, number: PageNumber, copy: impl FnOnce(&Page)) -> bool {
+    pub(super) fn read_private_page(
+        &self,
+        number: PageNumber,
+        copy: impl FnOnce(&StampedPage),
+    ) -> bool {
         let version = self.version.get();
         if number <= version.page_count {
             self.read_set.borrow_mut().insert(number);
@@ -206,21 +215,10 @@ impl Snapshot {
     /// Takes the pages that a statement has changed.
     pub(super) fn add_private_pages(
         &self,
-        mut pages: BTreeMap<PageNumber, Box<Page>>,
+        pages: BTreeMap<PageNumber, StampedPage>,
         page_count: u32,
     ) {
-        let mut private_pages = self.private_pages.borrow_mut();
-        let (mut cache, lsn) = (self.store.cache.borrow_mut(), self.version.get().lsn);
-        if let Some(header) = pages.get_mut(&HEADER_PAGE)
-            && let Some(previous) =
-                (private_pages.get_page(HEADER_PAGE)).or_else(|| cache.read_page(HEADER_PAGE, lsn))
-        {
-            restore_change_counter(previous, header);
-            if is_equivalent(previous, header) {
-                pages.remove(&HEADER_PAGE);
-            }
-        }
-        private_pages.add_pages(pages, page_count);
+        self.private_pages.borrow_mut().add_pages(pages, page_count);
     }
 }
 

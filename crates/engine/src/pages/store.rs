@@ -12,7 +12,8 @@ use tokio::task::yield_now;
 
 use super::cache::{PageCache, Version};
 use super::fetch::{FetchTable, PageMiss, PageRequest};
-use super::header::{HEADER_PAGE, is_equivalent, restore_change_counter};
+use super::header::HEADER_PAGE;
+use super::stamped_page::StampedPage;
 use crate::Storage;
 use crate::coroutine::{record_work, with_current_task};
 use crate::task::{Task, get_unix_time_us};
@@ -25,7 +26,7 @@ pub struct PreparedCommit {
     base_lsn: Lsn,
     builder: RecordBuilder,
     /// Each changed page, with its contents if they are to be cached.
-    changes: Vec<(PageNumber, Option<Box<Page>>)>,
+    changes: Vec<(PageNumber, Option<StampedPage>)>,
     page_count: u32,
 }
 
@@ -52,20 +53,19 @@ impl PageStore {
         self.cache.borrow().get_head()
     }
 
-    /// Copies the bytes at `offset` of a page as of `lsn`. Returns false on a miss.
+    /// Passes the page as of `lsn` to `read`. Returns false on a miss.
     pub fn read_cached(
         &self,
         number: PageNumber,
         lsn: Lsn,
-        offset: usize,
-        target: &mut [u8],
+        read: impl FnOnce(&StampedPage),
     ) -> bool {
         let mut cache = self.cache.borrow_mut();
         let Some(page) = cache.read_page(number, lsn) else {
             return false;
         };
         self.hit_count.update(|count| count + 1);
-        target.copy_from_slice(&page[offset..offset + target.len()]);
+        read(page);
         true
     }
 
@@ -117,7 +117,7 @@ impl PageStore {
     pub fn commit_pages(
         &self,
         base_lsn: Lsn,
-        pages: BTreeMap<PageNumber, Box<Page>>,
+        pages: BTreeMap<PageNumber, StampedPage>,
         page_count: u32,
     ) -> Result<(), SqlError> {
         if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
@@ -136,12 +136,14 @@ impl PageStore {
     pub fn prepare_commit(
         &self,
         base_lsn: Lsn,
-        mut pages: BTreeMap<PageNumber, Box<Page>>,
+        mut pages: BTreeMap<PageNumber, StampedPage>,
         page_count: u32,
     ) -> Result<PreparedCommit, SqlError> {
         // SQLite never writes its lock page, nor a page that it adds and frees in one transaction.
         for number in self.get_head().page_count + 1..=page_count {
-            pages.entry(number).or_insert_with(|| Box::new(ZERO_PAGE));
+            pages
+                .entry(number)
+                .or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
             record_work(1)?;
         }
         let mut builder = RecordBuilder::new(get_unix_time_us(), page_count);
@@ -151,17 +153,11 @@ impl PageStore {
         // The cache would evict these at once, and publishing cannot yield while it frees them.
         let excess_count = (pages.len()).saturating_sub(self.cache.borrow().get_capacity());
         let mut changes = Vec::with_capacity(pages.len());
-        for (index, (number, mut page)) in pages.into_iter().enumerate() {
+        for (index, (number, page)) in pages.into_iter().enumerate() {
             record_work(PAGE_SIZE)?;
             let cache = self.cache.borrow();
             // A page that is not cached is logged whole, which is cheaper than fetching it.
             let previous = cache.get_head_page(number);
-            if let (HEADER_PAGE, Some(previous)) = (number, previous) {
-                restore_change_counter(previous, &mut page);
-                if is_equivalent(previous, &page) {
-                    continue;
-                }
-            }
             if builder.add_page(number, previous, &page) {
                 let is_kept = index >= excess_count || number == HEADER_PAGE;
                 changes.push((number, is_kept.then_some(page)));

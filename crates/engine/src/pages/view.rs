@@ -18,15 +18,16 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::cache::Version;
 use super::fetch::PageMiss;
-use super::header::{COUNTERS, HEADER_PAGE};
+use super::header::{COUNTERS, HEADER_PAGE, is_equivalent, restore_change_counter};
 use super::read_ahead::ReadAhead;
 use super::snapshot::{Snapshot, Staleness};
+use super::stamped_page::{StampedPage, copy_page};
 use super::store::PageStore;
 use crate::Limits;
 use crate::config::create_limit_error;
 use crate::coroutine::{check_progress, suspend_until, with_current_task};
 use crate::memory::Reservation;
-use crate::sqlite::File;
+use crate::sqlite::{BufferStamp, File};
 use crate::task::Task;
 use crate::trace::create_stop_error;
 
@@ -57,7 +58,7 @@ pub struct PageView {
     access: Cell<Access>,
     /// The snapshot, with the page count that the overlay gives it.
     version: Cell<Version>,
-    overlay: RefCell<BTreeMap<PageNumber, Box<Page>>>,
+    overlay: RefCell<BTreeMap<PageNumber, StampedPage>>,
     overlay_reservation: RefCell<Option<Reservation>>,
     /// Present with [`Access::Transaction`].
     snapshot: RefCell<Option<Rc<Snapshot>>>,
@@ -158,15 +159,21 @@ impl PageView {
         number: PageNumber,
         offset: usize,
         target: &mut [u8],
+        stamp: &BufferStamp,
     ) -> Result<(), SqlError> {
-        let range = offset..offset + target.len();
+        let (range, previous_stamp) = (offset..offset + target.len(), stamp.take());
+        let mut copy_if_changed = |page: &StampedPage| {
+            stamp.set(Some(page.get_stamp()).filter(|_| range.len() == PAGE_SIZE));
+            if previous_stamp != Some(page.get_stamp()) {
+                target.copy_from_slice(&page[range.clone()]);
+            }
+        };
         if let Some(page) = self.overlay.borrow().get(&number) {
-            target.copy_from_slice(&page[range]);
+            copy_if_changed(page);
             return Ok(());
         }
         if let Some(snapshot) = self.snapshot.borrow().as_ref()
-            && snapshot
-                .read_private_page(number, |page| target.copy_from_slice(&page[range.clone()]))
+            && snapshot.read_private_page(number, &mut copy_if_changed)
         {
             return Ok(());
         }
@@ -185,7 +192,7 @@ impl PageView {
         {
             check_progress()?;
         }
-        if !self.store.read_cached(number, version.lsn, offset, target) {
+        if !self.store.read_cached(number, version.lsn, copy_if_changed) {
             let miss = PageMiss {
                 number,
                 version,
@@ -226,6 +233,28 @@ impl PageView {
     fn observe_header(&self, page: &[u8]) {
         self.sqlite_counters
             .set(std::array::from_fn(|index| page[COUNTERS.start + index]));
+    }
+
+    /// Returns `None` if only the change counter of page 1 differs. SQLite's buffer then counts as a
+    /// copy of the current version.
+    fn copy_changed_header(&self, header: &Page, stamp: &BufferStamp) -> Option<StampedPage> {
+        let (overlay, snapshot) = (self.overlay.borrow(), self.snapshot.borrow());
+        let private_header = snapshot
+            .as_ref()
+            .and_then(|it| it.get_private_page(HEADER_PAGE));
+        let mut cache = self.store.cache.borrow_mut();
+        let previous = (overlay.get(&HEADER_PAGE).or(private_header.as_deref()))
+            .or_else(|| cache.read_page(HEADER_PAGE, self.get_lsn()));
+        let Some(previous) = previous else {
+            return Some(StampedPage::copy_from(header));
+        };
+        if is_equivalent(previous, header) {
+            stamp.set(Some(previous.get_stamp()));
+            return None;
+        }
+        let mut header = copy_page(header);
+        restore_change_counter(previous, &mut header);
+        Some(StampedPage::new(header))
     }
 
     fn check_write(&self, number: PageNumber) -> Result<(), SqlError> {
@@ -275,6 +304,19 @@ impl PageView {
 
 impl File for PageView {
     fn read(&self, offset: u64, target: &mut [u8]) -> Result<(), SqlError> {
+        self.read_stamped(offset, target, &BufferStamp::default())
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), SqlError> {
+        self.write_stamped(offset, data, &BufferStamp::default())
+    }
+
+    fn read_stamped(
+        &self,
+        offset: u64,
+        target: &mut [u8],
+        stamp: &BufferStamp,
+    ) -> Result<(), SqlError> {
         let (number, offset) = locate_page(offset);
         if self.access.get() == Access::Closed || offset + target.len() > PAGE_SIZE {
             return Err(create_access_error("read", number));
@@ -293,17 +335,16 @@ impl File for PageView {
             target.copy_from_slice(&counters);
             return Ok(());
         }
-        self.read_page(number, offset, target)?;
+        self.read_page(number, offset, target, stamp)?;
         if number == HEADER_PAGE && target.len() == PAGE_SIZE {
             self.observe_header(target);
         }
         Ok(())
     }
 
-    fn write(&self, offset: u64, data: &[u8]) -> Result<(), SqlError> {
+    fn write_stamped(&self, offset: u64, data: &[u8], stamp: &BufferStamp) -> Result<(), SqlError> {
         let (number, offset) = locate_page(offset);
-        let (true, 0, Ok(page)) = (self.can_write(), offset, Box::<[u8]>::from(data).try_into())
-        else {
+        let (true, 0, Ok(page)) = (self.can_write(), offset, <&Page>::try_from(data)) else {
             return Err(create_access_error("write", number));
         };
         self.check_base()?;
@@ -313,9 +354,16 @@ impl File for PageView {
         {
             with_current_task(|task| task.trace.mark_too_large());
         }
-        if number == HEADER_PAGE {
+        let page = if number == HEADER_PAGE {
             self.observe_header(data);
-        }
+            let Some(page) = self.copy_changed_header(page, stamp) else {
+                return Ok(());
+            };
+            page
+        } else {
+            StampedPage::copy_from(page)
+        };
+        stamp.set(Some(page.get_stamp()));
         self.overlay.borrow_mut().insert(number, page);
         self.set_page_count(self.version.get().page_count.max(number));
         Ok(())

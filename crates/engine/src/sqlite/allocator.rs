@@ -14,6 +14,7 @@ use std::sync::Arc;
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::pager_cache::install_pager_cache;
 use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
 use crate::memory::MemoryAccount;
@@ -61,6 +62,7 @@ pub(super) fn install_allocator() -> Result<(), EngineError> {
                 "MALLOC",
                 ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods),
             ),
+            ("PCACHE2", install_pager_cache()),
             // By default each connection allocates 20 pages at once, which most never use.
             (
                 "PAGECACHE",

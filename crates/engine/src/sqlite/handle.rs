@@ -14,6 +14,7 @@ use tenure_sql::{Value, map_error};
 
 use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
+use super::pager_cache::PagerCache;
 use super::row_hook::set_row_hook;
 use super::rows::read_rows;
 use super::statement::{Statement, convert_string};
@@ -257,10 +258,12 @@ pub(super) fn open_connection(main_file: Rc<dyn File>) -> rusqlite::Result<Conne
     let flags = OpenFlags::SQLITE_OPEN_READ_WRITE
         | OpenFlags::SQLITE_OPEN_NO_MUTEX
         | OpenFlags::SQLITE_OPEN_PRIVATE_CACHE;
-    let connection = Connection::open_with_flags_and_vfs("main", flags, VFS_NAME)?;
+    let (result, cache) =
+        PagerCache::capture_cache(|| Connection::open_with_flags_and_vfs("main", flags, VFS_NAME));
+    let connection = result?;
     // A busy handler would sleep on the thread that the lock's holder needs.
     connection.busy_timeout(Duration::ZERO)?;
-    attach_main_file(&connection, main_file);
+    attach_main_file(&connection, main_file, cache);
     Ok(connection)
 }
 

@@ -11,6 +11,7 @@ mod functions;
 mod handle;
 mod imported;
 mod key_hook;
+mod pager_cache;
 mod pattern;
 mod pragma;
 mod row_hook;
@@ -39,7 +40,7 @@ pub use rows::read_rows;
 pub use statement::{Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
-pub use vfs::File;
+pub use vfs::{BufferStamp, File};
 
 use crate::EngineError;
 

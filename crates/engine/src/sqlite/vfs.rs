@@ -3,20 +3,27 @@
 //! Every file starts as a [`TempFile`]. A connection then replaces its main file with
 //! [`attach_main_file`].
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::rc::Rc;
 use std::{ptr, slice};
 
 use rusqlite::ffi;
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::pager_cache::PagerCache;
 use super::temp_file::TempFile;
 use crate::coroutine::{report_failure, with_current_task};
+use crate::pages::PageStamp;
 use crate::task::{Task, get_unix_time_us};
 
 pub const VFS_NAME: &CStr = c"tenure";
 const UNIX_EPOCH_JULIAN_MS: i64 = 210_866_760_000_000;
 const SECTOR_SIZE: c_int = 512;
+
+/// Identifies the page of which a buffer holds a copy, if that is known.
+pub type BufferStamp = Cell<Option<PageStamp>>;
 
 pub trait File {
     /// Fills the part of `target` beyond the end of the file with zeros.
@@ -24,6 +31,26 @@ pub trait File {
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), SqlError>;
     fn truncate(&self, size: u64);
     fn get_size(&self) -> u64;
+
+    /// Like [`Self::read`]. It may leave `target` as it is if `stamp` is current, and updates `stamp`.
+    fn read_stamped(
+        &self,
+        offset: u64,
+        target: &mut [u8],
+        _stamp: &BufferStamp,
+    ) -> Result<(), SqlError> {
+        self.read(offset, target)
+    }
+
+    /// Like [`Self::write`], and updates the `stamp` of `data`.
+    fn write_stamped(
+        &self,
+        offset: u64,
+        data: &[u8],
+        _stamp: &BufferStamp,
+    ) -> Result<(), SqlError> {
+        self.write(offset, data)
+    }
 
     /// Precedes the first read of a transaction.
     fn begin_read(&self) {}
@@ -48,6 +75,8 @@ pub trait File {
 struct OpenFile {
     base: ffi::sqlite3_file,
     file: Rc<dyn File>,
+    /// Present for a main file.
+    cache: Option<Rc<PagerCache>>,
 }
 
 /// Registers the VFS. The default VFS supplies random numbers.
@@ -71,7 +100,11 @@ pub(super) fn register_vfs() {
 }
 
 /// Makes `file` the main database of a `connection` that has just been opened with this VFS.
-pub(super) fn attach_main_file(connection: &rusqlite::Connection, file: Rc<dyn File>) {
+pub(super) fn attach_main_file(
+    connection: &rusqlite::Connection,
+    file: Rc<dyn File>,
+    cache: Option<Rc<PagerCache>>,
+) {
     let mut main_file: *mut OpenFile = ptr::null_mut();
     // SAFETY: the file control stores a pointer to the open main file, whose type the assertion checks.
     unsafe {
@@ -83,7 +116,7 @@ pub(super) fn attach_main_file(connection: &rusqlite::Connection, file: Rc<dyn F
             argument,
         );
         assert!(ptr::eq((*main_file).base.pMethods, &METHODS));
-        (*main_file).file = file;
+        ((*main_file).file, (*main_file).cache) = (file, cache);
     }
 }
 
@@ -116,6 +149,18 @@ unsafe fn get_file<'a>(file: *mut ffi::sqlite3_file) -> &'a dyn File {
     unsafe { &*(*file.cast::<OpenFile>()).file }
 }
 
+unsafe fn get_cache<'a>(file: *mut ffi::sqlite3_file) -> Option<&'a PagerCache> {
+    unsafe { (*file.cast::<OpenFile>()).cache.as_deref() }
+}
+
+unsafe fn find_stamp<'a>(
+    file: *mut ffi::sqlite3_file,
+    buffer: *const c_void,
+    offset: i64,
+) -> Option<&'a BufferStamp> {
+    unsafe { get_cache(file)?.find_stamp((offset / PAGE_SIZE as i64) as u32 + 1, buffer) }
+}
+
 fn convert_result(result: Result<(), SqlError>, failure_code: c_int) -> c_int {
     result
         .map_err(report_failure)
@@ -134,6 +179,7 @@ unsafe extern "C" fn open_file(
         file.cast::<OpenFile>().write(OpenFile {
             base,
             file: Rc::new(TempFile::new()),
+            cache: None,
         });
         if !output_flags.is_null() {
             output_flags.write(flags);
@@ -189,15 +235,19 @@ unsafe extern "C" fn read_file(
     size: c_int,
     offset: i64,
 ) -> c_int {
+    let no_stamp = BufferStamp::default();
+    let stamp = unsafe { find_stamp(file, buffer, offset) }.unwrap_or(&no_stamp);
     let (file, target) = unsafe {
         // SQLite's buffer may be uninitialized, which a slice must not be.
-        buffer.cast::<u8>().write_bytes(0, size as usize);
+        if stamp.get().is_none() {
+            buffer.cast::<u8>().write_bytes(0, size as usize);
+        }
         (
             get_file(file),
             slice::from_raw_parts_mut(buffer.cast(), size as usize),
         )
     };
-    let result = file.read(offset as u64, target);
+    let result = file.read_stamped(offset as u64, target, stamp);
     // An I/O error would roll back the whole transaction, even in a statement that only reads.
     let is_canceled = result
         .as_ref()
@@ -223,13 +273,18 @@ unsafe extern "C" fn write_file(
     size: c_int,
     offset: i64,
 ) -> c_int {
+    let no_stamp = BufferStamp::default();
+    let stamp = unsafe { find_stamp(file, buffer, offset) }.unwrap_or(&no_stamp);
     let (file, data) = unsafe {
         (
             get_file(file),
             slice::from_raw_parts(buffer.cast(), size as usize),
         )
     };
-    convert_result(file.write(offset as u64, data), ffi::SQLITE_FULL)
+    convert_result(
+        file.write_stamped(offset as u64, data, stamp),
+        ffi::SQLITE_FULL,
+    )
 }
 
 unsafe extern "C" fn truncate_file(file: *mut ffi::sqlite3_file, size: i64) -> c_int {
@@ -247,17 +302,20 @@ unsafe extern "C" fn get_file_size(file: *mut ffi::sqlite3_file, size: *mut i64)
 }
 
 unsafe extern "C" fn lock_file(file: *mut ffi::sqlite3_file, level: c_int) -> c_int {
-    let file = unsafe { get_file(file) };
+    let (file, cache) = unsafe { (get_file(file), get_cache(file)) };
     if level == ffi::SQLITE_LOCK_SHARED {
         file.begin_read();
     } else if !file.try_begin_write() {
         return ffi::SQLITE_BUSY;
+    } else if let Some(cache) = cache {
+        cache.begin_write();
     }
     ffi::SQLITE_OK
 }
 
 unsafe extern "C" fn unlock_file(file: *mut ffi::sqlite3_file, level: c_int) -> c_int {
-    let file = unsafe { get_file(file) };
+    let (file, cache) = unsafe { (get_file(file), get_cache(file)) };
+    cache.inspect(|cache| cache.end_write());
     file.end_write();
     if level == ffi::SQLITE_LOCK_NONE {
         file.end_read();
@@ -281,7 +339,11 @@ unsafe extern "C" fn control_file(
     match operation {
         // An I/O error makes SQLite discard its cache, which holds the uncommitted pages.
         ffi::SQLITE_FCNTL_COMMIT_PHASETWO => {
-            convert_result(unsafe { get_file(file) }.commit(), ffi::SQLITE_IOERR)
+            let result = unsafe { get_file(file) }.commit();
+            if let (Ok(()), Some(cache)) = (&result, unsafe { get_cache(file) }) {
+                cache.commit_write();
+            }
+            convert_result(result, ffi::SQLITE_IOERR)
         }
         _ => ffi::SQLITE_NOTFOUND,
     }
