@@ -36,7 +36,8 @@ impl Statement {
                 handle.get_raw(),
                 sql.as_ptr().cast(),
                 length,
-                0,
+                // Cached plans would otherwise occupy the lookaside slots that running ones need.
+                ffi::SQLITE_PREPARE_PERSISTENT,
                 &mut raw,
                 &mut tail,
             )
