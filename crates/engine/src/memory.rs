@@ -5,6 +5,7 @@
 //! The last quarter of that budget is kept for databases that use little, so the refusal hits the
 //! databases that caused it.
 
+use std::rc::Rc;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -93,11 +94,11 @@ impl Drop for CacheShare {
     }
 }
 
-/// The working memory of one database. It is thread-safe, because SQLite does not promise to free a
-/// block on the thread that allocated it.
+/// The working memory of one database. A [`Reservation`] may be dropped on any thread.
 pub(crate) struct MemoryAccount {
     node: &'static NodeMemory,
     max_sqlite_bytes: usize,
+    /// Written only by the [`SqliteAccount`].
     sqlite_bytes: AtomicUsize,
     /// The sum of the [`Reservation`]s.
     reserved_bytes: AtomicUsize,
@@ -123,43 +124,70 @@ impl MemoryAccount {
             && self.node.get_working_bytes() < self.node.max_working_bytes / 2
     }
 
-    pub fn resize_sqlite_block(&self, old_size: usize, new_size: usize) {
-        self.update_counter(&self.sqlite_bytes, old_size, new_size);
-    }
-
-    pub fn check_sqlite_growth(&self, size: usize) -> Result<(), SqlError> {
-        if self.get_sqlite_bytes() + size > self.max_sqlite_bytes {
-            let subject = "the memory of the database's statements and transactions";
-            let limit = self.max_sqlite_bytes as u64;
-            return Err(create_limit_error(SqlState::OUT_OF_MEMORY, subject, limit));
-        }
-        self.check_growth(size)
-    }
-
-    /// Fails if the node has no room for `size` more bytes of this database.
-    pub fn check_growth(&self, size: usize) -> Result<(), SqlError> {
+    /// Returns the node's limit for a growth of this database by `size` bytes, if that would exceed it.
+    #[inline]
+    fn find_exceeded_limit(&self, size: usize) -> Option<usize> {
         let own_bytes = self.get_sqlite_bytes() + self.reserved_bytes.load(Relaxed) + size;
         let mut limit = self.node.max_working_bytes;
         if own_bytes > MAX_LIGHT_USE_BYTES {
             limit -= limit / 4;
         }
-        if self.node.get_working_bytes() + size <= limit {
+        (self.node.get_working_bytes() + size > limit).then_some(limit)
+    }
+
+    /// Fails if the node has no room for `size` more bytes of this database.
+    pub fn check_growth(&self, size: usize) -> Result<(), SqlError> {
+        let Some(limit) = self.find_exceeded_limit(size) else {
             return Ok(());
-        }
+        };
         let subject = "the memory of all statements and transactions on the compute node";
         let error = create_limit_error(SqlState::OUT_OF_MEMORY, subject, limit as u64);
         Err(error.with_hint("Retry later, split the work, or move to a larger size."))
     }
 
-    fn update_counter(&self, counter: &AtomicUsize, old_size: usize, new_size: usize) {
-        let change = new_size.wrapping_sub(old_size);
-        let previous = counter.fetch_add(change, Relaxed);
+    /// Follows a change of one of the account's counters.
+    #[inline]
+    fn update_node(&self, old_bytes: usize, new_bytes: usize) {
         let round_down = |size: usize| size - size % UNIT_SIZE;
-        let node_change =
-            round_down(previous.wrapping_add(change)).wrapping_sub(round_down(previous));
-        if node_change != 0 {
-            self.node.working_bytes.fetch_add(node_change, Relaxed);
+        let change = round_down(new_bytes).wrapping_sub(round_down(old_bytes));
+        if change != 0 {
+            self.node.working_bytes.fetch_add(change, Relaxed);
         }
+    }
+}
+
+/// Counts SQLite's blocks. It stays on the database's thread, so it needs no atomic updates.
+pub(crate) struct SqliteAccount(Arc<MemoryAccount>);
+
+impl SqliteAccount {
+    pub fn new(account: &Arc<MemoryAccount>) -> Rc<Self> {
+        Rc::new(Self(account.clone()))
+    }
+
+    #[inline]
+    pub fn resize_block(&self, old_size: usize, new_size: usize) {
+        let old_bytes = self.0.get_sqlite_bytes();
+        let new_bytes = old_bytes + new_size - old_size;
+        self.0.sqlite_bytes.store(new_bytes, Relaxed);
+        self.0.update_node(old_bytes, new_bytes);
+    }
+
+    #[inline]
+    pub fn has_room_for(&self, size: usize) -> bool {
+        self.is_within_limit(size) && self.0.find_exceeded_limit(size).is_none()
+    }
+
+    pub fn check_growth(&self, size: usize) -> Result<(), SqlError> {
+        if !self.is_within_limit(size) {
+            let subject = "the memory of the database's statements and transactions";
+            let limit = self.0.max_sqlite_bytes as u64;
+            return Err(create_limit_error(SqlState::OUT_OF_MEMORY, subject, limit));
+        }
+        self.0.check_growth(size)
+    }
+
+    fn is_within_limit(&self, size: usize) -> bool {
+        self.0.get_sqlite_bytes() + size <= self.0.max_sqlite_bytes
     }
 }
 
@@ -187,7 +215,9 @@ impl Reservation {
     /// Never fails, so check first with [`Self::check_growth`] wherever a failure is possible.
     pub fn resize(&mut self, size: usize) {
         let (account, old_size) = (&self.account, std::mem::replace(&mut self.size, size));
-        account.update_counter(&account.reserved_bytes, old_size, size);
+        let change = size.wrapping_sub(old_size);
+        let old_bytes = account.reserved_bytes.fetch_add(change, Relaxed);
+        account.update_node(old_bytes, old_bytes.wrapping_add(change));
     }
 
     pub fn check_growth(&self, size: usize) -> Result<(), SqlError> {

@@ -19,7 +19,7 @@ use crate::DatabaseConfig;
 use crate::cpu_share::{CpuShare, EXEMPT_TIME, MIN_LARGE_VALUE_SIZE};
 use crate::freeze::StepProgress;
 use crate::locks::{LockMode, LockTable, LockTarget, RowKey};
-use crate::memory::{MemoryAccount, Reservation};
+use crate::memory::{MemoryAccount, Reservation, SqliteAccount};
 use crate::pages::PageMiss;
 use crate::rowids::RowidSource;
 use crate::sqlite::TempSpace;
@@ -47,6 +47,7 @@ pub struct TaskContext {
     /// Admits one translation at a time to a background thread.
     pub translation_queue: Arc<Semaphore>,
     pub memory_account: Arc<MemoryAccount>,
+    pub sqlite_account: Rc<SqliteAccount>,
     pub temp_space: Rc<TempSpace>,
     pub max_value_size_bytes: usize,
 }
@@ -64,6 +65,7 @@ impl TaskContext {
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
             temp_space: Rc::new(TempSpace::new(&memory_account, limits.max_temp_size_bytes)),
+            sqlite_account: SqliteAccount::new(&memory_account),
             memory_account,
             max_value_size_bytes: limits.max_value_size_bytes,
         }

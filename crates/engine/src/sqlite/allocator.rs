@@ -1,7 +1,7 @@
 //! SQLite's allocator: Rust's global allocator, with a limit for each database.
 //!
 //! SQLite's own heap limit is process-wide, so one database could exhaust it for all others. Here
-//! each block records the [`MemoryAccount`] of the task that allocated it.
+//! each block records the [`SqliteAccount`] of the task that allocated it.
 //!
 //! An allocation is also a point at which the task can yield. SQLite checks for progress only at
 //! jumps, which a long chain of function calls does not have.
@@ -9,7 +9,7 @@
 use std::alloc::{self, Layout};
 use std::ffi::{c_int, c_void};
 use std::ptr;
-use std::sync::Arc;
+use std::rc::Rc;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
@@ -17,14 +17,14 @@ use tenure_protocol::{SqlError, SqlState};
 use super::pager_cache::install_pager_cache;
 use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
-use crate::memory::MemoryAccount;
+use crate::memory::SqliteAccount;
 use crate::task::Task;
 
 /// Precedes each block. Its alignment is the 8 bytes that SQLite requires.
 #[repr(align(8))]
 struct Header {
     size: usize,
-    account: Option<Arc<MemoryAccount>>,
+    account: Option<Rc<SqliteAccount>>,
 }
 
 /// Also ensures that SQLite holds no mutex when it allocates, whatever flags it was built with.
@@ -81,28 +81,28 @@ pub(super) fn install_allocator() -> Result<(), EngineError> {
     }
 }
 
-fn check_growth(task: &Task, size: usize) -> Result<(), SqlError> {
-    // SQLite limits each kind of nesting, but their product can exceed any stack. It allocates at each
-    // level of a view, subquery or trigger, so a failure here ends the recursion.
-    if is_stack_exhausted() {
-        let message =
-            "the statement's expressions, subqueries, views and triggers are nested too deeply";
-        return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
-    }
-    // A commit, or the rollback after a failure, must be able to finish.
-    match task.context.memory_account.check_sqlite_growth(size) {
-        Err(_) if task.is_committing() || task.has_failure() => Ok(()),
-        result => result,
-    }
+/// Returns false if the task may not allocate `size` more bytes, and then reports why.
+#[inline]
+fn can_grow(task: &Task, size: usize) -> bool {
+    !is_stack_exhausted() && task.context.sqlite_account.has_room_for(size)
+        || handle_shortage(task, size)
 }
 
-fn can_grow(size: usize) -> bool {
-    with_current_task(|task| {
-        check_growth(task, size)
-            .map_err(|error| task.report_failure(error))
-            .is_ok()
-    })
-    .unwrap_or(true)
+#[cold]
+fn handle_shortage(task: &Task, size: usize) -> bool {
+    // SQLite limits each kind of nesting, but their product can exceed any stack. It allocates at each
+    // level of a view, subquery or trigger, so a failure here ends the recursion.
+    let result = if is_stack_exhausted() {
+        let message =
+            "the statement's expressions, subqueries, views and triggers are nested too deeply";
+        Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
+    } else if task.is_committing() || task.has_failure() {
+        // A commit, or the rollback after a failure, must be able to finish.
+        Ok(())
+    } else {
+        task.context.sqlite_account.check_growth(size)
+    };
+    result.map_err(|error| task.report_failure(error)).is_ok()
 }
 
 fn get_layout(size: usize) -> Layout {
@@ -111,19 +111,22 @@ fn get_layout(size: usize) -> Layout {
 }
 
 // SAFETY, for all callbacks below: SQLite passes positive sizes, and only live blocks of this allocator.
+// A block with an account belongs to a connection that a task used, which never leaves its thread.
 
 unsafe extern "C" fn allocate_block(size: c_int) -> *mut c_void {
     let size = size as usize;
-    let header: *mut Header = match can_grow(size) {
-        true => unsafe { alloc::alloc(get_layout(size)) }.cast(),
-        false => ptr::null_mut(),
+    let find_account =
+        |task: &Task| can_grow(task, size).then(|| task.context.sqlite_account.clone());
+    let account = match with_current_task(find_account) {
+        Some(None) => return ptr::null_mut(),
+        account => account.flatten(),
     };
+    let header: *mut Header = unsafe { alloc::alloc(get_layout(size)) }.cast();
     if header.is_null() {
         return ptr::null_mut();
     }
-    let account = with_current_task(|task| task.context.memory_account.clone());
     if let Some(account) = &account {
-        account.resize_sqlite_block(0, size);
+        account.resize_block(0, size);
     }
     // The yield follows the accounting, so a suspended function holds no more than it was granted.
     record_allocation(size);
@@ -137,7 +140,7 @@ unsafe extern "C" fn free_block(block: *mut c_void) {
     let header = unsafe { block.cast::<Header>().sub(1) };
     let Header { size, account } = unsafe { header.read() };
     if let Some(account) = account {
-        account.resize_sqlite_block(size, 0);
+        account.resize_block(size, 0);
     }
     unsafe { alloc::dealloc(header.cast(), get_layout(size)) };
 }
@@ -145,7 +148,7 @@ unsafe extern "C" fn free_block(block: *mut c_void) {
 unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_void {
     let (header, size) = (unsafe { block.cast::<Header>().sub(1) }, size as usize);
     let old_size = unsafe { (*header).size };
-    if size > old_size && !can_grow(size - old_size) {
+    if size > old_size && with_current_task(|task| can_grow(task, size - old_size)) == Some(false) {
         return ptr::null_mut();
     }
     let header: *mut Header =
@@ -157,7 +160,7 @@ unsafe extern "C" fn resize_block(block: *mut c_void, size: c_int) -> *mut c_voi
     unsafe {
         (*header).size = size;
         if let Some(account) = &(*header).account {
-            account.resize_sqlite_block(old_size, size);
+            account.resize_block(old_size, size);
         }
         record_allocation(size);
         header.add(1).cast()
