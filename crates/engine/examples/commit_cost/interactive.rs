@@ -1,7 +1,8 @@
 //! The scripts of `tenure-bench`, on one database whose sessions take turns statement by statement.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use rand::rngs::SmallRng;
@@ -14,6 +15,7 @@ use tenure_sql::oid;
 use crate::{CountingStorage, create_step, send_steps};
 
 const COMMIT_COUNT: u64 = 60_000;
+const COMMITS_PER_WINDOW: u64 = 1000;
 const ROW_COUNT: i64 = 100_000;
 const TABLE_COUNT: i64 = 200;
 const ROWS_PER_TABLE: i64 = ROW_COUNT / TABLE_COUNT;
@@ -26,6 +28,27 @@ struct Session {
     /// Like a gateway, the session sends `BEGIN` with the next statement.
     queued_steps: Vec<Step>,
     last_row_id: Rc<Cell<i64>>,
+}
+
+#[derive(Default)]
+struct CommitClock {
+    commit_count: u64,
+    window_ends: Vec<Duration>,
+}
+
+impl CommitClock {
+    fn record_commit(&mut self) {
+        self.commit_count += 1;
+        if self.commit_count.is_multiple_of(COMMITS_PER_WINDOW) {
+            self.window_ends.push(get_thread_time());
+        }
+    }
+
+    /// Other work on the machine affects the fastest window least.
+    fn get_best_time_us(&self) -> f64 {
+        let durations = self.window_ends.windows(2).map(|ends| ends[1] - ends[0]);
+        durations.min().unwrap_or_default().as_secs_f64() * 1e6 / COMMITS_PER_WINDOW as f64
+    }
 }
 
 fn list_setup_statements(workload: &str) -> Vec<String> {
@@ -232,7 +255,9 @@ pub async fn measure_workload(workload: &'static str) {
         tokio::task::LocalSet::new(),
         Rc::new(Cell::new(ROWS_PER_TABLE)),
     );
+    let clock = Rc::new(RefCell::new(CommitClock::default()));
     let spawn_session = |index| {
+        let clock = clock.clone();
         let mut session = Session {
             database: database.clone(),
             index,
@@ -252,6 +277,7 @@ pub async fn measure_workload(workload: &'static str) {
                     "tpcb" => session.run_tpcb().await,
                     _ => session.run_application().await,
                 }
+                clock.borrow_mut().record_commit();
             }
         })
     };
@@ -263,5 +289,8 @@ pub async fn measure_workload(workload: &'static str) {
         .expect("every request succeeds");
     let time_us = (get_thread_time() - start_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
     let step_count = database.get_statistics().replayed_step_count as f64 / COMMIT_COUNT as f64;
-    println!("{workload:<28}{time_us:>6.2} µs{step_count:>6.1} replayed steps");
+    let best_time_us = clock.borrow().get_best_time_us();
+    println!(
+        "{workload:<28}{time_us:>6.2} µs{step_count:>6.1} replayed steps, best window {best_time_us:.2} µs"
+    );
 }
