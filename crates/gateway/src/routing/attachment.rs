@@ -14,6 +14,8 @@ use super::{Recipient, Router};
 pub(super) struct Attachment {
     pub route: Route,
     pub phase: Phase,
+    /// Whether the writer has ever answered an `Attach` under this route.
+    has_answered: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,7 @@ impl Router {
         self.attachment = Some(Attachment {
             route,
             phase: Phase::Detached,
+            has_answered: false,
         });
         if previous_writer != Some(writer) {
             self.attach_backoff = Backoff::ATTACH;
@@ -125,6 +128,13 @@ impl Router {
             .map_or(Phase::Detached, |attachment| attachment.phase)
     }
 
+    /// A writer rolls back the transactions of a closed connection, unless it has passed them on.
+    /// One that has never answered may have done so without naming its successor.
+    pub(super) fn has_lost_transactions(&self) -> bool {
+        let is_closed = |at: &Attachment| at.phase == Phase::Detached && at.has_answered;
+        self.successor.is_none() && self.attachment.as_ref().is_none_or(is_closed)
+    }
+
     /// Returns the current writer if an `Attach` precedes whatever is sent to it now.
     pub(super) fn get_attached_recipient(&self) -> Option<Recipient> {
         let attachment = self.attachment.as_ref()?;
@@ -181,6 +191,7 @@ impl Router {
         if attachment.route.writer.id != writer || attachment.phase == Phase::Detached {
             return;
         }
+        attachment.has_answered = true;
         let previous_phase = std::mem::replace(&mut attachment.phase, phase);
         self.release_held_commands(now);
         if matches!(previous_phase, Phase::Attaching { .. }) {

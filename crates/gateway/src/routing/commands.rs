@@ -285,14 +285,14 @@ impl Router {
     /// otherwise queues it.
     fn dispatch_command(&mut self, id: SessionId, now: Duration) {
         let (phase, recipient) = (self.get_phase(), self.get_attached_recipient());
+        let has_lost_transactions = self.has_lost_transactions();
         let Some(session) = self.sessions.get_mut(&id) else {
             return;
         };
         let Some(command) = &mut session.command else {
             return;
         };
-        // A writer rolls back the transactions of a closed connection, unless it has passed them on.
-        if session.transaction.is_some() && phase == Phase::Detached && self.successor.is_none() {
+        if session.transaction.is_some() && has_lost_transactions {
             return self.fail_command(id, now);
         }
         let deadline = command.deadline;

@@ -266,6 +266,18 @@ fn transaction_is_held_in_a_freeze_and_continues_at_the_successor() {
     assert_eq!(script.serve_term(2, 2), "w2 attach [s1], w2 execute s1");
 }
 
+/// A gateway that was paused hears of the first handoff only after the second one has ended.
+#[test]
+fn transaction_continues_although_the_first_of_two_successors_has_retired() {
+    let mut script = Script::with_sessions(1);
+    script.begin_transaction(1, 1);
+    script.send_notice(1, Moved(create_route(2, 2)));
+    assert_eq!(script.submit_write(1), "");
+    assert_eq!(script.send_notice(2, Gone), "lookup past 2");
+    script.answer_lookup(Ok(create_route(3, 3)));
+    assert_eq!(script.serve_term(3, 3), "w3 execute s1");
+}
+
 #[test]
 fn temp_objects_close_their_session_only_with_their_writer() {
     let mut script = Script::with_sessions(2);
