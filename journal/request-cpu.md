@@ -63,3 +63,21 @@ and the client asks for binary results, the gateway waits for it and passes its 
 Much of a request's cost at a given rate is waking threads, so it falls as they get busier. On an idle
 32-core virtual machine, a point read on one database took 38 to 40 µs with four gateways and 25 to 33 with
 one, and a commit 56 to 60 against 40 to 52.
+
+## Waiting outside the large future
+
+A session planned its messages and awaited the reply in one boxed future of 1,552 bytes, which had left the CPU's
+cache by the time of the reply. Now that future ends at the `Sync`, and the session's own task waits.
+
+Variants ran at the same time on a **busy** machine, on 24 databases and 1,500 sessions.
+
+| Gateway µs for each commit | First series | Second series | Kept |
+| --- | --- | --- | --- |
+| Before | 26.5 / 30.3 / 29.5 | 33.8 / 31.9 / 30.0 | |
+| The wait outside the future | 27.2 / 27.9 / 29.4 | 29.9 / 30.2 / 28.9 | Yes |
+| Also a hash map for the router's sessions | | 30.4 / 30.6 / 28.3 | No |
+
+That is about 1.4 µs, near the noise, where the estimate was 4 to 6. The nesting was not the cost: the kernel has 58% of
+the time, and no function of the rest has 3%.
+
+Reno instead of BBR, between nodes or also to clients, changed no role's CPU at 20,000 commits/s on 20 databases.

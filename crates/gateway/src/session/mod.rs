@@ -103,48 +103,58 @@ impl Session {
         Box::pin(self.client.close(reason)).await;
     }
 
-    /// Waits for a message, and processes it with those that arrived together with it. The future
-    /// for that is most of a session's memory, so it is boxed: an idle session does not hold it.
+    /// Waits for a message, and processes it with those that arrived together with it, up to a `Sync`.
     async fn serve_next_messages(&mut self) -> Outcome {
         let first_message = self.read_message().await?;
-        let process_messages = async {
-            let mut message = first_message;
-            loop {
-                self.process_message(message).await?;
-                if self.client.peek_message().is_none() {
-                    return Ok(());
-                }
-                message = self.read_message().await?;
+        // This future is large and seldom waits, so all sessions reuse one block that stays in the CPU's cache.
+        let is_at_sync_point = Box::pin(self.plan_messages(first_message)).await?;
+        if is_at_sync_point {
+            if !self.is_skipping_to_sync
+                && let Err(interrupt) = self.run_batch().await
+            {
+                Box::pin(self.handle_interrupt(interrupt)).await?;
             }
-        };
-        Box::pin(process_messages).await
-    }
-
-    async fn process_message(&mut self, message: Message) -> Outcome {
-        let is_sync_point = match message {
-            Message::Terminate => return Err(Interrupt::Disconnected),
-            Message::Sync => true,
-            _ if self.is_skipping_to_sync => return Ok(()),
-            Message::Query(_) | Message::FunctionCall => true,
-            _ => false,
-        };
-        let mut outcome = self.plan_message(message).await;
-        if outcome.is_ok() && (is_sync_point || self.batch.is_full()) {
-            outcome = self.run_batch().await;
-        }
-        match outcome {
-            Ok(()) => {}
-            Err(Interrupt::Error(error)) => {
-                Box::pin(self.report_error(error)).await?;
-                self.is_skipping_to_sync = true;
-            }
-            Err(interrupt) => return Err(interrupt),
-        }
-        if is_sync_point {
             self.is_running_script = false;
             self.is_skipping_to_sync = false;
             self.report_ready().await?;
         }
+        Ok(())
+    }
+
+    /// Returns `true` after a message that `ReadyForQuery` answers, and `false` at the end of the input.
+    async fn plan_messages(&mut self, mut message: Message) -> Outcome<bool> {
+        loop {
+            let is_skipped =
+                self.is_skipping_to_sync && !matches!(message, Message::Sync | Message::Terminate);
+            if !is_skipped {
+                let is_sync_point = matches!(
+                    message,
+                    Message::Sync | Message::Query(_) | Message::FunctionCall
+                );
+                let mut outcome = self.plan_message(message).await;
+                if outcome.is_ok() && !is_sync_point && self.batch.is_full() {
+                    outcome = self.run_batch().await;
+                }
+                if let Err(interrupt) = outcome {
+                    Box::pin(self.handle_interrupt(interrupt)).await?;
+                }
+                if is_sync_point {
+                    return Ok(true);
+                }
+            }
+            if self.client.peek_message().is_none() {
+                return Ok(false);
+            }
+            message = self.read_message().await?;
+        }
+    }
+
+    async fn handle_interrupt(&mut self, interrupt: Interrupt) -> Outcome {
+        let Interrupt::Error(error) = interrupt else {
+            return Err(interrupt);
+        };
+        self.report_error(error).await?;
+        self.is_skipping_to_sync = true;
         Ok(())
     }
 
