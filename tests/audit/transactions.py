@@ -185,6 +185,9 @@ def stream_documents(recorder: Recorder) -> None:
             versions.append(version)
             if len(versions) == 1:
                 time.sleep(random.random())
+    # `stream` discards an error that follows the last row.
+    if recorder.connection.info.transaction_status == psycopg.pq.TransactionStatus.INERROR:
+        raise psycopg.errors.SerializationFailure("the transaction failed after the last row")
     recorder.record_rows(
         f"SELECT count(*), sum(version) FROM ({query})", [(len(versions), sum(versions))]
     )
