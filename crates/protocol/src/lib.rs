@@ -24,5 +24,5 @@ pub use ids::{
     Term, WriterId,
 };
 pub use service::{Service, ServiceKind, WIRE_VERSION};
-pub use sql_error::{SqlError, SqlState};
+pub use sql_error::{ErrorFields, SqlError, SqlState};
 pub use store_owner::StoreOwner;

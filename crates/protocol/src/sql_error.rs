@@ -1,6 +1,7 @@
 //! Errors as a PostgreSQL client receives them.
 
 use std::fmt;
+use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Serialize};
 
@@ -147,9 +148,14 @@ impl fmt::Debug for SqlState {
     }
 }
 
+/// The box keeps each `Result` on the path of a successful statement in registers.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
-#[error("{state}: {message}")]
-pub struct SqlError {
+#[error("{}: {}", .0.state, .0.message)]
+#[serde(transparent)]
+pub struct SqlError(Box<ErrorFields>);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ErrorFields {
     pub state: SqlState,
     pub message: String,
     pub hint: Option<String>,
@@ -160,21 +166,38 @@ pub struct SqlError {
 }
 
 impl SqlError {
+    #[cold]
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
-        Self {
+        Self(Box::new(ErrorFields {
             state,
             message: message.into(),
             hint: None,
             context: None,
             routine: None,
-        }
+        }))
     }
 
     #[must_use]
-    pub fn with_hint(self, hint: impl Into<String>) -> Self {
-        Self {
-            hint: Some(hint.into()),
-            ..self
-        }
+    pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
+        self.hint = Some(hint.into());
+        self
+    }
+
+    pub fn into_fields(self) -> ErrorFields {
+        *self.0
+    }
+}
+
+impl Deref for SqlError {
+    type Target = ErrorFields;
+
+    fn deref(&self) -> &ErrorFields {
+        &self.0
+    }
+}
+
+impl DerefMut for SqlError {
+    fn deref_mut(&mut self) -> &mut ErrorFields {
+        &mut self.0
     }
 }

@@ -172,13 +172,12 @@ fn map_constraint_kind(kind: i32) -> SqlState {
 fn map_generic_error(message: &str) -> SqlError {
     decode_function_error(message).unwrap_or_else(|| {
         let state = find_pattern(MESSAGE_PATTERNS, message);
-        SqlError {
-            hint: find_pattern(HINT_PATTERNS, message).map(str::to_owned),
-            ..SqlError::new(
-                state.unwrap_or(SqlState::SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION),
-                message,
-            )
-        }
+        let mut error = SqlError::new(
+            state.unwrap_or(SqlState::SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION),
+            message,
+        );
+        error.hint = find_pattern(HINT_PATTERNS, message).map(str::to_owned);
+        error
     })
 }
 

@@ -145,12 +145,11 @@ impl Connection {
         for keys in &self.pending_violations.changes {
             match keys.has_orphan(&self.handle) {
                 Ok(true) => return Err(create_violation_error(&keys.check)),
+                Ok(false) => {}
                 // `check_schema_change` found it repaired before the name was changed.
-                Ok(false)
-                | Err(SqlError {
-                    state: SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_COLUMN,
-                    ..
-                }) => {}
+                Err(error)
+                    if [SqlState::UNDEFINED_TABLE, SqlState::UNDEFINED_COLUMN]
+                        .contains(&error.state) => {}
                 Err(error) => return Err(error),
             }
         }

@@ -134,10 +134,9 @@ impl Plan {
 
 /// Drivers prepare a statement again when they see this error's routine.
 fn create_stale_plan_error(message: &str) -> SqlError {
-    SqlError {
-        routine: Some("RevalidateCachedQuery".into()),
-        ..SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-    }
+    let mut error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
+    error.routine = Some("RevalidateCachedQuery".into());
+    error
 }
 
 impl RunningPlan {

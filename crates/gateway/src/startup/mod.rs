@@ -118,7 +118,7 @@ async fn admit_client(
         Delivery::Opened => {}
         // The gateway's leases were revoked, but a client without a session has lost nothing.
         Delivery::Terminated(error) if error.state == SqlState::CRASH_SHUTDOWN => {
-            return Err(create_refusal(error.message));
+            return Err(create_refusal(error.into_fields().message));
         }
         Delivery::Terminated(error) | Delivery::Failed(error) => return Err(error.into()),
         Delivery::Partial(_) | Delivery::Reply(_) => {

@@ -43,14 +43,11 @@ impl<'a> RowWriter<'a> {
         environment: &dyn Environment,
     ) -> Result<(), SqlError> {
         let data_type = Type::from_oid(column.type_oid).unwrap_or(Type::Text);
-        write_field(value, data_type, format, environment, self.output).map_err(|error| match error
-            .state
-        {
-            SqlState::DATATYPE_MISMATCH => SqlError {
-                message: format!("column \"{}\": {}", column.name, error.message),
-                ..error
-            },
-            _ => error,
+        write_field(value, data_type, format, environment, self.output).map_err(|mut error| {
+            if error.state == SqlState::DATATYPE_MISMATCH {
+                error.message = format!("column \"{}\": {}", column.name, error.message);
+            }
+            error
         })
     }
 

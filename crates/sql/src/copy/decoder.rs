@@ -156,13 +156,11 @@ impl CopyDecoder {
     /// HEADER would silently skip.
     fn check_first_line(&self, line: &[u8]) -> Result<(), SqlError> {
         if let Err(error) = decode_text(line) {
-            let located_error = self
+            let mut located_error = self
                 .create_error(&error.message)
                 .with_hint("Save the file as UTF-8.");
-            return Err(SqlError {
-                state: error.state,
-                ..located_error
-            });
+            located_error.state = error.state;
+            return Err(located_error);
         } else if self.has_unquoted_carriage_return(line) {
             return Err(self
                 .create_error("the line contains a carriage return outside a value")

@@ -92,9 +92,7 @@ impl<'a> CopyRow<'a> {
                 "A row cannot refer to a later row of the same COPY, unless the key is deferred.",
             );
         }
-        SqlError {
-            context: Some(context.into()),
-            ..error
-        }
+        error.context = Some(context.into());
+        error
     }
 }

@@ -53,8 +53,14 @@ pub(super) fn match_pattern(arguments: &[Value<'_>], ignores_case: bool) -> Func
             Some(entry) => entry,
             None => translate_pattern(&source).map(|translation| (source, translation))?,
         };
-        legacy::regexp::match_pattern(&last.insert(entry).1.as_str().into(), &arguments[1])
-            .map_err(|error| SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, error.message))
+        legacy::regexp::match_pattern(&last.insert(entry).1.as_str().into(), &arguments[1]).map_err(
+            |error| {
+                SqlError::new(
+                    SqlState::INVALID_REGULAR_EXPRESSION,
+                    error.into_fields().message,
+                )
+            },
+        )
     })
 }
 

@@ -31,9 +31,10 @@ impl TableEditor<'_, '_> {
             SqlError::new(SqlState::INVALID_FOREIGN_KEY, message)
         };
         if key.parent_columns.is_empty() {
-            let primary_key = parent.get_primary_key().ok_or_else(|| SqlError {
-                state: SqlState::UNDEFINED_OBJECT,
-                ..create_error("there is no primary key")
+            let primary_key = parent.get_primary_key().ok_or_else(|| {
+                let mut error = create_error("there is no primary key");
+                error.state = SqlState::UNDEFINED_OBJECT;
+                error
             })?;
             let names = primary_key
                 .column_indexes
