@@ -12,8 +12,9 @@ use crate::client::Address;
 use crate::support::{PortRange, wait_until};
 
 /// Where `scripts/install-test-clients` finds or installs the programs.
-const PROGRAM_DIRECTORIES: [&str; 2] = [
+const PROGRAM_DIRECTORIES: [&str; 3] = [
     "/usr/lib/postgresql/15/bin",
+    "/opt/tenure-test-postgresql/bin",
     concat!(
         env!("CARGO_MANIFEST_DIR"),
         "/target/test-clients/postgresql/bin"
