@@ -49,6 +49,14 @@ The fixed cases passed before seeded migrations were compared with PostgreSQL. T
 The generator at first missed a planted defect (no rebuild for `SET DEFAULT`), because its tables were mostly
 empty. With rows inserted at the start it finds that defect, and found the last difference above.
 
+A later review wrote about 650 statements by hand, and 8,400 random writes over foreign key cycles. It found:
+
+| Found | Resolution |
+| --- | --- |
+| Translating a source again reads its literals again: `DEFAULT '007'` became `007` after a change from `int` to `text`, and a `timestamptz` literal moved with the session's zone | A default is cast to its old type. A check or index whose literal would change is refused |
+| Only a key to the table itself counted as a cascade, so `DELETE ... RETURNING` lost rows on a cycle of two tables | The actions are followed through every table, by column |
+| Whether a `RESTRICT` key or a `CASCADE` key to the same parent runs first | Left: PostgreSQL orders them by trigger name, and both results satisfy every key |
+
 ## NULL order in indexes
 
 An index on `(a IS NULL, a)` has PostgreSQL's order, but SQLite would not use it for `a = 1`. Indexes stay

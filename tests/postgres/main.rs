@@ -4,6 +4,7 @@
 //! Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other generated scripts. A script with a
 //! mismatch is saved as `target/tmp/mismatch-*.sql`, in the syntax of the files in `cases`.
 
+mod actions;
 mod client;
 mod generator;
 mod migrations;

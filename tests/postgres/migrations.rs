@@ -11,10 +11,12 @@ use crate::{get_seeds, run_jobs};
 
 const STATEMENTS_PER_SEED: usize = 40;
 
-/// A word in braces stands for one of that rule's alternatives. The column `id` is never dropped,
-/// because SQLite has no table without columns.
+/// A word in braces stands for one of that rule's alternatives.
+pub type Grammar = &'static [(&'static str, &'static [&'static str])];
+
+/// The column `id` is never dropped, because SQLite has no table without columns.
 #[rustfmt::skip]
-const GRAMMAR: &[(&str, &[&str])] = &[
+const GRAMMAR: Grammar = &[
     ("statement", &[
         "ALTER TABLE {table} {action}", "ALTER TABLE {table} {action}", "ALTER TABLE {table} {action}, {action}",
         "ALTER TABLE {table} {action}, {action}, {action}", "{object}", "{object}", "{write}", "{write}", "{write}",
@@ -72,14 +74,14 @@ const STATE_QUERIES: [&str; 6] = [
     "SELECT indexname, tablename FROM pg_indexes WHERE schemaname = 'public'",
 ];
 
-fn expand_rules(text: &str, random: &mut SmallRng) -> String {
+pub fn expand_rules(grammar: Grammar, text: &str, random: &mut SmallRng) -> String {
     let Some((head, rest)) = text.split_once('{') else {
         return text.to_owned();
     };
     let (name, tail) = rest.split_once('}').unwrap();
-    let (_, alternatives) = GRAMMAR.iter().find(|(other, _)| *other == name).unwrap();
+    let (_, alternatives) = grammar.iter().find(|(other, _)| *other == name).unwrap();
     let alternative = alternatives.choose(random).unwrap();
-    head.to_owned() + &expand_rules(&format!("{alternative}{tail}"), random)
+    head.to_owned() + &expand_rules(grammar, &format!("{alternative}{tail}"), random)
 }
 
 fn generate_migration(seed: u64) -> Vec<(Statement, Protocol)> {
@@ -92,7 +94,7 @@ fn generate_migration(seed: u64) -> Vec<(Statement, Protocol)> {
     {
         script.push(Statement {
             expectation: Expectation::AnyError,
-            ..Statement::new(expand_rules(rule, &mut random))
+            ..Statement::new(expand_rules(GRAMMAR, rule, &mut random))
         });
         script.extend(
             STATE_QUERIES

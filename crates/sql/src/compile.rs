@@ -20,6 +20,8 @@ pub(crate) struct CompiledExpression {
     pub volatility: Volatility,
     /// `sql` is a literal.
     pub is_constant: bool,
+    pub literal_types: Vec<Type>,
+    pub has_local_time_literal: bool,
 }
 
 pub(crate) struct CompiledQuery {
@@ -52,6 +54,8 @@ pub(crate) fn compile_table_expression(
         data_type: expression.data_type,
         volatility: expression.get_volatility(),
         is_constant: expression.as_constant().is_some(),
+        literal_types: resolver.literal_types,
+        has_local_time_literal: resolver.has_local_time_literal,
     })
 }
 

@@ -50,7 +50,8 @@ pub fn bind_arguments(
     let mut execution = Execution::new(prepared_sql.clone());
     if let Some(literals) = arguments
         .iter()
-        .map(|argument| parse_literal(argument))
+        .enumerate()
+        .map(|(index, argument)| parse_literal(argument, get_declared_type(index)))
         .collect::<Option<Vec<_>>>()
     {
         for (index, (literal_type, value)) in literals.into_iter().enumerate() {
@@ -74,8 +75,11 @@ pub fn bind_arguments(
     let mut substituted = String::new();
     let mut offset = 0;
     for (token, index) in uses {
-        let cast =
-            get_declared_type(index).map(|type_oid| format!("::{}", get_type_name(type_oid)));
+        let cast = get_declared_type(index).map(|type_oid| match type_oid {
+            // `character` would mean a length of 1.
+            oid::BPCHAR => "::bpchar".to_owned(),
+            _ => format!("::{}", get_type_name(type_oid)),
+        });
         substituted.extend([
             &sql[offset..token.start],
             "(",
@@ -109,12 +113,26 @@ fn has_call(argument: &str) -> bool {
     pairs.any(|(name, next)| name.is_name() && next.text == "(")
 }
 
-/// Returns a literal's own type, if it has one, and its value in text format.
-fn parse_literal(argument: &str) -> Option<(TypeOid, Option<Bytes>)> {
+/// Returns a literal's own type, if it has one, and its value in text format, unless that text
+/// would be another value of `parameter_type`.
+fn parse_literal(
+    argument: &str,
+    parameter_type: Option<TypeOid>,
+) -> Option<(TypeOid, Option<Bytes>)> {
     let (type_oid, text) = match Lexer::new(argument).collect::<Vec<_>>()[..] {
-        _ if argument.parse::<i64>().is_ok() => (TypeOid::UNSPECIFIED, argument.into()),
+        _ if argument
+            .parse::<i64>()
+            .is_ok_and(|it| it.to_string() == argument) =>
+        {
+            (TypeOid::UNSPECIFIED, argument.into())
+        }
         [token] if token.matches_text("NULL") => return Some((TypeOid::UNSPECIFIED, None)),
-        [token] if token.is_any(&["TRUE", "FALSE"]) => (oid::BOOL, token.text.into()),
+        [token]
+            if token.is_any(&["TRUE", "FALSE"])
+                && parameter_type.is_none_or(|it| it == oid::BOOL) =>
+        {
+            (oid::BOOL, token.text.into())
+        }
         [token] if token.is_string() => (TypeOid::UNSPECIFIED, decode_string(&token).ok()?),
         _ => return None,
     };

@@ -193,3 +193,26 @@ INSERT INTO t VALUES (1, 3), (1, 3);
 INSERT INTO t VALUES (1, 2);
 -- refused
 ALTER TABLE t ALTER n TYPE bigint USING a, DROP a;
+
+-- A literal keeps the type and the value that it had when it was defined.
+SET TimeZone = 'America/New_York';
+CREATE TABLE t (a numeric DEFAULT '1.50', b int DEFAULT '007', c bool DEFAULT 'yes', d date DEFAULT '2020-01-01 10:00',
+  e real DEFAULT '0.1', f char(3) DEFAULT 'ab ', g jsonb DEFAULT '{"b":1,"a":2}', h timestamptz DEFAULT '2020-01-01', i text DEFAULT '5');
+CREATE TABLE u (a timestamptz CHECK (a >= '2020-01-01'), d date CHECK (d <= '2020-01-01 10:00'), s varchar(2) CHECK (s <> 'a'));
+ALTER TABLE u ALTER a TYPE timestamptz(3), ALTER s TYPE text;
+SET TimeZone = 'Asia/Tokyo';
+ALTER TABLE t ALTER a TYPE int, ALTER b TYPE text, ALTER c TYPE text, ALTER d TYPE timestamp, ALTER e TYPE float8,
+  ALTER f TYPE text, ALTER g TYPE json, ALTER h TYPE timestamptz(3);
+ALTER TABLE t ALTER i TYPE int USING i::int;
+INSERT INTO t DEFAULT VALUES;
+-- refused
+ALTER TABLE u ALTER a TYPE timestamptz(2);
+-- refused
+ALTER TABLE u ALTER d TYPE timestamp;
+
+-- A keyword in a check is no column, and a generated column fixes the types that it reads.
+CREATE TABLE t (a int, g int GENERATED ALWAYS AS (a / 2) STORED, "null" int, CHECK ("null" = coalesce(null, 0)));
+ALTER TABLE t RENAME "null" TO n;
+ALTER TABLE t ALTER n TYPE bigint;
+INSERT INTO t (n) VALUES (1);
+ALTER TABLE t ALTER a TYPE numeric;

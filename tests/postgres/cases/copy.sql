@@ -30,3 +30,9 @@ COPY t (missing) TO STDOUT;
 COPY (SELECT E'\b\f\n\r\t\013\\', '\.', '') TO STDOUT;
 COPY (SELECT '\.', '', NULL, 'a"b') TO STDOUT CSV;
 COPY (SELECT '\.') TO STDOUT CSV;
+
+CREATE TABLE t (s text);
+-- data: "a\\.b\n"
+COPY t FROM STDIN;
+-- data: "a\\\\.b\n"
+COPY t FROM STDIN;

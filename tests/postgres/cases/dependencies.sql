@@ -163,3 +163,23 @@ ALTER TABLE t DROP CONSTRAINT t_pkey;
 ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE;
 SELECT * FROM dependent;
 SELECT * FROM independent;
+
+-- Actions and comparisons that SQLite would run differently.
+CREATE TABLE t (id int PRIMARY KEY, p int REFERENCES t ON UPDATE CASCADE, n numeric UNIQUE, at timestamptz UNIQUE);
+CREATE TABLE c (n numeric REFERENCES t (n) ON UPDATE SET NULL);
+INSERT INTO t VALUES (2, NULL, 1), (3, 2, NULL), (4, 3, NULL);
+-- refused
+UPDATE t SET id = id - 1, p = 2;
+-- refused
+UPDATE t SET n = 1.0 WHERE n = 1;
+-- refused
+CREATE TABLE d (at timestamp REFERENCES t (at));
+-- refused
+INSERT INTO t VALUES (2), (3) ON CONFLICT (id) DO UPDATE SET id = t.id + 10;
+
+-- After a rename, it is unknown whether a view relies on a primary key.
+CREATE TABLE t (id int PRIMARY KEY, n int);
+CREATE VIEW v AS SELECT id, n FROM t GROUP BY id;
+ALTER TABLE t RENAME n TO m;
+-- refused
+ALTER TABLE t DROP CONSTRAINT t_pkey CASCADE;

@@ -64,3 +64,15 @@ SELECT u::int FROM t;
 SELECT n FROM t WHERE s;
 SELECT s, count(*) FROM t;
 UPDATE t SET n = s;
+
+-- An argument of EXECUTE converts to the type that its parameter got at PREPARE.
+PREPARE s(text, numeric, char(2)) AS SELECT $1, $2, $3, $4, $2::int;
+EXECUTE s(007, 1.5, 'abc', TRUE);
+EXECUTE s(TRUE, 1, 'abc', +1);
+CREATE TABLE t (a int);
+PREPARE i AS INSERT INTO t VALUES ($1);
+PREPARE q AS SELECT a FROM t WHERE a = ANY($1) LIMIT $2;
+EXECUTE q('{1}', 1 + 1);
+ALTER TABLE t ALTER a TYPE numeric;
+EXECUTE i(1.6);
+EXECUTE i('2.6');

@@ -30,3 +30,6 @@ SELECT 'null'::jsonb::int;
 SELECT '1.5'::jsonb::int, 'true'::jsonb::bool, '"a"'::jsonb::text;
 -- refused
 SELECT json_object('{a}', '{b}');
+
+-- refused
+SELECT * FROM json_each('{"a": 1, "a": 2}');

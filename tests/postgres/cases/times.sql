@@ -85,3 +85,12 @@ COMMIT;
 EXECUTE clock_cast;
 -- refused
 EXECUTE clock_literal;
+
+-- A cursor's rows may have been computed in the earlier time zone.
+BEGIN;
+DECLARE c CURSOR FOR SELECT '2020-01-01'::timestamptz FROM generate_series(1, 3);
+FETCH c;
+SET TimeZone = 'Asia/Tokyo';
+-- refused
+FETCH c;
+ROLLBACK;

@@ -4,8 +4,8 @@ use std::mem::{replace, take};
 use std::rc::Rc;
 
 use smol_str::SmolStr;
-use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Format, RowLimit, Step, TypeOid};
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{CommandTag, Statement, classify_statement, split_statements};
 
 use super::Session;
@@ -186,10 +186,20 @@ impl Session {
             self.is_unnamed_statement_unchecked = false;
         }
         self.check_unnamed_statement();
+        let time_zone = self.parameters.get_time_zone();
         let portal = self.get_portal(name)?;
         if let Progress::Started(cursor) = portal.progress {
+            if cursor.is_some() && portal.time_zone != time_zone {
+                self.check_not_failed()?;
+                let message = "fetching from a cursor after TimeZone has changed is not supported";
+                let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
+                return Err(error
+                    .with_hint("Set TimeZone before you open the cursor.")
+                    .into());
+            }
             return Box::pin(self.resume_portal(&statement, cursor, row_count, tag)).await;
         }
+        portal.time_zone = time_zone;
         let announcement = match replace(&mut portal.progress, Progress::Started(cursor)) {
             Progress::DescribeDeferred => Announcement::Always(portal.result_formats.clone()),
             Progress::StatementDescribeDeferred => Announcement::Statement(statement.clone()),

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::Bytes;
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step};
+use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TimeZoneId};
 use tenure_sql::CommandTag;
 
 use super::Session;
@@ -22,6 +22,8 @@ pub(super) struct Portal {
     pub result_formats: Vec<Format>,
     pub arguments: Arguments,
     pub progress: Progress,
+    /// The time zone in which it was started. The writer may have computed its rows in advance.
+    pub time_zone: TimeZoneId,
     /// The index in `Session::portal_savepoints` of the first savepoint that is newer than the portal.
     pub next_savepoint_index: Option<usize>,
 }
@@ -63,6 +65,7 @@ impl Portal {
             result_formats: Vec::new(),
             arguments,
             progress: Progress::Bound,
+            time_zone: TimeZoneId::default(),
             next_savepoint_index: None,
         }
     }
@@ -92,6 +95,7 @@ impl Session {
             let cursor = CursorId(self.cursor_count);
             self.open_cursors.push(cursor);
             portal.progress = Progress::Started(Some(cursor));
+            portal.time_zone = context.time_zone;
             executions.push(Execution {
                 result_formats: portal.result_formats.clone(),
                 result_types: portal.statement.get_result_types(),

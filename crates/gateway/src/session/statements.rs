@@ -169,7 +169,8 @@ impl Session {
                 message,
             ));
         };
-        let execution = bind_arguments(&statement.sql, &statement.declared_types, arguments)?;
+        let execution =
+            bind_arguments(&statement.sql, &statement.get_execution_types(), arguments)?;
         let execution = statement.guard_execution(execution, self.get_literal_context());
         self.push_execution(execution, engine_statement, options);
         Ok(())

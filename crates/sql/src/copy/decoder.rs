@@ -234,6 +234,9 @@ impl CopyDecoder {
                 CopyFormat::Csv => take_csv_field(&mut rest, &self.options),
                 _ => take_text_field(&mut rest, self.options.delimiter),
             };
+            if decoded.is_some() && self.options.format == CopyFormat::Text && has_end_marker(raw) {
+                return Err(self.create_error("the end marker \\. must be alone on its line"));
+            }
             let is_null = raw == self.options.null.as_bytes();
             row.push((!is_null).then(|| decoded.map_or_else(|| line.slice_ref(raw), Bytes::from)));
             if rest.split_off_first().is_none() {
@@ -269,6 +272,16 @@ impl CopyDecoder {
             format!("COPY line {}: {problem}", self.line_count + 1),
         )
     }
+}
+
+fn has_end_marker(field: &[u8]) -> bool {
+    let mut bytes = field.iter();
+    while bytes.any(|byte| *byte == b'\\') {
+        if bytes.next() == Some(&b'.') {
+            return true;
+        }
+    }
+    false
 }
 
 /// Consumes a field and returns its source, with its value if that differs.

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use sqlparser::ast::{self, Expr, SqliteOnConflict, TableFactor};
 use tenure_protocol::SqlState;
 
+use super::cascades::Event;
 use super::expressions::create_existence_test;
 use super::from::{create_relation_error, find_index_hint};
 use super::joins::create_cross_join;
@@ -16,10 +17,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::parse::DataStatement;
 use crate::schema::RelationKind;
-use crate::tree::{
-    Action, Assignment, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target,
-};
-use crate::value::Value;
+use crate::tree::{Action, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target};
 
 impl Resolver<'_> {
     pub(super) fn resolve_change(
@@ -191,7 +189,9 @@ impl Resolver<'_> {
         };
         let counts_matches = self.stored_in.is_none()
             && !self.is_unique_search(target.source, filter.as_ref())
-            && self.has_cascade_cycle(target.source)?;
+            && self
+                .list_cascaded_events(target.source, vec![Event::Delete])?
+                .contains(&Event::Delete);
         Ok((
             target,
             Action::Delete {
@@ -199,15 +199,6 @@ impl Resolver<'_> {
                 counts_matches,
             },
         ))
-    }
-
-    fn has_cascade_cycle(&self, target: SourceId) -> Result<bool> {
-        const QUERY: &str = "WITH RECURSIVE ancestors (name, is_start) AS (SELECT ?1, true UNION \
-            SELECT \"table\", false FROM ancestors, pragma_foreign_key_list(name, ?2) WHERE on_delete = 'CASCADE') \
-            SELECT 1 FROM ancestors WHERE name = ?1 COLLATE NOCASE AND NOT is_start";
-        let table = &self.sources[target].relation;
-        let name = [&*table.name, table.namespace.get_sqlite_name()];
-        Ok(!self.schema.query_rows(QUERY, &name)?.is_empty())
     }
 
     /// Returns the condition that a row of `target` has a match in `from`.
@@ -267,86 +258,10 @@ impl Resolver<'_> {
             output.column.data_type = output.value.data_type;
             outputs.push(output);
         }
-        if !outputs.is_empty()
-            && let Action::Delete { filter, .. } = action
-            && !self.is_unique_search(target, filter.as_ref())
-        {
-            self.refuse_own_cascade(target)?;
-        }
-        if let Action::Update {
-            assignments,
-            filter,
-            ..
-        } = action
-        {
-            let is_unique = self.is_unique_search(target, filter.as_ref());
-            self.refuse_cascaded_reads(target, assignments, is_unique, &outputs)?;
-        }
+        self.check_cascades(target, action, &outputs)?;
         let can_cascade = !matches!(action, Action::Insert { upserts, .. } if upserts.is_empty());
         self.refuse_changed_reads(target, read_start, can_cascade, "RETURNING")?;
         Ok(outputs)
-    }
-
-    /// SQLite runs a foreign key's action after each row, so it could remove or change a row before the
-    /// statement has returned it.
-    fn refuse_own_cascade(&self, target: SourceId) -> Result<()> {
-        const QUERY: &str = "SELECT 1 FROM pragma_foreign_key_list(?1, ?2) \
-            WHERE \"table\" = ?1 COLLATE NOCASE AND on_delete NOT IN ('NO ACTION', 'RESTRICT')";
-        let table = &self.sources[target].relation;
-        let name = [&*table.name, table.namespace.get_sqlite_name()];
-        if !self.schema.query_rows(QUERY, &name)?.is_empty() {
-            let feature = "RETURNING in a DELETE of several rows that cascades to its own table";
-            return refuse(feature, "Select the rows first, in the same transaction.");
-        }
-        Ok(())
-    }
-
-    /// Refuses an `UPDATE` that reads a column of its own table which its foreign key actions change.
-    /// SQLite runs those after each row, and PostgreSQL after the last.
-    fn refuse_cascaded_reads(
-        &self,
-        target: SourceId,
-        assignments: &[Assignment],
-        is_unique: bool,
-        outputs: &[Output],
-    ) -> Result<()> {
-        const QUERY: &str = "SELECT \"from\" FROM pragma_foreign_key_list(?1, ?2) \
-            WHERE \"table\" = ?1 COLLATE NOCASE AND on_update NOT IN ('NO ACTION', 'RESTRICT')";
-        let table = &self.sources[target].relation;
-        let is_assigned = |index| {
-            assignments
-                .iter()
-                .any(|it| it.column_indexes.contains(index))
-        };
-        if !table
-            .unique_keys
-            .iter()
-            .flat_map(|key| &key.column_indexes)
-            .any(is_assigned)
-        {
-            return Ok(());
-        }
-        let values = assignments
-            .iter()
-            .filter(|_| !is_unique)
-            .map(|it| &it.value)
-            .chain(outputs.iter().map(|it| &it.value));
-        for row in self
-            .schema
-            .query_rows(QUERY, &[&table.name, table.namespace.get_sqlite_name()])?
-        {
-            let is_child = |part: &Expression| {
-                let reference = part.as_column().filter(|it| it.source == target);
-                matches!((reference.and_then(|it| self.find_definition(it)), &row[0]), (Some(column), Value::Text(name)) if column.name.eq_ignore_ascii_case(name))
-            };
-            if values.clone().any(|value| value.contains(is_child)) {
-                return refuse(
-                    "reading a column that the same UPDATE changes through a foreign key",
-                    "Change the key in a separate statement.",
-                );
-            }
-        }
-        Ok(())
     }
 
     /// Refuses the reads from `read_start` onward if they could see the statement's own changes, as

@@ -26,6 +26,12 @@ impl Resolver<'_> {
         if source == target {
             return Ok(expression);
         }
+        if source == Type::Unknown
+            && self.stored_in.is_some()
+            && expression.as_constant() != Some(&Value::Null)
+        {
+            self.literal_types.push(target);
+        }
         if source == Type::REGCLASS && target.is_string() && context > CastContext::Implicit {
             let name = self.call_function("regclassout", vec![expression])?;
             return self.cast_expression(name, target, context);

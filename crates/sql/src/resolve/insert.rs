@@ -209,9 +209,10 @@ impl Resolver<'_> {
         let is_replaced = |index: usize| {
             assignments.iter().any(|assignment| {
                 assignment.column_indexes.contains(&index)
-                    && !assignment
+                    && assignment
                         .value
-                        .contains(|part| part.as_column().is_some_and(|it| it.index == index))
+                        .as_column()
+                        .is_none_or(|it| it.index != index)
             })
         };
         key.contains(|part| {

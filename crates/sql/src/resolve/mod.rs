@@ -6,6 +6,7 @@
 
 mod assignments;
 mod calls;
+mod cascades;
 mod casts;
 mod changes;
 mod coercion;
@@ -77,6 +78,8 @@ pub(crate) struct Resolver<'a> {
     /// The value of a string literal depends on the session's time zone.
     pub has_local_time_literal: bool,
     pub clock_literal: Option<ClockLiteral>,
+    /// The type that each string literal of a definition took from its context.
+    pub literal_types: Vec<Type>,
     pub row_access: RowAccess,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
@@ -102,6 +105,7 @@ impl<'a> Resolver<'a> {
             parameter_casts: Vec::new(),
             has_local_time_literal: false,
             clock_literal: None,
+            literal_types: Vec::new(),
             row_access: RowAccess::default(),
             read_relations: Vec::new(),
             sources: Vec::new(),

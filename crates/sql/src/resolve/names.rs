@@ -4,6 +4,7 @@ use sqlparser::ast::{self, Expr};
 
 use super::calls::get_trim_function;
 use super::casts::get_cast_name;
+use crate::execute::ARGUMENT_FUNCTION;
 use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
 
@@ -40,6 +41,8 @@ pub(super) fn get_expression_name(source: &Expr, value: &Expression) -> String {
     let (mut source, mut fallback) = (source, None);
     let name = loop {
         source = match source {
+            _ if is_argument(source) => break None,
+            Expr::Cast { expr, .. } if is_argument(expr) => break None,
             Expr::Nested(inner) | Expr::Collate { expr: inner, .. } => inner,
             Expr::Cast {
                 expr, data_type, ..
@@ -67,6 +70,11 @@ pub(super) fn get_expression_name(source: &Expr, value: &Expression) -> String {
         };
     };
     name.or(fallback).unwrap_or_else(|| "?column?".to_owned())
+}
+
+/// An argument of `EXECUTE` stands for a parameter, which has no name.
+fn is_argument(source: &Expr) -> bool {
+    matches!(source, Expr::Function(function) if fold_builtin_name(&function.name) == ARGUMENT_FUNCTION)
 }
 
 /// The operand of a cast, and the `ELSE` of a `CASE`, are the last operand.

@@ -173,6 +173,15 @@ impl Resolver<'_> {
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
         let document = self.coerce_expression(document, Type::Json)?;
+        const QUERY: &str = "SELECT 1 FROM json_each(?1) GROUP BY key HAVING count(*) > 1";
+        if let Some(Value::Text(text)) = document.as_constant()
+            && !self.schema.query_rows(QUERY, &[text])?.is_empty()
+        {
+            return refuse(
+                "json_each of an object with a repeated key",
+                "Use json_each(document, '$').",
+            );
+        }
         let source =
             self.run_in_scope(|resolver| Ok(resolver.add_source(function, Some("member"), false)))?;
         let key = Expression {

@@ -232,7 +232,7 @@ impl<'a> Schema<'a> {
     }
 }
 
-fn get_text<'a>(value: &'a Value<'_>) -> &'a str {
+pub(crate) fn get_text<'a>(value: &'a Value<'_>) -> &'a str {
     match value {
         Value::Text(text) => text,
         _ => "",

@@ -20,6 +20,15 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         &["timetz", "time with time zone"],
         "Use time or timestamptz.",
     ),
+    (
+        &[
+            "national char",
+            "national character",
+            "national char varying",
+            "national character varying",
+        ],
+        "Use char or varchar.",
+    ),
     (&["money"], "Use numeric."),
     (&["bit", "varbit", "bit varying"], "Use bigint or bytea."),
     (&["tsvector", "tsquery"], "Use an FTS5 virtual table."),
@@ -42,7 +51,12 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         &["regclass", "regtype", "int2vector", "aclitem"],
         "Use text.",
     ),
-    (&["inet", "cidr", "macaddr", "xml"], "Use text."),
+    (
+        &[
+            "inet", "cidr", "macaddr", "macaddr8", "pg_lsn", "jsonpath", "xml",
+        ],
+        "Use text.",
+    ),
 ];
 
 impl Type {

@@ -6,6 +6,7 @@ use super::TableEditor;
 use crate::compile::compile_stored_query;
 use crate::ddl::dependencies::{create_dependency_error, list_dependents};
 use crate::ddl::drop::{add_dependent_views, drop_object};
+use crate::errors::create_unsupported_error;
 use crate::generate::OMITTED_NULL_ORDER;
 use crate::lexer::Lexer;
 use crate::schema::definition::ViewDefinition;
@@ -43,6 +44,18 @@ impl TableEditor<'_, '_> {
             .schema
             .with_relation(&cache, self.build_relation());
         let mut views = list_dependents(schema, ObjectKind::View, &self.object)?;
+        // A rename removes the source that would tell whether the view relies on the key.
+        if let Some(view) = views.iter().find(|view| {
+            let query = ViewDefinition::parse_stored(&view.sql).map(|it| it.query);
+            !view.is_legacy()
+                && query.is_ok_and(|it| it.source.is_none() && it.sql.contains("GROUP BY"))
+        }) {
+            let feature = format!("dropping {target} under the GROUP BY of {view} after a rename");
+            return Err(create_unsupported_error(
+                &feature,
+                "Create the view again first.",
+            ));
+        }
         views.retain(|view| {
             let source = ViewDefinition::parse_stored(&view.sql)
                 .ok()

@@ -221,14 +221,21 @@ fn check_key_types(
     column: &Column,
     parent_column: &Column,
 ) -> Result<(), SqlError> {
-    // The action would copy the parent's padding.
-    if let ("CASCADE", Type::Text | Type::Varchar(_), Type::Char(_)) =
-        (key.on_update, column.data_type, parent_column.data_type)
-    {
-        let feature = format!(
-            "ON UPDATE CASCADE from {} to {}",
-            parent_column.data_type, column.data_type
-        );
+    let feature = match (key.on_update, column.data_type, parent_column.data_type) {
+        // The action would copy the parent's padding.
+        ("CASCADE", target @ (Type::Text | Type::Varchar(_)), source @ Type::Char(_)) => {
+            Some(format!("ON UPDATE CASCADE from {source} to {target}"))
+        }
+        // The comparison would depend on the time zone.
+        (_, Type::Timestamp(_), Type::Timestamptz(_))
+        | (_, Type::Timestamptz(_), Type::Timestamp(_))
+            if !(column.is_legacy && parent_column.is_legacy) =>
+        {
+            Some("a foreign key between timestamp and timestamptz".to_owned())
+        }
+        _ => None,
+    };
+    if let Some(feature) = feature {
         return Err(create_unsupported_error(
             &feature,
             "Give both columns the same type.",

@@ -125,7 +125,11 @@ pub(super) fn replace_column(source: &str, name: &str, replacement: &str) -> Str
         let follows = |distance: usize, texts: &[&str]| {
             index >= distance && tokens[index - distance].is_any(texts)
         };
+        let is_keyword = token.is_any(&["NULL", "TRUE", "FALSE", "END", "FROM"])
+            || token.matches_text("ZONE") && follows(1, &["TIME"])
+            || token.matches_text("TIME") && follows(1, &["AT", "WITH", "WITHOUT"]);
         let is_column = token.is_name()
+            && !is_keyword
             && !(follows(1, &["::", "AS", "COLLATE"]) || follows(2, &["EXTRACT"]))
             && tokens
                 .get(index + 1)

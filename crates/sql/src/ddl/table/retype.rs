@@ -6,14 +6,18 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
 use super::rename::replace_column;
+use crate::compile::compile_table_expression;
 use crate::ddl::expressions::{render_conversion, translate_source};
 use crate::ddl::script::render_error;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
+use crate::lexer::Lexer;
 use crate::quoting::{quote_name, quote_string};
 use crate::routines::{CastContext, find_cast};
-use crate::schema::definition::{ConstraintKind, Expression, Identity, TypeName, format_name};
-use crate::schema::{ObjectKind, Relation, truncate_name};
+use crate::schema::definition::{
+    ConstraintKind, Expression, Identity, TypeName, encode_type, format_name,
+};
+use crate::schema::{ObjectKind, Relation, Schema, truncate_name};
 use crate::types::Type;
 
 pub(super) struct TypeChange {
@@ -31,7 +35,7 @@ impl TableEditor<'_, '_> {
             .into_iter()
             .map(|change| self.change_type(change, &old_relation));
         for index in changes.collect::<Result<Vec<_>, _>>()? {
-            self.translate_dependents(index, old_relation.columns[index].data_type)?;
+            self.translate_dependents(index, &old_relation)?;
             self.check_foreign_key_types(&self.current.table.columns[index].name)?;
             if self.needs_rebuild {
                 self.validate_foreign_keys(index);
@@ -54,6 +58,10 @@ impl TableEditor<'_, '_> {
             if let Some(dependent) = self.list_column_dependents(kind, name)?.first() {
                 return Err(create_dependent_error(&dependent.to_string()));
             }
+        }
+        let is_stored = |index: &usize| self.current.table.columns[*index].is_stored;
+        if self.list_generated_dependents(index).iter().any(is_stored) {
+            return Err(create_dependent_error("a generated column"));
         }
         if change.type_name.find_serial_type().is_some() {
             let message = format!("type \"{}\" does not exist", change.type_name);
@@ -91,6 +99,9 @@ impl TableEditor<'_, '_> {
         column
             .identity
             .take_if(|identity| *identity == Identity::Rowid && !data_type.is_integer());
+        if let Some(default) = &mut column.default {
+            keep_literal_type(default, column.data_type, data_type);
+        }
         column.is_legacy = false;
         column.data_type = data_type;
         column.collation = change.collation;
@@ -100,7 +111,12 @@ impl TableEditor<'_, '_> {
     }
 
     /// Translates again each expression of the table that was typed with the column's old type.
-    fn translate_dependents(&mut self, index: usize, old_type: Type) -> Result<(), SqlError> {
+    fn translate_dependents(
+        &mut self,
+        index: usize,
+        old_relation: &Relation,
+    ) -> Result<(), SqlError> {
+        let old_type = old_relation.columns[index].data_type;
         let (table, relation) = (self.current.table.clone(), self.build_relation());
         let is_dependent = |sql: &str| table.list_referenced_columns(sql).contains(&index);
         let mut indexes = mem::take(&mut self.current.indexes);
@@ -119,6 +135,7 @@ impl TableEditor<'_, '_> {
             .iter_expressions_mut()
             .chain(index_expressions)
         {
+            let old_expression = expression.clone();
             match &mut expression.source {
                 Some(source) if keeps_old_arithmetic(old_type, column.data_type) => {
                     *source = replace_column(source, &column.name, &operand)
@@ -129,6 +146,13 @@ impl TableEditor<'_, '_> {
                     return Err(create_dependent_error(dependent));
                 }
                 _ => {}
+            }
+            if is_dependent(&expression.sql) {
+                check_literals(
+                    (&old_expression, old_relation),
+                    (expression, &relation),
+                    self.script.schema,
+                )?;
             }
         }
         for dependent in indexes
@@ -191,6 +215,55 @@ impl TableEditor<'_, '_> {
             format!("SELECT {error} FROM pragma_foreign_key_check({child}, '{namespace}') WHERE parent = {parent} COLLATE NOCASE")
         }));
     }
+}
+
+/// PostgreSQL reads a default such as `'007'` once, as a value of the column's type at that time.
+fn keep_literal_type(default: &mut Expression, old_type: Type, new_type: Type) {
+    let is_literal = |source: &&mut String| {
+        Lexer::new(source).all(|token| token.is_string() || token.is_any(&["(", ")"]))
+    };
+    let is_textual = |data_type| matches!(data_type, Type::Text | Type::Varchar(_));
+    if old_type == Type::Any || is_textual(old_type) && is_textual(new_type) {
+        return;
+    }
+    if let Some(source) = default.source.as_mut().filter(is_literal) {
+        // The stored value depends neither on the clock nor on the time zone.
+        match (old_type, default.sql.strip_suffix('\'')) {
+            (Type::Timestamptz(_), Some(start)) if !start.contains("infinity") => {
+                *source = format!("{start}+00'")
+            }
+            (Type::Date | Type::Time(_) | Type::Timestamp(_), Some(_)) => {
+                source.clone_from(&default.sql)
+            }
+            _ => {}
+        }
+        *source = format!("{source}::{}", encode_type(old_type.without_modifier()));
+    }
+}
+
+/// Refuses a change after which a string literal would have another type or value. PostgreSQL keeps both.
+fn check_literals(
+    (old, old_relation): (&Expression, &Relation),
+    (new, new_relation): (&Expression, &Relation),
+    schema: Schema<'_>,
+) -> Result<(), SqlError> {
+    let (Some(old_source), Some(new_source)) = (&old.source, &new.source) else {
+        return Ok(());
+    };
+    let before = compile_table_expression(old_source, Some(old_relation), None, schema)?;
+    let after = compile_table_expression(new_source, Some(new_relation), None, schema)?;
+    let normalize = |data_type: &Type| match data_type {
+        Type::Varchar(_) => Type::Text,
+        _ if data_type.is_integer() => Type::Int8,
+        _ => data_type.without_modifier(),
+    };
+    let [old_types, new_types] = [&before, &after].map(|it| it.literal_types.iter().map(normalize));
+    if old_types.ne(new_types) || before.has_local_time_literal && !old.sql.contains(&before.sql) {
+        return Err(create_dependent_error(
+            "a check or an index with a string literal",
+        ));
+    }
+    Ok(())
 }
 
 /// PostgreSQL keeps the casts that an expression got for a column's old type, so `n / 2` still divides

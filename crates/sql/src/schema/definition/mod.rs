@@ -23,7 +23,7 @@ pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
 pub(crate) use self::marker::Marker;
 pub(crate) use self::parser::{Parser, QualifiedName};
 pub(crate) use self::table::TableDefinition;
-pub(crate) use self::type_name::TypeName;
+pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
 use crate::quoting::quote_name;
 

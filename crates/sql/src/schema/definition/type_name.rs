@@ -187,7 +187,7 @@ impl Parser<'_> {
 const LEGACY_NUMERIC_NAME: &str = "legacy numeric";
 
 /// Returns the name that a marker stores.
-pub(super) fn encode_type(data_type: Type) -> String {
+pub(crate) fn encode_type(data_type: Type) -> String {
     match data_type {
         Type::Array(element) => encode_type(*element) + "[]",
         Type::Char(None) => "bpchar".to_owned(),
