@@ -127,6 +127,12 @@ pub fn inject_after_event(event: Event) {
     {
         return lose_serving_candidate(get_current_node());
     }
+    let can_pause = cluster.is_active() && cluster.scenario.faults.contains(&FaultKind::Pause);
+    if event == LateReadFinished && can_pause && draw_bool(30) {
+        // The read's transaction then stays in transit.
+        let gateway = choose(&cluster.list_nodes(Role::Gateway));
+        return spawn_on(NodeIndex::ENVIRONMENT, pause_node(gateway));
+    }
     let percent = match event {
         FinalStateSent
         | FinalStateReceived
@@ -217,15 +223,7 @@ async fn inject_fault(node: NodeIndex) {
     let kind = choose(faults);
     trace!("fault {kind:?} on {node}");
     match kind {
-        FaultKind::Pause if node.is_running() => {
-            node.pause();
-            let transition_count = node.get_transition_count();
-            wait_for_undo().await;
-            if node.get_transition_count() == transition_count {
-                trace!("{node} resumes");
-                node.start();
-            }
-        }
+        FaultKind::Pause => pause_node(node).await,
         FaultKind::Kill => restart_node(node, ProcessState::Exited).await,
         FaultKind::PowerLoss => restart_node(node, ProcessState::PoweredOff).await,
         FaultKind::CorrelatedPowerLoss if draw_bool(30) => {
@@ -249,6 +247,20 @@ async fn inject_fault(node: NodeIndex) {
         FaultKind::ChangeLeader => cluster.raft.request_election(),
         FaultKind::JumpClock => node.advance_clock(draw_duration(10_000, 100_000_000)),
         _ => {}
+    }
+}
+
+async fn pause_node(node: NodeIndex) {
+    if !node.is_running() {
+        return;
+    }
+    trace!("{node} pauses");
+    node.pause();
+    let transition_count = node.get_transition_count();
+    wait_for_undo().await;
+    if node.get_transition_count() == transition_count {
+        trace!("{node} resumes");
+        node.start();
     }
 }
 

@@ -38,7 +38,7 @@ impl Snapshots {
         }
     }
 
-    /// P3: a statement that has read at `snapshot_lsn` until now would otherwise have failed.
+    /// P3: a transaction that still reads at `snapshot_lsn` would otherwise fail.
     pub fn check_read(&self, database: DatabaseId, snapshot_lsn: Lsn) {
         // A jump of the old writer's clock ends its protection of a transaction in transit.
         let has_clock_jumps = (get_cluster().scenario.faults).contains(&FaultKind::JumpClock);

@@ -1,15 +1,17 @@
 //! A client opens sessions, runs random transactions in them and records what it sees.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
 use tenure_checker::{Key, Operation, Outcome, Transaction, Value};
 use tenure_protocol::statement::{Step, TransactionMode};
-use tenure_protocol::{DatabaseId, SqlState};
+use tenure_protocol::{DatabaseId, SqlState, WriterId};
 
 use super::Session;
 use crate::cluster::{Phase, get_cluster};
 use crate::coverage::{Event, record_event};
+use crate::faults::FaultKind;
 use crate::nodes::gateway::Gateway;
 use crate::runtime::random::{choose, draw_bool, draw_duration, draw_integer};
 use crate::runtime::{check, get_time, run_with_timeout, sleep, trace};
@@ -182,6 +184,11 @@ async fn run_transaction(session: &mut Session) {
             return;
         }
         sleep(draw_transaction_think_time(is_write)).await;
+        // Only a transaction that is idle while its new writer is lost meets its copy on the old one.
+        let faults = &get_cluster().scenario.faults;
+        if recorder.writers.len() > 1 && faults.contains(&FaultKind::LoseServingCandidate) {
+            sleep(draw_duration(500_000, 4_000_000)).await;
+        }
     }
     match draw_bool(90) {
         true => {
@@ -252,6 +259,7 @@ fn list_reads(statements: &[Statement], rows: Vec<Row>) -> impl Iterator<Item = 
 struct Recorder {
     database: DatabaseId,
     index: usize,
+    writers: BTreeSet<WriterId>,
 }
 
 impl Recorder {
@@ -260,7 +268,11 @@ impl Recorder {
             history.transactions.push(create_transaction());
             history.transactions.len() - 1
         });
-        Self { database, index }
+        Self {
+            database,
+            index,
+            writers: BTreeSet::new(),
+        }
     }
 
     fn update<T>(&self, update: impl FnOnce(&mut Transaction) -> T) -> T {
@@ -304,6 +316,7 @@ impl Recorder {
         let steps = (first_step.into_iter()).chain(statements.iter().copied().map(Step::from));
         let result = session.run_request(steps.collect(), may_commit).await;
         let is_successful = result.is_ok();
+        (self.writers).extend(result.iter().flatten().map(|row| row.writer));
         self.update(|transaction| match result {
             Ok(rows) => {
                 transaction.operations.extend(list_reads(statements, rows));

@@ -72,7 +72,7 @@ pub(super) struct Transaction {
     pub is_exclusive: bool,
     /// The length of each list at its start.
     snapshot: BTreeMap<Key, usize>,
-    snapshot_lsn: Lsn,
+    pub snapshot_lsn: Lsn,
     read_keys: Vec<Key>,
     pub writes: Vec<Write>,
     #[serde(skip)]

@@ -179,7 +179,8 @@ impl HostedWriter {
             }
             Action::ThawEngine => self.update_engine(|engine| engine.is_frozen = false),
             Action::InstallTransaction(_, image) => {
-                self.update_engine(|it| it.install_late_transaction(&image))
+                let snapshot_lsn = self.update_engine(|it| it.install_late_transaction(&image));
+                (get_cluster().oracle.snapshots).check_read(self.database, snapshot_lsn);
             }
             Action::FeedCandidate(candidate) => self.start_feed(candidate),
             Action::SendFinalState(state) => {

@@ -5,8 +5,8 @@ use std::collections::HashMap;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
+use tenure_protocol::{Lsn, SessionId};
 
 use super::engine::{Engine, Transaction, Write};
 use crate::coverage::{Event, record_event};
@@ -88,9 +88,12 @@ impl Engine {
         self.staged_writes.clear();
     }
 
-    pub fn install_late_transaction(&mut self, image: &[u8]) {
-        let (id, transaction) = decode_value(image);
+    /// Returns the LSN of its snapshot.
+    pub fn install_late_transaction(&mut self, image: &[u8]) -> Lsn {
+        let (id, transaction): (_, Transaction) = decode_value(image);
+        let snapshot_lsn = transaction.snapshot_lsn;
         self.install_transaction(id, transaction);
+        snapshot_lsn
     }
 
     fn install_transaction(&mut self, id: SessionId, mut transaction: Transaction) {
