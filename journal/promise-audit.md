@@ -92,3 +92,18 @@ it did not generate that case before, and it is beyond the fault model.
 The load is closed-loop, from one Python process, at a few hundred transactions a second. TLS, drains, branches,
 imports, catalog restores, full disks and a failing object store are left to the other suites. A local run has no
 partitions and does not test `fsync`. During a visible fault any documented error is accepted for any database.
+
+## Links, autocommit failures and branches
+
+A comparison with the documented promises found no link fault, and nothing that a shared commit of several
+sessions' writes could break: no failing autocommit statement, generated id or unique violation. Shared locks, key ranges,
+deadlocks, cancels, branches and imports were missing too.
+
+| Guess | What showed it wrong |
+| --- | --- |
+| One interpreter can run all clients | 110 threads ran 210 transactions a second, so writes seldom met. A process for each database ran 1,020 on the same busy machine |
+| A failed statement commits nothing | `failed_but_committed` for `OR FAIL` and `RAISE(FAIL)`, which keep earlier rows as documented. The audit now expects exactly those rows |
+| psycopg reports every error | One `25P02`: `Cursor.stream` discards an error that follows the last row |
+
+Without the transfer of row locks, 20 s of handoffs gave 4 violations. Resending half-run requests whole gave 49. Keeping the
+sessions that closed in transit gave none, since disconnects are rare: that is left to the scripted test and the simulator.

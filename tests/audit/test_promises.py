@@ -6,6 +6,7 @@ from collections.abc import Callable
 from pathlib import Path
 
 import pytest
+from clients import Profile
 from promises import check_record
 from record import (
     DISCONNECTED,
@@ -285,3 +286,11 @@ def test_checks_report_exactly_what_is_planted(
     record = Record()
     change(record)
     assert record.list_failed_checks(tmp_path) == set(expected.split())
+
+
+def test_conflicts_are_permitted_only_where_documented() -> None:
+    write, increment = create_write("write", 0, DEPOSIT), create_increment(0, 0)
+    assert Profile("optimistic", "pin", 2).permits_conflict(write)
+    assert Profile("lock", "pin", 2).permits_conflict(increment)
+    assert not Profile("lock", "pin", 2).permits_conflict(write)
+    assert not Profile("optimistic", "pin", 1).permits_conflict(increment)
