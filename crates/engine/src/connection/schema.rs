@@ -1,12 +1,11 @@
 //! The tables and views of a connection, as translation and rowid sequences need them.
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::{HashMap, HashSet};
 use std::rc::{Rc, Weak};
 
-use rusqlite::OptionalExtension;
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
+use tenure_sql::schema::{Namespace, RelationKind, Row, Schema, SchemaCache, SchemaSource};
 use tenure_sql::{RowidTable, Translation, has_insert_into};
 
 use super::foreign_keys::KeyCache;
@@ -21,6 +20,13 @@ pub(super) struct RelationCache {
     pub keys: KeyCache,
     /// By lowercase name.
     rowid_kinds: RefCell<HashMap<String, RowidKind>>,
+    rowid_sources: OnceCell<RowidSources>,
+}
+
+/// What can affect a table's rowids, besides the statements that insert into it.
+struct RowidSources {
+    triggers: Vec<String>,
+    has_sequences: bool,
 }
 
 /// The cache of the newest committed schema, which all connections at that schema use until they
@@ -67,10 +73,12 @@ impl ConnectionSchema<'_> {
         if let Some(kind) = kinds.borrow().get(&name) {
             return Some(kind.clone());
         }
-        let has_temp_database = self.handle.get_temp_version().is_some();
-        let kind = (self.handle)
-            .run_trusted(|connection| load_rowid_kind(connection, &name, has_temp_database));
-        let kind = kind.ok()??;
+        let relation = Schema::new(self.handle, &self.relations.schema).find_sqlite_relation(&name);
+        let relation = (relation.ok()?)
+            .filter(|it| it.namespace == Namespace::Main && it.kind == RelationKind::Table)?;
+        let load_kind =
+            |connection: &_| load_rowid_kind(connection, &relation.name, self.relations);
+        let kind = self.handle.run_trusted(load_kind).ok()?;
         kinds.borrow_mut().insert(name, kind.clone());
         Some(kind)
     }
@@ -104,42 +112,43 @@ impl ConnectionSchema<'_> {
 fn load_rowid_kind(
     connection: &rusqlite::Connection,
     table: &str,
-    has_temp_database: bool,
-) -> rusqlite::Result<Option<RowidKind>> {
-    const TEMP_SQL: &str = "SELECT 1 FROM temp.sqlite_schema WHERE name = ?1 COLLATE NOCASE";
-    const TABLE_SQL: &str = "SELECT name, EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence') \
-         FROM main.sqlite_schema WHERE name = ?1 COLLATE NOCASE AND type = 'table' AND rootpage > 0";
+    cache: &RelationCache,
+) -> rusqlite::Result<RowidKind> {
     // Any other primary key than the rowid has an index.
-    const COLUMN_SQL: &str = "SELECT name, pk = 1 AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk') \
+    const SQL: &str = "SELECT name, pk = 1 AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk') \
          FROM pragma_table_info(?1)";
-    const TRIGGER_SQL: &str = "SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'";
-    if has_temp_database && connection.prepare(TEMP_SQL)?.exists([table])? {
-        return Ok(None);
-    }
-    let read_pair = |row: &rusqlite::Row<'_>| <(String, bool)>::try_from(row);
-    let Some((name, has_sequences)) = connection
-        .query_row(TABLE_SQL, [table], read_pair)
-        .optional()?
-    else {
-        return Ok(None);
-    };
-    let (column_names, rowid_flags): (Vec<_>, Vec<_>) = (connection.prepare(COLUMN_SQL)?)
-        .query_map([table], read_pair)?
+    let (column_names, rowid_flags): (Vec<_>, Vec<_>) = (connection.prepare_cached(SQL)?)
+        .query_map([table], |row| <(String, bool)>::try_from(row))?
         .collect::<Result<_, _>>()?;
     let Some(rowid_index) = rowid_flags.iter().position(|is_rowid| *is_rowid) else {
-        return Ok(Some(RowidKind::Hidden));
+        return Ok(RowidKind::Hidden);
     };
-    for sql in (connection.prepare(TRIGGER_SQL)?).query_map([], |row| row.get::<_, String>(0))? {
-        if has_insert_into(&sql?, table) {
-            return Ok(Some(RowidKind::Unreservable));
+    let sources = match cache.rowid_sources.get() {
+        Some(sources) => sources,
+        None => {
+            // Another request may load them while this one is suspended.
+            let sources = load_rowid_sources(connection)?;
+            cache.rowid_sources.get_or_init(|| sources)
         }
+    };
+    if (sources.triggers.iter()).any(|sql| has_insert_into(sql, table)) {
+        return Ok(RowidKind::Unreservable);
     }
-    Ok(Some(RowidKind::Reservable(Rc::new(RowidTable {
-        name,
+    Ok(RowidKind::Reservable(Rc::new(RowidTable {
+        name: table.to_owned(),
         column_names,
         rowid_index,
-        has_sequences,
-    }))))
+        has_sequences: sources.has_sequences,
+    })))
+}
+
+fn load_rowid_sources(connection: &rusqlite::Connection) -> rusqlite::Result<RowidSources> {
+    const SQL: &str = "SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'";
+    Ok(RowidSources {
+        triggers: (connection.prepare(SQL)?.query_map([], |row| row.get(0))?)
+            .collect::<Result<_, _>>()?,
+        has_sequences: connection.table_exists(Some("main"), "sqlite_sequence")?,
+    })
 }
 
 impl SchemaSource for Handle {

@@ -1,5 +1,6 @@
 //! Builds relations from the rows of `sqlite_schema`.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use tenure_protocol::SqlError;
@@ -9,13 +10,26 @@ use super::legacy_view::infer_view_types;
 use super::{
     Column, Namespace, ObjectKind, Relation, RelationKind, Row, Schema, StoredObject, get_text,
 };
+use crate::identifier::Identifier;
 use crate::types::Type;
 use crate::value::Value;
 
+/// Reading all of `sqlite_schema` costs about as much as scanning it for this many relations.
+const MAX_SCAN_COUNT: usize = 8;
+
 impl Schema<'_> {
+    /// Returns the relation that `name` denotes in SQLite's dialect, which ignores letter case.
+    pub fn find_sqlite_relation(&self, name: &str) -> Result<Option<Arc<Relation>>, SqlError> {
+        let name = Identifier {
+            text: name.to_owned(),
+            ignores_case: true,
+        };
+        self.find_relation(None, &name)
+    }
+
     /// Returns the relations that SQLite knows as `name`, the temp one first.
     pub(super) fn load_relations(&self, name: &str) -> Result<Vec<Arc<Relation>>, SqlError> {
-        let objects = self.list_objects("tbl_name = ?1 COLLATE NOCASE", &[name])?;
+        let objects = self.take_objects_of(name)?;
         let has_triggers = (objects.iter()).any(|object| object.kind == ObjectKind::Trigger);
         let mut relations = Vec::new();
         for object in &objects {
@@ -45,6 +59,27 @@ impl Schema<'_> {
             relations.extend(temp_alias.map(Arc::new));
         }
         Ok(relations)
+    }
+
+    /// Returns the relation with the lowercase `name`, and its indexes and triggers. `sqlite_schema`
+    /// has no index, so a scan for each relation would take quadratic time.
+    fn take_objects_of(&self, name: &str) -> Result<Vec<StoredObject>, SqlError> {
+        let unloaded_objects = &self.cache.unloaded_objects;
+        if self.cache.relations.borrow().len() >= MAX_SCAN_COUNT
+            && unloaded_objects.borrow().is_none()
+        {
+            let mut objects = HashMap::<_, Vec<_>>::new();
+            for object in self.list_objects("true", &[])? {
+                let key = object.table_name.to_ascii_lowercase();
+                objects.entry(key).or_default().push(object);
+            }
+            unloaded_objects.replace(Some(objects));
+        }
+        let objects = (unloaded_objects.borrow_mut().as_mut()).and_then(|it| it.remove(name));
+        objects.map_or_else(
+            || self.list_objects("tbl_name = ?1 COLLATE NOCASE", &[name]),
+            Ok,
+        )
     }
 
     fn load_table(

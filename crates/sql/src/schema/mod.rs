@@ -39,9 +39,13 @@ pub trait SchemaSource {
 
 pub type Row = Vec<Value<'static>>;
 
-/// The relations that were found since the schema last changed, by lowercase name.
+/// What was read since the schema last changed. The keys are lowercase names of relations.
 #[derive(Default)]
-pub struct SchemaCache(RefCell<HashMap<String, Vec<Arc<Relation>>>>);
+pub struct SchemaCache {
+    relations: RefCell<HashMap<String, Vec<Arc<Relation>>>>,
+    /// The objects of the relations that are not loaded yet. `None` while few relations are in use.
+    unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
+}
 
 #[derive(Clone, Copy)]
 pub struct Schema<'a> {
@@ -158,7 +162,10 @@ impl<'a> Schema<'a> {
     /// Returns a schema in which the name of `relation` denotes it. `cache` must be empty.
     pub(crate) fn with_relation(self, cache: &'a SchemaCache, relation: Relation) -> Self {
         let key = relation.name.to_ascii_lowercase();
-        cache.0.borrow_mut().insert(key, vec![relation.into()]);
+        cache
+            .relations
+            .borrow_mut()
+            .insert(key, vec![relation.into()]);
         Self { cache, ..self }
     }
 
@@ -177,7 +184,7 @@ impl<'a> Schema<'a> {
             candidates.iter().find(is_match).cloned()
         };
         let key = name.as_ref().to_ascii_lowercase();
-        if let Some(candidates) = self.cache.0.borrow().get(&key) {
+        if let Some(candidates) = self.cache.relations.borrow().get(&key) {
             return Ok(select(candidates));
         }
         let candidates = self.load_relations(&key)?;
@@ -192,7 +199,7 @@ impl<'a> Schema<'a> {
             };
         }
         let relation = select(&candidates);
-        self.cache.0.borrow_mut().insert(key, candidates);
+        self.cache.relations.borrow_mut().insert(key, candidates);
         Ok(relation)
     }
 
