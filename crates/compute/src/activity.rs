@@ -3,6 +3,8 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use tenure_engine::{Database, ReleasedMemory};
+
 use crate::hosted_writer::HostedWriter;
 use crate::shard::Shard;
 use crate::storage::request_progress;
@@ -29,25 +31,23 @@ pub async fn sweep_idle_writers(shard: Rc<Shard>) {
         }
         for writer in shard.list_active_writers() {
             if !writer.has_recent_event.replace(false) {
-                release_writer(&shard, &writer);
+                release_writer(&shard, &writer).free_gradually().await;
                 tokio::task::yield_now().await;
             }
         }
     }
 }
 
-fn release_writer(shard: &Shard, writer: &HostedWriter) {
+fn release_writer(shard: &Shard, writer: &HostedWriter) -> ReleasedMemory {
     let engine = writer.handle.get_engine();
     // A candidate keeps the statements that it has prepared for the switch.
-    if let Some(engine) = engine
-        .as_ref()
+    let memory = (engine.as_ref())
         .filter(|_| !writer.candidacy.has_predecessor())
-    {
-        engine.release_memory();
-    }
+        .map(Database::release_memory);
     if engine.is_none_or(|engine| engine.count_running_requests() == 0)
         && !writer.storage.needs_progress()
     {
         shard.deactivate_writer(writer.handle.id);
     }
+    memory.unwrap_or_default()
 }

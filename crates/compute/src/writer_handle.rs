@@ -9,6 +9,7 @@ use tenure_engine::{Database, EngineError};
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::{ConcurrencyControl, DatabaseId, NodeId, Peer, WriterId};
+use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
 
@@ -98,7 +99,7 @@ impl WriterHandle {
 
     pub fn close_engine(&self) {
         if let Engine::Open(engine) = self.engine.replace(Engine::Closed) {
-            engine.close();
+            spawn_local(engine.close().free_gradually());
         }
     }
 

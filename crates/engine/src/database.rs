@@ -167,16 +167,6 @@ impl Database {
         self.shared.predictions.borrow_mut().remove_session(session);
     }
 
-    /// Closes every session. No request commits afterwards, and new ones are refused with `57P03`.
-    pub fn close(&self) {
-        self.shared.is_closed.set(true);
-        let sessions: Vec<_> = self.shared.sessions.borrow().keys().copied().collect();
-        for session in sessions {
-            self.close_session(session);
-        }
-        self.shared.pool.close_idle_connections();
-    }
-
     fn interrupt_session(&self, id: SessionId, interrupt: Interrupt) {
         let mut sessions = self.shared.sessions.borrow_mut();
         match sessions.get_mut(&id) {
@@ -252,20 +242,5 @@ impl Database {
     /// neither misses nor commits does not notice by itself that its share has become smaller.
     pub fn trim_cache(&self) {
         self.shared.store.cache.borrow_mut().evict_excess_pages();
-    }
-
-    /// Frees what an idle database can rebuild without reading storage. The cached pages stay.
-    pub fn release_memory(&self) {
-        self.shared.pool.close_idle_connections();
-        let mut sessions = self.shared.sessions.borrow_mut();
-        sessions.shrink_to_fit();
-        for slot in sessions.values_mut() {
-            if let SessionSlot::Idle(session) = slot
-                && let Some(connection) = &mut session.connection
-            {
-                connection.clear_plans();
-                connection.handle.release_memory();
-            }
-        }
     }
 }

@@ -4,19 +4,28 @@
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
 
 use bytes::Bytes;
+use futures::future::join_all;
 use hashlink::LinkedHashSet;
 use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageImage, PageNumber};
 use tenure_protocol::record::Record;
+use tenure_protocol::schema_pages::SchemaReferences;
 use tenure_protocol::statement::{PragmaSet, SessionState};
+use tokio::task::yield_now;
 
-use crate::session::{Session, SessionSlot};
+use crate::connection::Connection;
+use crate::pages::PageMiss;
+use crate::session::SessionSlot;
 use crate::task::Task;
 use crate::{Database, EngineError, HotStatement};
 
 /// How many statements each connection compiles ahead. A further one is used only while requests wait
 /// for pages on all before it.
-const WARM_STATEMENT_COUNTS: [usize; 4] = [usize::MAX, 256, 32, 32];
+const WARM_STATEMENT_COUNTS: [usize; 6] = [usize::MAX, 256, 32, 16, 0, 0];
+/// Each yield lets the candidate install the pages that have arrived.
+const STATEMENTS_PER_YIELD: usize = 8;
+const MAX_SCHEMA_PAGE_COUNT: usize = 512;
+const MAX_SCHEMA_TREE_DEPTH: usize = 3;
 
 impl Database {
     /// Returns cached pages, most recently used first.
@@ -42,25 +51,46 @@ impl Database {
         page_numbers.iter().filter_map(copy_page).collect()
     }
 
+    /// Returns the pages of `sqlite_schema`, as far as cached ones refer to them. A writer seldom
+    /// reads them after its connections have opened, so they are not among its hot pages.
+    pub fn list_schema_pages(&self) -> Vec<PageNumber> {
+        let cache = self.shared.store.cache.borrow();
+        let (mut references, mut index) = (SchemaReferences::default(), 0);
+        references.child_pages.push(1);
+        while index < references.child_pages.len().min(MAX_SCHEMA_PAGE_COUNT) {
+            let number = references.child_pages[index];
+            if let Some(page) = cache.get_head_page(number) {
+                references.add_page(number, page);
+            }
+            index += 1;
+        }
+        let is_valid = |number: &PageNumber| (1..=cache.get_head().page_count).contains(number);
+        (references
+            .child_pages
+            .into_iter()
+            .take(index)
+            .filter(is_valid))
+        .collect()
+    }
+
     /// Returns cached statements, most recently used first.
     pub fn list_hot_statements(&self, limit: usize) -> Vec<HotStatement> {
-        let mut statements = Vec::new();
-        self.shared.pool.collect_hot_statements(&mut statements);
-        for slot in self.shared.sessions.borrow().values() {
-            if let SessionSlot::Idle(Session {
-                connection: Some(connection),
-                ..
-            }) = slot
-                && statements.len() < limit
-            {
-                statements.extend(connection.iter_hot_statements().cloned());
+        let mut statements = LinkedHashSet::new();
+        let mut add_statement = |statement: &HotStatement| {
+            if statements.len() < limit && !statements.contains(statement) {
+                statements.insert(statement.clone());
             }
-        }
-        let mut distinct_statements = LinkedHashSet::new();
-        for statement in statements {
-            distinct_statements.get_or_insert(statement);
-        }
-        distinct_statements.into_iter().take(limit).collect()
+        };
+        self.shared.pool.visit_hot_statements(&mut add_statement);
+        let sessions = self.shared.sessions.borrow();
+        let connections = sessions.values().filter_map(|slot| match slot {
+            SessionSlot::Idle(session) => session.connection.as_deref(),
+            SessionSlot::Running(_) => None,
+        });
+        (connections.flat_map(Connection::iter_hot_statements))
+            .take(2 * limit)
+            .for_each(add_statement);
+        statements.into_iter().collect()
     }
 
     pub fn count_connections(&self) -> usize {
@@ -129,10 +159,13 @@ impl Database {
     }
 
     /// Parses the schema and compiles `statements` in up to `connection_count` connections.
-    /// A statement that does not compile is skipped.
+    /// A statement that does not compile is skipped. Pages and records may arrive meanwhile.
     pub async fn prepare_statements(&self, statements: Vec<HotStatement>, connection_count: usize) {
         let (pool, task) = (&self.shared.pool, self.create_task());
         let mut connections = Vec::new();
+        if connection_count > 0 {
+            self.load_schema_pages().await;
+        }
         while connections.len() < connection_count
             && let Some(&statement_count) = WARM_STATEMENT_COUNTS.get(connections.len())
             && let schema_lsn = self.shared.store.get_head().schema_lsn
@@ -141,7 +174,10 @@ impl Database {
         {
             connection.view.open_snapshot();
             let _ = (connection.run(&task, |it| it.synchronize(PragmaSet::default()))).await;
-            for statement in statements.iter().take(statement_count).rev() {
+            for (index, statement) in statements.iter().enumerate().take(statement_count).rev() {
+                if index % STATEMENTS_PER_YIELD == 0 {
+                    yield_now().await;
+                }
                 if self.shared.is_closed.get() {
                     return;
                 }
@@ -152,8 +188,25 @@ impl Database {
             }
             connections.push(connection);
         }
-        for connection in connections {
+        for connection in connections.into_iter().rev() {
             pool.return_connection(connection, true);
+        }
+    }
+
+    /// Fetches each level of the schema's B-tree at once. SQLite would miss one page at a time.
+    async fn load_schema_pages(&self) {
+        let store = &self.shared.store;
+        for _ in 0..MAX_SCHEMA_TREE_DEPTH {
+            let (version, mut numbers) = (store.get_head(), self.list_schema_pages());
+            numbers.retain(|number| !store.cache.borrow().contains_page(*number, version.lsn));
+            let load_page = |number| {
+                store.load_page(PageMiss {
+                    number,
+                    version,
+                    read_ahead_count: 0,
+                })
+            };
+            join_all(numbers.into_iter().map(load_page)).await;
         }
     }
 

@@ -16,7 +16,7 @@
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `block_cache`, the process's allocator, use `unsafe`.
 //! - `pages` is the file that SQLite sees.
-//! - `cpu_share` and `memory` divide the thread and the node between databases.
+//! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
 mod block_cache;
 mod config;
@@ -32,6 +32,7 @@ mod locks;
 mod memory;
 mod pages;
 mod prefetch;
+mod release;
 mod request;
 mod rowids;
 mod session;
@@ -51,6 +52,7 @@ pub use freeze::{BlockReason, Blocker};
 pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
 pub use prefetch::Prefetch;
+pub use release::ReleasedMemory;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{confine_definition, convert_result, convert_value, register_dialect_functions};
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter};

@@ -250,10 +250,10 @@ pub(crate) fn reserve_rows(account: &Arc<MemoryAccount>, rows: Vec<u8>) -> Bytes
     Bytes::from_owner(ReservedRows { rows, _reservation })
 }
 
-/// Drops `value`, which owns `size` bytes, on another thread if that would stall this one.
-pub fn free_memory(value: impl Send + 'static, size: usize) {
-    const MAX_INLINE_SIZE: usize = 16 << 20;
-    if size > MAX_INLINE_SIZE {
+/// Drops `value`, which owns `block_count` allocations, on another thread if that would stall this one.
+pub fn free_memory(value: impl Send + 'static, block_count: usize) {
+    const MAX_INLINE_BLOCK_COUNT: usize = 1024;
+    if block_count > MAX_INLINE_BLOCK_COUNT {
         // If no thread starts, the closure drops it here.
         let _ = std::thread::Builder::new().spawn(move || drop(value));
     }

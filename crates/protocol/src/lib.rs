@@ -10,6 +10,7 @@ mod ids;
 pub mod messages;
 pub mod page;
 pub mod record;
+pub mod schema_pages;
 mod service;
 mod sql_error;
 pub mod statement;

@@ -26,6 +26,7 @@ const EARLY_COPY_TIME_PER_PAGE: Duration = Duration::from_micros(100);
 
 #[derive(Default)]
 pub struct PageCopy {
+    unsent_schema_pages: Vec<PageNumber>,
     /// The cache at the start of the copy, from the most recently used page on.
     hot_pages: Vec<PageNumber>,
     sent_count: usize,
@@ -72,6 +73,7 @@ impl PageCopy {
                     free_page_count: cache_page_capacity - hot_pages.len(),
                 },
             ),
+            unsent_schema_pages: engine.list_schema_pages(),
             hot_pages,
             sent_count: 0,
             initial_miss_count: statistics.miss_count,
@@ -83,6 +85,13 @@ impl PageCopy {
 
     pub fn defer_all_pages(&mut self) {
         self.early_deadline = Timestamp::ZERO;
+    }
+
+    pub fn take_schema_part(&mut self, engine: &Database, now: Timestamp) -> Option<StatePart> {
+        let numbers = &mut self.unsent_schema_pages;
+        let numbers = Vec::from_iter(numbers.drain(..numbers.len().min(PAGES_PER_MESSAGE)));
+        (!numbers.is_empty() && now < self.early_deadline)
+            .then(|| StatePart::Pages(engine.copy_cached_pages(&numbers)))
     }
 
     pub fn take_early_part(&mut self, engine: &Database, now: Timestamp) -> Option<StatePart> {

@@ -14,6 +14,14 @@ use crate::storage::WriterStorage;
 const MAX_HOT_STATEMENT_COUNT: usize = 2048;
 const MAX_PART_SIZE: usize = 256 << 10;
 
+/// What the source sends next. The candidate prepares the statements while the pages arrive.
+#[derive(Clone, Copy)]
+enum Stage {
+    SchemaPages,
+    OtherPages,
+    Sessions,
+}
+
 pub struct EngineSource {
     storage: Rc<WriterStorage>,
     /// Outlives the writer, for the deferred pages.
@@ -22,7 +30,7 @@ pub struct EngineSource {
     /// Page servers then warm the candidate sooner than this writer could.
     is_link_slow: bool,
     transactions: TransactionExporter,
-    are_statements_sent: bool,
+    stage: Stage,
     temp_objects: TempExporter,
 }
 
@@ -35,21 +43,17 @@ impl EngineSource {
             engine,
             pages: PageCopy::default(),
             is_link_slow,
-            are_statements_sent: false,
+            stage: Stage::SchemaPages,
         }
     }
 
-    fn take_statements(&mut self) -> Option<StatePart> {
-        (!std::mem::replace(&mut self.are_statements_sent, true)).then(|| {
-            let statements = self.engine.list_hot_statements(MAX_HOT_STATEMENT_COUNT);
-            let statements = statements
-                .into_iter()
-                .map(|it| (it.sql, it.parameter_types));
-            StatePart::Statements {
-                statements: statements.collect(),
-                connection_count: self.engine.count_connections() as u32,
-            }
-        })
+    fn list_statements(&self) -> StatePart {
+        let statements = self.engine.list_hot_statements(MAX_HOT_STATEMENT_COUNT);
+        let statements = (statements.into_iter()).map(|it| (it.sql, it.parameter_types));
+        StatePart::Statements {
+            statements: statements.collect(),
+            connection_count: self.engine.count_connections() as u32,
+        }
     }
 
     fn take_temp_objects(&mut self) -> Option<StatePart> {
@@ -90,14 +94,19 @@ impl FeedSource for EngineSource {
     }
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {
-        (self.pages.take_early_part(&self.engine, now))
-            .or_else(|| self.take_statements())
-            .or_else(|| self.take_temp_objects())
-            .or_else(|| {
-                self.transactions
-                    .export_ahead(MAX_PART_SIZE)
-                    .map(StatePart::StagedTransactions)
-            })
+        match self.stage {
+            Stage::SchemaPages => (self.pages.take_schema_part(&self.engine, now)).or_else(|| {
+                self.stage = Stage::OtherPages;
+                Some(self.list_statements())
+            }),
+            Stage::OtherPages => (self.pages.take_early_part(&self.engine, now)).or_else(|| {
+                self.stage = Stage::Sessions;
+                Some(StatePart::AwaitStatements)
+            }),
+            Stage::Sessions => self.take_temp_objects().or_else(|| {
+                (self.transactions.export_ahead(MAX_PART_SIZE)).map(StatePart::StagedTransactions)
+            }),
+        }
     }
 
     fn take_final_parts(&mut self, state: &FinalState) -> Result<Vec<StatePart>, SqlError> {

@@ -8,6 +8,7 @@ use tenure_engine::{Database, EngineError, HotStatement, TempImporter, TempPart}
 use tenure_protocol::messages::handoff::StatePart;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber, StartupImage};
 use tenure_protocol::{Lsn, SessionId, SqlError};
+use tokio::task::JoinSet;
 
 use crate::storage::WriterStorage;
 
@@ -24,6 +25,8 @@ pub enum TargetError {
 pub struct EngineTarget {
     storage: Rc<WriterStorage>,
     temp_objects: TempImporter,
+    /// The task that prepares statements. It ends with the feed.
+    preparation: JoinSet<()>,
 }
 
 impl EngineTarget {
@@ -31,6 +34,7 @@ impl EngineTarget {
         Self {
             storage: Rc::clone(storage),
             temp_objects: TempImporter::default(),
+            preparation: JoinSet::new(),
         }
     }
 
@@ -84,10 +88,11 @@ impl FeedTarget for EngineTarget {
                     parameter_types,
                 };
                 let statements = statements.into_iter().map(convert).collect();
-                engine
-                    .prepare_statements(statements, connection_count as usize)
-                    .await;
+                self.preparation.spawn_local(async move {
+                    (engine.prepare_statements(statements, connection_count as usize)).await
+                });
             }
+            StatePart::AwaitStatements => drop(self.preparation.join_next().await),
             StatePart::StagedTempObjects(contents) => {
                 let part = TempPart {
                     contents,

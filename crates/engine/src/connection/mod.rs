@@ -14,6 +14,7 @@ mod schema;
 mod temp;
 mod templates;
 mod translation;
+mod warming;
 
 use std::rc::Rc;
 
@@ -189,22 +190,6 @@ impl Connection {
             self.plans.insert(sql, parameter_types, plan.clone());
         }
         Ok(plan)
-    }
-
-    /// Also compiles the form in which a transaction runs an insert.
-    pub async fn prepare_hot_statement(
-        &mut self,
-        task: &Task,
-        statement: &HotStatement,
-    ) -> Result<(), SqlError> {
-        let plan = (self.prepare_plan(task, &statement.sql, &statement.parameter_types)).await?;
-        if plan.is_row_change()
-            && let Some(target) = self.find_insert_target(task, &plan).await?
-            && !plan.columns.is_empty()
-        {
-            self.find_reserving_plan(task, &plan, &target).await?;
-        }
-        Ok(())
     }
 
     /// Catches up with the snapshot's schema and with `pragmas`.

@@ -169,6 +169,15 @@ impl<T> StatementCache<T> {
         }
     }
 
+    /// Removes up to `max_count` statements. Returns false if there were none.
+    pub fn remove_oldest(&mut self, max_count: usize) -> bool {
+        let had_statements = !self.entries.is_empty();
+        for (key, _) in std::iter::from_fn(|| self.entries.pop_front()).take(max_count) {
+            self.sql_size -= key.sql.len();
+        }
+        had_statements
+    }
+
     pub fn count_statements(&self) -> usize {
         self.entries.len()
     }

@@ -179,17 +179,21 @@ impl ConnectionPool {
         self.idle_connections.borrow().len()
     }
 
-    pub fn collect_hot_statements(&self, statements: &mut impl Extend<HotStatement>) {
-        for idle in self.idle_connections.borrow().iter().rev() {
-            statements.extend(idle.connection.iter_hot_statements().cloned());
+    /// Visits the warmest connection's statements in their order of use, and then those of all.
+    pub fn visit_hot_statements(&self, mut visit: impl FnMut(&HotStatement)) {
+        let connections = self.idle_connections.borrow();
+        let connections = connections.iter().map(|idle| &idle.connection);
+        if let Some(connection) = connections.max_by_key(|it| it.plans.count_statements()) {
+            connection.iter_hot_statements().for_each(&mut visit);
         }
         if let Some(cache) = self.relations.get_newest_cache() {
-            statements.extend(cache.translations.borrow().iter_hot_statements().cloned());
+            (cache.translations.borrow().iter_hot_statements()).for_each(visit);
         }
     }
 
-    pub fn close_idle_connections(&self) {
-        self.idle_connections.take();
+    pub fn take_idle_connections(&self) -> Vec<Connection> {
+        let connections = self.idle_connections.take().into_iter();
+        connections.map(|idle| *idle.connection).collect()
     }
 }
 

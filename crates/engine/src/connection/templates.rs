@@ -13,7 +13,7 @@ use tenure_sql::schema::Schema;
 use super::plan::StatementCache;
 use super::{Connection, Plan};
 
-enum TemplateState {
+pub(super) enum TemplateState {
     SeenOnce,
     Compiled(Rc<Plan>),
     Refused,
@@ -21,7 +21,7 @@ enum TemplateState {
 
 #[derive(Default)]
 pub(super) struct TemplateCache {
-    states: StatementCache<TemplateState>,
+    pub states: StatementCache<TemplateState>,
     value_sensitive_relations: Option<HashSet<String>>,
 }
 

@@ -180,6 +180,10 @@ impl PageCache {
         self.history.limit_unclaimed_versions(0);
     }
 
+    pub fn discard_history(&mut self) {
+        self.history.discard_versions();
+    }
+
     /// Returns the last-written LSN of every page that has not been written lately.
     pub fn get_last_written_floor(&self) -> Lsn {
         self.last_written_lsns.get_floor()
@@ -321,7 +325,7 @@ impl PageCache {
 
 impl Drop for PageCache {
     fn drop(&mut self) {
-        let size = self.pages.len() * PAGE_SIZE;
-        free_memory(std::mem::take(&mut self.pages), size);
+        let page_count = self.pages.len();
+        free_memory(std::mem::take(&mut self.pages), page_count);
     }
 }

@@ -13,6 +13,8 @@ use tenure_protocol::page::PageNumber;
 
 use super::stamped_page::StampedPage;
 
+use crate::memory::free_memory;
+
 /// A page and the last LSN at which a version of it was current.
 type VersionKey = (PageNumber, Lsn);
 
@@ -104,13 +106,16 @@ impl History {
         (*first_lsn <= lsn).then_some((*first_lsn..=*last_lsn, page))
     }
 
-    /// Like [`Self::insert`], but decides only later whether a snapshot can read `page`.
+    /// Like [`Self::insert`], but also keeps `page` for a snapshot that opens soon.
     pub fn insert_unclaimed(
         &mut self,
         number: PageNumber,
         lsns: RangeInclusive<Lsn>,
         page: StampedPage,
     ) {
+        if self.is_visible(&lsns) {
+            return self.insert(number, lsns, page);
+        }
         self.unclaimed_versions.push_back((number, lsns, page));
         self.limit_unclaimed_versions(self.capacity.min(MAX_UNCLAIMED_VERSION_COUNT));
     }
@@ -143,6 +148,14 @@ impl History {
             self.insertion_order.push_back(key);
         }
         self.set_capacity(self.capacity);
+    }
+
+    pub fn discard_versions(&mut self) {
+        let version_count = self.versions.len() + self.unclaimed_versions.len();
+        let versions = std::mem::take(&mut self.versions);
+        let unclaimed_versions = std::mem::take(&mut self.unclaimed_versions);
+        self.insertion_order.clear();
+        free_memory((versions, unclaimed_versions), version_count);
     }
 
     /// Drops the oldest versions beyond `capacity`.

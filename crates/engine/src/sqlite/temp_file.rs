@@ -82,7 +82,8 @@ impl TempFile {
         if size >= previous_size {
             return blocks.resize_with(block_count, || vec![0; BLOCK_SIZE].into());
         }
-        free_memory(blocks.split_off(block_count), previous_size - size);
+        let excess_count = blocks.len() - block_count;
+        free_memory(blocks.split_off(block_count), excess_count);
         if let Some(block) = blocks.get_mut(size / BLOCK_SIZE) {
             block[size % BLOCK_SIZE..].fill(0);
         }

@@ -48,12 +48,15 @@ pub enum PredecessorMessage {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum StatePart {
     Pages(Vec<PageImage>),
+    /// The candidate prepares these while it installs the following parts.
     Statements {
         /// The text and parameter types of each statement to prepare, the hottest first.
         statements: Vec<(Bytes, Vec<TypeOid>)>,
         /// The number of SQLite connections that the load needs.
         connection_count: u32,
     },
+    /// Is acknowledged once the candidate has prepared the [`Self::Statements`].
+    AwaitStatements,
     /// A part of the copy that the next [`Self::TempObjects`] completes.
     StagedTempObjects(Bytes),
     /// The last or only part of a session's temp database.

@@ -138,7 +138,7 @@ impl Run {
             match self.draw_number(30) {
                 0 | 1 => database.cancel(other_id),
                 2 => database.abort_transaction(other_id),
-                3 => database.release_memory(),
+                3 => drop(database.release_memory()),
                 _ => {}
             }
         }

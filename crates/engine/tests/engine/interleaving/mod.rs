@@ -120,7 +120,7 @@ impl Run {
             let event = self.random.borrow_mut().random_range(0..16);
             match event {
                 0 | 1 => self.hand_off(config).await,
-                2 => self.router.get_writer().release_memory(),
+                2 => drop(self.router.get_writer().release_memory()),
                 _ => {}
             }
         }

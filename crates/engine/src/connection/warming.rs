@@ -1,0 +1,36 @@
+//! Fills a candidate's connection with plans, and empties one that is about to close.
+
+use std::rc::Rc;
+
+use tenure_protocol::SqlError;
+
+use super::{Connection, HotStatement};
+use crate::task::Task;
+
+const PLANS_PER_DROP: usize = 32;
+
+impl Connection {
+    /// Also compiles the form in which a transaction runs an insert.
+    pub async fn prepare_hot_statement(
+        &mut self,
+        task: &Task,
+        statement: &HotStatement,
+    ) -> Result<(), SqlError> {
+        let plan = (self.prepare_plan(task, &statement.sql, &statement.parameter_types)).await?;
+        if plan.is_row_change()
+            && let Some(target) = self.find_insert_target(task, &plan).await?
+            && !plan.columns.is_empty()
+        {
+            self.find_reserving_plan(task, &plan, &target).await?;
+        }
+        Ok(())
+    }
+
+    /// Frees a bounded part of what dropping the connection would. Returns false if nothing was left.
+    pub fn drop_oldest_plans(&mut self) -> bool {
+        self.plans.remove_oldest(PLANS_PER_DROP)
+            || self.templates.states.remove_oldest(PLANS_PER_DROP)
+            || Rc::strong_count(&self.relations) == 1
+                && (self.relations.translations.borrow_mut()).remove_oldest(PLANS_PER_DROP)
+    }
+}
