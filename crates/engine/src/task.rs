@@ -251,11 +251,17 @@ impl Task {
         (self.deferral_start).set(is_enabled.then(|| self.cpu_time.get()));
     }
 
+    pub fn is_deferring_misses(&self) -> bool {
+        self.deferral_start.get().is_some()
+    }
+
     /// Returns whether the read must fail instead of waiting for its page. An execution that has run
     /// for a time slice waits, since repeating it would hold the write lock for as long again.
     pub fn try_defer_miss(&self, miss: PageMiss) -> bool {
         let is_short = |start| self.cpu_time.get() - start < self.context.cpu_share.time_slice;
-        let is_deferred = !self.is_committing() && self.deferral_start.get().is_some_and(is_short);
+        let is_deferred = !self.is_committing()
+            && !self.progress.has_sent_partial.get()
+            && self.deferral_start.get().is_some_and(is_short);
         if is_deferred {
             self.deferred_miss.update(|first| first.or(Some(miss)));
         }

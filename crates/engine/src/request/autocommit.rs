@@ -44,10 +44,11 @@ impl RunningRequest<'_> {
 
     /// Returns whether a miss should end this execution of `plan` instead of suspending it.
     pub(super) fn should_defer_misses(&self, plan: &Plan) -> bool {
-        self.can_defer_misses
-            && !self.session.has_state()
-            && self.session.write_guard.is_some()
-            && is_replayable(plan)
+        self.task.is_deferring_misses()
+            || self.can_defer_misses
+                && !self.session.has_state()
+                && self.session.write_guard.is_some()
+                && is_replayable(plan)
     }
 
     /// Stops the statement if a lock covers those of its writes for which SQLite reports no row.

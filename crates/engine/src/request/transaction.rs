@@ -10,7 +10,7 @@ use tenure_protocol::statement::{SessionState, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::RunningRequest;
-use super::admission::{Admission, Lookahead};
+use super::admission::{Admission, Lookahead, is_replayable};
 use super::verdict::Verdict;
 use crate::OutputSink;
 use crate::connection::Connection;
@@ -18,6 +18,8 @@ use crate::trace::{Footprint, Inputs, TraceOptions};
 use crate::transaction::{LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet};
 
 const MIN_EXPENSIVE_QUERY_TIME: Duration = Duration::from_micros(500);
+/// A statement waits for any further page on its connection, so a scan does not keep starting again.
+const MAX_DEFERRED_MISS_COUNT: usize = 4;
 
 /// One execution of a step.
 pub(super) struct Attempt {
@@ -141,10 +143,22 @@ impl RunningRequest<'_> {
         if matches!(step, Step::Begin(_) | Step::Commit | Step::Rollback) {
             return self.run_step(step, sink).await;
         }
-        let mut admission = self.create_admission();
+        let (mut admission, mut miss_count) = (self.create_admission(), 0);
         loop {
             self.admit_step(step, lookahead, &mut admission).await?;
-            let attempt = self.run_attempt(step, &mut admission, sink).await?;
+            let defers_misses = miss_count < MAX_DEFERRED_MISS_COUNT && self.is_cheap_to_undo();
+            self.task.set_miss_deferral(defers_misses);
+            let attempt = self.run_attempt(step, &mut admission, sink).await;
+            self.task.set_miss_deferral(false);
+            let (miss, attempt) = (self.task.deferred_miss.take(), attempt?);
+            if let (Some(miss), Err(_)) = (miss, &attempt.result) {
+                // Old snapshots miss often, and would otherwise hold all of the pool's connections.
+                self.undo_attempt(step, &attempt);
+                self.session.release_connection(self.shared);
+                miss_count += 1;
+                Box::pin(self.task.wait(self.shared.store.load_page(miss))).await??;
+                continue;
+            }
             let verdict = match self.evaluate_attempt(step, &attempt, &mut admission) {
                 Ok(Verdict::Keep) => self.commit_privately().await.map(|()| Verdict::Keep),
                 verdict => verdict,
@@ -159,6 +173,16 @@ impl RunningRequest<'_> {
                 Verdict::RetryExclusively => self.become_exclusive().await?,
             }
         }
+    }
+
+    /// Returns whether the admitted statement can be undone without a replay.
+    fn is_cheap_to_undo(&self) -> bool {
+        let (session, plan) = (&self.session, self.prepared_plan.as_deref());
+        session.write_guard.is_none()
+            && session.temp_objects.is_none()
+            && (session.transaction.as_ref()).is_some_and(|it| !it.workspace.needs_connection())
+            && plan
+                .is_some_and(|it| is_replayable(it) && (it.is_read_only || self.writes_privately()))
     }
 
     async fn run_attempt(

@@ -1,4 +1,4 @@
-//! Autocommit writes that miss the cache. Only page fetches advance the paused clock, so the elapsed
+//! Statements that miss the cache. Only page fetches advance the paused clock, so the elapsed
 //! time counts sequential round trips.
 
 use std::pin::pin;
@@ -129,4 +129,33 @@ async fn discarded_executions_leave_virtual_tables_and_sequences_consistent() {
     let sql = "SELECT count(*), max(id) FROM t;; SELECT count(*) FROM text('word');;\
         SELECT count(*) FROM area WHERE low < 5;; PRAGMA integrity_check";
     assert_eq!(clients[0].query(sql).await, ["200|200", "200", "200", "ok"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn statements_of_transactions_wait_for_pages_without_a_connection() {
+    let fixture = create_cold_fixture(&format_filled_table("t", 400), 1000).await;
+    let [mut observer, mut clients @ ..] = fixture.connect::<21>();
+    fixture.storage.are_fetches_paused.send_replace(true);
+    let run_transaction = async |(client, index): (&mut Client, u64)| {
+        let id = index * 19;
+        let (sql, expected) = match index % 2 {
+            0 => (format!("SELECT value FROM t WHERE id = {id}"), "0"),
+            _ => (
+                format!("UPDATE t SET value = value + 1 WHERE id = {id} RETURNING value"),
+                "1",
+            ),
+        };
+        client.query("BEGIN").await;
+        assert_eq!(client.query(&sql).await, [expected]);
+        assert_eq!(
+            client.query("COMMIT;; SELECT total_changes()").await,
+            [expected]
+        );
+    };
+    let mut transactions = pin!(join_all(clients.iter_mut().zip(1..).map(run_transaction)));
+    assert_blocked(transactions.as_mut()).await;
+    assert_eq!(fixture.database.count_connections(), 1);
+    fixture.storage.are_fetches_paused.send_replace(false);
+    transactions.await;
+    assert_eq!(observer.query(SUM).await, ["10"]);
 }
