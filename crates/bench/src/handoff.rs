@@ -120,10 +120,10 @@ async fn create_temp_table(database: &Database, size_mib: u32) -> Result<Connect
         connection
             .execute_script("CREATE TEMP TABLE scratch (body bytea)")
             .await?;
+        // Larger values would be throttled for the neighbours' sake.
+        let sql = "INSERT INTO scratch SELECT zeroblob(102500) FROM generate_series(1, 10)";
         for _ in 0..size_mib {
-            connection
-                .execute_script("INSERT INTO scratch VALUES (zeroblob(1040000))")
-                .await?;
+            connection.execute_script(sql).await?;
         }
         Ok(connection)
     };

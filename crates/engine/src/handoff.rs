@@ -3,8 +3,12 @@
 //! A candidate runs no requests. It follows the log with [`Database::apply_record`] or
 //! [`Database::skip_to`], and takes pages that the old writer copied at the candidate's head.
 
+use std::iter::once;
+use std::sync::Arc;
+
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
+use futures::{StreamExt, stream};
 use hashlink::LinkedHashSet;
 use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageImage, PageNumber};
@@ -21,7 +25,9 @@ use crate::{Database, EngineError, HotStatement};
 
 /// How many statements each connection compiles ahead. A further one is used only while requests wait
 /// for pages on all before it.
-const WARM_STATEMENT_COUNTS: [usize; 6] = [usize::MAX, 256, 32, 16, 0, 0];
+const WARM_STATEMENT_COUNTS: [usize; 6] = [usize::MAX, 128, 16, 16, 16, 16];
+/// Fewer statements are not worth a thread.
+const MIN_BACKGROUND_STATEMENT_COUNT: usize = 64;
 /// Each yield lets the candidate install the pages that have arrived.
 const STATEMENTS_PER_YIELD: usize = 8;
 const MAX_SCHEMA_PAGE_COUNT: usize = 512;
@@ -161,19 +167,29 @@ impl Database {
     /// Parses the schema and compiles `statements` in up to `connection_count` connections.
     /// A statement that does not compile is skipped. Pages and records may arrive meanwhile.
     pub async fn prepare_statements(&self, statements: Vec<HotStatement>, connection_count: usize) {
-        let (pool, task) = (&self.shared.pool, self.create_task());
-        let mut connections = Vec::new();
-        if connection_count > 0 {
-            self.load_schema_pages().await;
+        if connection_count == 0 {
+            return;
         }
-        while connections.len() < connection_count
-            && let Some(&statement_count) = WARM_STATEMENT_COUNTS.get(connections.len())
-            && let schema_lsn = self.shared.store.get_head().schema_lsn
-            && let Ok(Some(mut connection)) =
-                pool.try_take_connection(PragmaSet::default(), schema_lsn)
-        {
-            connection.view.open_snapshot();
-            let _ = (connection.run(&task, |it| it.synchronize(PragmaSet::default()))).await;
+        let statements = Arc::<[_]>::from(statements);
+        self.load_schema_pages().await;
+        let Some(mut first_connection) = self.open_warm_connection().await else {
+            return;
+        };
+        let translate = async {
+            if statements.len() >= MIN_BACKGROUND_STATEMENT_COUNT {
+                let translate = |it: &mut Connection| it.translate_hot_statements(&statements);
+                let _ = first_connection.run(&self.create_task(), translate).await;
+            }
+        };
+        let open_others = stream::iter(1..connection_count.min(WARM_STATEMENT_COUNTS.len()))
+            .filter_map(|_| self.open_warm_connection())
+            .collect::<Vec<_>>();
+        let ((), other_connections) = join(translate, open_others).await;
+        let (connections, task) = (
+            once(first_connection).chain(other_connections),
+            self.create_task(),
+        );
+        for (mut connection, statement_count) in connections.zip(WARM_STATEMENT_COUNTS) {
             for (index, statement) in statements.iter().enumerate().take(statement_count).rev() {
                 if index % STATEMENTS_PER_YIELD == 0 {
                     yield_now().await;
@@ -183,14 +199,23 @@ impl Database {
                 }
                 let _ = connection.prepare_hot_statement(&task, statement).await;
             }
-            if connection.release_snapshot().is_err() {
-                break;
+            if connection.release_snapshot().is_ok() {
+                self.shared.pool.return_connection(connection, true);
             }
-            connections.push(connection);
         }
-        for connection in connections.into_iter().rev() {
-            pool.return_connection(connection, true);
-        }
+    }
+
+    /// Returns a connection that has a snapshot and has parsed the schema, if the pool has room.
+    async fn open_warm_connection(&self) -> Option<Box<Connection>> {
+        let (pragmas, schema_lsn) = (
+            PragmaSet::default(),
+            self.shared.store.get_head().schema_lsn,
+        );
+        let mut connection = (self.shared.pool.try_take_connection(pragmas, schema_lsn)).ok()??;
+        connection.view.open_snapshot();
+        let synchronize = |connection: &mut Connection| connection.synchronize(pragmas);
+        (connection.run(&self.create_task(), synchronize).await).ok()?;
+        Some(connection)
     }
 
     /// Fetches each level of the schema's B-tree at once. SQLite would miss one page at a time.

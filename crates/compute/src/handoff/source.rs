@@ -18,8 +18,12 @@ const MAX_PART_SIZE: usize = 256 << 10;
 #[derive(Clone, Copy)]
 enum Stage {
     SchemaPages,
+    /// The sooner the candidate knows them, the more of their page versions it keeps.
+    Snapshots,
     OtherPages,
     Sessions,
+    /// Transactions keep changing, so each round of the feed sends their changes only once.
+    RoundEnd,
 }
 
 pub struct EngineSource {
@@ -54,6 +58,31 @@ impl EngineSource {
             statements: statements.collect(),
             connection_count: self.engine.count_connections() as u32,
         }
+    }
+
+    fn finish_stage(&mut self, now: Timestamp) -> Option<StatePart> {
+        match self.stage {
+            Stage::SchemaPages => {
+                self.stage = Stage::Snapshots;
+                Some(self.list_statements())
+            }
+            Stage::Snapshots => {
+                self.stage = Stage::OtherPages;
+                self.take_part(now)
+            }
+            Stage::OtherPages => {
+                self.stage = Stage::Sessions;
+                Some(StatePart::AwaitStatements)
+            }
+            Stage::Sessions | Stage::RoundEnd => {
+                self.stage = Stage::Sessions;
+                None
+            }
+        }
+    }
+
+    fn take_transactions(&mut self) -> Option<StatePart> {
+        (self.transactions.export_ahead(MAX_PART_SIZE)).map(StatePart::StagedTransactions)
     }
 
     fn take_temp_objects(&mut self) -> Option<StatePart> {
@@ -94,19 +123,20 @@ impl FeedSource for EngineSource {
     }
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {
-        match self.stage {
-            Stage::SchemaPages => (self.pages.take_schema_part(&self.engine, now)).or_else(|| {
-                self.stage = Stage::OtherPages;
-                Some(self.list_statements())
-            }),
-            Stage::OtherPages => (self.pages.take_early_part(&self.engine, now)).or_else(|| {
-                self.stage = Stage::Sessions;
-                Some(StatePart::AwaitStatements)
-            }),
+        let part = match self.stage {
+            Stage::SchemaPages => self.pages.take_schema_part(&self.engine, now),
+            Stage::Snapshots if !self.transactions.is_caught_up() => self.take_transactions(),
+            Stage::OtherPages => self.pages.take_early_part(&self.engine, now),
             Stage::Sessions => self.take_temp_objects().or_else(|| {
-                (self.transactions.export_ahead(MAX_PART_SIZE)).map(StatePart::StagedTransactions)
+                let part = self.take_transactions()?;
+                if self.transactions.is_caught_up() {
+                    self.stage = Stage::RoundEnd;
+                }
+                Some(part)
             }),
-        }
+            Stage::Snapshots | Stage::RoundEnd => None,
+        };
+        part.or_else(|| self.finish_stage(now))
     }
 
     fn take_final_parts(&mut self, state: &FinalState) -> Result<Vec<StatePart>, SqlError> {

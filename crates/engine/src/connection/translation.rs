@@ -1,4 +1,5 @@
-//! Translates long statements on a background thread, because translation cannot yield.
+//! Translates on a background thread: long statements, because translation cannot yield, and a
+//! candidate's many statements, so that its own thread can install pages meanwhile.
 //!
 //! The schema belongs to the connection's thread, so the statement's coroutine runs the queries on it.
 
@@ -8,8 +9,9 @@ use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
 use tenure_sql::{Translation, count_tokens, estimate_tree_size, translate};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{Semaphore, mpsc, oneshot};
 
+use super::HotStatement;
 use crate::coroutine::{suspend_until, with_current_task};
 use crate::coroutine_stack::STACK_SIZE;
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
@@ -18,6 +20,8 @@ const MIN_BACKGROUND_SQL_SIZE: usize = 16 << 10;
 const MAX_TOKEN_COUNT: usize = 1_000_000;
 /// The copies of the text take at most about this much.
 const TRANSLATION_BYTES_PER_BYTE: usize = 8;
+/// For the whole process, since a drain starts hundreds of candidates.
+const MAX_BATCH_THREAD_COUNT: usize = 4;
 
 type Lookup = Box<dyn FnOnce(&dyn SchemaSource) + Send>;
 
@@ -61,27 +65,49 @@ pub(super) fn translate_statement(
     let permit = suspend_until(context.translation_queue.clone().acquire_owned())?;
     let (sql, parameter_types) = (sql.to_owned(), parameter_types.to_vec());
     let account = context.memory_account.clone();
-    let (lookups, mut receiver) = mpsc::channel::<Lookup>(1);
-    let has_temp_database = source.has_temp_database();
-    let job = move || {
+    run_in_background(source, move |source| {
         let _permit = permit;
-        let reservation = reserve_translation(&sql, &account)?;
-        let (source, cache) = (
-            RemoteSource {
-                lookups,
-                has_temp_database,
-            },
-            SchemaCache::default(),
-        );
-        Ok((
-            translate(&sql, &parameter_types, Schema::new(&source, &cache))?,
-            reservation,
-        ))
+        let (reservation, cache) = (reserve_translation(&sql, &account)?, SchemaCache::default());
+        let translation = translate(&sql, &parameter_types, Schema::new(source, &cache))?;
+        Ok((translation, reservation))
+    })?
+}
+
+/// Returns the translation of each of `statements` that is short and valid, and adds the relations
+/// that they use to `cache`. Runs on a coroutine.
+pub(super) fn translate_batch(
+    statements: Arc<[HotStatement]>,
+    source: &dyn SchemaSource,
+    cache: &SchemaCache,
+) -> Result<Vec<Option<Translation>>, SqlError> {
+    static THREADS: Semaphore = Semaphore::const_new(MAX_BATCH_THREAD_COUNT);
+    let permit = suspend_until(THREADS.acquire())?;
+    let (translations, batch_cache) = run_in_background(source, move |source| {
+        let (_permit, cache) = (permit, SchemaCache::default());
+        let translate_short = |statement: &HotStatement| {
+            let sql = (str::from_utf8(&statement.sql).ok())
+                .filter(|sql| sql.len() < MIN_BACKGROUND_SQL_SIZE)?;
+            translate(sql, &statement.parameter_types, Schema::new(source, &cache)).ok()
+        };
+        (statements.iter().map(translate_short).collect(), cache)
+    })?;
+    cache.add_relations(batch_cache);
+    Ok(translations)
+}
+
+fn run_in_background<T: Send + 'static>(
+    source: &dyn SchemaSource,
+    job: impl FnOnce(&dyn SchemaSource) -> T + Send + 'static,
+) -> Result<T, SqlError> {
+    let (lookups, mut receiver) = mpsc::channel::<Lookup>(1);
+    let remote_source = RemoteSource {
+        lookups,
+        has_temp_database: source.has_temp_database(),
     };
     // The deepest statement needs more stack than the threads of Tokio's blocking pool have.
     let (sender, result) = oneshot::channel();
     (std::thread::Builder::new().stack_size(STACK_SIZE))
-        .spawn(move || drop(sender.send(job())))
+        .spawn(move || drop(sender.send(job(&remote_source))))
         .map_err(create_thread_error)?;
     while let Some((lookup, returned_receiver)) =
         suspend_until(async move { Some((receiver.recv().await?, receiver)) })?
@@ -89,7 +115,7 @@ pub(super) fn translate_statement(
         lookup(source);
         receiver = returned_receiver;
     }
-    suspend_until(result)?.map_err(create_thread_error)?
+    suspend_until(result)?.map_err(create_thread_error)
 }
 
 fn create_thread_error(error: impl std::fmt::Display) -> SqlError {

@@ -1,15 +1,41 @@
 //! Fills a candidate's connection with plans, and empties one that is about to close.
 
 use std::rc::Rc;
+use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
+use super::translation::translate_batch;
 use super::{Connection, HotStatement};
+use crate::coroutine::with_current_task;
 use crate::task::Task;
 
 const PLANS_PER_DROP: usize = 32;
 
 impl Connection {
+    /// Caches the translations of `statements`, the hottest of which is first. Runs on a coroutine.
+    pub fn translate_hot_statements(
+        &self,
+        statements: &Arc<[HotStatement]>,
+    ) -> Result<(), SqlError> {
+        let translations =
+            translate_batch(statements.clone(), &*self.handle, &self.relations.schema)?;
+        // After a failed page read, a translation may lack the types of its columns.
+        if with_current_task(Task::has_failure) == Some(false) {
+            let mut cache = self.relations.translations.borrow_mut();
+            for (statement, translation) in statements.iter().zip(translations).rev() {
+                if let Some(translation) = translation {
+                    cache.insert(
+                        &statement.sql,
+                        &statement.parameter_types,
+                        translation.into(),
+                    );
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Also compiles the form in which a transaction runs an insert.
     pub async fn prepare_hot_statement(
         &mut self,

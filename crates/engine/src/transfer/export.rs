@@ -1,5 +1,7 @@
 //! The old writer's side of a transfer.
 
+use std::rc::{Rc, Weak};
+
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tenure_protocol::statement::StateId;
@@ -8,7 +10,7 @@ use tenure_protocol::{Lsn, SessionId};
 use super::image::{LogSuffix, TransactionImage};
 use super::{AheadBatch, AheadPart, FinalPart, LatePart, encode};
 use crate::Database;
-use crate::pages::LastWrittenLsns;
+use crate::pages::{LastWrittenLsns, Snapshot};
 use crate::session::SessionSlot;
 use crate::transaction::{LoggedStep, Transaction};
 
@@ -33,6 +35,8 @@ pub struct TransactionExporter {
     database: Database,
     sent_transactions: FxHashMap<SessionId, SentTransaction>,
     has_sent_recent_writes: bool,
+    /// The snapshots from before the candidate's start whose page versions it still lacks.
+    unsent_snapshots: Vec<Weak<Snapshot>>,
     /// The rest of the encoded batch that is being sent.
     unsent_data: Bytes,
 }
@@ -43,6 +47,7 @@ impl Database {
             database: self.clone(),
             sent_transactions: FxHashMap::default(),
             has_sent_recent_writes: false,
+            unsent_snapshots: Vec::new(),
             unsent_data: Bytes::new(),
         }
     }
@@ -66,6 +71,13 @@ impl TransactionExporter {
             self.unsent_data = self.encode_batch()?;
         }
         Some(encode(&self.take_ahead_part(max_size)))
+    }
+
+    /// Returns whether only changes since the last part are left to send.
+    pub fn is_caught_up(&self) -> bool {
+        self.has_sent_recent_writes
+            && self.unsent_data.is_empty()
+            && self.unsent_snapshots.is_empty()
     }
 
     /// Returns all that the candidate still lacks. The database must be frozen, and only its late
@@ -120,7 +132,14 @@ impl TransactionExporter {
                 self.add_transaction(&mut batch, session, transaction);
             }
         }
+        while batch.superseded_pages.len() < MAX_SUPERSEDED_PAGE_COUNT
+            && let Some(snapshot) = self.unsent_snapshots.pop()
+        {
+            let copy_pages = |it: Rc<Snapshot>| it.copy_superseded_pages(MAX_SUPERSEDED_PAGE_COUNT);
+            (batch.superseded_pages).extend(snapshot.upgrade().into_iter().flat_map(copy_pages));
+        }
         let is_empty = batch.recent_writes.is_none()
+            && batch.superseded_pages.is_empty()
             && batch.ended_transactions.is_empty()
             && batch.transactions.is_empty();
         (!is_empty).then(|| encode(&batch))
@@ -153,8 +172,7 @@ impl TransactionExporter {
         if let Some(snapshot) =
             snapshot.filter(|_| is_new_snapshot && batch.recent_writes.is_some())
         {
-            (batch.superseded_pages)
-                .extend(snapshot.copy_superseded_pages(MAX_SUPERSEDED_PAGE_COUNT));
+            self.unsent_snapshots.push(Rc::downgrade(snapshot));
         }
         let sent = SentTransaction {
             id: transaction.id,

@@ -1,6 +1,9 @@
 //! Connections share translations, and a backlog does not spread over them.
 
+use std::pin::pin;
+
 use futures::future::join_all;
+use tenure_engine::DatabaseConfig;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Output, Step, TypeOid};
 use tenure_sql::oid;
@@ -79,4 +82,53 @@ async fn inferred_parameter_types_share_the_described_plan() {
         assert_eq!(describe_parameters(&mut client, sql, &types).await, types);
         assert!(get_memory_bytes() > initial_bytes, "{sql}");
     }
+}
+
+/// Returns a writer with many tables, whose schema's pages are far apart, and a query of each.
+async fn create_many_tables() -> (Fixture, Vec<String>) {
+    let fixture = Fixture::create("SELECT 1").await;
+    let ([mut client], mut queries) = (fixture.connect(), Vec::new());
+    for number in 0..80 {
+        let sql = format!(
+            "CREATE TABLE t_{number} (id bigint PRIMARY KEY, body bytea, note text DEFAULT '{}');;\
+             INSERT INTO t_{number} VALUES ({number}, zeroblob(20000))",
+            "x".repeat(100)
+        );
+        client.query(&sql).await;
+        queries.push(format!("SELECT id FROM t_{number}"));
+    }
+    for query in &queries {
+        client.query(query).await;
+    }
+    (fixture, queries)
+}
+
+#[tokio::test]
+async fn candidate_fetches_the_schema_by_level_and_prepares_every_statement() {
+    let (old, queries) = create_many_tables().await;
+    let candidate = Fixture::open(old.storage.clone(), DatabaseConfig::default());
+    let statements = old.database.list_hot_statements(queries.len());
+    (candidate.database.prepare_statements(statements.clone(), 3)).await;
+    assert_eq!(old.storage.fetches.borrow().len(), 2);
+    assert_eq!(candidate.database.count_connections(), 3);
+    assert_eq!(candidate.database.list_hot_statements(1000), statements);
+    let [mut client] = candidate.connect();
+    for (number, query) in queries.iter().enumerate() {
+        assert_eq!(client.query(query).await, [number.to_string()]);
+    }
+}
+
+#[tokio::test]
+async fn closed_writer_frees_its_plans_over_several_turns() {
+    let database = create_many_tables().await.0.database;
+    let get_memory_bytes = || database.get_statistics().memory_bytes;
+    let mut sizes = vec![get_memory_bytes()];
+    let mut release = pin!(database.close().free_gradually());
+    assert_eq!(sizes, [get_memory_bytes()]);
+    while futures::poll!(&mut release).is_pending() {
+        sizes.push(get_memory_bytes());
+    }
+    sizes.dedup();
+    assert!(sizes.len() >= 4, "{sizes:?}");
+    assert_eq!(get_memory_bytes(), 0);
 }

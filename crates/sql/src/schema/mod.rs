@@ -47,6 +47,16 @@ pub struct SchemaCache {
     unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
 }
 
+impl SchemaCache {
+    /// `other` must be a cache of the same schema.
+    pub fn add_relations(&self, other: Self) {
+        (self.relations.borrow_mut()).extend(other.relations.into_inner());
+        if let Some(objects) = other.unloaded_objects.into_inner() {
+            self.unloaded_objects.replace(Some(objects));
+        }
+    }
+}
+
 #[derive(Clone, Copy)]
 pub struct Schema<'a> {
     source: &'a dyn SchemaSource,
