@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use futures::TryStreamExt;
 use serde_json::json;
 
 use super::*;
@@ -58,6 +59,17 @@ async fn a_stopped_database_drops_its_history_and_then_costs_nothing() {
 
 #[tokio::test]
 async fn a_transaction_that_moves_keeps_its_snapshot_past_the_retention_period() {
+    check_collection_during_query("SELECT 1", 1).await;
+}
+
+#[tokio::test]
+async fn history_expires_up_to_the_snapshot_of_a_late_read() {
+    let sql = "SELECT zeroblob(10000) FROM generate_series(1, 5000)";
+    check_collection_during_query(sql, 5000).await;
+}
+
+/// A transaction starts `sql` before two handoffs, and reads its rows after a collection.
+async fn check_collection_during_query(sql: &str, expected_row_count: usize) {
     let (cluster, shop, client) = start_shop(&[], json!({})).await;
     // A branch makes the page server upload a layer, which is the unit of expiry.
     let write_layer = async || {
@@ -76,6 +88,7 @@ async fn a_transaction_that_moves_keeps_its_snapshot_past_the_retention_period()
         .batch_execute(&format!("BEGIN; {count}"))
         .await
         .unwrap();
+    let rows = reader.query_typed_raw::<i64, _>(sql, []).await.unwrap();
     for _ in 0..2 {
         write_layer().await;
         cluster.move_writer("shop").await;
@@ -90,6 +103,8 @@ async fn a_transaction_that_moves_keeps_its_snapshot_past_the_retention_period()
     })
     .await;
     assert!(is_retained(snapshot_lsn).await);
+    let rows: Vec<_> = rows.try_collect().await.unwrap();
+    assert_eq!(rows.len(), expected_row_count);
     assert_eq!(query_integer(&reader, count).await.unwrap(), 20);
     reader.batch_execute("COMMIT").await.unwrap();
     wait_until("the snapshot expires", async || {

@@ -3,7 +3,6 @@
 use tenure_protocol::messages::compute_control::{
     ComputeControlService, ComputeRequest, ComputeResponse, ShardLoad, WriterCommand,
 };
-use tenure_protocol::{Lsn, WriterId};
 use tenure_rpc::Incoming;
 
 use crate::shard::Shard;
@@ -38,7 +37,8 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
                     .count() as u32,
             )
         }
-        ComputeRequest::GetOldestSnapshot(id) => find_oldest_snapshot(shard, id)
+        ComputeRequest::GetOldestSnapshot(id) => (shard.context.directory.get_writer(id))
+            .and_then(|writer| writer.update_oldest_snapshot())
             .map_or(ComputeResponse::Busy, ComputeResponse::OldestSnapshot),
         ComputeRequest::ListWriters => ComputeResponse::Writers(
             (shard.context.directory.list_writers())
@@ -71,19 +71,4 @@ fn take_shard_load(shard: &Shard) -> ShardLoad {
             .filter_map(|writer| writer.storage.load_meter.take_load(&writer.handle))
             .collect(),
     }
-}
-
-fn find_oldest_snapshot(shard: &Shard, id: WriterId) -> Option<Lsn> {
-    let (writer, now) = (
-        shard.context.directory.get_writer(id)?,
-        shard.context.scheduler.get_time(),
-    );
-    let engine = writer
-        .get_engine()
-        .filter(|_| writer.get_machine().has_all_transactions(now))?;
-    Some(
-        engine
-            .get_oldest_snapshot_lsn()
-            .unwrap_or(engine.get_head_lsn()),
-    )
 }

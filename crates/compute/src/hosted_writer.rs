@@ -122,6 +122,7 @@ impl HostedWriter {
                     .update(|machine, now| machine.handle_blockers(blockers, now));
             }),
             Action::FreezeEngine => self.with_engine(|engine| {
+                self.handle.update_oldest_snapshot();
                 let result = match self.list_feed_blockers() {
                     blockers if blockers.is_empty() => {
                         engine.try_freeze().map_err(convert_blockers)

@@ -8,7 +8,7 @@ use tenure_consensus::writer::{Action, Timestamp, Writer};
 use tenure_engine::{Database, EngineError};
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::page_server::LogSource;
-use tenure_protocol::{ConcurrencyControl, DatabaseId, NodeId, Peer, WriterId};
+use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, NodeId, Peer, WriterId};
 use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
@@ -101,6 +101,15 @@ impl WriterHandle {
         if let Engine::Open(engine) = self.engine.replace(Engine::Closed) {
             spawn_local(engine.close().free_gradually());
         }
+    }
+
+    pub fn update_oldest_snapshot(&self) -> Option<Lsn> {
+        let engine_lsn = (self.get_engine()).map(|engine| {
+            engine
+                .get_oldest_snapshot_lsn()
+                .unwrap_or(engine.get_head_lsn())
+        });
+        (self.machine.borrow_mut()).update_oldest_snapshot(engine_lsn, self.scheduler.get_time())
     }
 
     pub fn uses_acceptor(&self, acceptor: &NodeId) -> bool {

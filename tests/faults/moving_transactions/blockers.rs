@@ -1,7 +1,12 @@
 //! What cannot move postpones the handoff, and freezes nobody.
 
+use std::pin::pin;
+use std::time::Duration;
+
 use futures::TryStreamExt;
+use futures::future::maybe_done;
 use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
 
 use super::{Bank, NAME, STREAMED_ROW_COUNT, STREAMING_QUERY, format_open_deposit, run_script};
 use crate::support::wait_until;
@@ -33,6 +38,30 @@ async fn streaming_read_after_a_write_postpones() {
     run_script(&client, "COMMIT").await;
     bank.wait_for_handoff_state(&path, "completed").await;
     assert_eq!(bank.read_balances().await, ["1", "0", "0"]);
+}
+
+#[tokio::test]
+async fn overlapping_jobs_that_each_reconnect_do_not_postpone_for_ever() {
+    let bank = Bank::start().await;
+    let script = "BEGIN; CREATE TEMP TABLE staging (n bigint)";
+    let mut job = bank.open_session(script).await;
+    let body = json!({ "session_state": "migrate" });
+    let path = bank.request_handoff(NAME, body).await;
+    // A job ends once the next has started, or after a second.
+    let run_jobs = async {
+        loop {
+            let mut next_job = pin!(maybe_done(bank.open_session(script)));
+            let _ = timeout(Duration::from_secs(1), &mut next_job).await;
+            run_script(&job, "ROLLBACK").await;
+            next_job.as_mut().await;
+            job = next_job.take_output().unwrap();
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    tokio::select! {
+        () = run_jobs => {}
+        _ = bank.wait_for_handoff_state(&path, "completed") => {}
+    }
 }
 
 #[tokio::test]

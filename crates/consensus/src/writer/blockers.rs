@@ -2,7 +2,8 @@
 //!
 //! They postpone a handoff and delay nobody. But if they always overlap, no moment without one ever
 //! comes. So once every blocker has been replaced by another, the sessions that have blocked wait
-//! with their next transaction, for at most [`MAX_HOLD_TIME`].
+//! with their next transaction, for at most [`MAX_HOLD_TIME`]. If a session that opened during such a
+//! hold blocks too, the jobs evidently reconnect, and new sessions wait as well.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -18,6 +19,10 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MIN_REPORTED_WAIT: Duration = Duration::from_secs(1);
 /// With the longest freeze, it stays within the 10 s for which a handoff may delay a request.
 const MAX_HOLD_TIME: Duration = Duration::from_secs(4);
+/// After holding new sessions in vain, the writer serves them for this long. Jobs that outlast every
+/// hold would otherwise delay each connection for as long as they run.
+const NEW_SESSION_BACKOFF: Duration = Duration::from_secs(4);
+const MAX_BACKOFF_DOUBLING_COUNT: u32 = 6;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Blockers {
@@ -28,6 +33,12 @@ pub(super) struct Blockers {
     /// The sessions that have blocked at every check since this set was last empty.
     oldest_sessions: BTreeSet<SessionId>,
     past_sessions: BTreeSet<SessionId>,
+    /// The sessions that have opened during the current hold.
+    new_sessions: BTreeSet<SessionId>,
+    holds_new_sessions: bool,
+    /// A hold that starts after this time includes new sessions. `None` until one of them blocks.
+    new_session_hold_at: Option<Timestamp>,
+    backoff_doubling_count: u32,
     hold_deadline: Option<Timestamp>,
     /// The `NotExecuted` responses that are being delayed.
     held_refusals: BTreeMap<SessionId, Action>,
@@ -49,15 +60,41 @@ impl Blockers {
     pub fn record_check(&mut self, blockers: Vec<Blocker>, now: Timestamp) {
         let sessions: BTreeSet<_> = blockers.iter().map(|blocker| blocker.session).collect();
         self.past_sessions.extend(&sessions);
+        if self.new_session_hold_at.is_none() && !sessions.is_disjoint(&self.new_sessions) {
+            (self.new_session_hold_at, self.holds_new_sessions) = (Some(now), true);
+        }
         self.oldest_sessions.retain(|id| sessions.contains(id));
         if self.oldest_sessions.is_empty() {
-            if !self.current.is_empty() && !sessions.is_empty() {
-                self.hold_deadline.get_or_insert(now + MAX_HOLD_TIME);
+            if !self.current.is_empty() && !sessions.is_empty() && self.hold_deadline.is_none() {
+                self.start_hold(now);
             }
             self.oldest_sessions = sessions;
         }
         self.blocked_since = (!blockers.is_empty()).then(|| self.blocked_since.unwrap_or(now));
         (self.current, self.check_at) = (blockers, Some(now + CHECK_INTERVAL));
+    }
+
+    fn start_hold(&mut self, now: Timestamp) {
+        self.hold_deadline = Some(now + MAX_HOLD_TIME);
+        self.holds_new_sessions = self.new_session_hold_at.is_some_and(|time| time <= now);
+        if self.holds_new_sessions {
+            let doubling_count = self.backoff_doubling_count.min(MAX_BACKOFF_DOUBLING_COUNT);
+            let backoff = NEW_SESSION_BACKOFF * (1 << doubling_count);
+            self.new_session_hold_at = Some(now + MAX_HOLD_TIME + backoff);
+            self.backoff_doubling_count = doubling_count + 1;
+        }
+    }
+
+    pub fn record_open(&mut self, session: SessionId) {
+        if self.hold_deadline.is_some() {
+            self.new_sessions.insert(session);
+        }
+    }
+
+    pub fn record_close(&mut self, session: SessionId) {
+        self.past_sessions.remove(&session);
+        self.new_sessions.remove(&session);
+        self.record_progress(session);
     }
 
     /// The session's request or transaction has ended, so it may no longer block.
@@ -85,6 +122,7 @@ impl Blockers {
 
     pub fn is_holding(&self, session: SessionId) -> bool {
         self.hold_deadline.is_some() && self.past_sessions.contains(&session)
+            || self.holds_new_sessions && self.new_sessions.contains(&session)
     }
 
     pub fn hold_refusal(&mut self, session: SessionId, refusal: Action) {
@@ -102,7 +140,10 @@ impl Blockers {
     /// Returns the delayed responses. Their sessions are not held again until they block again.
     pub fn end_hold(&mut self) -> impl Iterator<Item = Action> + use<> {
         self.hold_deadline = None;
-        self.past_sessions = self.current.iter().map(|blocker| blocker.session).collect();
+        self.new_sessions.clear();
+        for session in self.held_refusals.keys() {
+            self.past_sessions.remove(session);
+        }
         std::mem::take(&mut self.held_refusals).into_values()
     }
 

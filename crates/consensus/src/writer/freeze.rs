@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::FinalState;
-use tenure_protocol::{Route, SessionId, WriterId};
+use tenure_protocol::{Lsn, Route, SessionId, WriterId};
 
 use super::handoff::{CandidateTerm, Stage};
 use super::sessions::RunningRequest;
@@ -97,9 +97,20 @@ impl Writer {
         self.has_sent_final_lsn() && self.iter_requests().next().is_some()
     }
 
-    /// Returns whether the engine has every open transaction of the database.
-    pub fn has_all_transactions(&self, now: Timestamp) -> bool {
-        !self.has_sent_final_lsn() && now >= self.transit_deadline
+    /// Returns an LSN that none of this writer's transactions reads before, including those that have
+    /// left it since a freeze. `engine_lsn` is the oldest snapshot of the open engine, or its head.
+    /// The host also calls this before it performs [`Action::FreezeEngine`].
+    pub fn update_oldest_snapshot(
+        &mut self,
+        engine_lsn: Option<Lsn>,
+        now: Timestamp,
+    ) -> Option<Lsn> {
+        let has_all_transactions = !self.has_sent_final_lsn() && now >= self.transit_deadline;
+        self.oldest_snapshot = match has_all_transactions {
+            true => engine_lsn,
+            false => (self.oldest_snapshot).map(|lsn| engine_lsn.map_or(lsn, |it| it.min(lsn))),
+        };
+        self.oldest_snapshot
     }
 
     pub(super) fn is_frozen(&self) -> bool {

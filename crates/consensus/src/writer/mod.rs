@@ -96,6 +96,8 @@ pub struct Writer {
     abandoned_handoff: Option<(HandoffId, PhaseDurations)>,
     /// Until this time, a gateway may hold the transaction of a late read.
     transit_deadline: Timestamp,
+    /// As of when the engine last had every open transaction.
+    oldest_snapshot: Option<Lsn>,
     /// The controller has asked a lingering writer to exit, and may not ask again.
     is_removal_requested: bool,
     /// Candidates below this id were abandoned, and a late `BeginHandoff` cannot revive them.
@@ -132,6 +134,7 @@ impl Writer {
             abandoned_handoff: None,
             is_removal_requested: false,
             transit_deadline: Timestamp::ZERO,
+            oldest_snapshot: None,
             min_candidate: WriterId::ZERO,
             tick_at: None,
             actions: VecDeque::new(),

@@ -217,6 +217,9 @@ impl Writer {
             SessionResponse::TooManySessions { max_sessions }
         } else {
             self.sessions.open(session, holder);
+            if let Some(blockers) = self.get_blockers_mut() {
+                blockers.record_open(session);
+            }
             return self.hold_at_gate(
                 Lsn::ZERO,
                 Action::respond(link, session, id, SessionResponse::Opened),
@@ -331,7 +334,9 @@ impl Writer {
         for id in ids {
             if self.sessions.remove(id, now).is_some() {
                 self.actions.push_back(Action::CloseSession(id));
-                self.record_session_progress(id);
+                if let Some(blockers) = self.get_blockers_mut() {
+                    blockers.record_close(id);
+                }
             }
         }
     }

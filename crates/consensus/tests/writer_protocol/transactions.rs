@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use tenure_protocol::SqlState;
 use tenure_protocol::messages::compute_control::*;
 use tenure_protocol::messages::session::*;
 use tenure_protocol::statement::Reply;
+use tenure_protocol::{Lsn, SqlState};
 
 use crate::handoff::{PAST_ELECTION_TIMEOUT, build_postponement, get_progress};
 use crate::host::*;
@@ -262,4 +262,75 @@ fn sessions_that_block_in_turn_are_held_for_a_bounded_time() {
         [SessionResponse::NotExecuted]
     );
     assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+}
+
+/// Opens the session, and makes it the only blocker unless its first request is held.
+fn try_start_job(cluster: &mut Cluster, sequence: u64) -> bool {
+    cluster.send_command(OLD, sequence, SessionCommand::Open(RequestId(0)));
+    assert!((cluster.hosts[OLD].take_responses()).contains(&SessionResponse::Opened));
+    let is_served = cluster.execute_request(OLD, sequence, Work::Read).is_some();
+    if is_served {
+        set_blocker(cluster, sequence);
+    }
+    cluster.advance_time(Duration::from_millis(500));
+    cluster.send_command(OLD, sequence - 1, SessionCommand::Close);
+    is_served
+}
+
+#[test]
+fn jobs_that_reconnect_are_held_and_older_sessions_are_not() {
+    let mut cluster = Cluster::start();
+    set_blocker(&mut cluster, 1);
+    cluster.begin_handoff(None);
+    let started = [10, 11, 12].map(|sequence| try_start_job(&mut cluster, sequence));
+    assert_eq!(started, [true, true, false]);
+    assert!(cluster.is_served(OLD, 2, Work::Write));
+
+    cluster.hosts[OLD].blockers.clear();
+    cluster.advance_time(Duration::from_millis(100));
+    cluster.grant_term(OLD);
+    assert!(cluster.hosts[OLD].final_state.is_some());
+    assert_eq!(
+        cluster.hosts[OLD].take_responses(),
+        [SessionResponse::NotExecuted]
+    );
+}
+
+#[test]
+fn new_sessions_are_held_ever_less_often_while_that_does_not_help() {
+    let mut cluster = Cluster::start();
+    set_blocker(&mut cluster, 1);
+    cluster.begin_handoff(None);
+    let started = Vec::from_iter((10..250).map(|sequence| try_start_job(&mut cluster, sequence)));
+    let list_run_lengths = |is_started| {
+        let runs = started
+            .chunk_by(bool::eq)
+            .filter(|run| run[0] == is_started);
+        Vec::from_iter(runs.map(<[_]>::len))
+    };
+    let (held_lengths, served_lengths) = (list_run_lengths(false), list_run_lengths(true));
+    assert!(
+        held_lengths.iter().all(|length| *length <= 8),
+        "{held_lengths:?}"
+    );
+    assert!(
+        served_lengths[2..5].is_sorted_by(|a, b| a < b),
+        "{served_lengths:?}"
+    );
+}
+
+#[test]
+fn retired_writer_reports_the_oldest_snapshot_of_its_freeze() {
+    let mut cluster = Cluster::start();
+    let find_oldest = |cluster: &mut Cluster, engine_lsn: Option<u64>| {
+        let writer = &mut cluster.hosts[OLD].writer;
+        writer.update_oldest_snapshot(engine_lsn.map(Lsn), Duration::ZERO)
+    };
+    assert_eq!(find_oldest(&mut cluster, Some(3)), Some(Lsn(3)));
+    assert_eq!(find_oldest(&mut cluster, Some(5)), Some(Lsn(5)));
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    assert_eq!(find_oldest(&mut cluster, Some(9)), Some(Lsn(5)));
+    cluster.deliver_final_state();
+    assert_eq!(find_oldest(&mut cluster, None), Some(Lsn(5)));
 }

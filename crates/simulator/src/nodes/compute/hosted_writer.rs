@@ -174,6 +174,7 @@ impl HostedWriter {
                 self.update(|machine, now| machine.handle_blockers(blockers, now));
             }
             Action::FreezeEngine => {
+                self.update_oldest_snapshot();
                 let result = self.update_engine(Engine::try_freeze);
                 self.update(|machine, now| machine.handle_freeze_result(result, now));
             }

@@ -120,9 +120,9 @@ impl Compute {
 }
 
 impl HostedWriter {
-    fn find_oldest_snapshot(&self) -> Option<Lsn> {
-        let is_known = self.machine.borrow().has_all_transactions(get_local_time());
-        is_known.then(|| self.engine.borrow().get_oldest_snapshot_lsn())
+    fn update_oldest_snapshot(&self) -> Option<Lsn> {
+        let engine_lsn = self.engine.borrow().get_oldest_snapshot_lsn();
+        (self.machine.borrow_mut()).update_oldest_snapshot(Some(engine_lsn), get_local_time())
     }
 
     fn read_status(&self) -> Option<WriterStatus> {
@@ -181,7 +181,7 @@ impl Call for ComputeRequest {
                 ComputeResponse::Done
             }
             Self::GetOldestSnapshot(id) => (compute.get_writer(id))
-                .and_then(|writer| writer.find_oldest_snapshot())
+                .and_then(|writer| writer.update_oldest_snapshot())
                 .map_or(ComputeResponse::Busy, ComputeResponse::OldestSnapshot),
             Self::TakeLoad | Self::CountLateReaders => {
                 unreachable!("the simulated controller never sends {self:?}")
