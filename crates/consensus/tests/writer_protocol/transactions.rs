@@ -264,6 +264,17 @@ fn sessions_that_block_in_turn_are_held_for_a_bounded_time() {
     assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
 }
 
+/// Only session 2 stays open, which leaves room for two jobs.
+fn start_blocked_handoff() -> Cluster {
+    let mut cluster = Cluster::start();
+    set_blocker(&mut cluster, 1);
+    cluster.begin_handoff(None);
+    for sequence in [1, 3] {
+        cluster.send_command(OLD, sequence, SessionCommand::Close);
+    }
+    cluster
+}
+
 /// Opens the session, and makes it the only blocker unless its first request is held.
 fn try_start_job(cluster: &mut Cluster, sequence: u64) -> bool {
     cluster.send_command(OLD, sequence, SessionCommand::Open(RequestId(0)));
@@ -279,9 +290,7 @@ fn try_start_job(cluster: &mut Cluster, sequence: u64) -> bool {
 
 #[test]
 fn jobs_that_reconnect_are_held_and_older_sessions_are_not() {
-    let mut cluster = Cluster::start();
-    set_blocker(&mut cluster, 1);
-    cluster.begin_handoff(None);
+    let mut cluster = start_blocked_handoff();
     let started = [10, 11, 12].map(|sequence| try_start_job(&mut cluster, sequence));
     assert_eq!(started, [true, true, false]);
     assert!(cluster.is_served(OLD, 2, Work::Write));
@@ -298,9 +307,7 @@ fn jobs_that_reconnect_are_held_and_older_sessions_are_not() {
 
 #[test]
 fn new_sessions_are_held_ever_less_often_while_that_does_not_help() {
-    let mut cluster = Cluster::start();
-    set_blocker(&mut cluster, 1);
-    cluster.begin_handoff(None);
+    let mut cluster = start_blocked_handoff();
     let started = Vec::from_iter((10..250).map(|sequence| try_start_job(&mut cluster, sequence)));
     let list_run_lengths = |is_started| {
         let runs = started
