@@ -2,7 +2,7 @@
 
 Moving open transactions has 13 known ways to go wrong. A passing test does not show that it reaches its
 schedule, so each rule was removed in turn. Seeds run from 0, and CI runs 2,000. The process tests are in
-`tests/faults/moving_transactions`, except the one in `tests/storage/retention.rs`. Each failed.
+`tests/faults/moving_transactions`, except the one in `tests/storage/retention.rs`. Each failed without its rule.
 
 | Schedule | Rule removed | Simulator: check, failing seed | Process test |
 | --- | --- | --- | --- |

@@ -3,15 +3,29 @@
 use std::time::Duration;
 
 use futures::TryStreamExt;
-use tokio_postgres::NoTls;
+use tokio_postgres::{Client, NoTls};
 
 use super::{
     Bank, NAME, STREAMED_ROW_COUNT, STREAMING_QUERY, format_deposit, format_lock, run_script,
 };
 use crate::support::{get_sqlstate, wait_until};
 
-/// Lets a request reach its lock wait, or a cancel reach the gateway.
+/// Lets a cancel reach the gateway.
 const DELIVERY_DELAY: Duration = Duration::from_millis(200);
+
+/// Starts a handoff once `script` has locked `account`, and cancels `script` in the freeze.
+async fn cancel_in_transit(bank: &Bank, client: &Client, script: &str, account: u32) {
+    let cancel = async {
+        bank.wait_until_locked(account).await;
+        let (path, _, failpoint) = bank.hold_handoff("after-final-lsn").await;
+        client.cancel_token().cancel_query(NoTls).await.unwrap();
+        tokio::time::sleep(DELIVERY_DELAY).await;
+        drop(failpoint);
+        bank.wait_for_handoff_state(&path, "completed").await;
+    };
+    let (result, ()) = tokio::join!(client.batch_execute(script), cancel);
+    assert_eq!(get_sqlstate(&result), Some("57014"));
+}
 
 #[tokio::test]
 async fn implicit_transaction_that_is_cancelled_in_transit_is_rolled_back() {
@@ -20,16 +34,7 @@ async fn implicit_transaction_that_is_cancelled_in_transit_is_rolled_back() {
     let client = bank.open_session("").await;
     let script = [1, 2].map(|account| format_deposit(account, 1) + " RETURNING balance;");
     let script = script.concat();
-    let cancel = async {
-        bank.wait_until_locked(1).await;
-        let (path, _, failpoint) = bank.hold_handoff("after-final-lsn").await;
-        client.cancel_token().cancel_query(NoTls).await.unwrap();
-        tokio::time::sleep(DELIVERY_DELAY).await;
-        drop(failpoint);
-        bank.wait_for_handoff_state(&path, "completed").await;
-    };
-    let (result, ()) = tokio::join!(client.batch_execute(&script), cancel);
-    assert_eq!(get_sqlstate(&result), Some("57014"));
+    cancel_in_transit(&bank, &client, &script, 1).await;
     let deposit = format!("SET lock_timeout = 5000; {}", format_deposit(1, 10));
     bank.open_session(&deposit).await;
     run_script(&holder, "COMMIT").await;
@@ -44,16 +49,7 @@ async fn statement_that_is_cancelled_in_transit_keeps_earlier_savepoints_and_loc
     let client = bank.open_session("BEGIN").await;
     let [first, second, third] = [1, 2, 3].map(|it| format_deposit(it, 1) + " RETURNING balance");
     let script = format!("{first}; SAVEPOINT s; {third}; {second}; COMMIT");
-    let cancel = async {
-        bank.wait_until_locked(3).await;
-        let (path, _, failpoint) = bank.hold_handoff("after-final-lsn").await;
-        client.cancel_token().cancel_query(NoTls).await.unwrap();
-        tokio::time::sleep(DELIVERY_DELAY).await;
-        drop(failpoint);
-        bank.wait_for_handoff_state(&path, "completed").await;
-    };
-    let (result, ()) = tokio::join!(client.batch_execute(&script), cancel);
-    assert_eq!(get_sqlstate(&result), Some("57014"));
+    cancel_in_transit(&bank, &client, &script, 3).await;
     bank.move_writer(NAME).await;
     assert!(bank.is_locked(1).await);
     run_script(&client, "ROLLBACK TO s; COMMIT").await;
