@@ -80,6 +80,7 @@ impl Frame<'_> {
     }
 
     fn yield_if_slice_expired(&self) {
+        (self.task.progress.check_count).update(|count| count.saturating_add(1));
         self.record_cpu_time();
         if self.task.is_committing() {
             return;

@@ -198,6 +198,11 @@ impl Database {
             || (self.shared.get_locks()).holds_lock(session, &LockTarget::Schema, LockMode::Shared)
     }
 
+    /// A wait for the write lock does not count.
+    pub fn is_waiting_for_lock(&self, session: SessionId) -> bool {
+        self.shared.get_locks().is_waiting(session)
+    }
+
     /// Applies to the transactions that begin afterwards.
     pub fn set_concurrency_control(&self, mode: ConcurrencyControl) {
         self.shared.concurrency_control.set(mode);

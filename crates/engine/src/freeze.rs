@@ -54,6 +54,8 @@ pub(crate) struct StepProgress {
     pub has_sent_partial: Cell<bool>,
     /// Mostly for pages.
     pub wait_count: Cell<u32>,
+    /// One for about 10 µs of work. Unlike its CPU time, this excludes any stall of the thread.
+    pub check_count: Cell<u32>,
     initial_cpu_time: Cell<Duration>,
 }
 
@@ -68,6 +70,7 @@ impl StepProgress {
         self.is_writing.set(false);
         self.has_sent_partial.set(false);
         self.wait_count.set(0);
+        self.check_count.set(0);
         self.initial_cpu_time.set(cpu_time);
     }
 }

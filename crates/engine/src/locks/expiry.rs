@@ -95,12 +95,17 @@ impl TableState {
             && (lock.timer.waiting_since).is_some_and(|start| now - start >= PREDICTED_WAIT_TIMEOUT)
         {
             lock.timer.is_stalled = true;
-            let readers = (lock.waiters.iter().rev())
-                .filter(|waiter| waiter.purpose == LockPurpose::Prediction);
-            for session in Vec::from_iter(readers.map(|waiter| waiter.session)) {
-                self.cancel_wait(session, WaitOutcome::Abandoned);
-            }
+            self.abandon_predictions(target);
         }
         Some(next_check)
+    }
+
+    /// Lets each read that waits for a predicted lock on `target` go on without it.
+    pub(super) fn abandon_predictions(&mut self, target: &LockTarget) {
+        let waiters = self.locks[target].waiters.iter().rev();
+        let readers = waiters.filter(|waiter| waiter.purpose == LockPurpose::Prediction);
+        for session in Vec::from_iter(readers.map(|waiter| waiter.session)) {
+            self.cancel_wait(session, WaitOutcome::Abandoned);
+        }
     }
 }

@@ -89,6 +89,10 @@ impl LockTable {
         self.0.borrow().is_awaited(session)
     }
 
+    pub fn is_waiting(&self, session: SessionId) -> bool {
+        (self.0.borrow().owners.get(&session)).is_some_and(|owner| owner.awaited_target.is_some())
+    }
+
     pub fn was_deadlocked(&self, session: SessionId) -> bool {
         (self.0.borrow().owners.get(&session)).is_some_and(|owner| owner.was_deadlocked)
     }
@@ -148,6 +152,11 @@ impl LockTable {
             state.update_lock(target, |lock| {
                 lock.holders.remove_entries(holder, |it| it.is_predicted)
             });
+        }
+        if (state.locks.get(target)).is_some_and(|lock| {
+            !lock.holders.has_conflict(session, mode) && !lock.holders.contains_session(session)
+        }) {
+            state.abandon_predictions(target);
         }
         state.locks.get_mut(target).is_none_or(|lock| {
             lock.holders.find_covering_entry(session, mode).is_some()

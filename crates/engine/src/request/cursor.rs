@@ -18,8 +18,10 @@ use crate::{Limits, OutputSink, coroutine, memory};
 
 /// Holds a typical row without growing.
 const INITIAL_BUFFER_SIZE: usize = 256;
-/// A cursor that took longer to open keeps its connection.
+/// A cursor keeps its connection if opening it exceeded both limits. The time alone would make each
+/// stall of the thread cost a connection.
 const MAX_EVICTED_CURSOR_TIME: Duration = Duration::from_millis(5);
+const MAX_EVICTED_CURSOR_CHECK_COUNT: u32 = 100;
 
 impl RunningRequest<'_> {
     /// Outputs rows up to `limit` and ends the step. Keeps the cursor if the transaction can fetch more.
@@ -122,7 +124,8 @@ impl RunningRequest<'_> {
             && let Some((id, cursor @ Cursor::Streaming(_))) =
                 transaction.workspace.cursors.last_mut()
             && *id == limit.cursor
-            && cpu_time <= MAX_EVICTED_CURSOR_TIME
+            && (cpu_time <= MAX_EVICTED_CURSOR_TIME
+                || self.task.progress.check_count.get() <= MAX_EVICTED_CURSOR_CHECK_COUNT)
             && transaction.phase != Phase::Exclusive
             && let Some(logged) = log.steps.last()
         {

@@ -137,3 +137,16 @@ async fn stall_of_the_writer_neither_expires_nor_abandons_a_predicted_lock() {
     holder.query(&format!("{INCREMENT};; COMMIT")).await;
     assert_eq!(read.await, ["11"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn wait_for_a_predicted_lock_does_not_make_a_shared_row_unavailable() {
+    for policy in ["NOWAIT", "SKIP LOCKED"] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut holder, mut reader, mut other] = fixture.connect();
+        holder.query(&format!("{BEGIN_READING} FOR SHARE")).await;
+        let mut read = pin!(reader.query(BEGIN_READING));
+        assert_blocked(read.as_mut()).await;
+        let sql = format!("{BEGIN_READING} FOR SHARE {policy}");
+        assert_eq!(other.query(&sql).await, ["10"]);
+    }
+}

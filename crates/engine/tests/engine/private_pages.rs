@@ -57,8 +57,7 @@ async fn burst_of_transactions_on_a_large_schema_shares_a_few_connections() {
     join_all(clients.iter_mut().map(|client| client.query("COMMIT"))).await;
     assert_eq!(clients[0].query("SELECT count(*) FROM t7").await, ["900"]);
     let statistics = fixture.database.get_statistics();
-    // The capacity is 4, and each stall adds one.
-    assert!(statistics.idle_connection_count <= 8, "{statistics:?}");
+    assert!(statistics.idle_connection_count <= 4, "{statistics:?}");
 }
 
 #[tokio::test(start_paused = true)]

@@ -303,12 +303,7 @@ async fn check_histories(mode: ConcurrencyControl) {
     assert!(
         commit_count > 1000 && conflict_count > 50 && interrupt_count > 50 && fetch_count > 1000
     );
-    let min_replay_count = if mode == ConcurrencyControl::Lock {
-        200
-    } else {
-        500
-    };
-    assert!(replay_count > min_replay_count && suspension_count > 100);
+    assert!(replay_count > 500 && suspension_count > 100);
 }
 
 #[test]

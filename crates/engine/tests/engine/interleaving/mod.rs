@@ -1,12 +1,16 @@
-//! Seeded interleavings of interactive transactions, checked for two things: the outcome equals a
-//! serial execution on plain SQLite, and only a conflict on a row or a deadlock aborts a transaction
-//! that starts with a write. The database moves to another writer, and loses its connections, at random
+//! Seeded interleavings of interactive transactions, checked for three things. The outcome equals a
+//! serial execution on plain SQLite. Only a conflict on a row or a deadlock aborts a transaction that
+//! starts with a write. Each deadlock, skipped row and refused lock has a cause in a model of the locks.
+//! The database moves to another writer, and loses its connections, at random
 //! points. Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other runs.
 
+mod lock_model;
 mod workload;
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
+use std::future::poll_fn;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -16,8 +20,9 @@ use rand::{RngExt, SeedableRng};
 use tenure_engine::DatabaseConfig;
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
-use tenure_protocol::{ConcurrencyControl, SqlState};
+use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlState};
 
+use self::lock_model::{Footprint, LockModel};
 use self::workload::{Action, Generator, ORDER_TABLES, SCHEMA, SESSION_COUNT, Transaction};
 use crate::differential::oracle::{
     Outcome, RecordedTransaction, dump_database, replay_history, run_query,
@@ -25,7 +30,6 @@ use crate::differential::oracle::{
 use crate::differential::{list_seeds, watch_commit};
 use crate::support::*;
 
-const LOCK_STATES: [SqlState; 2] = [SqlState::LOCK_NOT_AVAILABLE, SqlState::DEADLOCK_DETECTED];
 const TRANSACTIONS_PER_SESSION: usize = 40;
 
 #[derive(Debug)]
@@ -36,20 +40,37 @@ struct Attempt {
     /// Its statements are filled in after the run.
     record: RecordedTransaction,
     is_aborted: bool,
+    /// The error says so.
     is_deadlocked: bool,
+    /// The model says so.
+    was_in_cycle: bool,
+    footprint: Footprint,
 }
 
+type CreateTransaction = fn(&mut Generator<'_>) -> Transaction;
+
 struct Run {
+    mode: ConcurrencyControl,
+    create_transaction: CreateTransaction,
     fixture: Fixture,
     router: Rc<Router>,
     replay_count: Cell<u64>,
     handoff_mutex: tokio::sync::Mutex<()>,
     random: RefCell<SmallRng>,
     attempts: RefCell<Vec<Attempt>>,
+    absent_row_reads: RefCell<Vec<RecordedTransaction>>,
+    lock_model: RefCell<LockModel>,
+    /// Each statement that got `40P01` or `55P03`, or may have skipped a row, with whether the model
+    /// has a cause for that.
+    lock_failures: RefCell<Vec<(String, bool)>>,
 }
 
 impl Run {
-    async fn run_workload(seed: u64, concurrency_control: ConcurrencyControl) -> Self {
+    async fn run_workload(
+        seed: u64,
+        concurrency_control: ConcurrencyControl,
+        create_transaction: CreateTransaction,
+    ) -> Self {
         let config = DatabaseConfig {
             concurrency_control,
             // A small cache makes sessions interleave inside statements too.
@@ -59,12 +80,17 @@ impl Run {
         };
         let fixture = Fixture::open(Default::default(), config);
         let run = Self {
+            mode: concurrency_control,
+            create_transaction,
             router: Rc::new(Router::new(fixture.database.clone())),
             fixture,
             replay_count: Cell::new(0),
             handoff_mutex: Default::default(),
             random: RefCell::new(SmallRng::seed_from_u64(seed)),
             attempts: RefCell::default(),
+            absent_row_reads: RefCell::default(),
+            lock_model: RefCell::default(),
+            lock_failures: RefCell::default(),
         };
         for sql in SCHEMA {
             let mut transaction = Transaction::default();
@@ -110,12 +136,11 @@ impl Run {
             client.query("CREATE TEMP TABLE scratch(x)").await;
         }
         for index in 0..TRANSACTIONS_PER_SESSION {
-            let transaction = Generator {
+            let transaction = (self.create_transaction)(&mut Generator {
                 random: &mut self.random.borrow_mut(),
                 session,
                 name: format!("t{session}_{index}"),
-            }
-            .create_transaction();
+            });
             self.run_transaction(&mut client, transaction).await;
             let event = self.random.borrow_mut().random_range(0..16);
             match event {
@@ -130,14 +155,45 @@ impl Run {
         let storage = &self.fixture.storage;
         let first_lsn = storage.get_head_lsn();
         let (mut outcomes, mut commit_lsn, mut is_aborted) = (Vec::new(), None, false);
-        let (mut open_cursor, mut is_deadlocked) = (None, false);
+        let (mut open_cursor, mut is_deadlocked, mut was_in_cycle) = (None, false, false);
+        let SessionId {
+            gateway,
+            sequence: session,
+        } = client.id;
+        let writes_exclusively =
+            client.state.temp_objects.is_some() || self.mode == ConcurrencyControl::Lock;
+        let model = &self.lock_model;
         if let Some(begin) = transaction.begin {
+            model
+                .borrow_mut()
+                .start_statement(session, begin, writes_exclusively);
             client.query(begin).await;
+            model.borrow_mut().finish_statement(session, true);
         }
         for action in &transaction.actions {
             self.yield_randomly().await;
-            let request = client.send_steps(create_steps(action));
+            model
+                .borrow_mut()
+                .start_statement(session, action.get_sql(), writes_exclusively);
+            let statement_lsn = storage.get_head_lsn();
+            let mut request = pin!(client.send_steps(create_steps(action)));
+            let request = poll_fn(|context| {
+                let writer = self.router.get_writer();
+                let is_blocked =
+                    |sequence| writer.is_waiting_for_lock(SessionId { gateway, sequence });
+                if !is_blocked(session) {
+                    model.borrow_mut().record_cycles(session, is_blocked);
+                }
+                request.as_mut().poll(context)
+            });
             let reply = watch_commit(storage, &mut commit_lsn, request).await.reply;
+            let findings = model
+                .borrow_mut()
+                .finish_statement(session, reply.error.is_none());
+            was_in_cycle |= findings.was_in_cycle;
+            let record_lock_failure = |result: &str, has_cause| {
+                (self.lock_failures.borrow_mut()).push((format!("{result}: {action:?}"), has_cause))
+            };
             let rows = decode_rows(&reply.outputs);
             match (action, reply.error) {
                 (_, Some(error)) if error.state == SqlState::SERIALIZATION_FAILURE => {
@@ -148,8 +204,18 @@ impl Run {
                     assert_eq!(error, None)
                 }
                 // These depend on other sessions' locks, which plain SQLite does not have.
-                (_, Some(error)) if LOCK_STATES.contains(&error.state) => {}
+                (_, Some(error)) if error.state == SqlState::DEADLOCK_DETECTED => {
+                    record_lock_failure("40P01", findings.has_closed_clause_cycle)
+                }
+                (_, Some(error)) if error.state == SqlState::LOCK_NOT_AVAILABLE => {
+                    let is_nowait = action.get_sql().ends_with("NOWAIT");
+                    record_lock_failure("55P03", is_nowait && findings.has_met_locked_row)
+                }
                 (Action::Execute(sql), None) if sql.ends_with("SKIP LOCKED") && rows.is_empty() => {
+                    match findings.has_met_locked_row {
+                        true => record_lock_failure("skipped", true),
+                        false => self.record_absent_row(sql, &outcomes, statement_lsn),
+                    }
                 }
                 (Action::OpenCursor(_), None) => open_cursor = Some((outcomes.len(), action, rows)),
                 (Action::FetchRemainingRows, None) => {
@@ -172,7 +238,28 @@ impl Run {
             },
             is_aborted,
             is_deadlocked,
+            was_in_cycle,
+            footprint: model.borrow_mut().end_transaction(session),
         });
+    }
+
+    /// `SKIP LOCKED` returned nothing and met no lock. Unless its transaction has deleted the row, that
+    /// must have been absent during the statement. It need not stay so until the commit.
+    fn record_absent_row(&self, sql: &str, outcomes: &[(Action, Outcome)], first_lsn: Lsn) {
+        let source = &sql[sql.find("FROM").unwrap()..sql.find(" ORDER").unwrap()];
+        let deletion = format!("DELETE {source}");
+        if !outcomes
+            .iter()
+            .any(|(action, _)| action.get_sql() == deletion)
+        {
+            self.absent_row_reads
+                .borrow_mut()
+                .push(RecordedTransaction {
+                    statements: vec![(remove_locking_clause(sql), Some(Vec::new()))],
+                    head_lsns: first_lsn..=self.fixture.storage.get_head_lsn(),
+                    commit_lsn: None,
+                });
+        }
     }
 
     /// Panics unless a serial order explains every result, the final contents and the order of ids.
@@ -201,6 +288,7 @@ impl Run {
         let history: Vec<_> = attempts
             .iter()
             .map(|attempt| attempt.create_record(&orders))
+            .chain(self.absent_row_reads.take())
             .collect();
         let expected = replay_history(&history)
             .unwrap_or_else(|record| panic!("seed {seed}: no serial order explains {record:#?}"));
@@ -231,7 +319,13 @@ impl Run {
         }
     }
 
-    /// Returns a description of each abort that no conflict on a row explains.
+    fn check_lock_failures(&self, seed: u64) {
+        for (failure, has_cause) in self.lock_failures.borrow().iter() {
+            assert!(has_cause, "seed {seed}: no lock explains {failure}");
+        }
+    }
+
+    /// Returns a description of each abort that neither a conflict on a row nor a deadlock explains.
     fn list_unjustified_aborts(&self) -> Vec<String> {
         let attempts = self.attempts.borrow();
         let is_justified = |aborted: &Attempt| {
@@ -240,14 +334,16 @@ impl Run {
                 (other.record.commit_lsn)
                     .is_some_and(|lsn| lsn > *lsns.start() && lsn <= *lsns.end())
             };
-            attempts.iter().filter(is_concurrent).any(|other| {
-                transaction.starts_with_read
-                    || aborted.is_deadlocked
-                    || transaction
-                        .keys
-                        .iter()
-                        .any(|key| other.transaction.keys.contains(key))
-            })
+            (aborted.was_in_cycle || !aborted.is_deadlocked)
+                && attempts.iter().filter(is_concurrent).any(|other| {
+                    transaction.starts_with_read
+                        || aborted.is_deadlocked
+                            && aborted.footprint.is_changed_by(&other.footprint)
+                        || transaction
+                            .keys
+                            .iter()
+                            .any(|key| other.transaction.keys.contains(key))
+                })
         };
         (attempts.iter())
             .filter(|attempt| attempt.is_aborted && !is_justified(attempt))
@@ -271,9 +367,7 @@ impl Attempt {
     fn create_record(&self, orders: &Orders<'_>) -> RecordedTransaction {
         let create_statement = |(index, (action, outcome)): (usize, &(Action, Outcome))| {
             let sql = match action {
-                Action::Execute(sql) | Action::OpenCursor(sql) => {
-                    sql.split(" FOR ").next().unwrap().to_owned()
-                }
+                Action::Execute(sql) | Action::OpenCursor(sql) => remove_locking_clause(sql),
                 Action::InsertOrder {
                     table, tag, suffix, ..
                 } => {
@@ -321,6 +415,10 @@ impl Attempt {
     }
 }
 
+fn remove_locking_clause(sql: &str) -> String {
+    sql.split(" FOR ").next().unwrap().to_owned()
+}
+
 fn create_steps(action: &Action) -> Vec<Step> {
     let create_limit = |row_count| RowLimit {
         cursor: CursorId(1),
@@ -342,8 +440,9 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
     let (mut handoff_count, mut deadlock_count) = (0, 0);
     let mut unjustified_aborts = Vec::new();
     for seed in list_seeds(30) {
-        let run = Run::run_workload(seed, mode).await;
+        let run = Run::run_workload(seed, mode, |it| it.create_transaction()).await;
         run.check_serializability(seed);
+        run.check_lock_failures(seed);
         let aborts = run.list_unjustified_aborts().into_iter();
         unjustified_aborts.extend(aborts.map(|abort| format!("seed {seed}: {abort}")));
         commit_count += run.fixture.storage.records.borrow().len();
@@ -364,11 +463,9 @@ async fn run_seeds(mode: ConcurrencyControl) -> Vec<String> {
         "{mode:?}: {commit_count} commits, {replay_count} replays, {handoff_count} handoffs, {abort_count} aborts, {deadlock_count} after a deadlock, {unjustified_count} without a conflict"
     );
     assert!(commit_count > 3000 && abort_count > 20);
-    let max_deadlock_count = match mode {
-        ConcurrencyControl::Lock => 0,
-        _ => commit_count / 36,
-    };
-    assert!(handoff_count > 300 && deadlock_count <= max_deadlock_count);
+    assert!(handoff_count > 300);
+    assert_eq!(deadlock_count > 0, mode != ConcurrencyControl::Lock);
+    assert!(deadlock_count <= commit_count / 36);
     assert_eq!(replay_count > 2000, mode != ConcurrencyControl::Lock);
     unjustified_aborts
 }
@@ -384,6 +481,28 @@ async fn lock_is_serializable_and_follows_the_abort_rule() {
 async fn default_is_serializable_and_follows_the_abort_rule() {
     if let Some(abort) = run_seeds(ConcurrencyControl::default()).await.first() {
         panic!("{abort}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn locking_clauses_fail_or_skip_only_for_a_lock() {
+    let mut failures = Vec::new();
+    for seed in list_seeds(8) {
+        let mode = ConcurrencyControl::Hybrid;
+        let run = Run::run_workload(seed, mode, |it| it.create_locking_transaction()).await;
+        run.check_serializability(seed);
+        run.check_lock_failures(seed);
+        if let Some(abort) = run.list_unjustified_aborts().first() {
+            panic!("seed {seed}: {abort}");
+        }
+        failures.extend(run.lock_failures.take());
+    }
+    for result in ["40P01", "55P03", "skipped"] {
+        let count = failures
+            .iter()
+            .filter(|it| it.0.starts_with(result))
+            .count();
+        assert!(count > 50, "only {count} times {result}");
     }
 }
 

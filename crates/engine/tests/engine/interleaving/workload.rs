@@ -5,6 +5,7 @@ use rand::rngs::SmallRng;
 
 pub const SESSION_COUNT: u32 = 6;
 const KEYS_PER_SESSION: u32 = 3;
+pub const MAX_KEY: u32 = 20;
 
 /// The tables whose rows get an id from the server, and a token that is random.
 pub const ORDER_TABLES: [&str; 2] = ["plain_order", "serial_order"];
@@ -109,8 +110,22 @@ impl Generator<'_> {
         transaction
     }
 
+    /// Locks several rows in a random order, so that locking clauses often deadlock.
+    pub fn create_locking_transaction(&mut self) -> Transaction {
+        let mut transaction = Transaction {
+            begin: Some("BEGIN"),
+            ..Transaction::default()
+        };
+        for _ in 0..self.random.random_range(1..4) {
+            self.add_locking_read(&mut transaction);
+        }
+        self.add_write(&mut transaction, true);
+        transaction.add_sql("COMMIT");
+        transaction
+    }
+
     fn add_read(&mut self, transaction: &mut Transaction) {
-        let key = self.random.random_range(0..=20);
+        let key = self.random.random_range(0..=MAX_KEY);
         transaction.add_sql(match self.random.random_range(0..9) {
             0 => "SELECT sum(value) FROM account".into(),
             1 => "SELECT count(*) FROM plain_order".into(),
@@ -125,7 +140,7 @@ impl Generator<'_> {
     }
 
     fn add_locking_read(&mut self, transaction: &mut Transaction) {
-        let key = self.random.random_range(15..=20);
+        let key = self.random.random_range(15..=MAX_KEY);
         let strength = ["UPDATE", "SHARE"][self.random.random_range(0..2)];
         let (operator, policy) = [
             (">=", ""),
@@ -290,6 +305,15 @@ impl Generator<'_> {
             2..5 => "ALTER TABLE account DROP COLUMN extra",
             _ => "CREATE INDEX account_value ON account(value)",
         });
+    }
+}
+
+impl Action {
+    pub fn get_sql(&self) -> &str {
+        match self {
+            Self::Execute(sql) | Self::InsertOrder { sql, .. } | Self::OpenCursor(sql) => sql,
+            Self::FetchRemainingRows => "FETCH",
+        }
     }
 }
 
