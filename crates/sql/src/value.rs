@@ -45,6 +45,7 @@ impl<'a> Value<'a> {
         }
     }
 
+    #[inline]
     pub(crate) fn to_exact_integer(&self) -> Option<i64> {
         match *self {
             Self::Integer(integer) => Some(integer),
@@ -55,6 +56,7 @@ impl<'a> Value<'a> {
         }
     }
 
+    #[inline]
     pub(crate) fn get_integer(&self) -> Result<i64, SqlError> {
         self.to_exact_integer()
             .ok_or_else(|| self.create_mismatch_error(Type::Int8))
@@ -69,6 +71,7 @@ impl<'a> Value<'a> {
     }
 
     /// Only a legacy column or a dynamic expression can yield a value that is not of its type.
+    #[cold]
     pub(crate) fn create_mismatch_error(&self, expected: Type) -> SqlError {
         let message = format!(
             "the {} value \"{}\" is not of type {expected}",

@@ -7,7 +7,7 @@ use tenure_protocol::statement::{Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use uuid::Uuid;
 
-use super::{array, float, numeric};
+use super::{array, float, is_canonical_text, numeric};
 use crate::datetime::{self, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
@@ -73,6 +73,11 @@ pub(crate) fn parse_text<'a>(
     let create_error = || create_input_error(text, data_type);
     match data_type {
         Type::Text | Type::Varchar(_) | Type::Char(_) => Ok(text.into()),
+        Type::Numeric(_) | Type::Date | Type::Time(_) | Type::Timestamp(_) | Type::Uuid
+            if is_canonical_text(text, data_type) =>
+        {
+            Ok(text.into())
+        }
         Type::Name => Ok(text[..text.floor_char_boundary(MAX_NAME_SIZE)].into()),
         Type::Int2 | Type::Int4 | Type::Int8 | Type::Oid => parse_integer(data_type, text),
         Type::REGTYPE if let Some(found) = find_type_or_array(text) => {

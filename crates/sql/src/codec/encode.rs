@@ -9,7 +9,7 @@ use uuid::Uuid;
 
 use super::decode::{check_integer_range, parse_bool};
 use super::float::format_real;
-use super::{array, catalog, numeric};
+use super::{array, catalog, is_canonical, numeric};
 use crate::datetime::{self, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
@@ -107,6 +107,11 @@ fn write_text(
             digits.format(get_integer(value, data_type)?)
         }
         Type::Float4 | Type::Float8 => &format_real(data_type, value.get_real()?),
+        Type::Numeric(_) | Type::Date | Type::Time(_) | Type::Timestamp(_) | Type::Uuid
+            if is_canonical(value, data_type) =>
+        {
+            &format_value(value)
+        }
         Type::Numeric(_) | Type::LegacyNumeric => &Decimal::from_value(value)?.to_string(),
         Type::Bool => ["f", "t"][usize::from(get_bool(value)?)],
         Type::Bytea => &format_bytea(get_bytes(value)?),
@@ -143,6 +148,9 @@ fn write_binary(
         Type::Int8 => output.put_i64(get_integer(value, data_type)?),
         Type::Float4 => output.put_f32(value.get_real()? as f32),
         Type::Float8 => output.put_f64(value.get_real()?),
+        Type::Numeric(_) if is_canonical(value, data_type) => {
+            numeric::write_binary(&format_value(value), output)
+        }
         Type::Numeric(_) | Type::LegacyNumeric => {
             numeric::write_binary(&Decimal::from_value(value)?.to_string(), output);
         }

@@ -2,12 +2,14 @@
 //! [`Type`](crate::Type).
 
 pub(crate) mod array;
+mod canonical;
 mod catalog;
 mod decode;
 mod encode;
 pub(crate) mod float;
 mod numeric;
 
+pub(crate) use canonical::{is_canonical, is_canonical_text};
 pub use decode::decode_parameter;
 pub(crate) use decode::{check_integer_range, decode_text, parse_bool, parse_text, parse_untyped};
 pub use encode::RowWriter;

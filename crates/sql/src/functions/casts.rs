@@ -5,7 +5,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::arithmetic::narrow_float;
 use super::{FunctionResult, get_type_argument};
 use crate::codec::array::{self, ArrayBuilder};
-use crate::codec::{check_integer_range, format_text, format_value, parse_text};
+use crate::codec::{check_integer_range, format_text, format_value, is_canonical, parse_text};
 use crate::datetime::{self, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::{Environment, NoEnvironment};
@@ -45,8 +45,9 @@ pub(crate) fn cast_value(
     is_explicit: bool,
     environment: &dyn Environment,
 ) -> FunctionResult {
-    if *value == Value::Null {
-        return Ok(Value::Null);
+    if *value == Value::Null || (source == target.without_modifier() && is_canonical(value, target))
+    {
+        return Ok(value.clone().into_owned());
     }
     let converted = match (source.without_modifier(), target.without_modifier()) {
         (Type::Int4, Type::Bool) if is_explicit => (value.get_integer()? != 0).into(),

@@ -4,6 +4,7 @@
 //! foreign key actions, legacy triggers, and values that were copied from a legacy column.
 
 use super::{FunctionResult, cast_value, get_type_argument};
+use crate::codec::is_canonical;
 use crate::environment::Environment;
 use crate::types::Type;
 use crate::value::Value;
@@ -16,18 +17,9 @@ pub(super) fn check_stored_form(
     let data_type =
         get_type_argument(&arguments[1])?.with_modifier(arguments[2].get_integer()? as i32);
     let value = &arguments[0];
-    let is_evident = match (value, data_type) {
-        (Value::Integer(integer), Type::Int4) => i32::try_from(*integer).is_ok(),
-        (Value::Text(text), Type::Varchar(Some(length))) => text.len() <= length as usize,
-        (Value::Text(text), Type::Char(Some(length))) => text.chars().count() == length as usize,
-        (Value::Integer(_), Type::Int8)
-        | (Value::Integer(0 | 1), Type::Bool)
-        | (Value::Real(_), Type::Float8)
-        | (Value::Text(_), Type::Text | Type::Varchar(None))
-        | (Value::Blob(_), Type::Bytea) => true,
-        _ => false,
-    };
-    match is_evident || cast_value(value, Type::Any, data_type, false, environment)? == *value {
+    match is_canonical(value, data_type)
+        || cast_value(value, Type::Any, data_type, false, environment)? == *value
+    {
         true => Ok(true.into()),
         false => Err(value.create_mismatch_error(data_type)),
     }

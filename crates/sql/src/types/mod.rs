@@ -100,6 +100,16 @@ static BASE_TYPES: [Type; 20] = [
     Type::Jsonb,
 ];
 
+/// The index in [`BASE_TYPES`] for each OID, because every parameter, check and result value needs it.
+static BASE_TYPE_INDEXES: [u8; oid::JSONB.0 as usize + 1] = {
+    let (mut indexes, mut index) = ([u8::MAX; _], 0);
+    while index < BASE_TYPES.len() {
+        indexes[BASE_TYPES[index].get_element_oid().0 as usize] = index as u8;
+        index += 1;
+    }
+    indexes
+};
+
 fn iter_base_types() -> impl Iterator<Item = &'static Type> {
     BASE_TYPES
         .iter()
@@ -113,7 +123,14 @@ impl Type {
     pub const TIMESTAMPTZ: Self = Self::Timestamptz(None);
 
     /// Returns `None` for a type that Tenure lacks, and `Unknown` for an unspecified one.
+    #[inline]
     pub fn from_oid(type_oid: TypeOid) -> Option<Self> {
+        let index = BASE_TYPE_INDEXES.get(type_oid.0 as usize);
+        let base_type = index.and_then(|index| BASE_TYPES.get(usize::from(*index)));
+        base_type.copied().or_else(|| Self::search_by_oid(type_oid))
+    }
+
+    fn search_by_oid(type_oid: TypeOid) -> Option<Self> {
         let base_type = iter_base_types().find(|base| base.get_oid() == type_oid);
         match (base_type, type_oid) {
             (Some(base_type), _) => Some(*base_type),
@@ -124,6 +141,14 @@ impl Type {
 
     /// Returns the type that clients see.
     pub fn get_oid(self) -> TypeOid {
+        match self {
+            Self::Array(_) => find_array_type(self.get_element_oid()).unwrap_or(oid::TEXT),
+            _ => self.get_element_oid(),
+        }
+    }
+
+    /// Like [`Self::get_oid`], but returns the elements' type for an array.
+    const fn get_element_oid(self) -> TypeOid {
         match self {
             Self::Bool => oid::BOOL,
             Self::Int2 => oid::INT2,
@@ -146,7 +171,7 @@ impl Type {
             Self::Json | Self::SqliteJson => oid::JSON,
             Self::Jsonb => oid::JSONB,
             Self::Catalog(data_type) => CATALOG_TYPES[data_type as usize].1.oid,
-            Self::Array(element) => find_array_type(element.get_oid()).unwrap_or(oid::TEXT),
+            Self::Array(element) => element.get_element_oid(),
         }
     }
 
@@ -160,6 +185,7 @@ impl Type {
         }
     }
 
+    #[inline]
     pub(crate) fn from_code(code: i64) -> Option<Self> {
         match code {
             ANY_CODE => Some(Self::Any),
@@ -198,6 +224,7 @@ impl Type {
 
     /// The inverse of [`Self::get_modifier`].
     #[must_use]
+    #[inline]
     pub fn with_modifier(self, modifier: i32) -> Self {
         let length = u32::try_from(modifier.saturating_sub(4)).ok();
         let precision = u8::try_from(modifier).ok();
