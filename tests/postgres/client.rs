@@ -24,8 +24,8 @@ pub type Row = Vec<Option<Bytes>>;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Answer {
     pub parameter_types: Vec<u32>,
-    /// Names and type OIDs.
-    pub columns: Vec<(String, u32)>,
+    /// Names, type OIDs and type modifiers.
+    pub columns: Vec<(String, u32, i32)>,
     /// `DataRow` or `CopyData` messages.
     pub rows: Vec<Row>,
     pub tag: String,
@@ -210,8 +210,13 @@ fn take_string(body: &mut Bytes) -> String {
     String::from_utf8(bytes.into()).unwrap()
 }
 
-fn take_column(body: &mut Bytes) -> (String, u32) {
-    (take_string(body), body.split_to(18).slice(6..).get_u32())
+fn take_column(body: &mut Bytes) -> (String, u32, i32) {
+    let (name, fields) = (take_string(body), body.split_to(18));
+    (
+        name,
+        fields.slice(6..).get_u32(),
+        fields.slice(12..).get_i32(),
+    )
 }
 
 fn take_value(body: &mut Bytes) -> Option<Bytes> {

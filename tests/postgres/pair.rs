@@ -72,9 +72,21 @@ impl SessionPair {
                 .run_query("BEGIN; SET CONSTRAINTS ALL IMMEDIATE")
                 .unwrap();
         }
-        let expected = self
+        let mut expected = self
             .reference
             .run_statement(statement, protocol, &mut self.encoder);
+        // PostgreSQL describes a portal after constant folding, which can give `coalesce` or `CASE` the type
+        // modifier of one branch. Its description of the statement does not depend on the plan.
+        if let (Ok(expected), Ok(actual)) = (&mut expected, &actual)
+            && expected.columns != actual.columns
+            && let Ok(description) = self.reference.describe_statement(
+                "",
+                &statement.sql,
+                &statement.list_declared_types(),
+            )
+        {
+            expected.columns = description.columns;
+        }
         if needs_rollback {
             self.reference.client.run_query("ROLLBACK").unwrap();
         } else if actual.is_err() != expected.is_err() {
@@ -144,7 +156,7 @@ impl Session {
         let Statement {
             sql, parameters, ..
         } = statement;
-        let declared_types = Vec::from_iter(parameters.iter().map(|parameter| parameter.type_oid));
+        let declared_types = statement.list_declared_types();
         let mut arguments = Vec::from_iter(parameters.iter().map(encode_text));
         let mut parameter_types = Vec::new();
         match protocol {
@@ -177,6 +189,13 @@ impl Session {
         })
     }
 
+    fn describe_statement(&mut self, name: &str, sql: &str, declared_types: &[u32]) -> Outcome {
+        self.client
+            .push_parse(name, sql, declared_types)
+            .push_describe(name)
+            .finish_request(&[])
+    }
+
     fn prepare_statement(
         &mut self,
         sql: &str,
@@ -185,11 +204,7 @@ impl Session {
         let key = (sql.to_owned(), declared_types);
         if !self.prepared_statements.contains_key(&key) {
             let name = format!("s{}", self.prepared_statements.len());
-            let description = self
-                .client
-                .push_parse(&name, sql, &key.1)
-                .push_describe(&name)
-                .finish_request(&[])?;
+            let description = self.describe_statement(&name, sql, &key.1)?;
             self.prepared_statements
                 .insert(key.clone(), (name, description.parameter_types));
         }

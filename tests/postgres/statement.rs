@@ -62,6 +62,10 @@ impl Statement {
         }
     }
 
+    pub fn list_declared_types(&self) -> Vec<u32> {
+        Vec::from_iter(self.parameters.iter().map(|parameter| parameter.type_oid))
+    }
+
     /// Returns whether the order of the rows is defined.
     pub fn is_ordered(&self) -> bool {
         let is_top_level = |(offset, _)| {
@@ -77,7 +81,7 @@ impl fmt::Display for Statement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         if !self.parameters.is_empty() {
             let texts = Vec::from_iter(self.parameters.iter().map(|parameter| &parameter.text));
-            let types = Vec::from_iter(self.parameters.iter().map(|parameter| parameter.type_oid));
+            let types = self.list_declared_types();
             writeln!(formatter, "-- parameters: {}", serde_json::json!(texts))?;
             writeln!(formatter, "-- types: {types:?}")?;
         }

@@ -144,10 +144,7 @@ fn process_statements(input: &[u8]) -> bool {
 
 fn encode_as_every_type(value: &Value<'_>) {
     for (type_oid, format) in iter_encodings() {
-        let column = Column {
-            name: String::new(),
-            type_oid,
-        };
+        let column = Column::new(String::new(), type_oid);
         let _ = RowWriter::begin(&mut Vec::new(), 1).write_value(
             value,
             &column,

@@ -205,6 +205,18 @@ impl RowLimit {
 pub struct Column {
     pub name: String,
     pub type_oid: TypeOid,
+    /// PostgreSQL's `atttypmod`, which is -1 for a type without a length or precision.
+    pub type_modifier: i32,
+}
+
+impl Column {
+    pub fn new(name: impl Into<String>, type_oid: TypeOid) -> Self {
+        Self {
+            name: name.into(),
+            type_oid,
+            type_modifier: -1,
+        }
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -92,10 +92,7 @@ impl Translation {
             ResultShape::Pragma => find_pragma_column_type,
             ResultShape::Untyped => |_: &str| Type::Any,
         };
-        let describe = |name: &&str| Column {
-            name: (*name).to_owned(),
-            type_oid: find_static_oid(find_type(name)),
-        };
+        let describe = |name: &&str| Column::new(*name, find_static_oid(find_type(name)));
         sqlite_names.iter().map(describe).collect()
     }
 }
@@ -207,6 +204,7 @@ fn translate_data_statement(
     let columns = columns.into_iter().map(|column| Column {
         name: column.name,
         type_oid: find_static_oid(column.data_type),
+        type_modifier: column.data_type.get_modifier(),
     });
     Ok(Translation {
         statements: vec![sql],

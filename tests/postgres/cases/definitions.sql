@@ -45,3 +45,8 @@ CREATE TABLE t (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, n int);
 INSERT INTO t (n) VALUES (1) RETURNING *;
 INSERT INTO t VALUES (DEFAULT, 2) RETURNING *;
 INSERT INTO t VALUES (7, 3);
+
+-- A column keeps the modifier of its expression, or its lack of one.
+CREATE TABLE t AS SELECT 'ab '::bpchar AS a, 'b'::char(3) AS b, 'c'::varchar(4) AS c, 1::numeric(5, 2) AS d, '07:08'::time(3) AS e;
+SELECT *, nullif(d, 0), coalesce(c, c), coalesce(c, 'x'), lag(d) OVER (), (SELECT max(d) FROM t), c::varchar FROM t;
+SELECT c, d FROM t UNION SELECT c, d::numeric(6, 2) FROM t;

@@ -97,6 +97,7 @@ pub fn generate_script(seed: u64) -> Vec<(Statement, Protocol)> {
             }
             9 => generator.add_cursor(),
             10..13 => generator.add_prepare_and_execute(),
+            13 => generator.add_ordered_scans(),
             _ => generator.add_data_statement(),
         }
     }

@@ -5,6 +5,7 @@ use rand::RngExt;
 use super::expressions::{Context, canonicalize};
 use super::values::{Type, find_type};
 use super::{Column, Generator, Relation};
+use crate::statement::Expectation;
 
 const DIRECTIONS: [&str; 6] = ["", "", " ASC", " DESC", " NULLS FIRST", " DESC NULLS LAST"];
 const FRAMES: [&str; 6] = [
@@ -131,6 +132,63 @@ impl Generator {
             table.name,
             self.create_ordering(1, &table.columns)
         )
+    }
+
+    /// Adds a table with many ties and NULLs, an index on several columns, and queries in its order.
+    pub(super) fn add_ordered_scans(&mut self) {
+        let (source, name) = (self.choose_table(), self.create_name("s"));
+        let mut columns = vec![Column::new("id", find_type("int8"))];
+        let (mut values, mut keys) = (Vec::new(), Vec::new());
+        for alias in ["a", "b", "c"] {
+            let column = self.choose(&source.columns);
+            values.push(format!(
+                "CASE WHEN {alias}.id % 4 > 0 THEN {alias}.{} END AS {alias}",
+                column.name
+            ));
+            keys.push(format!("{alias}{}", self.choose(&["", "", " DESC"])));
+            columns.push(Column::new(alias, column.data_type));
+        }
+        self.add_command(format!(
+            "CREATE TABLE {name} AS WITH w AS (SELECT * FROM {} ORDER BY id LIMIT 4) \
+             SELECT row_number() OVER (ORDER BY c.id, a.id, b.id) AS id, {} FROM w a, w b, w c",
+            source.name,
+            values.join(", ")
+        ));
+        self.add_command(format!("CREATE INDEX ON {name} ({})", keys.join(", ")));
+        let columns = Relation {
+            name: name.clone(),
+            columns,
+        }
+        .qualify_columns(&name);
+        for _ in 0..4 {
+            self.add_statement(Expectation::SameOrRefused, |generator| {
+                let (filter, first_key) = match generator.random.random_range(0..6) {
+                    0 => (" WHERE a IS NULL".to_owned(), 2),
+                    1 => (
+                        format!(
+                            " WHERE a = {}",
+                            generator.create_expression(
+                                columns[1].data_type,
+                                Context::immutable(&[], 0)
+                            )
+                        ),
+                        2,
+                    ),
+                    _ => (generator.create_filter(&columns, 0), 1),
+                };
+                let keys = (columns[first_key..].iter().chain(&columns[..1]))
+                    .map(|column| format!("{}{}", column.name, generator.choose(&DIRECTIONS)));
+                let keys = Vec::from_iter(keys).join(", ");
+                let [limit, offset] = [25, 20].map(|bound| {
+                    let count = generator.random.random_range(0..bound).to_string();
+                    let count = generator.draw_percent(90).then_some(count);
+                    generator.render_untyped(find_type("int8"), count)
+                });
+                format!(
+                    "SELECT * FROM {name}{filter} ORDER BY {keys} LIMIT {limit} OFFSET {offset}"
+                )
+            });
+        }
     }
 
     fn create_star_query(&mut self) -> String {

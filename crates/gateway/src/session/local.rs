@@ -215,9 +215,6 @@ fn list_show_columns(statement: &Statement) -> Vec<Column> {
         Statement::ShowAll => vec!["name", "setting", "description"],
         _ => Vec::new(),
     };
-    let create_column = |name: &str| Column {
-        name: name.to_owned(),
-        type_oid: oid::TEXT,
-    };
+    let create_column = |name: &str| Column::new(name, oid::TEXT);
     names.into_iter().map(create_column).collect()
 }

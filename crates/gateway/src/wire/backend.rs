@@ -148,13 +148,13 @@ pub(crate) fn write_row_description(output: &mut Vec<u8>, columns: &[Column], fo
     write_message(output, b'T', |body| {
         body.put_u16(columns.len() as u16);
         for (index, column) in columns.iter().enumerate() {
-            let (table_oid, column_number, type_modifier) = (0, 0, -1);
+            let (table_oid, column_number) = (0, 0);
             write_string(body, &column.name);
             body.put_u32(table_oid);
             body.put_u16(column_number);
             body.put_u32(column.type_oid.0);
             body.put_i16(tenure_sql::get_type_size(column.type_oid));
-            body.put_i32(type_modifier);
+            body.put_i32(column.type_modifier);
             body.put_u16(encode_format(Format::select(formats, index)).into());
         }
     });

@@ -338,10 +338,7 @@ fn describe_statement(sql: &[u8]) -> Result<Description, SqlState> {
     if contains_word(sql, "missing") {
         return Err(SqlState::UNDEFINED_TABLE);
     }
-    let column = Column {
-        name: "value".to_owned(),
-        type_oid: oid::TEXT,
-    };
+    let column = Column::new("value", oid::TEXT);
     let has_parameter = contains_word(sql, "$1") || contains_word(sql, "STDIN");
     Ok(Description {
         parameter_types: Vec::from_iter(has_parameter.then_some(oid::TEXT)),

@@ -6,6 +6,7 @@
 mod changes;
 mod expressions;
 mod queries;
+mod stages;
 
 use std::cell::Cell;
 

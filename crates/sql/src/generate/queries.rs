@@ -5,7 +5,6 @@ use tenure_protocol::SqlState;
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
 use crate::routines::Routine;
-use crate::schema::Column;
 use crate::tree::{
     CommonTable, Expression, FromItem, IndexHint, JoinKind, Origin, Query, QueryBody, Select,
     SourceId,
@@ -24,7 +23,7 @@ impl Generator<'_> {
     pub fn render_query(&self, query: &Query, naming: Naming) -> String {
         let mut sql = self.render_common_tables(&query.common_tables);
         sql += &match &query.body {
-            QueryBody::Select(select) => self.render_select(select, &query.columns, naming),
+            QueryBody::Select(select) => self.render_select(query, select, naming),
             QueryBody::Values(rows) => {
                 let rows = join_list(rows, |row| format!("({})", self.render_list(row)));
                 format!("VALUES {rows}")
@@ -88,13 +87,13 @@ impl Generator<'_> {
         }
     }
 
-    fn render_select(&self, select: &Select, columns: &[Column], naming: Naming) -> String {
+    fn render_select(&self, query: &Query, select: &Select, naming: Naming) -> String {
         let outputs = join_list(select.outputs.iter().enumerate(), |(index, output)| {
             let sql = self.render_key(output);
             match naming {
                 Naming::Unnamed => sql,
                 Naming::Positional => format!("{sql} AS {}", format_derived_name(index)),
-                Naming::Declared => format!("{sql} AS {}", quote_name(&columns[index].name)),
+                Naming::Declared => format!("{sql} AS {}", quote_name(&query.columns[index].name)),
             }
         });
         let mut sql = String::from(if select.is_distinct {
@@ -106,7 +105,16 @@ impl Generator<'_> {
         if let Some(from) = &select.from {
             append_clause(&mut sql, "FROM", &self.render_from(from));
         }
-        append_clause(&mut sql, "WHERE", &self.render_list(&select.filter));
+        match select.from {
+            Some(FromItem::Source(source, _)) if !query.stage_starts.is_empty() => {
+                append_clause(
+                    &mut sql,
+                    "NOT INDEXED WHERE",
+                    &self.render_stages(query, select, source),
+                );
+            }
+            _ => append_clause(&mut sql, "WHERE", &self.render_list(&select.filter)),
+        }
         let keys = join_list(select.group_keys.iter().flatten(), |key| {
             match key.as_constant() {
                 // SQLite would read an integer as a column's position.

@@ -127,18 +127,8 @@ impl Resolver<'_> {
             self.charge_work(self.source_size)?;
             if can_stand_alone && !rowids.is_empty() {
                 let mut query = query.clone();
-                // PostgreSQL also locks the rows that OFFSET skips. A negative limit is none.
-                query.limit = match (query.limit, query.offset.take()) {
-                    (Some(limit), Some(offset)) => {
-                        let syntax = &["iif(", " < 0, -1, CAST(", " + ", " AS INTEGER))"];
-                        Some(Expression::from_syntax(
-                            syntax,
-                            [limit.clone(), limit, offset],
-                            Type::Int8,
-                        ))
-                    }
-                    (limit, _) => limit,
-                };
+                // PostgreSQL also locks the rows that OFFSET skips.
+                (query.limit, query.offset) = (query.create_row_count(), None);
                 if let QueryBody::Select(select) = &mut query.body {
                     select.outputs.append(&mut rowids);
                 }

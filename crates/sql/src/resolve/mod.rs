@@ -21,6 +21,7 @@ mod locking;
 mod membership;
 mod names;
 mod operators;
+mod ordered_scans;
 mod ordering;
 mod queries;
 mod scans;

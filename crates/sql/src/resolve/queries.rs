@@ -157,6 +157,11 @@ impl Resolver<'_> {
         if let Some(limit) = clauses.limit {
             query.limit = Some(self.resolve_row_count(limit, &["pg_limit(", ")"])?);
         }
+        if locks.is_empty()
+            && let Some(starts) = self.find_stage_starts(&query)
+        {
+            query.stage_starts = starts;
+        }
         query.common_tables.extend(common_tables);
         self.common_tables.truncate(outer_count);
         self.record_locks(locks, &query, start)?;

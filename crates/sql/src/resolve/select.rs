@@ -9,6 +9,7 @@ use tenure_protocol::SqlState;
 use super::coercion::check_comparable;
 use super::grouping::is_call_at;
 use super::names::{fold_alias, fold_path};
+use super::ordered_scans::mark_filtered_keys;
 use super::scope::{Clause, Output};
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
@@ -56,7 +57,7 @@ impl Resolver<'_> {
         let having = (source.having.as_ref())
             .map(|it| self.resolve_condition(it, "HAVING"))
             .transpose()?;
-        let order = self.resolve_query_order(order, &outputs)?;
+        let mut order = self.resolve_query_order(order, &outputs)?;
         let group_keys = self.resolve_group_keys(&source.group_by)?;
         self.record_scans(None, from.as_ref(), filter.as_ref());
 
@@ -76,6 +77,7 @@ impl Resolver<'_> {
             check_distinct(&select.outputs, &order)?;
         }
         self.finish_grouping(&mut select, &order)?;
+        mark_filtered_keys(&select, &mut order);
         Ok(Query {
             order,
             ..Query::from_select(select, columns)

@@ -77,7 +77,12 @@ pub(super) fn resolve_nullif(left: Type, right: Type) -> Result<Option<Routine>,
         return Err(create_unsupported_error(&feature, "Cast both to one type."));
     }
     let template = "nullif({0!}, {1!})".to_owned();
-    Ok(Some(Routine::new(types.to_vec(), types[0], template)))
+    let result_type = if left.without_modifier() == types[0] {
+        left
+    } else {
+        types[0]
+    };
+    Ok(Some(Routine::new(types.to_vec(), result_type, template)))
 }
 
 /// A comparison of two kinds of date or timestamp casts one operand, which hides that column's

@@ -170,7 +170,11 @@ impl Signature {
                 return Err(create_unsupported_error(&call, hint));
             }
         };
-        let common_type = self.find_polymorphic_type(name, arguments)?;
+        let mut common_type = self.find_polymorphic_type(name, arguments)?;
+        // In PostgreSQL, only constructs such as `COALESCE` keep a modifier, and no function does.
+        if self.kind != RoutineKind::Scalar {
+            common_type = common_type.without_modifier();
+        }
         let resolve_pattern = |pattern, argument| match (pattern, argument) {
             (Pattern::Exact(data_type), _) => data_type,
             (Pattern::Common | Pattern::Mixed, _) => common_type,

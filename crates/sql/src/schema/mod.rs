@@ -19,7 +19,7 @@ use tenure_protocol::SqlError;
 
 use self::definition::{Marker, Parser};
 pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
-pub use self::relation::{Column, Generation, Relation, RelationKind, UniqueKey};
+pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 use crate::identifier::{Identifier, LookupName};
 use crate::value::Value;
 

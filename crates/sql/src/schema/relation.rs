@@ -1,6 +1,6 @@
 //! A table or view with its columns and keys.
 
-use super::definition::{Identity, IndexDefinition, KeyKind, TableDefinition};
+use super::definition::{Identity, IndexDefinition, IndexKey, KeyKind, TableDefinition};
 use super::{Namespace, matches_name};
 use crate::identifier::{Identifier, LookupName};
 use crate::types::Type;
@@ -15,6 +15,8 @@ pub struct Relation {
     pub is_legacy: bool,
     pub columns: Vec<Column>,
     pub unique_keys: Vec<UniqueKey>,
+    /// The leading plain columns of each index that is not partial.
+    pub indexes: Vec<Vec<IndexColumn>>,
     pub has_rowid: bool,
     pub has_triggers: bool,
 }
@@ -73,6 +75,12 @@ pub struct UniqueKey {
     pub target_sql: String,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct IndexColumn {
+    pub index: usize,
+    pub is_descending: bool,
+}
+
 impl Column {
     /// Returns a nullable column without a default.
     pub fn new(name: impl Into<String>, data_type: Type) -> Self {
@@ -121,6 +129,7 @@ impl Relation {
             ignores_case: false,
             columns,
             unique_keys: Vec::new(),
+            indexes: Vec::new(),
             has_rowid: false,
             has_triggers: false,
         }
@@ -137,11 +146,22 @@ impl Relation {
             column_indexes: index.find_key_columns(table).unwrap_or_default(),
             target_sql: index.render_target(),
         };
+        let find_column = |key: &IndexKey| {
+            Some(IndexColumn {
+                index: table.find_stored_column(
+                    key.get_column_name().filter(|_| key.collation.is_none())?,
+                )?,
+                is_descending: key.is_descending,
+            })
+        };
         let constraint_indexes = table.list_constraint_indexes();
         let indexes = constraint_indexes.iter().chain(indexes);
         Self {
             is_legacy: table.is_legacy,
             ignores_case: table.ignores_case,
+            indexes: (indexes.clone().filter(|index| index.predicate.is_none()))
+                .map(|index| index.keys.iter().map_while(find_column).collect())
+                .collect(),
             unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
             has_rowid: table.has_rowid,
             ..Self::new(

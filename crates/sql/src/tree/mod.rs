@@ -124,6 +124,8 @@ pub(crate) struct Query {
     pub order: Vec<SortKey>,
     pub limit: Option<Expression>,
     pub offset: Option<Expression>,
+    /// The positions in `order` at which a further index scan must start to find the first rows.
+    pub stage_starts: Vec<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -343,6 +345,16 @@ impl Expression {
     }
 }
 
+impl SortKey {
+    /// Returns the key, or the output of `select` that it refers to.
+    pub fn get_value<'a>(&'a self, select: &'a Select) -> &'a Expression {
+        match self.key.kind {
+            ExpressionKind::Output(index) => &select.outputs[index],
+            _ => &self.key,
+        }
+    }
+}
+
 impl Query {
     pub fn new(body: QueryBody, columns: Vec<Column>) -> Self {
         Self {
@@ -352,11 +364,24 @@ impl Query {
             order: Vec::new(),
             limit: None,
             offset: None,
+            stage_starts: Vec::new(),
         }
     }
 
     pub fn from_select(select: Select, columns: Vec<Column>) -> Self {
         Self::new(QueryBody::Select(select.into()), columns)
+    }
+
+    /// Returns the sum of the limit and the offset. A negative limit is none.
+    pub fn create_row_count(&self) -> Option<Expression> {
+        let limit = self.limit.clone()?;
+        let syntax = &["iif(", " < 0, -1, CAST(", " + ", " AS INTEGER))"];
+        Some(match self.offset.clone() {
+            Some(offset) => {
+                Expression::from_syntax(syntax, [limit.clone(), limit, offset], Type::Int8)
+            }
+            None => limit,
+        })
     }
 
     pub fn list_types(&self) -> Vec<Type> {

@@ -54,15 +54,7 @@ const POSTGRESQL_VALUES: &[(TypeOid, &str, &str)] = &[
 ];
 
 fn encode_as(value: &Value<'_>, type_oid: TypeOid, format: Format) -> Result<Vec<u8>, SqlError> {
-    encode_value(
-        value,
-        &Column {
-            name: "c".to_owned(),
-            type_oid,
-        },
-        format,
-    )
-    .map(Option::unwrap)
+    encode_value(value, &Column::new("c", type_oid), format).map(Option::unwrap)
 }
 
 fn decode_text(type_oid: TypeOid, text: &str) -> Result<Value<'_>, SqlError> {
@@ -166,10 +158,7 @@ fn refuses_values_that_contradict_the_column_type() {
         (oid::TIMESTAMP, Value::Integer(1_714_979_289)),
     ] {
         let mut output = b"earlier rows".to_vec();
-        let column = Column {
-            name: "c".to_owned(),
-            type_oid,
-        };
+        let column = Column::new("c", type_oid);
         let error = RowWriter::begin(&mut output, 1)
             .write_value(&value, &column, Format::Binary, &NoEnvironment)
             .unwrap_err();

@@ -44,10 +44,7 @@ fn decode_rows(clause: &str, data: &[u8], chunk_length: usize) -> Result<Rows, S
 /// Returns the concatenated payloads of the `CopyData` messages for `rows`.
 fn encode_rows(clause: &str, rows: &[[Option<String>; 2]]) -> Vec<u8> {
     let options = parse_options(clause);
-    let columns = ["a", "b"].map(|name| Column {
-        name: name.to_owned(),
-        type_oid: oid::TEXT,
-    });
+    let columns = ["a", "b"].map(|name| Column::new(name, oid::TEXT));
     let mut data_rows = Vec::new();
     for row in rows {
         let mut writer = RowWriter::begin(&mut data_rows, 2);

@@ -74,6 +74,35 @@ fn lookups_ranges_and_ordered_scans_use_indexes() {
 }
 
 #[test]
+fn a_limited_scan_reads_few_rows_of_a_large_tie() {
+    let database = Database::new(
+        "CREATE TABLE t (id int PRIMARY KEY, a int, b numeric, c text, d int); CREATE INDEX i ON t (a, b, c, d);
+         INSERT INTO t SELECT i, i % 2, nullif(i % 3, 0), nullif(i % 5, 0), nullif(i % 7, 0) * i FROM generate_series(1, 30000) i",
+    );
+    for clauses in [
+        "WHERE a = 1 ORDER BY b, c",
+        "WHERE a = 1 ORDER BY b DESC, c DESC",
+        "WHERE a = 1 ORDER BY b NULLS FIRST, c DESC NULLS LAST",
+        "WHERE a = 1 ORDER BY a, b, c, d, id",
+        "WHERE a = 1 AND b > 1 ORDER BY 3, 4",
+        "WHERE a = 1 AND b IS NULL ORDER BY c, d",
+        "WHERE a IN (0, 1) ORDER BY a, b",
+        "WHERE a IS NOT NULL ORDER BY a, b",
+        "ORDER BY a, b, c, d",
+    ] {
+        let sql = format!("SELECT * FROM t {clauses} LIMIT 5 OFFSET 2");
+        let translation = database.translate(&sql, &[]).unwrap();
+        let mut statement = database
+            .connection
+            .prepare(&translation.statements[0])
+            .unwrap();
+        assert_eq!(statement.query_map([], |_| Ok(())).unwrap().count(), 5);
+        let step_count = statement.get_status(rusqlite::StatementStatus::VmStep);
+        assert!(step_count < 3000, "{sql} took {step_count} instructions");
+    }
+}
+
+#[test]
 fn scans_report_the_key_conditions_of_each_table() {
     let sql = "SELECT 1 FROM u JOIN t ON t.id = u.a WHERE u.a = $1 AND n >= 5 AND price = 1 OFFSET 2 LIMIT 3 FOR SHARE OF t";
     let database = Database::new(SCHEMA);

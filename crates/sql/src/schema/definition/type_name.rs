@@ -44,6 +44,8 @@ impl TypeName {
     pub fn from_type(data_type: Type) -> Result<Self, SqlError> {
         match data_type {
             Type::Any => Ok(Self::default()),
+            // `character` means `character(1)`.
+            Type::Char(None) => Ok(Self::from_word("bpchar")),
             _ => Parser::for_client(&data_type.to_string()).take_type_name(),
         }
     }
