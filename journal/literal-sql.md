@@ -16,8 +16,8 @@ such statement was translated and compiled anew, which cost more than running it
 
 ## Design
 
-[`Template`](../crates/sql/src/template.rs) replaces a literal only if it is a whole value of the outermost
-`VALUES`, `SET` or `WHERE`. Four rules keep the replies the same:
+[`Template`](../crates/sql/src/template.rs) replaces a literal only if it is a value in `VALUES`, `SET`,
+`WHERE` or `ON`, or an argument of one of five common functions there. Four rules keep the replies the same:
 
 1. A statement without a shared plan is compiled as written, so errors describe the client's text. The
    template is compiled when it occurs a second time, so statements that never repeat pay only for one more

@@ -1,8 +1,9 @@
 //! Runs the same statements on Tenure and on PostgreSQL 15, and compares rows, column names, types,
 //! tags, SQLSTATEs and the final contents of the tables.
 //!
-//! Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other generated scripts. A script with a
-//! mismatch is saved as `target/tmp/mismatch-*.sql`, in the syntax of the files in `cases`.
+//! Set `TENURE_FIRST_SEED` and `TENURE_SEED_COUNT` for other generated scripts, and `TENURE_WORKER_COUNT`
+//! for the number of threads. A script with a mismatch is saved as `target/tmp/mismatch-*.sql`, in the
+//! syntax of the files in `cases`.
 
 mod actions;
 mod client;
@@ -29,7 +30,7 @@ use support::TestCluster;
 use verdict::Verdict;
 
 const DEFAULT_SEED_COUNT: u64 = 100;
-const WORKER_COUNT: usize = 6;
+const DEFAULT_WORKER_COUNT: u64 = 6;
 
 /// Calls `run_job` for each job, on several threads that each have their own databases.
 async fn run_jobs<Job>(
@@ -38,7 +39,8 @@ async fn run_jobs<Job>(
 ) -> Report {
     let (cluster, server) = tokio::join!(TestCluster::start(&[]), PostgresServer::start());
     let mut databases = Vec::new();
-    for name in (0..WORKER_COUNT).map(|index| format!("worker{index}")) {
+    let worker_count = read_variable("TENURE_WORKER_COUNT", DEFAULT_WORKER_COUNT);
+    for name in (0..worker_count).map(|index| format!("worker{index}")) {
         let mut administrator = Client::connect(&server.get_address("postgres"));
         administrator
             .run_query(&format!("CREATE DATABASE {name}"))
@@ -77,9 +79,11 @@ async fn run_jobs<Job>(
     })
 }
 
+fn read_variable(name: &str, default: u64) -> u64 {
+    std::env::var(name).map_or(default, |value| value.parse().unwrap())
+}
+
 fn get_seeds() -> Range<u64> {
-    let read_variable =
-        |name, default| std::env::var(name).map_or(default, |value| value.parse().unwrap());
     let first_seed = read_variable("TENURE_FIRST_SEED", 0);
     first_seed..first_seed + read_variable("TENURE_SEED_COUNT", DEFAULT_SEED_COUNT)
 }

@@ -40,10 +40,12 @@ impl Token<'_> {
 
     /// Returns whether this is the keyword or symbol `text`. Quotes are part of a token's text, so
     /// a quoted token never matches.
+    #[inline]
     pub fn matches_text(&self, text: &str) -> bool {
         self.text.eq_ignore_ascii_case(text)
     }
 
+    #[inline]
     pub fn is_any(&self, texts: &[&str]) -> bool {
         texts.iter().any(|text| self.matches_text(text))
     }
@@ -205,8 +207,10 @@ fn skip_while(bytes: &[u8], start: usize, predicate: impl Fn(u8) -> bool) -> usi
 fn scan_quoted(bytes: &[u8], has_escapes: bool) -> Option<usize> {
     let quote = bytes[0];
     let mut index = 1;
+    let escape = if has_escapes { b'\\' } else { quote };
     loop {
-        let byte = *bytes.get(index)?;
+        index += memchr::memchr2(quote, escape, bytes.get(index..)?)?;
+        let byte = bytes[index];
         let is_escape = has_escapes && byte == b'\\';
         if is_escape || (byte == quote && bytes.get(index + 1) == Some(&quote)) {
             index += 2;

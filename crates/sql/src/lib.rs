@@ -67,7 +67,7 @@ pub use table_scan::{
     CAN_LOCK_ROW_FUNCTION, Comparison, KeyCondition, LockingClause, Operand, RowAccess, TableScan,
     WaitPolicy,
 };
-pub use template::Template;
+pub use template::{Literals, Template};
 pub use translate::{ParameterSource, Translation, translate};
 pub use types::{JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, get_type_size, oid};
 pub use value::Value;

@@ -7,11 +7,21 @@ use tenure_protocol::{SqlError, SqlState};
 use crate::lexer::{Kind, Token};
 
 pub(crate) fn quote_string(value: &str) -> String {
-    format!("'{}'", value.replace('\'', "''"))
+    quote_text(value, '\'')
 }
 
 pub(crate) fn quote_name(name: &str) -> String {
-    format!("\"{}\"", name.replace('"', "\"\""))
+    quote_text(name, '"')
+}
+
+fn quote_text(text: &str, quote: char) -> String {
+    let mut quoted = String::with_capacity(text.len() + 2);
+    for part in text.split(quote) {
+        quoted.push(quote);
+        quoted.push_str(part);
+        quoted.push(quote);
+    }
+    quoted
 }
 
 /// Removes the quotes, if any, from an identifier or a standard string literal.
@@ -20,7 +30,7 @@ pub(crate) fn unquote_text(text: &str) -> Cow<'_, str> {
         [b'[', .., b']'] => Cow::Borrowed(&text[1..text.len() - 1]),
         [quote @ (b'"' | b'\'' | b'`'), body @ .., last] if quote == last => {
             let inner = &text[1..text.len() - 1];
-            if body.contains(quote) {
+            if memchr::memchr(*quote, body).is_some() {
                 Cow::Owned(inner.replace(&text[..1].repeat(2), &text[..1]))
             } else {
                 Cow::Borrowed(inner)

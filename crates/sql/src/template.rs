@@ -1,9 +1,9 @@
 //! Replaces a statement's literals with parameters, so that statements that differ only in their
 //! values can share a plan.
 //!
-//! A literal is replaced only where a parameter means the same: as a whole value in the outermost
-//! `VALUES`, `SET` or `WHERE` clause. Elsewhere its text can name a result column, select an `ORDER BY`
-//! term, or decide a type.
+//! A literal is replaced only where a parameter means the same: as a value in `VALUES`, in `SET` or
+//! in a condition. Elsewhere its text can select an `ORDER BY` term, match a grouping key, or decide a
+//! type.
 
 use std::borrow::Cow;
 
@@ -25,26 +25,10 @@ const MAX_SQL_SIZE: usize = 256 << 10;
 const MAX_TOKEN_COUNT: usize = 32_000;
 const MAX_NUMBER_LENGTH: usize = 64;
 
-const COMPARISONS: &[&str] = &["=", "<", ">", "<=", ">=", "<>", "!="];
-const TERM_STARTS: &[&str] = &["WHERE", "SET", "AND", "OR", "NOT", ",", "("];
-const TERM_ENDS: &[&str] = &[",", ")", ";", "AND", "OR"];
-const CLAUSE_KEYWORDS: &[&str] = &[
-    "WHERE",
-    "ORDER",
-    "GROUP",
-    "HAVING",
-    "WINDOW",
-    "LIMIT",
-    "OFFSET",
-    "RETURNING",
-    "FROM",
-    "FOR",
-    "ON",
-    "DO",
-    "UNION",
-    "EXCEPT",
-    "INTERSECT",
-];
+const COMPARISONS: &[&str] = &["=", "<", ">", "<=", ">=", "<>", "!=", "LIKE", "ILIKE"];
+const TERM_STARTS: &[&str] = &["WHERE", "SET", "ON", "AND", "OR", "NOT", ",", "("];
+/// The functions whose arguments are replaced.
+const FUNCTIONS: &[&str] = &["lower", "upper", "coalesce", "greatest", "least"];
 
 #[derive(Debug)]
 pub struct Template<'a> {
@@ -54,43 +38,63 @@ pub struct Template<'a> {
     pub parameter_types: Vec<TypeOid>,
     /// A literal of the `WHERE` clause was replaced, whose value could have influenced the plan.
     pub has_condition: bool,
-    literals: Vec<Value<'a>>,
+    literals: Literals<'a>,
+    /// The length of the text before each literal, which is the same in every such statement.
+    gap_lengths: Vec<usize>,
 }
+
+/// The replaced literals of one statement.
+#[derive(Debug)]
+pub struct Literals<'a>(Vec<Value<'a>>);
 
 /// Where a token is.
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Context {
     Condition,
-    /// The list of `column IN (...)`.
+    /// The list of `column IN (...)`, or of a function's arguments in a condition.
     Candidates,
     Assignments,
     Values,
+    /// A row of `VALUES`, or a function's arguments in one or in an assignment.
     Row,
+    Outputs,
     Other,
+}
+
+/// The statement, or the inside of one pair of parentheses.
+struct Level {
+    context: Context,
+    is_query: bool,
 }
 
 impl<'a> Template<'a> {
     /// Returns `None` if `sql` has parameters, or no literal that can be replaced.
     pub fn extract(sql: &'a str) -> Option<Self> {
         let command = Lexer::new(sql).next()?;
-        if sql.len() > MAX_SQL_SIZE || !command.is_any(&["SELECT", "INSERT", "UPDATE", "DELETE"]) {
+        if sql.len() > MAX_SQL_SIZE
+            || !command.is_any(&["SELECT", "INSERT", "UPDATE", "DELETE", "WITH"])
+        {
             return None;
         }
         let mut template = Self {
             sql: String::with_capacity(sql.len()),
             parameter_types: Vec::new(),
             has_condition: false,
-            literals: Vec::new(),
+            literals: Literals(Vec::new()),
+            gap_lengths: Vec::new(),
         };
         let mut tokens: Vec<Token<'_>> = Vec::with_capacity(32);
-        let mut contexts = vec![Context::Other];
+        let mut levels = vec![Level {
+            context: Context::Other,
+            is_query: true,
+        }];
         let (mut lexer, mut copied_end) = (Lexer::new(sql).peekable(), 0);
         while let Some(token) = lexer.next() {
-            let context = *contexts.last()?;
+            let context = levels.last()?.context;
             match token.kind {
                 _ if tokens.len() == MAX_TOKEN_COUNT => return None,
                 Kind::Parameter => return None,
-                Kind::Word | Kind::Symbol => update_contexts(&mut contexts, &tokens, token),
+                Kind::Word | Kind::Symbol => update_levels(&mut levels, &tokens, token),
                 Kind::Number | Kind::String
                     if lexer.peek().is_none_or(is_term_end)
                         || (token.kind == Kind::String && is_driver_cast(lexer.clone())) =>
@@ -101,6 +105,7 @@ impl<'a> Template<'a> {
                         && is_value_position(context, preceding, token.kind)
                     {
                         template.sql.push_str(&sql[copied_end..start]);
+                        template.gap_lengths.push(start - copied_end);
                         template.push_literal(type_oid, value, context);
                         copied_end = token.get_end_offset();
                     }
@@ -110,15 +115,15 @@ impl<'a> Template<'a> {
             tokens.push(token);
         }
         template.sql.push_str(&sql[copied_end..]);
-        (!template.literals.is_empty()).then_some(template)
+        (!template.literals.0.is_empty()).then_some(template)
     }
 
     fn push_literal(&mut self, type_oid: TypeOid, value: Value<'a>, context: Context) {
         self.has_condition |= matches!(context, Context::Condition | Context::Candidates);
         self.parameter_types.push(type_oid);
-        self.literals.push(value);
+        self.literals.0.push(value);
         let mut buffer = itoa::Buffer::new();
-        (self.sql).extend([" $", buffer.format(self.literals.len()), " "]);
+        (self.sql).extend([" $", buffer.format(self.literals.0.len()), " "]);
     }
 
     /// Returns every word and quoted name, which includes the tables that the statement names.
@@ -132,6 +137,7 @@ impl<'a> Template<'a> {
     pub fn translate(&self, schema: Schema<'_>) -> Option<Translation> {
         Some(Translation {
             parameter_source: ParameterSource::Literals,
+            gap_lengths: self.gap_lengths.clone(),
             ..translate(&self.sql, &self.parameter_types, schema).ok()?
         })
     }
@@ -140,6 +146,7 @@ impl<'a> Template<'a> {
     /// fail on one that does not, even if it would never be evaluated.
     pub fn has_valid_literals(&self, translation: &Translation) -> bool {
         let mut values = self
+            .literals
             .convert_literals(&translation.parameter_types, &NoEnvironment)
             .enumerate();
         let mut casts = translation.parameter_casts.iter().peekable();
@@ -153,10 +160,28 @@ impl<'a> Template<'a> {
             })
         })
     }
+}
+
+impl<'a> Literals<'a> {
+    /// Reads only the literals of `sql`, whose template has `translation`.
+    pub fn read(sql: &'a [u8], translation: &Translation) -> Option<Self> {
+        let mut rest = str::from_utf8(sql).ok()?;
+        let read_literal = |gap_length: &usize| {
+            let text = rest.get(*gap_length..)?;
+            let end = Lexer::new(text)
+                .find(|token| token.text != "-")?
+                .get_end_offset();
+            rest = &text[end..];
+            Some(parse_literal(&text[..end], Context::Other)?.1)
+        };
+        (translation.gap_lengths.iter().map(read_literal))
+            .collect::<Option<_>>()
+            .map(Self)
+    }
 
     /// Returns whether converting a literal to its type in `parameter_types` needs the session's time zone.
     pub(crate) fn has_local_time_literal(&self, parameter_types: &[TypeOid]) -> bool {
-        let mut pairs = self.literals.iter().zip(parameter_types);
+        let mut pairs = self.0.iter().zip(parameter_types);
         pairs.any(
             |(literal, &type_oid)| match (literal, Type::from_oid(type_oid)) {
                 (Value::Text(text), Some(target)) if target.is_temporal() => {
@@ -176,7 +201,7 @@ impl<'a> Template<'a> {
         parameter_types: &[TypeOid],
         environment: &dyn Environment,
     ) -> impl Iterator<Item = Result<Value<'_>, SqlError>> {
-        let pairs = self.literals.iter().zip(parameter_types);
+        let pairs = self.0.iter().zip(parameter_types);
         pairs.map(|(literal, &type_oid)| match literal {
             Value::Text(text) if type_oid == TypeOid::UNSPECIFIED => Ok(Value::from(&**text)),
             Value::Text(text) => {
@@ -187,38 +212,58 @@ impl<'a> Template<'a> {
     }
 }
 
-/// Follows `token`, a word or a symbol. `contexts` has one entry for each open parenthesis.
-fn update_contexts(contexts: &mut Vec<Context>, preceding: &[Token<'_>], token: Token<'_>) {
-    let is_outermost = contexts.len() == 1;
-    let Some(context) = contexts.last_mut() else {
+/// Returns the context that the word `token` starts, if it is the keyword of a clause.
+fn find_clause(token: &Token<'_>) -> Option<Context> {
+    Some(match token.fold_case(&mut [0; 24]) {
+        b"where" | b"on" => Context::Condition,
+        b"set" => Context::Assignments,
+        b"values" => Context::Values,
+        b"select" | b"with" => Context::Outputs,
+        b"from" | b"join" | b"inner" | b"order" | b"group" | b"having" | b"window" | b"limit"
+        | b"offset" | b"returning" | b"for" | b"do" | b"union" | b"except" | b"intersect" => {
+            Context::Other
+        }
+        _ => return None,
+    })
+}
+
+/// Follows `token`, a word or a symbol. `levels` has one entry for each open parenthesis.
+fn update_levels(levels: &mut Vec<Level>, preceding: &[Token<'_>], token: Token<'_>) {
+    let is_outermost = levels.len() == 1;
+    let Some(level) = levels.last_mut() else {
         return;
     };
     match token.kind {
         Kind::Symbol if token.text == "(" => {
-            let inner_context = match (*context, preceding) {
+            let context = match (level.context, preceding) {
                 (Context::Values, _) => Context::Row,
+                (Context::Row | Context::Assignments, [.., last]) if last.is_any(FUNCTIONS) => {
+                    Context::Row
+                }
                 (Context::Condition, [column @ .., last])
-                    if last.matches_text("IN") && is_term(column) =>
+                    if last.matches_text("IN") && is_term(column) || last.is_any(FUNCTIONS) =>
                 {
                     Context::Candidates
                 }
                 (Context::Condition, [.., last]) if last.is_any(TERM_STARTS) => Context::Condition,
                 _ => Context::Other,
             };
-            contexts.push(inner_context);
+            levels.push(Level {
+                context,
+                is_query: false,
+            });
         }
-        Kind::Symbol if token.text == ")" => drop(contexts.pop()),
-        Kind::Symbol => {}
-        _ if !is_outermost && token.is_any(&["SELECT", "VALUES", "WITH"]) => {
-            *context = Context::Other;
+        Kind::Symbol if token.text == ")" => drop(levels.pop()),
+        Kind::Word if let Some(clause) = find_clause(&token) => {
+            level.is_query |= matches!(clause, Context::Outputs | Context::Values);
+            level.context = match clause {
+                _ if !level.is_query => level.context,
+                Context::Values if !is_outermost || !preceding[0].matches_text("INSERT") => {
+                    Context::Other
+                }
+                _ => clause,
+            };
         }
-        _ if !is_outermost => {}
-        _ if token.matches_text("WHERE") => *context = Context::Condition,
-        _ if token.matches_text("SET") => *context = Context::Assignments,
-        _ if token.matches_text("VALUES") && preceding[0].matches_text("INSERT") => {
-            *context = Context::Values
-        }
-        _ if token.is_any(CLAUSE_KEYWORDS) => *context = Context::Other,
         _ => {}
     }
 }
@@ -230,7 +275,7 @@ fn is_driver_cast<'a>(mut tokens: impl Iterator<Item = Token<'a>>) -> bool {
 }
 
 fn is_term_end(token: &Token<'_>) -> bool {
-    token.is_any(TERM_ENDS) || token.is_any(CLAUSE_KEYWORDS)
+    token.is_any(&[",", ")", ";", "AND", "OR", "LEFT"]) || find_clause(token).is_some()
 }
 
 /// Returns the tokens before `literal` and its offset, counting a unary minus as part of a number.
@@ -250,7 +295,8 @@ fn split_sign<'t, 'a>(preceding: &'t [Token<'a>], literal: Token<'_>) -> (&'t [T
 
 fn parse_literal(text: &str, context: Context) -> Option<(TypeOid, Value<'_>)> {
     if text.starts_with('\'') {
-        return (!text.contains('\0'))
+        return memchr::memchr(0, text.as_bytes())
+            .is_none()
             .then(|| (TypeOid::UNSPECIFIED, Value::Text(unquote_text(text))));
     }
     // An exponent can stand for very many digits.
@@ -280,7 +326,9 @@ fn is_value_position(context: Context, preceding: &[Token<'_>], kind: Kind) -> b
                 is_term(column)
             }
             // As in `balance = balance + 5`.
-            [operand @ .., operator] if operator.is_any(&["+", "-"]) && kind == Kind::Number => {
+            [operand @ .., operator]
+                if operator.is_any(&["+", "-", "*"]) && kind == Kind::Number =>
+            {
                 matches!(strip_column(operand), Some([column @ .., equals])
                     if equals.text == "=" && is_term(column))
             }
@@ -290,9 +338,18 @@ fn is_value_position(context: Context, preceding: &[Token<'_>], kind: Kind) -> b
     }
 }
 
-/// Returns whether `tokens` end with a column that starts a condition or an assignment.
+/// Returns whether `tokens` end with a column, or a function of one, that starts a condition or an assignment.
 fn is_term(tokens: &[Token<'_>]) -> bool {
-    matches!(strip_column(tokens), Some([.., last]) if last.is_any(TERM_STARTS))
+    let preceding = match tokens {
+        [call @ .., last]
+            if last.text == ")"
+                && let Some([rest @ .., name, first]) = strip_column(call) =>
+        {
+            (first.text == "(" && name.is_any(FUNCTIONS)).then_some(rest)
+        }
+        _ => strip_column(tokens),
+    };
+    matches!(preceding, Some([.., last]) if last.is_any(TERM_STARTS))
 }
 
 /// Returns the tokens before a final `column` or `table.column`.

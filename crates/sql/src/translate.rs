@@ -19,7 +19,7 @@ use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::Schema;
 use crate::split::split_statements;
 use crate::table_scan::RowAccess;
-use crate::template::Template;
+use crate::template::Literals;
 use crate::tree::Statement;
 use crate::types::Type;
 
@@ -59,6 +59,8 @@ pub struct Translation {
     pub needs_write_lock: bool,
     pub row_access: RowAccess,
     pub parameter_source: ParameterSource,
+    /// For a template, the length of the text before each literal.
+    pub(crate) gap_lengths: Vec<usize>,
     /// In the order of the parameters.
     pub(crate) parameter_casts: Vec<ParameterCast>,
     pub(crate) has_local_time_literal: bool,
@@ -72,8 +74,8 @@ impl Translation {
     pub fn has_local_time_literal(&self, sql: &[u8]) -> bool {
         self.has_local_time_literal
             || self.parameter_source == ParameterSource::Literals
-                && (str::from_utf8(sql).ok().and_then(Template::extract))
-                    .is_some_and(|template| template.has_local_time_literal(&self.parameter_types))
+                && Literals::read(sql, self)
+                    .is_some_and(|literals| literals.has_local_time_literal(&self.parameter_types))
     }
 
     /// Returns the types of the parameters that the client supplies.

@@ -21,6 +21,7 @@ pub enum Value<'a> {
 
 impl<'a> Value<'a> {
     /// Returns a text value, or `22021` if `bytes` is not UTF-8.
+    #[inline]
     pub fn from_utf8(bytes: &'a [u8]) -> Result<Self, SqlError> {
         decode_utf8(bytes).map(|text| Self::Text(text.into()))
     }

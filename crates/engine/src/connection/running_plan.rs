@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Column, Execution, Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CopyRow, ParameterSource, RowWriter, Template, Value, decode_parameter};
+use tenure_sql::{CopyRow, Literals, ParameterSource, RowWriter, Value, decode_parameter};
 
 use super::Plan;
 use crate::config::create_limit_error;
@@ -63,10 +63,9 @@ impl Plan {
                 }
             }
             ParameterSource::Literals => {
-                let template = (str::from_utf8(&execution.sql).ok())
-                    .and_then(Template::extract)
+                let literals = Literals::read(&execution.sql, &self.translation)
                     .expect("the plan was found by this statement's template");
-                for (index, value) in template
+                for (index, value) in literals
                     .convert_literals(types, &SystemEnvironment)
                     .enumerate()
                 {

@@ -12,6 +12,7 @@ use tenure_sql::{
 
 use super::aggregates::register_aggregates;
 use super::environment::{CollationEnvironment, SystemEnvironment};
+use super::scalar_calls::register_function;
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
 use crate::coroutine::{report_failure, with_current_task};
 
@@ -26,12 +27,14 @@ pub fn register_dialect_functions(connection: &Connection) -> rusqlite::Result<(
             FunctionFlags::SQLITE_DETERMINISTIC,
             function.is_deterministic,
         );
-        connection.create_scalar_function(
-            function.name,
-            function.argument_count,
-            flags,
-            move |context| call_function(function, context).map_err(encode_error),
-        )?;
+        match estimate_cost(function.name, [ValueRef::Null; 2]) {
+            None => register_function(connection, function, flags)?,
+            Some(_) => {
+                connection.create_scalar_function(function.name, 2, flags, move |context| {
+                    call_slow_function(function, context).map_err(encode_error)
+                })?
+            }
+        }
     }
     for collation in COLLATIONS {
         let compare =
@@ -155,39 +158,16 @@ pub(super) fn encode_error(error: SqlError) -> Error {
     Error::UserFunctionError(message.into())
 }
 
-fn call_function(
+fn call_slow_function(
     function: &'static Function,
     context: &Context<'_>,
 ) -> Result<OwnedValue, SqlError> {
-    if context.len() == 2 {
-        let arguments = [0, 1].map(|index| context.get_raw(index));
-        if let Some(cost) = estimate_cost(function.name, arguments) {
-            let evaluate = |arguments: [ValueRef<'_>; 2]| evaluate_function(function, arguments);
-            return run_slow_function(function.name, cost, arguments, evaluate);
-        }
-    }
-    evaluate_function(
-        function,
-        (0..context.len()).map(|index| context.get_raw(index)),
-    )
-}
-
-fn evaluate_function<'a>(
-    function: &Function,
-    arguments: impl IntoIterator<Item = ValueRef<'a>, IntoIter: ExactSizeIterator>,
-) -> Result<OwnedValue, SqlError> {
-    let call =
-        |values: &[Value<'_>]| (function.call)(values, &SystemEnvironment).map(convert_result);
-    let arguments = arguments.into_iter().map(convert_value);
-    // Every written value passes through a function, so the usual call allocates nothing.
-    let mut buffer = [const { Value::Null }; 5];
-    let Some(values) = buffer.get_mut(..arguments.len()) else {
-        return call(&arguments.collect::<Result<Vec<_>, _>>()?);
-    };
-    for (value, argument) in values.iter_mut().zip(arguments) {
-        *value = argument?;
-    }
-    call(values)
+    let arguments = [0, 1].map(|index| context.get_raw(index));
+    let cost = estimate_cost(function.name, arguments).unwrap_or_default();
+    run_slow_function(function.name, cost, arguments, |[first, second]| {
+        let values = [convert_value(first)?, convert_value(second)?];
+        (function.call)(&values, &SystemEnvironment).map(convert_result)
+    })
 }
 
 pub fn convert_result(value: Value<'_>) -> OwnedValue {

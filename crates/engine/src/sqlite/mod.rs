@@ -16,6 +16,7 @@ mod pattern;
 mod pragma;
 mod row_hook;
 mod rows;
+mod scalar_calls;
 mod slow_functions;
 mod statement;
 mod temp_copy;

@@ -78,6 +78,12 @@ const STATEMENTS: &[&str] = &[
     "SELECT other FROM t WHERE id = 2 UNION ALL VALUES (#)",
     "UPDATE t SET @ = #, other = other + # WHERE id = 3 RETURNING quote(@), quote(other)",
     "UPDATE t SET @ = @ - # WHERE id = 4 RETURNING quote(@)",
+    "UPDATE t SET @ = coalesce(#, @, #), other = other * # WHERE id = 6 RETURNING quote(@)",
+    "INSERT INTO t(@, other) VALUES (greatest(#, #), lower(#)) RETURNING quote(@)",
+    "SELECT id FROM t WHERE lower(@) = upper(#) OR upper(@) IN (#, #) OR @ ILIKE #",
+    "SELECT id FROM t WHERE coalesce(@, #) >= least(#, @)",
+    "SELECT count(v.id) FROM t LEFT JOIN v ON v.@ = # AND v.id = t.id JOIN t u ON u.id = 2",
+    "WITH w AS (SELECT id FROM t WHERE @ < #) SELECT 1 FROM w WHERE id IN (SELECT id FROM v WHERE @ <> #)",
     "DELETE FROM t WHERE @ = # AND id > 40",
     "SELECT quote(@), quote(other) FROM t",
 ];

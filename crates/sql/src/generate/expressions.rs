@@ -19,7 +19,7 @@ impl Generator<'_> {
             ExpressionKind::Column(reference) => {
                 let name = self.render_column_name(*reference);
                 match &self.sources[reference.source].qualifier {
-                    Some(qualifier) => format!("{}.{name}", quote_name(qualifier)),
+                    Some(qualifier) => [&quote_name(qualifier), ".", &name].concat(),
                     None => name,
                 }
             }

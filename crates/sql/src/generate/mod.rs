@@ -101,7 +101,10 @@ fn format_derived_name(index: usize) -> String {
 }
 
 fn join_list<T>(items: impl IntoIterator<Item = T>, render: impl FnMut(T) -> String) -> String {
-    Vec::from_iter(items.into_iter().map(render)).join(", ")
+    let texts = items.into_iter().map(render);
+    texts
+        .reduce(|list, text| list + ", " + &text)
+        .unwrap_or_default()
 }
 
 /// Appends `keyword` and `clause`, unless `clause` is empty.

@@ -12,6 +12,8 @@ mod refusals;
 mod signature;
 mod sqlite_functions;
 
+use std::sync::LazyLock;
+
 use tenure_protocol::SqlError;
 
 pub use self::casts::{
@@ -20,7 +22,7 @@ pub use self::casts::{
 };
 use self::comparisons::IndexRange;
 use self::operators::OPERATORS;
-use self::overloads::select_overload;
+use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;
 use self::refusals::{create_function_error, create_operator_error};
 use self::sqlite_functions::SQLITE_FUNCTIONS;
@@ -53,6 +55,11 @@ pub struct Routine {
     template: String,
     index_range: Option<IndexRange>,
 }
+
+static OPERATOR_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures(OPERATORS));
+static POSTGRES_TABLE: LazyLock<OverloadTable> =
+    LazyLock::new(|| index_signatures(POSTGRES_FUNCTIONS));
+static SQLITE_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures(SQLITE_FUNCTIONS));
 
 const IDENTITY_TEMPLATE: &str = "{0}";
 
@@ -109,7 +116,7 @@ impl Routine {
 
 /// Replaces each `{placeholder}` in `template`.
 fn expand_template(template: &str, mut expand: impl FnMut(&str) -> String) -> String {
-    let (mut output, mut rest) = (String::new(), template);
+    let (mut output, mut rest) = (String::with_capacity(template.len() + 48), template);
     while let Some((text, tail)) = rest.split_once('{')
         && let Some((placeholder, tail)) = tail.split_once('}')
     {
@@ -124,13 +131,12 @@ fn expand_template(template: &str, mut expand: impl FnMut(&str) -> String) -> St
 pub fn resolve_operator(symbol: &str, operands: &[Type]) -> Result<Routine, SqlError> {
     let routine = match (comparisons::find_sqlite_operator(symbol), operands) {
         (Some(operator), &[left, right]) => comparisons::resolve_comparison(operator, left, right),
-        _ if symbol.starts_with("!~") => {
-            select_overload(&symbol[1..], OPERATORS, operands)?.map(|routine| Routine {
+        _ if symbol.starts_with("!~") => select_overload(&symbol[1..], &OPERATOR_TABLE, operands)?
+            .map(|routine| Routine {
                 template: format!("(NOT {})", routine.template),
                 ..routine
-            })
-        }
-        _ => select_overload(symbol, OPERATORS, operands)?,
+            }),
+        _ => select_overload(symbol, &OPERATOR_TABLE, operands)?,
     };
     routine.ok_or_else(|| create_operator_error(symbol, operands))
 }
@@ -151,8 +157,8 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlEr
         {
             Some(cast)
         }
-        _ => match select_overload(name, POSTGRES_FUNCTIONS, arguments)? {
-            None => select_overload(name, SQLITE_FUNCTIONS, arguments)?,
+        _ => match select_overload(name, &POSTGRES_TABLE, arguments)? {
+            None => select_overload(name, &SQLITE_TABLE, arguments)?,
             found => found,
         },
     };

@@ -1,5 +1,7 @@
 //! Chooses among overloads, by the steps in the chapter "Type Conversion" of PostgreSQL's manual.
 
+use std::collections::HashMap;
+
 use tenure_protocol::{SqlError, SqlState};
 
 use super::Routine;
@@ -8,17 +10,29 @@ use super::refusals::describe_call;
 use super::signature::{Pattern, Signature};
 use crate::types::Type;
 
+pub(super) type OverloadTable = HashMap<&'static str, Vec<Signature>>;
+
+pub(super) fn index_signatures(signatures: &[Signature]) -> OverloadTable {
+    let mut table = OverloadTable::new();
+    for signature in signatures {
+        for name in signature.iter_names() {
+            table.entry(name).or_default().push(*signature);
+        }
+    }
+    table
+}
+
 /// Returns `None` if no overload of `name` in `table` accepts `arguments`.
 pub(super) fn select_overload(
     name: &str,
-    table: &[Signature],
+    table: &OverloadTable,
     arguments: &[Type],
 ) -> Result<Option<Routine>, SqlError> {
     let operands = Vec::from_iter(arguments.iter().copied().map(Type::to_operand_type));
     let is_candidate = |signature: &&Signature| {
-        signature.matches_call(name, arguments.len()) && accepts_arguments(signature, &operands)
+        signature.accepts_count(arguments.len()) && accepts_arguments(signature, &operands)
     };
-    let mut candidates = Vec::from_iter(table.iter().filter(is_candidate));
+    let mut candidates = Vec::from_iter(table.get(name).into_iter().flatten().filter(is_candidate));
     if candidates.len() > 1 {
         let is_operator = !name.starts_with(char::is_alphabetic);
         narrow_candidates(&mut candidates, &operands, is_operator);

@@ -151,10 +151,13 @@ impl Signature {
         self
     }
 
-    pub fn matches_call(&self, name: &str, argument_count: usize) -> bool {
-        let has_count = argument_count == self.parameters.len()
-            || self.is_variadic && argument_count + 1 >= self.parameters.len();
-        has_count && self.names.split(' ').any(|known| known == name)
+    pub fn iter_names(&self) -> impl Iterator<Item = &'static str> {
+        self.names.split(' ')
+    }
+
+    pub fn accepts_count(&self, argument_count: usize) -> bool {
+        argument_count == self.parameters.len()
+            || self.is_variadic && argument_count + 1 >= self.parameters.len()
     }
 
     pub fn get_parameter(&self, index: usize) -> Pattern {
