@@ -1,4 +1,4 @@
-//! Runs one request in the engine and reports its output to the state machine.
+//! Runs requests in the engine and reports their output to the state machine.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -66,9 +66,42 @@ impl OutputSink for Sink {
     }
 }
 
+/// Starts `request`, in one batch with the requests that are queued directly behind it.
+pub fn start_executions(
+    writer: &Rc<WriterHandle>,
+    credits: &Rc<Credits>,
+    engine: &Database,
+    session: SessionId,
+    request: Request,
+) {
+    let Some(next_request) = writer.poll_execution() else {
+        return start_execution(writer, credits, engine.clone(), session, request);
+    };
+    let mut requests = vec![(session, request), next_request];
+    requests.extend(std::iter::from_fn(|| writer.poll_execution()));
+    let mut completions = engine.execute_batch(&requests).into_iter();
+    writer.update(|machine, now| {
+        requests.retain(|&(session, _)| {
+            let Some(completion) = completions.next().flatten() else {
+                return true;
+            };
+            let execution = Execution {
+                session,
+                gate_lsn: completion.gate_lsn,
+                is_writing: false,
+            };
+            machine.handle_completion(execution, completion.reply, None, || None, now);
+            false
+        })
+    });
+    for (session, request) in requests {
+        start_execution(writer, credits, engine.clone(), session, request);
+    }
+}
+
 /// Runs `request` until it first waits, and only then gives it a task. Most requests never wait,
 /// and one that does is known to the engine before any later action can try to abort it.
-pub fn start_execution(
+fn start_execution(
     writer: &Rc<WriterHandle>,
     credits: &Rc<Credits>,
     engine: Database,

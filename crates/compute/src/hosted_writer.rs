@@ -16,7 +16,7 @@ use tenure_rpc::Backoff;
 use tokio::task::spawn_local;
 
 use crate::context::ShardContext;
-use crate::execution::{Credits, start_execution};
+use crate::execution::{Credits, start_executions};
 use crate::handoff::{Candidacy, HostedFeed};
 use crate::storage::WriterStorage;
 use crate::writer_handle::WriterHandle;
@@ -101,7 +101,7 @@ impl HostedWriter {
             }
             Action::OpenEngine(lsn) => drop(spawn_local(Rc::clone(self).load_startup_image(lsn))),
             Action::Execute(session, request) => self.with_engine(|engine| {
-                start_execution(&self.handle, &self.credits, engine, session, request)
+                start_executions(&self.handle, &self.credits, &engine, session, request)
             }),
             Action::Continue(session) => self.credits.grant(session),
             Action::Cancel(session) => self.with_engine(|engine| engine.cancel(session)),

@@ -8,7 +8,8 @@ use tenure_consensus::writer::{Action, Timestamp, Writer};
 use tenure_engine::{Database, EngineError};
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::page_server::LogSource;
-use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, NodeId, Peer, WriterId};
+use tenure_protocol::statement::Request;
+use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, NodeId, Peer, SessionId, WriterId};
 use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
@@ -69,6 +70,10 @@ impl WriterHandle {
 
     pub fn poll_action(&self) -> Option<Action> {
         self.machine.borrow_mut().poll_action()
+    }
+
+    pub fn poll_execution(&self) -> Option<(SessionId, Request)> {
+        self.machine.borrow_mut().poll_execution()
     }
 
     pub fn get_machine(&self) -> Ref<'_, Writer> {

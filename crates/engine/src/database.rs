@@ -11,7 +11,7 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
 use crate::connection::ConnectionPool;
 use crate::locks::{LockMode, LockTable, LockTarget, Predictions, Tickets, WriteLock};
 use crate::pages::{PageCache, PageStore, Version};
-use crate::request::execute_request;
+use crate::request::{execute_batch, execute_request};
 use crate::rowids::RowidSequences;
 use crate::session::{SessionSlot, SessionTable};
 use crate::task::{Interrupt, TaskContext};
@@ -147,6 +147,12 @@ impl Database {
         sink: &mut impl OutputSink,
     ) -> Completion {
         execute_request(&self.shared, session, request, sink).await
+    }
+
+    /// Runs those of `requests` that are one short autocommit statement, at less cost than
+    /// [`Self::execute`]. Their sessions must differ. A request without a completion has had no effect.
+    pub fn execute_batch(&self, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
+        execute_batch(&self.shared, requests)
     }
 
     /// Interrupts the session's running request, if any, with `57014`.

@@ -101,6 +101,10 @@ pub struct Task {
     deferral_start: Cell<Option<Duration>>,
     /// Cleared for work that its caller cannot await.
     pub can_yield: bool,
+    /// Set for a statement of a batch, which stops where another would start to yield.
+    pub is_speculative: bool,
+    /// Set while SQLite copies the arguments of a function, which must not fail.
+    pub is_loading_arguments: Cell<bool>,
     /// Other sessions wait for its session's row locks, so any delay of it delays them too.
     pub has_priority: Cell<bool>,
     interrupt: Cell<Option<Interrupt>>,
@@ -136,6 +140,8 @@ impl Task {
             deferred_miss: Cell::new(None),
             deferral_start: Cell::new(None),
             can_yield: true,
+            is_speculative: false,
+            is_loading_arguments: Cell::new(false),
             has_priority: Cell::new(false),
             is_committing: Cell::new(false),
             failure: RefCell::new(None),
@@ -214,6 +220,9 @@ impl Task {
                 return Err(create_timeout_error());
             }
             None if self.blocking_target.borrow().is_some() => return Err(create_stop_error()),
+            None if self.is_speculative && self.cpu_time.get() > EXEMPT_TIME => {
+                return Err(create_stop_error());
+            }
             None => return self.trace.check_stop(),
         };
         Err(SqlError::new(state, message))
@@ -245,6 +254,13 @@ impl Task {
         self.can_yield
             && self.cpu_time.get() > EXEMPT_TIME
             && !(self.context.cpu_share).can_continue(self.cpu_time.get(), self.has_priority.get())
+    }
+
+    /// A chain of function calls never checks for an interrupt, so only a failed allocation stops it.
+    pub fn must_refuse_allocation(&self, size: usize) -> bool {
+        const MAX_SPECULATIVE_TIME: Duration = Duration::from_millis(1);
+        self.is_speculative
+            && (self.cpu_time.get() > MAX_SPECULATIVE_TIME || size >= MIN_LARGE_VALUE_SIZE)
     }
 
     pub fn set_miss_deferral(&self, is_enabled: bool) {

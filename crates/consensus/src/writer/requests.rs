@@ -66,6 +66,14 @@ impl Writer {
         }
     }
 
+    /// Like [`Self::poll_action`], but only if the next action is an [`Action::Execute`].
+    pub fn poll_execution(&mut self) -> Option<(SessionId, Request)> {
+        match (self.actions).pop_front_if(|action| matches!(action, Action::Execute(..))) {
+            Some(Action::Execute(session, request)) => Some((session, request)),
+            _ => None,
+        }
+    }
+
     /// Rolls back the link's transactions, so that a silent gateway cannot keep the write lock.
     pub fn handle_link_closed(&mut self, link: LinkId, now: Timestamp) {
         let Some(holder) = self.sessions.links.remove(&link).flatten() else {

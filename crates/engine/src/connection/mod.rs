@@ -145,6 +145,32 @@ impl Connection {
         self.pool_slot = None;
     }
 
+    /// Returns the plan that [`Self::prepare_plan`] would, if that needs no compilation.
+    pub fn find_cached_plan(
+        &mut self,
+        pragmas: PragmaSet,
+        sql: &[u8],
+        parameter_types: &[TypeOid],
+    ) -> Option<Rc<Plan>> {
+        if self.schema_lsn != Some(self.view.get_schema_lsn()) || self.pragmas != pragmas {
+            return None;
+        }
+        match self.plans.get(sql, parameter_types) {
+            Some(plan) if plan.is_reusable() => Some(plan.clone()),
+            _ => (self.templates).get(&self.extract_template(sql, parameter_types)?),
+        }
+    }
+
+    fn extract_template<'a>(
+        &self,
+        sql: &'a [u8],
+        parameter_types: &[TypeOid],
+    ) -> Option<Template<'a>> {
+        (str::from_utf8(sql).ok())
+            .filter(|sql| parameter_types.is_empty() && sql.len() <= self.max_sql_size_bytes)
+            .and_then(Template::extract)
+    }
+
     pub async fn prepare_plan(
         &mut self,
         task: &Task,
@@ -152,21 +178,10 @@ impl Connection {
         parameter_types: &[TypeOid],
     ) -> Result<Rc<Plan>, SqlError> {
         let pragmas = task.state.get().pragmas;
-        let is_current =
-            self.schema_lsn == Some(self.view.get_schema_lsn()) && self.pragmas == pragmas;
-        if is_current
-            && let Some(plan) = self.plans.get(sql, parameter_types)
-            && plan.is_reusable()
-        {
-            return Ok(plan.clone());
-        }
-        let template = (str::from_utf8(sql).ok())
-            .filter(|sql| parameter_types.is_empty() && sql.len() <= self.max_sql_size_bytes)
-            .and_then(Template::extract);
-        if is_current && let Some(plan) = (template.as_ref()).and_then(|it| self.templates.get(it))
-        {
+        if let Some(plan) = self.find_cached_plan(pragmas, sql, parameter_types) {
             return Ok(plan);
         }
+        let template = self.extract_template(sql, parameter_types);
         let plan = self
             .run(task, |connection| {
                 connection.synchronize(pragmas)?;

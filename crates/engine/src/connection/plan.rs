@@ -40,6 +40,8 @@ pub struct Plan {
     pub table_use: Rc<TableUse>,
     pub is_read_only: bool,
     pub needs_write_lock: bool,
+    /// How many more executions must not join a batch.
+    pub batch_exclusion_count: Cell<u8>,
     pub(super) is_running: Cell<bool>,
     pub(super) row_access: RowAccess,
     pub(super) key_enforcement: KeyEnforcement,
@@ -89,6 +91,7 @@ impl Plan {
             effects,
             table_use: Rc::new(handle.take_table_use()),
             is_read_only,
+            batch_exclusion_count: Cell::new(0),
             is_running: Cell::new(false),
             row_access: RowAccess::default(),
             key_enforcement: KeyEnforcement::default(),
@@ -108,6 +111,11 @@ impl Plan {
     /// Returns whether this is an `INSERT`, `UPDATE` or `DELETE`.
     pub fn is_row_change(&self) -> bool {
         !self.is_read_only && self.effects.writes_rows && !self.effects.changes_schema
+    }
+
+    /// Returns whether it has neither a locking clause nor foreign keys that the engine must check.
+    pub fn is_plain_statement(&self) -> bool {
+        !self.translation.needs_write_lock && matches!(self.key_enforcement, KeyEnforcement::None)
     }
 
     /// SQLite computes the result of many PRAGMAs when it compiles them.

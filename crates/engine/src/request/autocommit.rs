@@ -13,6 +13,7 @@ use super::waits::MAX_COMMIT_WAIT_COUNT;
 use crate::OutputSink;
 use crate::connection::Plan;
 use crate::locks::{LockMode, LockTarget};
+use crate::task::Task;
 use crate::trace::{Inputs, TraceOptions, create_stop_error};
 
 /// A statement waits for any further page under the write lock, which guarantees its progress.
@@ -49,22 +50,6 @@ impl RunningRequest<'_> {
                 && !self.session.has_state()
                 && self.session.write_guard.is_some()
                 && is_replayable(plan)
-    }
-
-    /// Stops the statement if a lock covers those of its writes for which SQLite reports no row.
-    pub(super) fn check_table_locks(&self, plan: &Plan) -> Result<(), SqlError> {
-        let locks = self.shared.get_locks();
-        if locks.is_empty() || self.task.autocommit_session.get().is_none() {
-            return Ok(());
-        }
-        let mut tables = (plan.table_use.written_tables.iter()).map(|it| LockTarget::Table(*it));
-        let target =
-            (tables.find(|target| locks.is_blocking_write(self.id, target))).or_else(|| {
-                (locks.list_blocking_targets(self.id, plan.table_use.get_cleared_table()?)).pop()
-            });
-        let result = target.is_none().then_some(()).ok_or_else(create_stop_error);
-        self.task.blocking_target.replace(target);
-        result
     }
 
     pub(super) async fn run_autocommit_statement(
@@ -150,4 +135,19 @@ impl RunningRequest<'_> {
         let output_position = if has_sent_partial { 0 } else { output_position };
         result.inspect_err(|_| self.outputs.truncate(output_position))
     }
+}
+
+/// Stops an autocommit statement if a lock covers those of its writes for which SQLite reports no row.
+pub(super) fn check_table_locks(task: &Task, plan: &Plan) -> Result<(), SqlError> {
+    let locks = &task.context.locks;
+    let Some(session) = task.autocommit_session.get().filter(|_| !locks.is_empty()) else {
+        return Ok(());
+    };
+    let mut tables = (plan.table_use.written_tables.iter()).map(|it| LockTarget::Table(*it));
+    let target = (tables.find(|target| locks.is_blocking_write(session, target))).or_else(|| {
+        (locks.list_blocking_targets(session, plan.table_use.get_cleared_table()?)).pop()
+    });
+    let result = target.is_none().then_some(()).ok_or_else(create_stop_error);
+    task.blocking_target.replace(target);
+    result
 }

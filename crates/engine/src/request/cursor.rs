@@ -17,7 +17,7 @@ use crate::transaction::{Cursor, Phase};
 use crate::{Limits, OutputSink, coroutine, memory};
 
 /// Holds a typical row without growing.
-const INITIAL_BUFFER_SIZE: usize = 256;
+pub(super) const INITIAL_BUFFER_SIZE: usize = 256;
 /// A cursor keeps its connection if opening it exceeded both limits. The time alone would make each
 /// stall of the thread cost a connection.
 const MAX_EVICTED_CURSOR_TIME: Duration = Duration::from_millis(5);

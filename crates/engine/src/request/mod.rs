@@ -6,6 +6,7 @@
 
 mod admission;
 mod autocommit;
+mod batch;
 mod commit;
 mod cursor;
 mod output;
@@ -28,6 +29,7 @@ use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use self::admission::Lookahead;
+pub use self::batch::execute_batch;
 use self::output::OutputBuffer;
 pub use self::transaction::create_conflict_error;
 use crate::connection::Plan;

@@ -9,6 +9,7 @@ use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::ParameterSource;
 
 use super::RunningRequest;
+use super::autocommit::check_table_locks;
 use super::cursor::create_buffer_error;
 use crate::OutputSink;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
@@ -235,7 +236,7 @@ impl RunningRequest<'_> {
             true => Effect::SchemaChange,
             false => Effect::Write,
         };
-        self.check_table_locks(&plan)?;
+        check_table_locks(&self.task, &plan)?;
         self.task.set_miss_deferral(self.should_defer_misses(&plan));
         let result = (self.run_in_transaction(effect, run_plan)).await;
         self.task.set_miss_deferral(false);
@@ -340,7 +341,7 @@ impl RunningRequest<'_> {
 }
 
 /// Runs a write with the session's `last_insert_rowid()`, and updates the session's counters.
-fn count_changes(
+pub(super) fn count_changes(
     connection: &Connection,
     task: &Task,
     is_row_change: bool,
@@ -365,7 +366,7 @@ fn count_changes(
     result
 }
 
-fn describe_plan(plan: &Plan, columns: &[Column]) -> Output {
+pub(super) fn describe_plan(plan: &Plan, columns: &[Column]) -> Output {
     Output::Description(Description {
         parameter_types: plan.translation.describe_parameters(),
         columns: columns.to_vec(),

@@ -8,6 +8,7 @@ use rusqlite::{Connection, Error, Result};
 use tenure_protocol::SqlError;
 use tenure_sql::{AGGREGATES, Accumulator, Aggregate, Value, encode_function_error};
 
+use super::allocator::load_arguments;
 use super::environment::SystemEnvironment;
 use super::functions::{convert_result, convert_value, encode_error};
 use crate::coroutine::with_current_task;
@@ -65,6 +66,7 @@ impl functions::Aggregate<State, OwnedValue> for Adapter {
     }
 
     fn step(&self, context: &mut Context<'_>, state: &mut State) -> Result<()> {
+        load_arguments(context)?;
         let result = state.update(context, |accumulator, row| {
             accumulator.add_row(row, &SystemEnvironment)
         });
@@ -88,6 +90,7 @@ impl WindowAggregate<State, OwnedValue> for Adapter {
     }
 
     fn inverse(&self, context: &mut Context<'_>, state: &mut State) -> Result<()> {
+        load_arguments(context)?;
         let result = state.update(context, |accumulator, row| {
             accumulator.remove_row(row, &SystemEnvironment)
         });

@@ -12,6 +12,7 @@ use std::ptr;
 use std::rc::Rc;
 
 use rusqlite::ffi;
+use rusqlite::functions::Context;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::pager_cache::install_pager_cache;
@@ -19,6 +20,7 @@ use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
 use crate::memory::SqliteAccount;
 use crate::task::Task;
+use crate::trace::create_stop_error;
 
 /// Precedes each block. Its alignment is the 8 bytes that SQLite requires.
 #[repr(align(8))]
@@ -84,7 +86,9 @@ pub(super) fn install_allocator() -> Result<(), EngineError> {
 /// Returns false if the task may not allocate `size` more bytes, and then reports why.
 #[inline]
 fn can_grow(task: &Task, size: usize) -> bool {
-    !is_stack_exhausted() && task.context.sqlite_account.has_room_for(size)
+    !is_stack_exhausted()
+        && !task.must_refuse_allocation(size)
+        && task.context.sqlite_account.has_room_for(size)
         || handle_shortage(task, size)
 }
 
@@ -99,10 +103,34 @@ fn handle_shortage(task: &Task, size: usize) -> bool {
     } else if task.is_committing() || task.has_failure() {
         // A commit, or the rollback after a failure, must be able to finish.
         Ok(())
+    } else if task.must_refuse_allocation(size) {
+        Err(create_stop_error())
     } else {
         task.context.sqlite_account.check_growth(size)
     };
-    result.map_err(|error| task.report_failure(error)).is_ok()
+    result.map_err(|error| task.report_failure(error)).is_ok() || task.is_loading_arguments.get()
+}
+
+/// Must precede any use of a function's arguments. Reading one may copy it, and rusqlite panics if
+/// that allocation fails. So here an allocation beyond a limit succeeds, and fails the call instead.
+pub(super) fn load_arguments(context: &Context<'_>) -> rusqlite::Result<()> {
+    let has_failure = with_current_task(|task| {
+        task.is_loading_arguments.set(true);
+        let mut indexes = 0..context.len();
+        let has_failure = indexes.any(|index| {
+            let _ = context.get_raw(index);
+            task.has_failure()
+        });
+        task.is_loading_arguments.set(false);
+        has_failure
+    });
+    match has_failure {
+        Some(true) => Err(rusqlite::Error::SqliteFailure(
+            ffi::Error::new(ffi::SQLITE_ERROR),
+            None,
+        )),
+        _ => Ok(()),
+    }
 }
 
 fn get_layout(size: usize) -> Layout {

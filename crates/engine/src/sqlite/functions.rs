@@ -11,6 +11,7 @@ use tenure_sql::{
 };
 
 use super::aggregates::register_aggregates;
+use super::allocator::load_arguments;
 use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::scalar_calls::register_function;
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
@@ -31,6 +32,7 @@ pub fn register_dialect_functions(connection: &Connection) -> rusqlite::Result<(
             None => register_function(connection, function, flags)?,
             Some(_) => {
                 connection.create_scalar_function(function.name, 2, flags, move |context| {
+                    load_arguments(context)?;
                     call_slow_function(function, context).map_err(encode_error)
                 })?
             }
@@ -56,6 +58,7 @@ pub(super) fn register_functions(
             | FunctionFlags::SQLITE_DETERMINISTIC
             | FunctionFlags::SQLITE_RESULT_SUBTYPE;
         connection.create_scalar_function(name, 2, flags, move |context| {
+            load_arguments(context)?;
             let arguments = [0, 1].map(|index| context.get_raw(index));
             let cost = estimate_cost(name, arguments).unwrap_or_default();
             let result = run_slow_function(name, cost, arguments, |arguments| {
@@ -70,6 +73,7 @@ pub(super) fn register_functions(
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
     connection.create_scalar_function(CHOOSE_ROWID_FUNCTION, 2, flags, choose_rowid)?;
     connection.create_scalar_function(tenure_sql::CAN_LOCK_ROW_FUNCTION, 2, flags, |context| {
+        load_arguments(context)?;
         let row = crate::locks::RowKey {
             table: crate::locks::TableKey::new(context.get_raw(0).as_bytes().unwrap_or_default()),
             rowid: context.get::<Option<i64>>(1)?.unwrap_or_default(),
@@ -77,6 +81,7 @@ pub(super) fn register_functions(
         Ok(with_current_task(|task| task.can_lock_row(row)))
     })?;
     connection.create_scalar_function(tenure_sql::COUNT_MATCH_FUNCTION, 1, flags, |context| {
+        load_arguments(context)?;
         with_current_task(|task| task.match_count.update(|count| count + 1));
         context.get::<OwnedValue>(0)
     })?;
@@ -93,6 +98,7 @@ pub(super) fn register_functions(
 }
 
 fn choose_rowid(context: &mut Context<'_>) -> rusqlite::Result<OwnedValue> {
+    load_arguments(context)?;
     let (largest_rowid, value) = (context.get(0)?, context.get(1)?);
     let rowid = with_current_task(|task| {
         let mut source = task.rowid_source.borrow_mut();
@@ -132,6 +138,7 @@ fn register_random_functions(connection: &Connection, max_size: usize) -> rusqli
         Ok(i64::from_le_bytes(bytes).max(-i64::MAX))
     })?;
     connection.create_scalar_function("randomblob", 1, flags, move |context| {
+        load_arguments(context)?;
         let size = match context.get_raw(0) {
             ValueRef::Integer(integer) => integer as f64,
             ValueRef::Real(real) => real,

@@ -1,7 +1,10 @@
 //! SQL reaches no file and no shared setting, and every limit gives an error that loses nothing.
 
+use std::cell::Cell;
+
 use tenure_engine::Limits;
 use tenure_protocol::SqlState;
+use tenure_protocol::statement::{Execution, Step};
 
 use crate::support::*;
 
@@ -223,6 +226,36 @@ async fn savepoint_journals_count_against_the_memory_limit() {
             .await,
         ["500"]
     );
+}
+
+#[tokio::test]
+async fn memory_limit_within_a_function_call_fails_only_the_statement() {
+    // rusqlite catches a panic in a function, but the hook of a node would have ended the process.
+    thread_local!(static HAS_PANICKED: Cell<bool> = const { Cell::new(false) });
+    let print_panic = std::panic::take_hook();
+    std::panic::set_hook(Box::new(move |panic| {
+        HAS_PANICKED.set(true);
+        print_panic(panic);
+    }));
+    let limits = Limits {
+        max_memory_bytes: 4 << 20,
+        ..Limits::default()
+    };
+    let fixture = Fixture::create_with_limits(limits, "SELECT 1").await;
+    let [mut client] = fixture.connect();
+    // The parameter fits once, and SQLite may copy it when the function reads it.
+    let text = bytes::Bytes::from("1".repeat(3 << 20));
+    for call in ["upper($1)", "string_agg($1, '')", "json_patch($1, '1')"] {
+        let execution = Execution {
+            parameter_types: vec![tenure_sql::oid::TEXT],
+            parameters: vec![Some(text.clone())],
+            ..create_execution(&format!("SELECT {call}"))
+        };
+        let step = Step::Execute(execution);
+        let error = client.send_steps(vec![step]).await.reply.error.unwrap();
+        assert_eq!(error.state, SqlState::OUT_OF_MEMORY, "{call}: {error}");
+        assert!(!HAS_PANICKED.get(), "{call} panicked");
+    }
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Tests of the engine through its public interface.
 
+mod batches;
 mod caching;
 mod connection_reuse;
 mod contention;

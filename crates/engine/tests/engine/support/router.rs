@@ -52,7 +52,12 @@ impl Router {
             self.wait_until(|| !self.is_frozen.get()).await;
             let writer = self.get_writer();
             self.running_sessions.borrow_mut().insert(session);
-            let completion = writer.execute(session, request.clone(), sink).await;
+            // Half of the sessions try a batch first, as a compute node does under load.
+            let batch = (session.sequence % 2 == 1).then(|| (session, request.clone()));
+            let completion = match writer.execute_batch(batch.as_slice()).pop().flatten() {
+                Some(completion) => completion,
+                None => writer.execute(session, request.clone(), sink).await,
+            };
             let is_late = !self.running_sessions.borrow_mut().remove(&session);
             request.state = completion.reply.state;
             (self.temp_objects.borrow_mut()).insert(session, request.state.temp_objects);

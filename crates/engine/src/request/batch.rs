@@ -1,0 +1,260 @@
+//! Runs the short autocommit statements of several sessions in one SQLite transaction.
+//!
+//! Beginning and committing cost more than a point read or a one-row write does. So the reads of a
+//! batch share one snapshot, and its writes then share one commit and one log record.
+//!
+//! A batch is speculative. It never waits or yields, so no cancel, timeout or freeze falls inside it,
+//! and it reports no error. A read that fails or would have to wait is left to the ordinary path. Such
+//! a write rolls the transaction back, and leaves all writes to it. `journal/autocommit-batches.md` has
+//! the measurements.
+
+use std::rc::Rc;
+use std::task::{Context, Waker};
+
+use futures::FutureExt;
+use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
+use tenure_protocol::{SessionId, SqlError};
+
+use super::admission::is_replayable;
+use super::autocommit::check_table_locks;
+use super::cursor::INITIAL_BUFFER_SIZE;
+use super::measure_step;
+use super::statement::{count_changes, describe_plan};
+use crate::Completion;
+use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::database::Shared;
+use crate::session::Session;
+use crate::task::Task;
+
+/// Bounds the commit, which cannot yield, and the work that one failure discards.
+const MAX_WRITES_PER_COMMIT: usize = 32;
+/// Applies to a statement with its parameters, and to its rows.
+const MAX_DATA_SIZE: usize = 16 << 10;
+/// A plan that has failed in a batch stays out of them for this many executions.
+const EXCLUSION_COUNT: u8 = 64;
+
+struct BatchedStatement<'a> {
+    /// The position among the caller's requests.
+    index: usize,
+    session: SessionId,
+    state: &'a SessionState,
+    execution: &'a Execution,
+    plan: Rc<Plan>,
+}
+
+pub fn execute_batch(
+    shared: &Shared,
+    requests: &[(SessionId, Request)],
+) -> Vec<Option<Completion>> {
+    let mut completions = vec![None; requests.len()];
+    let mut executions = (requests.iter().enumerate())
+        .filter_map(|(index, (id, request))| Some((index, find_execution(shared, *id, request)?)))
+        .peekable();
+    let Some(mut connection) = (executions.peek())
+        .and_then(|(index, _)| take_connection(shared, &requests[*index].1.state))
+    else {
+        return completions;
+    };
+    connection.view.open_snapshot();
+    let find_statement = |(index, execution): (usize, _)| {
+        let (session, Request { state, .. }) = &requests[index];
+        Some(BatchedStatement {
+            plan: find_batchable_plan(shared, &mut connection, state, execution)?,
+            session: *session,
+            index,
+            state,
+            execution,
+        })
+    };
+    let (reads, writes): (Vec<_>, Vec<_>) =
+        (executions.filter_map(find_statement)).partition(|it| it.plan.is_read_only);
+    let mut complete_statement = |statement: &BatchedStatement<'_>, reply| {
+        (shared.tickets.borrow_mut()).take_saved_ticket(statement.session);
+        completions[statement.index] = Some(Completion {
+            reply,
+            gate_lsn: Some(shared.store.get_head().lsn),
+            resume_step: None,
+        });
+    };
+    let mut task = Task::new(shared.task_context.clone(), SessionState::default());
+    task.can_yield = false;
+    let mut batch = Batch {
+        shared,
+        connection: &mut connection,
+        task,
+    };
+    if batch.run_reads(&reads, &mut complete_statement).is_some() {
+        (writes.chunks(MAX_WRITES_PER_COMMIT))
+            .try_for_each(|writes| batch.run_writes(writes, &mut complete_statement));
+    }
+    drop((reads, writes));
+    let mut session = Session {
+        connection: Some(connection),
+        ..Session::default()
+    };
+    session.roll_back(shared);
+    completions
+}
+
+/// Returns the statement of a request that has only one, from a session without state on the writer.
+fn find_execution<'a>(
+    shared: &Shared,
+    session: SessionId,
+    request: &'a Request,
+) -> Option<&'a Execution> {
+    let [step @ Step::Execute(execution)] = &request.steps[..] else {
+        return None;
+    };
+    (request.state.transaction.is_none()
+        && request.state.temp_objects.is_none()
+        && execution.row_limit.is_none()
+        && measure_step(step) <= MAX_DATA_SIZE
+        && !shared.sessions.borrow().contains_key(&session))
+    .then_some(execution)
+}
+
+fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
+    if shared.is_closed.get()
+        || shared.is_frozen.get()
+        || shared.pool.get_idle_connection_count() == 0
+    {
+        return None;
+    }
+    let schema_lsn = shared.store.get_head().schema_lsn;
+    (shared.pool.try_take_connection(state.pragmas, schema_lsn)).ok()?
+}
+
+fn find_batchable_plan(
+    shared: &Shared,
+    connection: &mut Connection,
+    state: &SessionState,
+    execution: &Execution,
+) -> Option<Rc<Plan>> {
+    let plan =
+        connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
+    let exclusion_count = plan.batch_exclusion_count.get();
+    (plan.batch_exclusion_count).set(exclusion_count.saturating_sub(1));
+    let mut written_tables = plan.table_use.written_tables.iter();
+    (exclusion_count == 0
+        && is_replayable(&plan)
+        && plan.is_plain_statement()
+        && written_tables.all(|table| shared.rowid_sequences.find_sequence(*table).is_none())
+        && plan.check_execution(execution).is_ok())
+    .then_some(plan)
+}
+
+/// After a method has returned `None`, SQLite's transaction must be rolled back.
+struct Batch<'a> {
+    shared: &'a Shared,
+    connection: &'a mut Connection,
+    /// Begins and commits the transactions.
+    task: Task,
+}
+
+impl Batch<'_> {
+    fn run_reads(
+        &mut self,
+        reads: &[BatchedStatement<'_>],
+        complete_statement: &mut impl FnMut(&BatchedStatement<'_>, Reply),
+    ) -> Option<()> {
+        if reads.len() > 1 {
+            self.execute_command("BEGIN")?;
+        }
+        for read in reads {
+            if let Some(reply) = self.run_statement(read) {
+                complete_statement(read, reply);
+            }
+        }
+        self.connection.release_snapshot().ok()
+    }
+
+    fn run_writes(
+        &mut self,
+        writes: &[BatchedStatement<'_>],
+        complete_statement: &mut impl FnMut(&BatchedStatement<'_>, Reply),
+    ) -> Option<()> {
+        let _write_guard = self.shared.write_lock.try_acquire(writes[0].session)?;
+        let context = &mut Context::from_waker(Waker::noop());
+        if (self.shared.store.storage.poll_write_capacity(context)).is_pending() {
+            return None;
+        }
+        self.connection.view.allow_writes();
+        self.execute_command("BEGIN")?;
+        let mut replies = Vec::with_capacity(writes.len());
+        for write in writes {
+            replies.push(self.run_statement(write)?);
+        }
+        self.execute_command("COMMIT")?;
+        (writes.iter().zip(replies)).for_each(|(write, reply)| complete_statement(write, reply));
+        Some(())
+    }
+
+    fn execute_command(&mut self, sql: &str) -> Option<()> {
+        self.task.start_step(0).ok()?;
+        let execute = |connection: &mut Connection| connection.handle.execute_cached(sql);
+        (self.connection.run(&self.task, execute).now_or_never()?).ok()
+    }
+
+    fn run_statement(&mut self, statement: &BatchedStatement<'_>) -> Option<Reply> {
+        let exclusion_count = &statement.plan.batch_exclusion_count;
+        if exclusion_count.get() > 0 {
+            return None;
+        }
+        let mut task = Task::new(self.shared.task_context.clone(), *statement.state);
+        (task.can_yield, task.is_speculative) = (false, true);
+        task.autocommit_session.set(Some(statement.session));
+        task.set_transaction_time(false);
+        task.set_miss_deferral(true);
+        let execute = |connection: &mut Connection| execute_plan(connection, &task, statement);
+        let Some(Ok(Some(outputs))) = self.connection.run(&task, execute).now_or_never() else {
+            exclusion_count.set(EXCLUSION_COUNT);
+            return None;
+        };
+        Some(Reply {
+            outputs,
+            error: None,
+            state: SessionState {
+                step_count: 0,
+                ..task.state.get()
+            },
+        })
+    }
+}
+
+/// Runs on a coroutine. Returns `None` if a transaction of the statement's own could end differently.
+fn execute_plan(
+    connection: &Connection,
+    task: &Task,
+    statement: &BatchedStatement<'_>,
+) -> Result<Option<Vec<Output>>, SqlError> {
+    let (plan, execution) = (&statement.plan, statement.execution);
+    check_table_locks(task, plan)?;
+    let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
+    let progress = count_changes(connection, task, plan.is_row_change(), || {
+        let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
+        if execution.result_types.is_none() {
+            outputs.push(describe_plan(plan, &running_plan.get_columns()));
+        }
+        if !plan.columns.is_empty() {
+            rows.reserve(INITIAL_BUFFER_SIZE);
+        }
+        running_plan.write_rows(&mut rows, MAX_DATA_SIZE, &mut row_count, u64::MAX)
+    })?;
+    if progress != Progress::Done || task.blocking_target.borrow().is_some() {
+        return Ok(None);
+    }
+    if plan.is_row_change() {
+        let state = task.state.get();
+        row_count = state.change_count;
+        // A virtual table postpones some of its indirect changes, which would count for another session.
+        let total_count = statement.state.total_change_count.wrapping_add(row_count);
+        if state.total_change_count != total_count || connection.handle.has_deferred_violations() {
+            return Ok(None);
+        }
+    }
+    if !rows.is_empty() {
+        outputs.push(Output::Rows(rows.into()));
+    }
+    outputs.push(Output::Done { row_count });
+    Ok(Some(outputs))
+}
