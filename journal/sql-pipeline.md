@@ -71,8 +71,8 @@ The commit before the switch and the switch itself ran alternately, four times e
 | `COPY` of a million rows, s | 2.6 (2.1-3.3) | 3.6 (3.0-3.9) |
 
 The cluster's runs vary too much to resolve the goal of 5%. The engine's own rise of 1 to 1.5 µs is 2 to 3% of a
-commit. The median for transactions is 7% higher, inside the earlier range. `COPY` is slower by about a third; I
-suspect each column's check, but did not profile it. Function calls have since stopped allocating, which is unmeasured.
+commit. The median for transactions is 7% higher, inside the earlier range. `COPY` is slower by about a third; [a later
+entry](sql-cpu.md) has the profile and what was won back.
 
 One translation of a pgbench statement takes 7 to 14 µs on a busy machine (`cargo bench -p tenure-sql`), and took 3
 to 5. The profile is flat, with allocation and `memmove` at a quarter. A statement whose literals
@@ -88,7 +88,7 @@ tokens: a literal's parameter has the literal's type, so the two translations me
 - One was a wrong result. A view's integer column was computed from a `numeric` comparison and inherited its
   collation, which `CAST` to text keeps, so that text sorted as numbers. Every type now drops an inherited collation.
 - Three had the two causes that the first run of that entry found.
-- In one, seed 102,695, both servers refuse a statement with two bad constants, each for another one. It still counts
-  as a mismatch.
+- In one, seed 102,695, both servers refuse a statement with two bad constants, each for another one. Without a
+  table, such a cast now fails in the order of evaluation.
 
-The other four seeds pass now. The whole range was not run again.
+All five seeds pass now. The whole range was not run again.

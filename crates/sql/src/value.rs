@@ -38,6 +38,7 @@ impl<'a> Value<'a> {
     }
 
     /// Returns the bytes of a text or a blob.
+    #[inline]
     pub fn get_size(&self) -> usize {
         match self {
             Self::Text(text) => text.len(),
@@ -129,6 +130,7 @@ impl From<bool> for Value<'_> {
     }
 }
 
+#[inline]
 pub(crate) fn decode_utf8(bytes: &[u8]) -> Result<&str, SqlError> {
     std::str::from_utf8(bytes).map_err(|error| {
         SqlError::new(

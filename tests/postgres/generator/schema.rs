@@ -204,7 +204,16 @@ impl Generator {
             self.create_identifier("v"),
             self.create_list(4, Self::choose_type),
         );
-        let query = self.create_select(&types, &[], 1);
+        let mut query = self.create_select(&types, &[], 1);
+        // PostgreSQL takes a new table's type modifiers from the plan, after constant folding.
+        if kind.ends_with("TABLE") && (query.contains("CASE") || query.contains("coalesce")) {
+            let casts = (list_output_columns(&types).into_iter())
+                .map(|column| format!("{}::{}", column.name, column.data_type.name));
+            query = format!(
+                "SELECT {} FROM ({query}) q",
+                Vec::from_iter(casts).join(", ")
+            );
+        }
         self.add_command(format!(
             "CREATE {kind} {name} AS {query} ORDER BY {} LIMIT 20",
             ["1", "2", "3", "4"][..types.len()].join(", ")

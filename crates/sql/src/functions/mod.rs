@@ -169,7 +169,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
 ];
 
 /// Decodes an argument that [`Type::get_code`] produced.
-#[inline]
+#[inline(always)]
 fn get_type_argument(code: &Value<'_>) -> Result<Type, SqlError> {
     Type::from_code(code.get_integer()?).ok_or_else(|| create_argument_error("unknown type code"))
 }

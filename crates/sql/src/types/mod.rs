@@ -130,6 +130,7 @@ impl Type {
         base_type.copied().or_else(|| Self::search_by_oid(type_oid))
     }
 
+    #[cold]
     fn search_by_oid(type_oid: TypeOid) -> Option<Self> {
         let base_type = iter_base_types().find(|base| base.get_oid() == type_oid);
         match (base_type, type_oid) {
