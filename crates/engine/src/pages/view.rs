@@ -166,6 +166,14 @@ impl PageView {
             stamp.set(Some(page.get_stamp()).filter(|_| range.len() == PAGE_SIZE));
             if previous_stamp != Some(page.get_stamp()) {
                 target.copy_from_slice(&page[range.clone()]);
+            } else if cfg!(debug_assertions) {
+                let copy = <&Page>::try_from(&*target).expect("only a whole page has a stamp");
+                let is_current =
+                    *copy == **page || number == HEADER_PAGE && is_equivalent(page, copy);
+                assert!(
+                    is_current,
+                    "SQLite's copy of page {number} differs from its stamp"
+                );
             }
         };
         if let Some(page) = self.overlay.borrow().get(&number) {

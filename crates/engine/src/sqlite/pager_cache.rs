@@ -43,6 +43,9 @@ pub(super) struct PagerCache {
     /// Counts the times that SQLite has emptied the cache.
     epoch: Cell<u64>,
     stamp_validity: Cell<StampValidity>,
+    /// Counts the starts and ends of exclusive locks. Only while it is odd, or in a rollback, does SQLite
+    /// unpin a buffer that it has changed. It does not write such a buffer if it has freed the page.
+    lock_phase: Cell<u64>,
 }
 
 /// SQLite changes a buffer without notice, and its stamp is right again only once it is written.
@@ -63,6 +66,8 @@ struct BufferState {
     stamp: BufferStamp,
     /// The file has read or written the buffer in `epoch`. SQLite has otherwise filled it with zeros.
     is_from_file: Cell<bool>,
+    /// The stamp is lost if the buffer is unpinned after this `lock_phase`.
+    last_clean_phase: Cell<u64>,
 }
 
 impl PagerCache {
@@ -78,7 +83,9 @@ impl PagerCache {
         )
     }
 
-    pub fn begin_write(&self) {
+    pub fn begin_write(&self, is_exclusive: bool) {
+        self.lock_phase
+            .update(|phase| phase | u64::from(is_exclusive));
         self.change_validity(StampValidity::Valid, StampValidity::PendingCommit);
     }
 
@@ -87,6 +94,7 @@ impl PagerCache {
     }
 
     pub fn end_write(&self) {
+        self.lock_phase.update(|phase| phase.next_multiple_of(2));
         self.change_validity(StampValidity::PendingCommit, StampValidity::Invalid);
     }
 
@@ -102,6 +110,7 @@ impl PagerCache {
         &self,
         number: PageNumber,
         buffer: *const c_void,
+        is_written: bool,
     ) -> Option<&BufferStamp> {
         let inner = Some(self.inner.get()).filter(|inner| !inner.is_null())?;
         // SAFETY: `fetch_page` has initialized the state of every page in the cache.
@@ -114,6 +123,11 @@ impl PagerCache {
             }
             ptr::eq((*page).pBuf, buffer).then(|| {
                 state.is_from_file.set(true);
+                if is_written {
+                    state
+                        .last_clean_phase
+                        .set(self.lock_phase.get().next_multiple_of(2));
+                }
                 &state.stamp
             })
         }
@@ -169,6 +183,7 @@ unsafe extern "C" fn create_cache(
         inner: Cell::new(inner),
         state_offset,
         epoch: Cell::new(0),
+        lock_phase: Cell::new(0),
         stamp_validity: Cell::new(StampValidity::Unused),
     });
     let _ = CREATED_CACHES.try_with(|it| it.borrow_mut().as_mut().map(|it| it.push(cache.clone())));
@@ -189,11 +204,15 @@ unsafe extern "C" fn fetch_page(
         }
         // A page is new to SQLite if its extra bytes start with a null pointer.
         let marker = (*page).pExtra.cast::<*mut c_void>();
-        let state = cache.locate_state(&*page);
+        let (state, clean_phase) = (cache.locate_state(&*page), cache.lock_phase.get() & !1);
         let stamp = if marker.read().is_null() {
             None
         } else if (*state).epoch.get() == epoch {
-            (*state).is_pinned.set(true);
+            let was_pinned = (*state).is_pinned.replace(true);
+            (*state).last_clean_phase.update(|phase| match was_pinned {
+                true => phase.min(clean_phase),
+                false => clean_phase,
+            });
             return page;
         } else if creation_mode == 0 {
             call_default!(xUnpin(inner, page, 1));
@@ -207,6 +226,7 @@ unsafe extern "C" fn fetch_page(
             is_pinned: Cell::new(true),
             stamp: Cell::new(stamp),
             is_from_file: Cell::new(false),
+            last_clean_phase: Cell::new(clean_phase),
         });
         page
     }
@@ -219,7 +239,11 @@ unsafe extern "C" fn unpin_page(
 ) {
     unsafe {
         let cache = get_cache(cache);
-        (*cache.locate_state(&*page)).is_pinned.set(false);
+        let state = &*cache.locate_state(&*page);
+        state.is_pinned.set(false);
+        if cache.lock_phase.get() > state.last_clean_phase.get() {
+            state.stamp.set(None);
+        }
         call_default!(xUnpin(cache.inner.get(), page, is_discarded));
     }
 }

@@ -157,8 +157,11 @@ unsafe fn find_stamp<'a>(
     file: *mut ffi::sqlite3_file,
     buffer: *const c_void,
     offset: i64,
+    is_written: bool,
 ) -> Option<&'a BufferStamp> {
-    unsafe { get_cache(file)?.find_stamp((offset / PAGE_SIZE as i64) as u32 + 1, buffer) }
+    unsafe {
+        get_cache(file)?.find_stamp((offset / PAGE_SIZE as i64) as u32 + 1, buffer, is_written)
+    }
 }
 
 fn convert_result(result: Result<(), SqlError>, failure_code: c_int) -> c_int {
@@ -236,7 +239,7 @@ unsafe extern "C" fn read_file(
     offset: i64,
 ) -> c_int {
     let no_stamp = BufferStamp::default();
-    let stamp = unsafe { find_stamp(file, buffer, offset) }.unwrap_or(&no_stamp);
+    let stamp = unsafe { find_stamp(file, buffer, offset, false) }.unwrap_or(&no_stamp);
     let (file, target) = unsafe {
         // SQLite's buffer may be uninitialized, which a slice must not be.
         if stamp.get().is_none() {
@@ -274,7 +277,7 @@ unsafe extern "C" fn write_file(
     offset: i64,
 ) -> c_int {
     let no_stamp = BufferStamp::default();
-    let stamp = unsafe { find_stamp(file, buffer, offset) }.unwrap_or(&no_stamp);
+    let stamp = unsafe { find_stamp(file, buffer, offset, true) }.unwrap_or(&no_stamp);
     let (file, data) = unsafe {
         (
             get_file(file),
@@ -308,7 +311,7 @@ unsafe extern "C" fn lock_file(file: *mut ffi::sqlite3_file, level: c_int) -> c_
     } else if !file.try_begin_write() {
         return ffi::SQLITE_BUSY;
     } else if let Some(cache) = cache {
-        cache.begin_write();
+        cache.begin_write(level == ffi::SQLITE_LOCK_EXCLUSIVE);
     }
     ffi::SQLITE_OK
 }

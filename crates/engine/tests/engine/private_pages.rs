@@ -210,3 +210,27 @@ async fn ending_deferral_does_not_forget_a_violated_foreign_key() {
         assert_eq!(client.query("SELECT id FROM c").await, ["1"]);
     }
 }
+
+/// SQLite changes a page that it frees, and then does not write it. The larger table makes it spill.
+#[tokio::test]
+async fn pages_that_a_transaction_frees_are_unchanged_for_others() {
+    for row_count in [1500, 40_000] {
+        let fixture =
+            Fixture::create("CREATE TABLE t(id INTEGER PRIMARY KEY, a INT, b TEXT)").await;
+        let [mut writer, mut reader] = fixture.connect();
+        let rows =
+            format!("SELECT n, 1, hex(zeroblob(9)) FROM generate_series(1, {row_count}) g(n)");
+        writer.query(&format!("INSERT INTO t {rows}")).await;
+        let expected = [row_count.to_string()];
+        for end in ["ROLLBACK", "COMMIT"] {
+            reader.query("BEGIN READ ONLY").await;
+            assert_eq!(reader.query("SELECT sum(a) FROM t").await, expected);
+            for sql in ["BEGIN", "DELETE FROM t WHERE a = 1", end] {
+                writer.query(sql).await;
+            }
+            let sql = "SELECT sum(a) FROM (SELECT a FROM t ORDER BY id DESC LIMIT 100000) s";
+            assert_eq!(reader.query(sql).await, expected);
+            reader.query("COMMIT").await;
+        }
+    }
+}

@@ -16,8 +16,10 @@ const VIRTUAL_SCHEMA: [&str; 4] = [
 ];
 
 pub fn create_schema() -> Vec<String> {
-    let mut statements =
-        vec!["CREATE TABLE audit(id INTEGER PRIMARY KEY, value INTEGER)".to_owned()];
+    let mut statements = vec![
+        "CREATE TABLE audit(id INTEGER PRIMARY KEY, value INTEGER)".to_owned(),
+        "CREATE TABLE bulk(id INTEGER PRIMARY KEY, body TEXT)".to_owned(),
+    ];
     for table in 0..TABLE_COUNT {
         statements.push(format!("CREATE TABLE t{table}(id INTEGER PRIMARY KEY, value INTEGER CHECK (value < 1000000), body TEXT)"));
         statements.push(format!(
@@ -153,6 +155,7 @@ fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
             0 => format!("SELECT count(*), sum(value), sum(length(body)) FROM {table}"),
             1 => format!("SELECT id FROM {table} WHERE value > {value} ORDER BY value, id LIMIT 3"),
             2 => "SELECT count(*), sum(value) FROM audit".into(),
+            4 => "SELECT count(*), sum(id) FROM bulk".into(),
             3 => "SELECT name FROM sqlite_schema ORDER BY name".into(),
             _ => format!("SELECT * FROM {table} WHERE id BETWEEN {id} AND {id} + 2 ORDER BY id"),
         };
@@ -170,7 +173,11 @@ fn create_statement(random: &mut SmallRng, write_probability: f64) -> String {
         6 => format!(
             "INSERT OR ROLLBACK INTO {table}(id, value, body) VALUES ({id}, {value}, {body})"
         ),
-        7..11 => format!("DELETE FROM {table} WHERE id BETWEEN {id} AND {id} + 3"),
+        // These free whole pages, with and without a statement journal.
+        7 => format!("DELETE FROM {table} WHERE id BETWEEN {id} AND {id} + 40"),
+        27 => format!("DELETE FROM bulk WHERE id BETWEEN {id} AND {id} + 60"),
+        28 => format!("REPLACE INTO bulk SELECT i + {id} / 2, printf('%.200c', 'b') FROM {SERIES}"),
+        8..11 => format!("DELETE FROM {table} WHERE id BETWEEN {id} AND {id} + 3"),
         11..16 => format!("INSERT INTO {table}(id, value, body) VALUES ({id}, {value}, {body})"),
         16 => format!("REPLACE INTO {table}(id, value, body) VALUES ({id}, {value}, {body})"),
         17 => format!("INSERT OR IGNORE INTO {table}(id, value) VALUES ({id}, {value})"),
