@@ -107,7 +107,8 @@ impl Writer {
     ) -> Option<Lsn> {
         let has_all_transactions = !self.has_sent_final_lsn() && now >= self.transit_deadline;
         self.oldest_snapshot = match has_all_transactions {
-            true => engine_lsn,
+            // After a failover, transactions may start before an uncommitted head.
+            true => engine_lsn.map(|lsn| lsn.min(self.get_commit_lsn())),
             false => (self.oldest_snapshot).map(|lsn| engine_lsn.map_or(lsn, |it| it.min(lsn))),
         };
         self.oldest_snapshot

@@ -333,6 +333,10 @@ fn retired_writer_reports_the_oldest_snapshot_of_its_freeze() {
         let writer = &mut cluster.hosts[OLD].writer;
         writer.update_oldest_snapshot(engine_lsn.map(Lsn), Duration::ZERO)
     };
+    assert_eq!(find_oldest(&mut cluster, Some(3)), Some(Lsn::ZERO));
+    for _ in 0..9 {
+        assert!(cluster.is_served(OLD, 1, Work::Write));
+    }
     assert_eq!(find_oldest(&mut cluster, Some(3)), Some(Lsn(3)));
     assert_eq!(find_oldest(&mut cluster, Some(5)), Some(Lsn(5)));
     cluster.begin_handoff(None);

@@ -3,7 +3,7 @@
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 
-use tenure_controller::catalog::{Catalog, Command, DatabaseCommand};
+use tenure_controller::catalog::{Catalog, Cleanup, Command, DatabaseCommand};
 use tenure_protocol::{DatabaseId, Lsn, Role};
 
 use crate::cluster::get_cluster;
@@ -21,6 +21,11 @@ pub struct Snapshots {
 impl Snapshots {
     /// No state before `lsn` can be read any more.
     pub fn record_collection(&self, database: DatabaseId, lsn: Lsn) {
+        let commit_lsn = get_cluster().oracle.get_commit_lsn(database);
+        check!(
+            lsn <= commit_lsn,
+            "snapshot: database {database} is collected to LSN {lsn}, past its commit at {commit_lsn}"
+        );
         let mut collected_lsns = self.collected_lsns.borrow_mut();
         let collected_lsn = collected_lsns.entry(database).or_default();
         if lsn > *collected_lsn {
@@ -31,8 +36,22 @@ impl Snapshots {
 
     pub(super) fn record_catalog_change(&self, catalog: &Catalog, command: &Command) {
         let mut nodes = catalog.get_nodes().iter_role(Role::Compute);
-        if nodes.any(|node| !node.is_up())
-            || matches!(command, Command::Database(_, DatabaseCommand::MarkLost(_)))
+        let mut cleanups = catalog
+            .iter_entries()
+            .flat_map(|database| &database.cleanups);
+        let is_lost = |cleanup: &Cleanup| match cleanup {
+            Cleanup::RemoveWriter { writer, .. } => catalog.get_nodes().is_lost(writer),
+            _ => false,
+        };
+        if cleanups.any(is_lost)
+            || nodes.any(|node| !node.is_up())
+            || matches!(
+                command,
+                Command::Database(
+                    _,
+                    DatabaseCommand::MarkLost(_) | DatabaseCommand::FailOver(_)
+                )
+            )
         {
             self.has_lost_writer.set(true);
         }
