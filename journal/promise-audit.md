@@ -107,3 +107,6 @@ deadlocks, cancels, branches and imports were missing too.
 
 Without the transfer of row locks, 20 s of handoffs gave 4 violations. Resending half-run requests whole gave 49. Keeping the
 sessions that closed in transit gave none, since disconnects are rare: that is left to the scripted test and the simulator.
+
+The audit then found corrupt indexes in 3 of 11 databases within 60 s, without any fault. SQLite changes a page, frees it and
+never writes it, so its retained buffer still counted as a copy of the stored version.
