@@ -29,3 +29,15 @@ violation of a validated one, and for deferred keys across statements.
 
 The lookups go by key value and not by row, because a row can change its rowid or have none. The price is a false
 `23503` if a transaction adds and then deletes an orphan whose value an old orphan has.
+
+## Results
+
+14,000 random writes, with triggers, savepoints and every conflict clause, ran on one database of each mode. They
+exposed one defect in the lookups: `OR FAIL` lost its earlier rows, because the commit now follows the error.
+
+Seconds for 300,000 rows in three alternating runs, with the test profile on a heavily loaded machine:
+
+| Statement | Validated | Lookups |
+| --- | --- | --- |
+| Insert into the child | 0.16 / 0.20 / 0.24 | 0.48 / 0.62 / 0.32 |
+| Delete the parents, with a cascade | 0.69 / 0.50 / 0.57 | 0.77 / 1.22 / 0.57 |

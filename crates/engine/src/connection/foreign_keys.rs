@@ -8,6 +8,7 @@ use std::cell::OnceCell;
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::ParameterSource;
 use tenure_sql::schema::{KeyCheck, KeyEnd, Schema, invalidate_foreign_keys};
 
 use super::{Connection, Plan, Progress};
@@ -104,6 +105,9 @@ impl Connection {
         defers_all: bool,
         write: impl FnOnce(&Self) -> Result<Progress, SqlError>,
     ) -> Result<Progress, SqlError> {
+        let write = |connection: &Self| {
+            write(connection).inspect_err(|error| allow_partial_commit(task, plan, error))
+        };
         match &plan.key_enforcement {
             KeyEnforcement::None => write(self),
             KeyEnforcement::SchemaChange => self.check_schema_change().and_then(|()| write(self)),
@@ -224,6 +228,17 @@ impl Connection {
         }
         let value = load(Schema::new(&*self.handle, &self.relations.schema))?;
         Ok(cell.get_or_init(|| value))
+    }
+}
+
+/// `OR FAIL` and `RAISE(FAIL)` keep the rows before `error`, which a task with a failure cannot commit.
+/// After any other such error, SQLite has undone the statement.
+fn allow_partial_commit(task: &Task, plan: &Plan, error: &SqlError) {
+    if (error.state.as_str().starts_with("23") || error.state == SqlState::RAISE_EXCEPTION)
+        && plan.translation.parameter_source != ParameterSource::CopyRows
+        && let Some(other_failure) = task.take_failure().filter(|failure| failure != error)
+    {
+        task.report_failure(other_failure);
     }
 }
 

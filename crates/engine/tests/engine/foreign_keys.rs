@@ -160,3 +160,19 @@ async fn validation_lasts_until_the_next_unchecked_write() {
         assert_eq!(client.query(QUERY).await, [expected_count], "{sql}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn or_fail_keeps_the_earlier_rows_unless_one_is_an_orphan() {
+    let fixture = Fixture::create(&list_setups("")[0]).await;
+    let [mut client] = fixture.connect();
+    for (clause, parent, expected_count) in
+        [("", 1, "3"), ("OR FAIL", 91, "3"), ("OR FAIL", 1, "4")]
+    {
+        let sql = format!("INSERT {clause} INTO t VALUES (4, {parent}), (1, NULL)");
+        client.expect_error(&sql, SqlState::UNIQUE_VIOLATION).await;
+        assert_eq!(
+            client.query("SELECT count(*) FROM t").await,
+            [expected_count]
+        );
+    }
+}
