@@ -42,7 +42,7 @@ const GRAMMAR: Grammar = &[
         "INSERT INTO {table} (id) VALUES ({number})", "INSERT INTO {table} (id, a, b) VALUES ({number}, {number}, {number})",
         "INSERT INTO {table} (id, {column}) VALUES ({number}, {number}.5)", "INSERT INTO {table} ({column}) VALUES ({number})",
         "UPDATE {table} SET {any} = {number} WHERE id = {number}", "DELETE FROM {table} WHERE id = {number}",
-        "DELETE FROM {table} WHERE id <> {number}", "UPDATE {table} SET {column} = CASE id WHEN {number} THEN {number} END",
+        "DELETE FROM {table} WHERE id <> {number}", "UPDATE {table} SET a = CASE id WHEN {number} THEN a + 10 END WHERE a < 10",
     ]),
     ("constraint", &[
         "PRIMARY KEY ({any})", "UNIQUE ({column})", "UNIQUE (id, {column})", "CHECK ({any} / 2 <> {number})",

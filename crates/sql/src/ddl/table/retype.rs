@@ -206,13 +206,18 @@ impl TableEditor<'_, '_> {
                             .contains(&index);
                 let key = (constraint.get_foreign_key())
                     .filter(|key| is_affected && key.is_validated != Some(false));
-                pairs.extend(key.map(|key| (&child.name, &key.parent.text)));
+                pairs.extend(key.map(|key| (&child.name, key)));
             }
         }
         let namespace = self.get_namespace().get_sqlite_name();
-        self.validations.extend(pairs.into_iter().map(|(child, parent)| {
-            let [child, parent] = [child, parent].map(|name| quote_string(name));
-            format!("SELECT {error} FROM pragma_foreign_key_check({child}, '{namespace}') WHERE parent = {parent} COLLATE NOCASE")
+        self.validations.extend(pairs.into_iter().map(|(child, key)| {
+            let [child, column] = [child, &key.columns[0].text].map(|name| quote_string(name));
+            format!(
+                "SELECT {error} FROM pragma_foreign_key_check({child}, '{namespace}') \
+                 WHERE parent = {} COLLATE NOCASE AND fkid IN (SELECT id FROM \
+                 pragma_foreign_key_list({child}, '{namespace}') WHERE \"from\" = {column} COLLATE NOCASE)",
+                quote_string(&key.parent)
+            )
         }));
     }
 }
