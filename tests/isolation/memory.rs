@@ -9,7 +9,7 @@ use futures::future::join_all;
 use futures::{StreamExt, pin_mut};
 use tokio_postgres::{Client, Error};
 
-use crate::support::{TestCluster, get_sqlstate, wait_until};
+use crate::support::{TestCluster, get_sqlstate, read_peak_memory_mib, wait_until};
 use crate::{COMPUTE_NODE, GATEWAY, Tenant, start_capped_cluster};
 
 const KERNEL_LIMIT_MIB: usize = 1024;
@@ -89,13 +89,6 @@ impl Scenario {
             assert!(peak_mib <= LIMIT_MIB, "{id} used {peak_mib} MiB");
         }
     }
-}
-
-fn read_peak_memory_mib(pid: u32) -> usize {
-    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
-    let (_, rest) = status.split_once("VmHWM:").expect("the node is running");
-    let size_kib: usize = rest.split_whitespace().next().unwrap().parse().unwrap();
-    size_kib >> 10
 }
 
 #[tokio::test]

@@ -1,14 +1,17 @@
 //! Interactive transactions under each kind of concurrency control.
 
 use std::num::{NonZeroU32, NonZeroUsize};
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::join_all;
 use serde_json::json;
 use tenure_bench::interactive::{InteractiveOptions, Script, measure_interactive};
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
 use tenure_protocol::Size;
+use tokio::time::timeout;
 
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, get_sqlstate, read_peak_memory_mib, wait_until};
 use crate::{count_items, insert_item, start_shop};
 
 #[tokio::test]
@@ -104,4 +107,82 @@ async fn every_idle_transaction_that_has_written_times_out() {
     let are_closed = async || clients.iter().all(|client| client.is_closed());
     wait_until("the idle sessions to be closed", are_closed).await;
     assert_eq!(count_items(&cluster.connect(&database).await).await, 0);
+}
+
+#[tokio::test]
+async fn for_update_does_not_block_the_applications_second_connection() {
+    let (cluster, database) = start_shop(&[], json!({})).await;
+    let (holder, other) = (
+        cluster.connect(&database).await,
+        cluster.connect(&database).await,
+    );
+    let sql = "CREATE TABLE jobs (id INTEGER PRIMARY KEY, state TEXT); INSERT INTO jobs (id) VALUES (1), (2)";
+    holder.batch_execute(sql).await.unwrap();
+    let sql = "BEGIN; SELECT * FROM jobs WHERE id = 1 FOR UPDATE";
+    holder.batch_execute(sql).await.unwrap();
+    // Any wait for a lock fails, however slow the host is.
+    other.batch_execute("SET lock_timeout = 1").await.unwrap();
+    for _ in 0..2 {
+        insert_item(&other, "autocommit").await.unwrap();
+        let sql = "BEGIN; INSERT INTO items (tag) VALUES ('transaction'); \
+                   UPDATE jobs SET state = 'done' WHERE id = 2; COMMIT";
+        other.batch_execute(sql).await.unwrap();
+        let result = other.batch_execute("DELETE FROM jobs WHERE id = 1").await;
+        assert_eq!(get_sqlstate(&result), Some("55P03"));
+        cluster.move_writer(&database.name).await;
+    }
+    let sql = "DELETE FROM jobs WHERE id = 1; COMMIT";
+    holder.batch_execute(sql).await.unwrap();
+    assert_eq!(count_items(&holder).await, 4);
+}
+
+/// A connection for each transaction would parse the schema 400 times.
+#[tokio::test]
+async fn burst_after_a_stall_needs_no_memory_for_each_transactions_schema() {
+    const SESSION_COUNT: usize = 400;
+    const MAX_GROWTH_MIB: usize = 80;
+    let arguments = ["--controllers", "1", "--compute", "small=2"];
+    let (cluster, database) = start_shop(&arguments, json!({ "autoscale": false })).await;
+    let client = cluster.connect(&database).await;
+    let create_table =
+        |index| format!("CREATE TABLE t{index} (id INTEGER PRIMARY KEY, name TEXT UNIQUE);");
+    client
+        .batch_execute(&String::from_iter((0..500).map(create_table)))
+        .await
+        .unwrap();
+    let mut sessions = Vec::new();
+    for _ in 0..SESSION_COUNT {
+        sessions.push(cluster.connect(&database).await);
+    }
+    let (nodes, gateway) = (
+        cluster.list_node_ids("compute"),
+        &cluster.list_node_ids("gateway")[0],
+    );
+    let initial_sizes = Vec::from_iter(
+        nodes
+            .iter()
+            .map(|id| read_peak_memory_mib(cluster.get_node(id).pid)),
+    );
+    let run_burst = async |sql: &str| {
+        cluster.pause_node(gateway);
+        let mut requests = pin!(join_all(sessions.iter().map(|it| it.batch_execute(sql))));
+        assert!(
+            timeout(Duration::from_millis(100), &mut requests)
+                .await
+                .is_err()
+        );
+        cluster.resume_node(gateway);
+        requests.await.into_iter().for_each(Result::unwrap);
+    };
+    // All stay open, which they could not if one had taken the write lock.
+    run_burst("BEGIN; INSERT INTO items (tag) VALUES ('first')").await;
+    cluster.move_writer(&database.name).await;
+    run_burst("INSERT INTO items (tag) VALUES ('second')").await;
+    run_burst("COMMIT").await;
+    assert_eq!(count_items(&client).await, 2 * SESSION_COUNT as i64);
+    for (id, initial_size) in nodes.iter().zip(initial_sizes) {
+        let growth_mib =
+            read_peak_memory_mib(cluster.get_node(id).pid).saturating_sub(initial_size);
+        assert!(growth_mib < MAX_GROWTH_MIB, "{id} grew by {growth_mib} MiB");
+    }
 }

@@ -61,3 +61,10 @@ pub async fn stop_error_free_load(load: Load) -> LoadResult {
     assert!(result.verdict.is_valid(), "{}", result.verdict);
     result
 }
+
+pub fn read_peak_memory_mib(pid: u32) -> usize {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap();
+    let (_, rest) = status.split_once("VmHWM:").expect("the node is running");
+    let size_kib: usize = rest.split_whitespace().next().unwrap().parse().unwrap();
+    size_kib >> 10
+}
