@@ -45,7 +45,9 @@ impl RunningRequest<'_> {
             match clauses.iter().find(|it| locks_table_of(it, &scan)) {
                 Some(clause) => requests.extend(self.choose_clause_lock(clause, scan, admission)?),
                 None if plan.translation.needs_write_lock
-                    && clauses.iter().all(|it| it.tables.is_empty()) =>
+                    && clauses
+                        .iter()
+                        .all(|it| it.tables.is_empty() && it.wait_policy == WaitPolicy::Wait) =>
                 {
                     let purpose = LockPurpose::LockingClause;
                     requests.push(LockRequest::new(scan.target, LockMode::Exclusive, purpose))
@@ -108,6 +110,16 @@ impl RunningRequest<'_> {
         Ok(is_needed.then(|| LockRequest::new(scan.target, mode, LockPurpose::LockingClause)))
     }
 
+    /// Returns whether another session has any lock on a table of `clause`.
+    fn has_locked_table(&self, clause: &LockingClause) -> bool {
+        let mut tables = (clause.tables.iter()).map(|name| TableKey::new(name.as_bytes()));
+        tables.any(|table| {
+            !(self.shared.get_locks())
+                .list_blocking_targets(self.id, table)
+                .is_empty()
+        })
+    }
+
     /// Locks the rows that the statement's locking clauses select.
     async fn lock_clause_rows(
         &mut self,
@@ -131,6 +143,13 @@ impl RunningRequest<'_> {
             let rows = match result {
                 Ok(Some(rows)) => rows,
                 Err(error) if is_transient(&error) => return Err(error),
+                Ok(None)
+                    if clause.wait_policy != WaitPolicy::Wait && self.has_locked_table(clause) =>
+                {
+                    return Err(create_unavailable_error(clause).with_hint(format!(
+                        "Select at most {MAX_CLAUSE_ROW_COUNT} rows with NOWAIT or SKIP LOCKED."
+                    )));
+                }
                 // The statement itself reports any other error.
                 Ok(None) | Err(_) => {
                     locked_rows = None;

@@ -74,9 +74,13 @@ pub(super) fn register_functions(
     connection.create_scalar_function(CHOOSE_ROWID_FUNCTION, 2, flags, choose_rowid)?;
     connection.create_scalar_function(tenure_sql::CAN_LOCK_ROW_FUNCTION, 2, flags, |context| {
         load_arguments(context)?;
+        // An outer join has found no row.
+        let Some(rowid) = context.get(1)? else {
+            return Ok(Some(true));
+        };
         let row = crate::locks::RowKey {
             table: crate::locks::TableKey::new(context.get_raw(0).as_bytes().unwrap_or_default()),
-            rowid: context.get::<Option<i64>>(1)?.unwrap_or_default(),
+            rowid,
         };
         Ok(with_current_task(|task| task.can_lock_row(row)))
     })?;

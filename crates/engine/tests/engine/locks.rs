@@ -284,12 +284,107 @@ async fn locking_clause_finds_its_rows_whatever_columns_it_selects() {
             "job.name FROM job JOIN job AS other ON other.id = job.id",
             ["a", "b"],
         ),
+        ("name FROM job LEFT JOIN log ON log.id = job.id", ["a", "b"]),
+        (
+            "name FROM (SELECT name, -id AS id FROM job) AS job",
+            ["d", "c"],
+        ),
+        (
+            "* FROM (SELECT * FROM (SELECT id FROM job ORDER BY id LIMIT 1) AS a) AS job",
+            ["1", "2"],
+        ),
     ] {
         let fixture = Fixture::create(SCHEMA).await;
         let sql = format!("BEGIN;; SELECT {source} ORDER BY job.id LIMIT 1 FOR UPDATE SKIP LOCKED");
         for (client, expected_row) in fixture.connect::<2>().iter_mut().zip(expected) {
             assert_eq!(client.query(&sql).await, [expected_row]);
         }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn locking_clause_meets_the_row_locks_of_a_subquerys_table() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut holder, mut other] = fixture.connect();
+    holder
+        .query(&format!("BEGIN;; {NEXT_JOB} FOR UPDATE"))
+        .await;
+    other.timeouts.lock_ms = 1000;
+    for select in [
+        "SELECT * FROM (SELECT name FROM job WHERE priority < 25) AS urgent FOR UPDATE",
+        "WITH bound AS (SELECT 25 AS n) SELECT name FROM job, bound WHERE priority < n FOR UPDATE",
+    ] {
+        for (suffix, message) in [("", "lock timeout"), (" NOWAIT", "could not obtain lock")] {
+            let error = other
+                .try_query(&format!("{select}{suffix}"))
+                .await
+                .unwrap_err();
+            assert!(error.message.contains(message), "{select}: {error}");
+        }
+        assert_eq!(other.query(&format!("{select} SKIP LOCKED")).await, ["b"]);
+    }
+}
+
+#[tokio::test]
+async fn clause_that_must_not_wait_is_refused_where_rows_cannot_be_locked() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client] = fixture.connect();
+    for (select, obstacle) in [
+        ("SELECT id FROM open_job FOR UPDATE", "a view"),
+        (
+            "SELECT * FROM (SELECT id FROM open_job) AS a FOR UPDATE",
+            "a view",
+        ),
+        ("SELECT value FROM counter FOR UPDATE", "WITHOUT ROWID"),
+        ("SELECT body FROM document FOR UPDATE", "virtual"),
+        (
+            "SELECT * FROM (SELECT DISTINCT state FROM job) AS a FOR UPDATE",
+            "DISTINCT",
+        ),
+        (
+            "SELECT * FROM (SELECT id FROM job UNION SELECT 9) AS a FOR UPDATE",
+            "set operation",
+        ),
+        (
+            "SELECT (SELECT id FROM job WHERE job.name = counter.name FOR UPDATE) FROM counter",
+            "outer query",
+        ),
+    ] {
+        let expected = client.query(&select.replace(" FOR UPDATE", "")).await;
+        assert_eq!(client.query(&format!("BEGIN;; {select}")).await, expected);
+        for policy in ["NOWAIT", "SKIP LOCKED"] {
+            let sql = select.replace("FOR UPDATE", &format!("FOR UPDATE {policy}"));
+            let error = client
+                .expect_error(&sql, SqlState::FEATURE_NOT_SUPPORTED)
+                .await;
+            assert!(
+                error.message.contains(policy) && error.message.contains(obstacle),
+                "{error}"
+            );
+        }
+    }
+    let sql =
+        "SELECT id FROM job JOIN open_job USING (id) ORDER BY id FOR UPDATE OF job SKIP LOCKED";
+    assert_eq!(client.query(sql).await, ["1", "2", "3"]);
+}
+
+#[tokio::test]
+async fn clause_with_too_many_rows_returns_none_that_is_locked() {
+    let schema = format!(
+        "{SCHEMA};; INSERT INTO log(id) SELECT i FROM {}",
+        format_series(10_010)
+    );
+    let fixture = Fixture::create(&schema).await;
+    let [mut holder, mut other] = fixture.connect();
+    for policy in ["NOWAIT", "SKIP LOCKED"] {
+        holder
+            .query("BEGIN;; SELECT id FROM log WHERE id = 7 FOR UPDATE")
+            .await;
+        let sql = format!("BEGIN;; SELECT id FROM log FOR UPDATE {policy}");
+        other.expect_error(&sql, SqlState::LOCK_NOT_AVAILABLE).await;
+        holder.query("COMMIT").await;
+        assert_eq!(other.query(&sql).await.len(), 10_010);
+        other.query("COMMIT").await;
     }
 }
 

@@ -1,12 +1,14 @@
 //! `FOR UPDATE` and `FOR SHARE`. The engine takes the locks, so the generated query has no such clause.
 
+use std::sync::Arc;
+
 use sqlparser::ast;
 
 use super::names::fold_path;
 
 use super::{Resolver, Result, refuse};
 use crate::generate::Naming;
-use crate::schema::{Namespace, RelationKind};
+use crate::schema::{Column, Namespace, RelationKind};
 use crate::table_scan::{LockingClause, WaitPolicy};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId};
 use crate::types::Type;
@@ -15,17 +17,28 @@ use crate::types::Type;
 #[derive(Clone, Copy)]
 pub(super) struct QueryStart {
     first_source: SourceId,
-    common_table_use_count: usize,
+    /// `None` if there was no common table to use.
+    common_table_use_count: Option<usize>,
 }
 
 /// A locking clause with the rowids of its tables.
 pub(super) type PendingLock = (LockingClause, Vec<Expression>);
 
+/// The tables that a locking clause reaches in one query.
+#[derive(Default)]
+struct LockedTables {
+    names: Vec<String>,
+    rowids: Vec<Expression>,
+    /// Describes a part of the query whose rows cannot be locked one by one.
+    obstacle: Option<&'static str>,
+}
+
 impl Resolver<'_> {
     pub(super) fn mark_query_start(&self) -> QueryStart {
         QueryStart {
             first_source: self.sources.len(),
-            common_table_use_count: self.common_table_use_count,
+            common_table_use_count: (!self.common_tables.is_empty())
+                .then_some(self.common_table_use_count),
         }
     }
 
@@ -35,73 +48,113 @@ impl Resolver<'_> {
         sources: &[&ast::LockClause],
         query: &mut Query,
     ) -> Result<Vec<PendingLock>> {
-        let QueryBody::Select(select) = &mut query.body else {
-            return Ok(Vec::new());
-        };
         let mut locks = Vec::new();
         for source in sources {
-            let mut items = select
-                .from
-                .as_ref()
-                .map_or(Vec::new(), FromItem::list_sources);
-            if let Some(names) = &source.of {
-                let named = fold_path(names)
-                    .into_iter()
-                    .map(|name| self.resolve_qualifier(&[name]));
-                let named = named.collect::<Result<Vec<_>>>()?;
-                items.retain(|(source, _)| named.contains(source));
+            let resolve_names = |names| {
+                let names = fold_path(names).into_iter();
+                names
+                    .map(|name| self.resolve_qualifier(&[name]))
+                    .collect::<Result<Vec<_>>>()
+            };
+            let named_sources = source.of.as_ref().map(resolve_names).transpose()?;
+            let wait_policy = match source.nonblock {
+                None => WaitPolicy::Wait,
+                Some(ast::NonBlock::Nowait) => WaitPolicy::NoWait,
+                Some(ast::NonBlock::SkipLocked) => WaitPolicy::SkipLocked,
+            };
+            let mut tables = self.lock_tables(query, named_sources.as_deref(), wait_policy);
+            if let Some(obstacle) = tables.obstacle {
+                require_waiting(wait_policy, obstacle)?;
+                tables.rowids.clear();
             }
-            let mut clause = LockingClause {
+            let clause = LockingClause {
                 is_exclusive: source.lock_type == ast::LockType::Update,
-                wait_policy: match source.nonblock {
-                    None => WaitPolicy::Wait,
-                    Some(ast::NonBlock::Nowait) => WaitPolicy::NoWait,
-                    Some(ast::NonBlock::SkipLocked) => WaitPolicy::SkipLocked,
-                },
-                tables: Vec::new(),
+                wait_policy,
+                tables: tables.names,
                 rowid_query: None,
             };
-            let mut rowids = Vec::new();
-            let mut are_rowids_complete = !select.is_distinct && select.group_keys.is_none();
-            for (source, origin) in items {
-                let relation = &self.sources[source].relation;
-                let is_table = matches!(origin, Origin::Relation { .. })
-                    && (&relation.kind, relation.namespace)
-                        == (&RelationKind::Table, Namespace::Main);
-                match self.create_rowid_reference(source).filter(|_| is_table) {
-                    Some(rowid) => {
-                        clause.tables.push(relation.name.clone());
-                        rowids.push(rowid);
-                    }
-                    None => {
-                        are_rowids_complete &= !is_table
-                            && !matches!(relation.kind, RelationKind::View { .. })
-                            && !matches!(origin, Origin::Subquery(_));
-                    }
-                }
-            }
-            if clause.wait_policy == WaitPolicy::SkipLocked && !rowids.is_empty() {
-                let tests = clause.tables.iter().zip(&rowids).map(|(table, rowid)| {
-                    let operands = [Expression::from_text(table), rowid.clone()];
-                    Expression::from_syntax(
-                        &["tenure_can_lock_row(", ", ", ")"],
-                        operands,
-                        Type::Bool,
-                    )
-                });
-                let terms = select.filter.take().into_iter().chain(tests).collect();
-                select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
-            }
-            locks.push((
-                clause,
-                if are_rowids_complete {
-                    rowids
-                } else {
-                    Vec::new()
-                },
-            ));
+            locks.push((clause, tables.rowids));
         }
         Ok(locks)
+    }
+
+    /// Finds the tables in `FROM` and in its subqueries, and adds the conditions of `SKIP LOCKED`.
+    fn lock_tables(
+        &mut self,
+        query: &mut Query,
+        named_sources: Option<&[SourceId]>,
+        wait_policy: WaitPolicy,
+    ) -> LockedTables {
+        let mut tables = LockedTables::default();
+        let QueryBody::Select(select) = &mut query.body else {
+            let is_set_operation = matches!(query.body, QueryBody::SetOperation(..));
+            tables.obstacle = is_set_operation.then_some("a set operation");
+            return tables;
+        };
+        if select.is_distinct || select.group_keys.is_some() {
+            tables.obstacle = Some("a query with DISTINCT, GROUP BY or an aggregate");
+        }
+        let mut conditions = Vec::new();
+        for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut) {
+            let relation = self.sources[source].relation.clone();
+            match (origin, &relation.kind) {
+                _ if named_sources.is_some_and(|named| !named.contains(&source)) => {}
+                (Origin::Subquery(subquery), _) => {
+                    self.lock_subquery((source, subquery), wait_policy, &mut tables)
+                }
+                (_, RelationKind::View { .. }) => tables.obstacle = Some("a view"),
+                (Origin::Relation { arguments, .. }, kind)
+                    if relation.namespace == Namespace::Main && arguments.is_empty() =>
+                {
+                    let rowid = self.create_rowid_reference(source);
+                    let Some(rowid) = rowid.filter(|_| *kind == RelationKind::Table) else {
+                        tables.obstacle = Some("a virtual or WITHOUT ROWID table");
+                        continue;
+                    };
+                    let operands = [Expression::from_text(&relation.name), rowid.clone()];
+                    let syntax = &["tenure_can_lock_row(", ", ", ")"];
+                    conditions.push(Expression::from_syntax(syntax, operands, Type::Bool));
+                    tables.names.push(relation.name.clone());
+                    tables.rowids.push(rowid);
+                }
+                _ => {}
+            }
+        }
+        if wait_policy == WaitPolicy::SkipLocked && !conditions.is_empty() {
+            let terms = select.filter.take().into_iter().chain(conditions).collect();
+            select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
+        }
+        tables
+    }
+
+    /// Gives `subquery` a further column for the rowids of each of its tables.
+    fn lock_subquery(
+        &mut self,
+        (source, subquery): (SourceId, &mut Query),
+        wait_policy: WaitPolicy,
+        tables: &mut LockedTables,
+    ) {
+        let inner = self.lock_tables(subquery, None, wait_policy);
+        // Only the rows that the outer query returns get locked, and a replay skips all others.
+        let depends_on_other_rows = wait_policy == WaitPolicy::SkipLocked
+            && !inner.names.is_empty()
+            && (subquery.offset.is_some() || self.sources[source].is_nullable);
+        tables.obstacle = (tables.obstacle.or(inner.obstacle))
+            .or(depends_on_other_rows.then_some("a subquery with OFFSET or in an outer join"));
+        tables.names.extend(inner.names);
+        for rowid in inner
+            .rowids
+            .into_iter()
+            .filter(|_| inner.obstacle.is_none())
+        {
+            let column = Column::new("rowid", rowid.data_type);
+            (Arc::make_mut(&mut self.sources[source].relation).columns).push(column.clone());
+            (tables.rowids).push(self.create_reference(source, subquery.columns.len()));
+            subquery.columns.push(column);
+            if let QueryBody::Select(select) = &mut subquery.body {
+                select.outputs.push(rowid);
+            }
+        }
     }
 
     /// Completes `locks` once `query` has all its clauses.
@@ -122,8 +175,13 @@ impl Resolver<'_> {
                 part.as_column()
                     .is_some_and(|it| it.source < start.first_source)
             };
-            let can_stand_alone = start.common_table_use_count == self.common_table_use_count
+            let can_stand_alone = (start.common_table_use_count)
+                .is_none_or(|count| count == self.common_table_use_count)
                 && !query.has_expression(|expression| expression.contains(is_outer));
+            if !can_stand_alone && !rowids.is_empty() {
+                let obstacle = "a subquery that uses a column or WITH query of an outer query";
+                require_waiting(clause.wait_policy, obstacle)?;
+            }
             self.charge_work(self.source_size)?;
             if can_stand_alone && !rowids.is_empty() {
                 let mut query = query.clone();
@@ -139,4 +197,17 @@ impl Resolver<'_> {
         }
         Ok(())
     }
+}
+
+/// Without its rows, a clause can only wait for their key range.
+fn require_waiting(wait_policy: WaitPolicy, obstacle: &str) -> Result<()> {
+    let keywords = match wait_policy {
+        WaitPolicy::Wait => return Ok(()),
+        WaitPolicy::NoWait => "NOWAIT",
+        WaitPolicy::SkipLocked => "SKIP LOCKED",
+    };
+    refuse(
+        &format!("{keywords} on {obstacle}"),
+        "Lock the rows of an ordinary table, or wait for the lock within a lock_timeout.",
+    )
 }

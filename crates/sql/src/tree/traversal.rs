@@ -166,4 +166,14 @@ impl FromItem {
             Self::Join(join) => [join.left.list_sources(), join.right.list_sources()].concat(),
         }
     }
+
+    pub fn list_sources_mut(&mut self) -> Vec<(SourceId, &mut Origin)> {
+        match self {
+            Self::Source(source, origin) => vec![(*source, origin)],
+            Self::Join(join) => {
+                let items = [&mut join.left, &mut join.right].into_iter();
+                items.flat_map(Self::list_sources_mut).collect()
+            }
+        }
+    }
 }
