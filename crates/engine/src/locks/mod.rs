@@ -17,7 +17,7 @@ mod write_lock;
 
 pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
 pub use key::Key;
-pub use predictions::{Fingerprint, Predictions};
+pub use predictions::{Fingerprint, Predictions, ReadContext};
 pub use table::{HeldLock, LockTable, WaitOutcome};
 pub use target::{
     ColumnFilter, KeyFilter, LockMode, LockPurpose, LockRequest, LockTarget, RowKey, RowWrite,

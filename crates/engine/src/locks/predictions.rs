@@ -21,14 +21,23 @@ const MAX_SCORE: u32 = 64;
 const PENALTY_PER_CONFLICT: u32 = 100;
 const MAX_PENALTY: u32 = 100_000;
 
-/// Identifies a statement regardless of its values, and whether it preceded its transaction's writes.
+/// What a transaction has done before a read. One text is often used to load a row for its update, and
+/// to look up another row afterwards.
+#[derive(Clone, Copy)]
+pub enum ReadContext {
+    NoWrite = 1,
+    OnlyInserts,
+    ChangedRow,
+}
+
+/// Identifies a statement regardless of its values, and for a read also its context.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(u64);
 
 impl Fingerprint {
     /// Hashes the letters outside string literals, since many drivers put the values in the text.
-    pub fn new(sql: &[u8], is_initial_read: bool) -> Self {
-        let mut hasher = FxHasher::with_seed(is_initial_read.into());
+    pub fn new(sql: &[u8], context: Option<ReadContext>) -> Self {
+        let mut hasher = FxHasher::with_seed(context.map_or(0, |context| context as usize));
         let unquoted = sql.split(|byte| *byte == b'\'').step_by(2).flatten();
         for letter in unquoted.filter(|byte| byte.is_ascii_alphabetic()) {
             hasher.write_u8(*letter);
@@ -87,7 +96,7 @@ impl Predictions {
     pub fn penalize_statement(&mut self, sql: &[u8]) {
         let add_penalty =
             |penalty: Option<u32>| (penalty.unwrap_or(0) + PENALTY_PER_CONFLICT).min(MAX_PENALTY);
-        let statement = Fingerprint::new(sql, false);
+        let statement = Fingerprint::new(sql, None);
         update_counter(&mut self.penalties, statement, add_penalty);
     }
 
@@ -96,7 +105,7 @@ impl Predictions {
         if self.penalties.is_empty() {
             return false;
         }
-        let statement = Fingerprint::new(sql, false);
+        let statement = Fingerprint::new(sql, None);
         let Some(penalty) = self.penalties.get_mut(&statement) else {
             return false;
         };

@@ -11,6 +11,7 @@ use super::admission::Readiness;
 use crate::connection::Plan;
 use crate::locks::{
     Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, MIN_PREDICTED_LOCK_TIMEOUT,
+    ReadContext,
 };
 use crate::transaction::{LoggedStep, ObservedRead, Phase, WriteSet};
 
@@ -49,8 +50,10 @@ impl RunningRequest<'_> {
             return Ok(Readiness::Ready);
         };
         // An exclusive transaction ignores row locks, and may hold the write lock for long.
-        if !self.observe_read(Fingerprint::new(&execution.sql, true), &scan.target)
-            || locks.is_requested(&LockTarget::Schema, LockMode::Write)
+        if !self.observe_read(
+            Fingerprint::new(&execution.sql, Some(ReadContext::NoWrite)),
+            &scan.target,
+        ) || locks.is_requested(&LockTarget::Schema, LockMode::Write)
         {
             return Ok(Readiness::Ready);
         }
@@ -137,7 +140,10 @@ impl RunningRequest<'_> {
         {
             let mut predictions = self.shared.predictions.borrow_mut();
             if logged.is_query {
-                predictions.record_read(Fingerprint::new(&execution.sql, true), true);
+                predictions.record_read(
+                    Fingerprint::new(&execution.sql, Some(ReadContext::NoWrite)),
+                    true,
+                );
             }
             if !logged.is_query || transaction.mode == ConcurrencyControl::Optimistic {
                 predictions.penalize_statement(&execution.sql);

@@ -8,7 +8,9 @@ use super::RunningRequest;
 use super::admission::{Admission, Readiness};
 use super::replay::is_transient;
 use crate::connection::{Plan, ScanTarget};
-use crate::locks::{Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, RowKey, TableKey};
+use crate::locks::{
+    Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, ReadContext, RowKey, TableKey,
+};
 
 /// A locking clause that selects more rows locks their key range instead.
 const MAX_CLAUSE_ROW_COUNT: usize = 10_000;
@@ -35,6 +37,10 @@ impl RunningRequest<'_> {
             return Ok(Readiness::Restart);
         }
         let locks_key_ranges = self.get_transaction()?.locks_key_ranges();
+        let context = match self.get_workspace()?.write_set.has_changed_row() {
+            true => ReadContext::ChangedRow,
+            false => ReadContext::OnlyInserts,
+        };
         let mut requests = Vec::new();
         admission.read_targets.clear();
         for scan in plan.list_scan_targets(execution) {
@@ -54,7 +60,7 @@ impl RunningRequest<'_> {
                 }
                 None => {
                     let statement = (locks_key_ranges || is_penalized)
-                        .then(|| Fingerprint::new(&execution.sql, false));
+                        .then(|| Fingerprint::new(&execution.sql, Some(context)));
                     self.choose_read_locks(scan, statement, &mut requests)?
                 }
             }

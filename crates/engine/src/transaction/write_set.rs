@@ -30,6 +30,7 @@ pub struct WriteSet {
     unreserved_tables: Vec<(TableKey, GeneratedRowids)>,
     /// A statement has read a rowid of those tables, and may have copied it anywhere.
     has_exposed_rowid: bool,
+    has_changed_row: bool,
     size: usize,
 }
 
@@ -52,6 +53,7 @@ impl WriteSet {
         let images = rows.iter().flat_map(|write| &write.images);
         Self {
             size: size_of_val(&*rows) + images.map(|image| size_of_val(&**image)).sum::<usize>(),
+            has_changed_row: rows.iter().any(|write| !write.is_insert),
             rows,
             tables: (table_use.map(|it| it.written_tables.clone())).unwrap_or_default(),
             cleared_tables: Vec::from_iter(table_use.and_then(TableUse::get_cleared_table)),
@@ -69,6 +71,7 @@ impl WriteSet {
         add_distinct(&mut self.cleared_tables, step.cleared_tables);
         add_distinct(&mut self.unreserved_tables, step.unreserved_tables);
         self.has_exposed_rowid |= step.has_exposed_rowid && !self.unreserved_tables.is_empty();
+        self.has_changed_row |= step.has_changed_row;
         self.size += step.size;
     }
 
@@ -94,6 +97,11 @@ impl WriteSet {
     /// Returns the tables in which SQLite chose rowids.
     pub fn get_unreserved_tables(&self) -> &[(TableKey, GeneratedRowids)] {
         &self.unreserved_tables
+    }
+
+    /// Returns whether any write is an update or a deletion.
+    pub fn has_changed_row(&self) -> bool {
+        self.has_changed_row
     }
 
     pub fn has_exposed_rowid(&self) -> bool {

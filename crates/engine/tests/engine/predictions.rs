@@ -150,3 +150,33 @@ async fn wait_for_a_predicted_lock_does_not_make_a_shared_row_unavailable() {
         assert_eq!(other.query(&sql).await, ["10"]);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_after_an_update_is_predicted_apart_from_the_same_read_after_an_insert() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let [after_insert, after_update] = [
+        "INSERT INTO account(id, value) VALUES (9, 0)",
+        "UPDATE account SET value = 0 WHERE id = 2",
+    ]
+    .map(|write| format!("BEGIN;; {write};; {SELECT_FIRST}"));
+    for _ in 0..5 {
+        for sql in [
+            &after_insert,
+            INCREMENT,
+            "ROLLBACK",
+            &after_update,
+            "ROLLBACK",
+        ] {
+            client.query(sql).await;
+        }
+    }
+    for (sql, is_exclusive) in [(&after_insert, true), (&after_update, false)] {
+        client.query(sql).await;
+        let result = other
+            .try_query(&format!("{SELECT_FIRST} FOR SHARE NOWAIT"))
+            .await;
+        assert_eq!(result.is_err(), is_exclusive, "{sql}");
+        client.query("ROLLBACK").await;
+    }
+}
