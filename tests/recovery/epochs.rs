@@ -7,7 +7,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::{find_log_status, wait_for_node_list};
 use crate::start_cluster;
-use crate::support::{TestCluster, get_sqlstate};
+use crate::support::{TestCluster, get_sqlstate, wait_until};
 
 /// Commits rows that `ledger` does not record, and waits until a page server has them in memory.
 async fn insert_unrecorded_rows(cluster: &TestCluster, ledger: &Ledger) {
@@ -36,6 +36,46 @@ async fn page_servers_drop_the_records_of_the_previous_epoch() {
     for role in ["controller", "acceptor"] {
         wipe_nodes(&cluster, role).await;
     }
+    restore_backup(&cluster, ACCEPTORS).await;
+    assert_complete_across_stop(&cluster, &mut ledger).await;
+}
+
+#[tokio::test]
+async fn restore_without_acceptors_keeps_the_records_of_bundles() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    cluster.kill_node("page-server-1").await;
+    cluster.start_node_with("page-server-1", |argv| {
+        argv.push("--upload-interval-ms=1000".into())
+    });
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let session = ledger.connect(&cluster).await;
+    let directory = get_store_path(&cluster).join("bundles");
+    let is_bundled = |marker: &[u8]| {
+        let entries = fs::read_dir(&directory).into_iter().flatten().flatten();
+        let entries = entries.filter(|entry| !entry.file_name().to_string_lossy().contains('#'));
+        let mut bundles = entries.flat_map(|entry| fs::read(entry.path()));
+        bundles.any(|contents| contents.windows(marker.len()).any(|bytes| bytes == marker))
+    };
+    // The first upload is a layer.
+    wait_until("a bundle has the last commit", async || {
+        ledger.insert_rows(&session, 1).await;
+        let marker = format!("marker_{}", rand::random::<u64>());
+        session
+            .batch_execute(&format!("CREATE TABLE {marker} (id int)"))
+            .await
+            .unwrap();
+        tokio::time::sleep(Duration::from_millis(1500)).await;
+        is_bundled(marker.as_bytes())
+    })
+    .await;
+    cluster.kill_node("page-server-1").await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    drop(session);
+    cluster.start_node_with("page-server-1", |_| {});
     restore_backup(&cluster, ACCEPTORS).await;
     assert_complete_across_stop(&cluster, &mut ledger).await;
 }

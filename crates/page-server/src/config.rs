@@ -4,13 +4,16 @@ use std::num::NonZeroU32;
 use std::path::PathBuf;
 use std::time::Duration;
 
+/// A quiet database gets a layer once in this many upload intervals.
+const BUNDLES_PER_LAYER: u32 = 20;
+
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The root of the object store, if it is a directory.
     pub object_directory: Option<PathBuf>,
     /// A database is uploaded once its records in memory reach this size in bytes.
     pub upload_size: usize,
-    /// A database is also uploaded once its oldest record in memory has this age.
+    /// Every record is uploaded within this time, in a layer or in a bundle.
     pub upload_interval: Duration,
     /// The limit in bytes on records in memory, across all databases.
     pub memory_limit: usize,
@@ -32,6 +35,13 @@ pub struct Config {
     pub max_queued_read_count: usize,
     /// The most reads that start in a second.
     pub max_reads_per_second: Option<NonZeroU32>,
+}
+
+impl Config {
+    /// Returns the age at which records that are in a bundle also get a layer.
+    pub(crate) fn get_layer_interval(&self) -> Duration {
+        self.upload_interval * BUNDLES_PER_LAYER
+    }
 }
 
 impl Default for Config {

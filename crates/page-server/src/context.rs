@@ -7,6 +7,7 @@ use tenure_protocol::StoreOwner;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
+use crate::bundles::BundleWriter;
 use crate::creation::Imports;
 use crate::feed::Feed;
 use crate::read_ahead::ReadAhead;
@@ -29,6 +30,7 @@ pub struct Context {
     pub validator: Validator,
     pub registry: Registry,
     pub permits: Permits,
+    pub bundle_writer: BundleWriter,
     pub node: Node,
     pub imports: Imports,
     pub read_ahead: ReadAhead,

@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::PageServer;
+use crate::bundles::{self, BundleWriter};
 use crate::context::{Context, Permits, Shutdown};
 use crate::creation::{self, Imports};
 use crate::feed::Feed;
@@ -22,6 +23,7 @@ use crate::registry::{DatabaseGuard, Registry, open_database, run_ticks};
 use crate::scheduler::Scheduler;
 use crate::snapshot::Snapshot;
 use crate::startup_image::build_startup_image;
+use crate::storage::BundleId;
 use crate::validator::Validator;
 
 /// A collection may have to delete thousands of objects.
@@ -48,12 +50,14 @@ impl Handler {
             shutdown,
             registry: Registry::default(),
             permits: Permits::default(),
+            bundle_writer: BundleWriter::default(),
             node: node.clone(),
             imports: Imports::default(),
             read_ahead: ReadAhead::default(),
             config,
         });
         tokio::spawn(run_ticks(Arc::clone(&context)));
+        tokio::spawn(bundles::maintain_bundles(Arc::clone(&context)));
         Self {
             context,
             scheduler: server.scheduler.clone(),
@@ -198,6 +202,17 @@ impl Handler {
                 let ids = storage.list_tombstones().await?;
                 return Ok(PageServerResponse::StoredIds(ids));
             }
+            PageServerRequest::ListBundles => {
+                let ids = storage.list_bundles().await?;
+                let names = ids.iter().map(BundleId::get_name).collect();
+                return Ok(PageServerResponse::BundleNames(names));
+            }
+            PageServerRequest::RecoverBundle(name) => {
+                let id = BundleId::parse(&name).ok_or_else(|| {
+                    PageServerError::InvalidRequest(format!("{name:?} is not the name of a bundle"))
+                })?;
+                bundles::recover_bundle(storage, id).await?;
+            }
             PageServerRequest::ListStoredDatabases => {
                 return Ok(PageServerResponse::StoredIds(
                     storage.list_databases().await?,
@@ -254,6 +269,7 @@ impl Handler {
         )
         .await
         .map_err(|_| PageServerError::Storage("timed out waiting for an upload to end".into()))?;
-        Ok(context.storage.delete_database(id, pinned_nonces).await?)
+        context.storage.delete_database(id, pinned_nonces).await?;
+        Ok(bundles::purge_database(context, id).await?)
     }
 }

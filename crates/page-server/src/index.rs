@@ -108,9 +108,10 @@ impl Index {
         Ok(layers.into_iter().collect())
     }
 
-    /// Puts `page_numbers` ahead of the previous hot pages.
-    pub fn add_hot_pages(&mut self, page_numbers: Vec<PageNumber>) {
-        self.hot_pages = collect_hot_pages(page_numbers.iter().chain(&self.hot_pages).copied());
+    /// Extends the index by `layer`, whose `hot_pages` go ahead of the previous ones.
+    pub fn add_history_layer(&mut self, layer: Layer, hot_pages: Vec<PageNumber>) {
+        self.layers.insert(layer);
+        self.hot_pages = collect_hot_pages(hot_pages.iter().chain(&self.hot_pages).copied());
     }
 
     fn require_stack(&self, stack: Option<Vec<Layer>>) -> Result<Vec<Layer>, StorageError> {

@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
 
-use bytes::BufMut;
+use bytes::{Buf, BufMut};
 use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::{PageDelta, Record, RecordError};
@@ -40,17 +40,24 @@ pub struct Segment {
     page_index: OnceLock<Vec<DeltaLocation>>,
 }
 
+/// Returns the records of `encoded`, in which each follows its length.
+pub fn iter_encoded_records(mut encoded: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let length = encoded.try_get_u32_le().ok()?;
+        encoded.split_off(..length as usize)
+    })
+}
+
+fn encode_record(record: &[u8], output: &mut Vec<u8>) {
+    output.put_u32_le(record.len() as u32);
+    output.put_slice(record);
+}
+
 impl Segment {
     fn iter_records(&self) -> impl Iterator<Item = (Lsn, &[u8])> {
-        let mut remaining = &self.records[..];
-        let mut lsn = self.start_lsn;
-        std::iter::from_fn(move || {
-            let (length, rest) = remaining.split_first_chunk()?;
-            let record;
-            (record, remaining) = rest.split_at(u32::from_le_bytes(*length) as usize);
-            lsn = lsn.next();
-            Some((lsn, record))
-        })
+        (self.start_lsn.0 + 1..)
+            .map(Lsn)
+            .zip(iter_encoded_records(&self.records))
     }
 
     /// Returns every delta in log order. Ingest has checked that they all decode.
@@ -153,8 +160,7 @@ impl MemoryLayer {
         let last_index = self.segments.len() - 1;
         // This copies the segment only while a read holds it.
         let segment = Arc::make_mut(&mut self.segments[last_index]);
-        segment.records.put_u32_le(record.len() as u32);
-        segment.records.put_slice(record);
+        encode_record(record, &mut segment.records);
         segment.size += size;
         segment.is_sealed = segment.records.len() >= SEGMENT_SIZE;
         self.size += size;
@@ -204,6 +210,14 @@ impl MemoryLayer {
         records
             .filter(|(lsn, _)| *lsn > self.start_lsn)
             .map(|(_, record)| record)
+    }
+
+    /// Returns the input of [`iter_encoded_records`].
+    pub fn encode_records(&self) -> Vec<u8> {
+        let mut output = Vec::with_capacity(self.size);
+        self.iter_records()
+            .for_each(|record| encode_record(record, &mut output));
+        output
     }
 
     /// Returns the page of each delta, from the newest segment to the oldest.

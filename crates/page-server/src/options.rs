@@ -22,7 +22,11 @@ pub struct Options {
     /// A directory or an s3://bucket/prefix URL, the same for every page server
     #[arg(long, value_name = "DIR|URL")]
     pub object_store: String,
-    /// The longest time that a record stays in memory before it is uploaded
+    /// The size of a database's new records at which they are uploaded
+    #[arg(long, value_name = "MIB", default_value_t = (Config::default().upload_size >> 20) as u32,
+          value_parser = clap::value_parser!(u32).range(1..=64))]
+    pub upload_size_mib: u32,
+    /// The longest time until a record is uploaded
     #[arg(long, value_name = "MS", default_value_t = Config::default().upload_interval.as_millis() as u64)]
     pub upload_interval_ms: u64,
     /// The limit on records in memory, across all databases
@@ -49,6 +53,7 @@ impl Options {
         Config {
             object_directory: (!self.object_store.contains("://"))
                 .then(|| PathBuf::from(&self.object_store)),
+            upload_size: (self.upload_size_mib as usize) << 20,
             upload_interval: Duration::from_millis(self.upload_interval_ms),
             memory_limit: (self.memory_limit_mib as usize) << 20,
             block_cache_size: u64::from(self.block_cache_mib) << 20,

@@ -10,6 +10,7 @@ use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::{DatabaseId, Revision};
 use tokio::time::MissedTickBehavior;
 
+use crate::Config;
 use crate::context::Context;
 use crate::database::{Database, MemoryUsage};
 
@@ -49,6 +50,10 @@ impl Registry {
         self.0.read().loaded.get(&id).cloned()
     }
 
+    pub fn list_databases(&self) -> Vec<Arc<Database>> {
+        self.0.read().loaded.values().cloned().collect()
+    }
+
     pub fn detach_database(&self, id: DatabaseId, revision: Revision) {
         let mut entries = self.0.write();
         if let Some(database) = entries.loaded.get(&id) {
@@ -71,7 +76,7 @@ impl Registry {
         }
     }
 
-    fn unload_if_unused(&self, database: &Arc<Database>, now: Instant, idle_timeout: Duration) {
+    fn unload_if_unused(&self, database: &Arc<Database>, now: Instant, config: &Config) {
         let mut entries = self.0.write();
         // Requests begin under the registry's lock, so none can begin between the check and the
         // removal. The lock also orders this `Unsubscribe` before a successor's `Subscribe`.
@@ -79,7 +84,7 @@ impl Registry {
             .loaded
             .get(&database.id)
             .is_some_and(|loaded| Arc::ptr_eq(loaded, database));
-        if is_current && database.is_unused(now, idle_timeout) {
+        if is_current && database.is_unused(now, config) {
             entries.loaded.remove(&database.id);
             if let Some(generation) = database.get_generation() {
                 entries.unloaded_generations.insert(database.id, generation);
@@ -124,24 +129,23 @@ pub async fn run_ticks(context: Arc<Context>) {
 async fn tick_databases(context: Arc<Context>) {
     let mut interval = tokio::time::interval(TICK_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
-    let mut databases = Vec::new();
     let mut total_size = 0;
     loop {
         interval.tick().await;
-        databases.extend(context.registry.0.read().loaded.values().cloned());
+        let databases = context.registry.list_databases();
         let usage = MemoryUsage {
             total_size,
             database_count: databases.len(),
         };
         let now = Instant::now();
         total_size = 0;
-        for database in databases.drain(..) {
+        for database in databases {
             let status = database.handle_tick(&context, usage, now);
             total_size += status.memory_size;
             if status.is_unused {
                 context
                     .registry
-                    .unload_if_unused(&database, now, context.config.idle_timeout);
+                    .unload_if_unused(&database, now, &context.config);
             }
         }
     }

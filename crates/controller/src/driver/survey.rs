@@ -228,6 +228,7 @@ impl Controller {
             }
             fenced_acceptors.push(id);
         }
+        self.recover_bundles(page_server).await?;
         self.read_object_store(page_server, &mut survey).await?;
         Ok((survey, fenced_acceptors))
     }
@@ -257,6 +258,20 @@ impl Controller {
             Ok(AcceptorResponse::Fenced(logs)) => Some(logs),
             _ => None,
         }
+    }
+
+    /// Makes the indexes reach every record that the store has.
+    async fn recover_bundles(&self, peer: &Peer) -> Result<(), SurveyError> {
+        let extract_names = |response| match response {
+            PageServerResponse::BundleNames(names) => Some(names),
+            _ => None,
+        };
+        let names = self.query_store(peer, PageServerRequest::ListBundles, extract_names);
+        for name in names.await? {
+            let request = PageServerRequest::RecoverBundle(name);
+            self.query_store(peer, request, |_| Some(())).await?;
+        }
+        Ok(())
     }
 
     async fn read_object_store(&self, peer: &Peer, survey: &mut Survey) -> Result<(), SurveyError> {

@@ -64,6 +64,10 @@ impl Compactor {
         !self.running_end_lsns.is_empty()
     }
 
+    pub fn has_summary(&self) -> bool {
+        (self.shared.results.lock().iter()).any(|(_, result)| result.is_ok())
+    }
+
     /// Starts a merge of part of `stack` if one is due, for the index `version` or a later one.
     pub fn start_compaction(&mut self, stack: &[Layer], version: IndexVersion) {
         let min_start_lsn = self.running_end_lsns.last().copied().unwrap_or_default();

@@ -14,7 +14,7 @@ use super::state::Attachment;
 use super::uploader::Uploader;
 use crate::StorageError;
 use crate::context::Context;
-use crate::index::Index;
+use crate::index::{Index, IndexVersion};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_secs(4));
 
@@ -39,6 +39,7 @@ impl Maintenance {
         loop {
             let mut backoff = RETRY_BACKOFF;
             while let Err(error) = self.refresh_index().await {
+                self.database.state.lock().is_listing_required = true;
                 self.record_failure(&mut failures, &error);
                 backoff.wait().await;
             }
@@ -47,23 +48,36 @@ impl Maintenance {
         }
     }
 
-    /// Installs the newest index of the object store, unless the current one is as new.
-    async fn refresh_index(&self) -> Result<(), StorageError> {
+    /// Returns the default index unless the object store has a newer one than the current.
+    async fn fetch_newer_index(&self) -> Result<Index, StorageError> {
         let (storage, id) = (&self.context.storage, self.database.id);
-        let newest_version = storage.list_indexes(id).await?.into_iter().max();
-        let current_version = self
-            .database
-            .state
-            .lock()
-            .index
-            .as_ref()
-            .map(|index| index.version);
-        let index = match newest_version {
-            Some(version) if newest_version > current_version => {
-                storage.read_index(id, version).await?
-            }
-            _ => Index::default(),
+        let (current_version, is_listing_required) = {
+            let mut state = self.database.state.lock();
+            (
+                state.get_index_version(),
+                std::mem::take(&mut state.is_listing_required),
+            )
         };
+        if let Some(mut version) = current_version
+            && version != IndexVersion::default()
+            && !is_listing_required
+        {
+            version.sequence += 1;
+            return match storage.read_index(id, version).await {
+                Err(error) if error.is_not_found() => Ok(Index::default()),
+                result => result,
+            };
+        }
+        match storage.list_indexes(id).await?.into_iter().max() {
+            Some(version) if Some(version) > current_version => {
+                storage.read_index(id, version).await
+            }
+            _ => Ok(Index::default()),
+        }
+    }
+
+    async fn refresh_index(&self) -> Result<(), StorageError> {
+        let index = self.fetch_newer_index().await?;
         self.database.update_state(|state| {
             state.install_index(Arc::new(index), &self.context);
             match state.subscription.get_trimmed_lsn() {

@@ -21,12 +21,13 @@ use tenure_protocol::messages::page_server::{
 use tenure_protocol::{DatabaseId, Lsn, Peer, Revision};
 use tokio::sync::{Notify, oneshot};
 
-use crate::StorageError;
 use crate::context::Context;
 use crate::feed::Link;
 use crate::index::IndexVersion;
+use crate::memory::MemoryLayer;
 use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
+use crate::{Config, StorageError};
 pub use state::MemoryUsage;
 use state::{CollectionRequest, State, Work};
 
@@ -103,8 +104,13 @@ impl Database {
         self.work_ready.notify_one();
     }
 
-    pub fn is_unused(&self, now: Instant, idle_timeout: Duration) -> bool {
-        self.state.lock().is_unused(now, idle_timeout)
+    pub fn is_unused(&self, now: Instant, config: &Config) -> bool {
+        self.state.lock().is_unused(now, config)
+    }
+
+    pub fn get_records_to_bundle(&self) -> Option<MemoryLayer> {
+        let state = self.state.lock();
+        state.is_bundled().then(|| state.memory.clone())
     }
 
     pub fn unload(&self) {
@@ -128,6 +134,7 @@ impl Database {
             }
             FeedMessage::Trimmed(lsn) => {
                 if state.subscription.handle_trimmed(link, lsn) {
+                    state.is_listing_required = true;
                     self.refresh_requested.notify_one();
                 }
             }
@@ -154,7 +161,7 @@ impl Database {
         state.subscription.repeat_lost_trim(context, now);
         TickStatus {
             memory_size: state.memory.get_size(),
-            is_unused: state.is_unused(now, context.config.idle_timeout),
+            is_unused: state.is_unused(now, &context.config),
         }
     }
 
@@ -172,14 +179,9 @@ impl Database {
 
     /// Reloads the index, and returns whether it moved past `version`.
     pub async fn wait_for_newer_index(&self, version: IndexVersion, timeout: Duration) -> bool {
+        self.state.lock().is_listing_required = true;
         self.refresh_requested.notify_one();
-        let is_newer = |state: &mut State| {
-            state
-                .index
-                .as_ref()
-                .filter(|index| index.version > version)
-                .map(drop)
-        };
+        let is_newer = |state: &mut State| state.get_index_version().filter(|it| *it > version);
         self.wait_until(timeout, is_newer).await.is_some()
     }
 

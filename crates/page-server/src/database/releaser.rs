@@ -9,6 +9,7 @@
 //!
 //! It is a task of its own, so uploads keep freeing memory while every controller is down.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Instant;
 
@@ -79,6 +80,7 @@ impl Releaser {
     pub fn add_publication(&self, mut publication: Publication) {
         let mut queue = self.shared.queue.lock();
         if let Some(previous) = queue.pending.take() {
+            publication.old_indexes.extend(previous.old_indexes);
             publication.garbage.extend(previous.garbage);
             publication.orphan_version = publication.orphan_version.or(previous.orphan_version);
             publication.report_senders.extend(previous.report_senders);
@@ -117,6 +119,7 @@ async fn run_releases(shared: Arc<Shared>) {
 
 #[derive(Debug, Default)]
 struct Garbage {
+    indexes: BTreeSet<IndexVersion>,
     /// The unreferenced objects that are not deleted yet. Between releases they are pinned, or
     /// their deletion failed.
     objects: FxHashSet<ObjectId>,
@@ -131,6 +134,7 @@ impl Shared {
         garbage: &mut Garbage,
     ) -> Result<(), StorageError> {
         let (storage, id, index) = (&self.context.storage, self.database.id, &publication.index);
+        garbage.indexes.extend(publication.old_indexes);
         garbage.objects.extend(publication.garbage);
         if let Some(version) = publication.orphan_version {
             (garbage.orphan_version, garbage.are_orphans_listed) = (version, false);
@@ -138,6 +142,11 @@ impl Shared {
         let Some(pins) = self.validate_and_trim(index).await? else {
             return Ok(());
         };
+        // An uploader relies on this order to detect a second process with its generation.
+        while let Some(&version) = garbage.indexes.first() {
+            storage.delete_index(id, version).await?;
+            garbage.indexes.remove(&version);
+        }
         // A paused predecessor can add orphans at any time, so every collection looks again.
         let is_search_due = !garbage.are_orphans_listed || !publication.report_senders.is_empty();
         if is_search_due {
@@ -153,9 +162,7 @@ impl Shared {
         };
         let (pinned, unpinned): (FxHashSet<_>, FxHashSet<_>) =
             garbage.objects.iter().copied().partition(is_pinned);
-        storage
-            .delete_objects(id, &publication.old_indexes, &unpinned)
-            .await?;
+        storage.delete_objects(id, &unpinned).await?;
         garbage.objects = pinned;
         if is_search_due {
             storage.refill_reserve().await;
@@ -177,6 +184,7 @@ impl Shared {
             return Ok(None);
         };
         let lsn = index.get_end_lsn();
+        self.context.bundle_writer.release_records(id, lsn);
         self.database.update_state(|state| {
             state
                 .subscription

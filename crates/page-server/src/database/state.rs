@@ -1,5 +1,6 @@
 //! What a page server knows about one database, and the decisions that follow from it.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -11,13 +12,19 @@ use tokio::sync::oneshot;
 use super::subscription::Subscription;
 use crate::Config;
 use crate::context::Context;
-use crate::index::Index;
+use crate::index::{Index, IndexVersion};
 use crate::memory::MemoryLayer;
 use crate::policy::Cutoff;
 use crate::snapshot::Snapshot;
 
-/// The shortest time between two searches for an index that another page server uploaded.
-const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(1);
+/// A follower looks for the next index this long after an upload is due, and then ever less often.
+const MIN_REFRESH_DELAY: Duration = Duration::from_secs(1);
+const MAX_REFRESH_DOUBLING_COUNT: u32 = 3;
+/// This many refreshes only try the next index's name, which costs far less than a listing.
+const UNLISTED_REFRESH_COUNT: u32 = 2;
+/// A database with fewer bytes in memory is quiet. Each bundle repeats all of them.
+const MAX_BUNDLED_SIZE: usize = 1 << 20;
+const QUIET_IDLE_TIMEOUT_FACTOR: u32 = 10;
 
 /// The records in memory across all databases, as of the previous tick.
 #[derive(Clone, Copy, Debug)]
@@ -48,6 +55,8 @@ pub struct Attachment {
     /// The end of the last index of this generation that the controller validated.
     pub validated_lsn: Option<Lsn>,
     pub is_upload_due: bool,
+    /// A finished merge waits for the index of the next upload.
+    pub has_deferred_summary: bool,
     /// The garbage collection that the uploader has yet to start.
     pub collection: Option<CollectionRequest>,
     /// The attachment ends once the work in progress has.
@@ -61,6 +70,7 @@ impl Attachment {
             flush_lsn: None,
             validated_lsn: None,
             is_upload_due: false,
+            has_deferred_summary: false,
             collection: None,
             is_ending: false,
         }
@@ -77,7 +87,13 @@ pub struct State {
     pub attachment: Option<Attachment>,
     /// Every lower generation is known to be stale.
     min_generation: Revision,
-    refreshed_at: Instant,
+    /// When `index` last changed.
+    installed_at: Instant,
+    next_refresh_at: Option<Instant>,
+    /// The refreshes since `installed_at`.
+    refresh_count: u32,
+    /// Whether the next refresh must find the newest index, and not just a newer one.
+    pub is_listing_required: bool,
     is_ingest_paused: bool,
     /// Why ingest or maintenance last failed, until either succeeds.
     pub failure: Option<String>,
@@ -98,7 +114,10 @@ impl State {
             subscription: Subscription::new(source),
             attachment: generation.map(Attachment::new),
             min_generation: generation.unwrap_or_default(),
-            refreshed_at: now,
+            installed_at: now,
+            next_refresh_at: None,
+            refresh_count: 0,
+            is_listing_required: false,
             is_ingest_paused: false,
             failure: None,
             request_count: 0,
@@ -112,6 +131,20 @@ impl State {
         self.attachment
             .as_ref()
             .map(|attachment| attachment.generation)
+    }
+
+    pub fn get_index_version(&self) -> Option<IndexVersion> {
+        self.index.as_ref().map(|index| index.version)
+    }
+
+    /// Returns whether bundles take the records in memory. A generation's first upload is a layer,
+    /// so a restore has an index to extend, and a predecessor's bundle soon becomes unnecessary.
+    pub fn is_bundled(&self) -> bool {
+        let index_generation = self.get_index_version().map(|version| version.generation);
+        (1..MAX_BUNDLED_SIZE).contains(&self.memory.get_size())
+            && self.attachment.as_ref().is_some_and(|attachment| {
+                Some(attachment.generation) == index_generation && !attachment.has_deferred_summary
+            })
     }
 
     pub fn get_attachment(&mut self, generation: Revision) -> Option<&mut Attachment> {
@@ -146,7 +179,12 @@ impl State {
             .take_if(|attachment| attachment.generation < generation);
     }
 
-    pub fn is_unused(&self, now: Instant, idle_timeout: Duration) -> bool {
+    pub fn is_unused(&self, now: Instant, config: &Config) -> bool {
+        // A follower would otherwise load the index again for each write of a quiet database.
+        let idle_timeout = match self.memory.get_size() {
+            1..MAX_BUNDLED_SIZE => config.idle_timeout * QUIET_IDLE_TIMEOUT_FACTOR,
+            _ => config.idle_timeout,
+        };
         let has_pending_work =
             |attachment: &Attachment| attachment.is_ending || self.memory.get_size() > 0;
         self.request_count == 0
@@ -185,12 +223,13 @@ impl State {
 
     /// Makes `index` current unless a newer one is, and drops the records that it covers.
     pub fn install_index(&mut self, index: Arc<Index>, context: &Arc<Context>) {
-        if self
-            .index
-            .as_ref()
-            .is_some_and(|current| current.version > index.version)
-        {
-            return;
+        match self.get_index_version().cmp(&Some(index.version)) {
+            Ordering::Greater => return,
+            Ordering::Equal => {}
+            Ordering::Less => {
+                self.installed_at = Instant::now();
+                (self.next_refresh_at, self.refresh_count) = (None, 0);
+            }
         }
         self.failure = None;
         let previous_lsn = self.memory.get_end_lsn();
@@ -231,24 +270,39 @@ impl State {
         let exceeds = |quarter_count| {
             usage.total_size >= quarter * quarter_count && size > quarter / usage.database_count
         };
-        let age = self
-            .memory
-            .get_oldest_time()
-            .map(|time| now.duration_since(time));
-        let is_upload_due =
-            exceeds(2) || size >= config.upload_size || age >= Some(config.upload_interval);
+        let is_upload_due = |oldest_time: Option<Instant>, is_bundled| {
+            let max_age = match is_bundled {
+                true => config.get_layer_interval(),
+                false => config.upload_interval,
+            };
+            let age = oldest_time.map(|time| now.duration_since(time));
+            exceeds(2) || size >= config.upload_size || age >= Some(max_age)
+        };
+        let (oldest_time, is_bundled) = (self.memory.get_oldest_time(), self.is_bundled());
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
-            attachment.is_upload_due = is_upload_due;
-            return is_upload_due.then_some(Work::Upload);
+            attachment.is_upload_due = is_upload_due(oldest_time, is_bundled);
+            return attachment.is_upload_due.then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
-        let is_refresh_due =
-            is_upload_due && now.duration_since(self.refreshed_at) >= MIN_REFRESH_INTERVAL;
-        if is_refresh_due {
-            self.refreshed_at = now;
+        // A follower's oldest segment also has records that its index covers.
+        let oldest_time = oldest_time.map(|time| time.max(self.installed_at));
+        (is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE)
+            && self.poll_refresh(config.upload_size, now))
+        .then_some(Work::Refresh)
+    }
+
+    fn poll_refresh(&mut self, upload_size: usize, now: Instant) -> bool {
+        let delay = MIN_REFRESH_DELAY * (1 << self.refresh_count.min(MAX_REFRESH_DOUBLING_COUNT));
+        if now < *self.next_refresh_at.get_or_insert(now + delay) {
+            return false;
         }
-        is_refresh_due.then_some(Work::Refresh)
+        self.is_listing_required |= self.refresh_count >= UNLISTED_REFRESH_COUNT
+            || self.is_ingest_paused
+            || self.memory.get_size() >= 2 * upload_size;
+        self.next_refresh_at = None;
+        self.refresh_count += 1;
+        true
     }
 
     /// Returns a snapshot if it would reach `required_lsn`, and records the demand otherwise.

@@ -36,6 +36,9 @@ pub struct Uploader {
     /// Whether this uploader wrote `index`. It never relies on an index that it only loaded, which
     /// a stale generation may still hide, or a crashed process may have left unsynced.
     has_published: bool,
+    /// Whether this uploader wrote `index` at the first attempt, with a layer of its own. No other
+    /// write can then have the same contents.
+    is_index_unique: bool,
     /// Whether a predecessor or a failed step may have left objects that no index refers to.
     may_have_orphans: bool,
     /// What the last step achieved, if it failed.
@@ -51,6 +54,7 @@ struct Draft {
     garbage: Vec<ObjectId>,
     collection: Option<CollectionRequest>,
     has_records: bool,
+    has_summary: bool,
     is_collected: bool,
     is_written: bool,
     is_retry: bool,
@@ -69,6 +73,7 @@ impl Uploader {
             generation,
             index,
             has_published: false,
+            is_index_unique: false,
             may_have_orphans: true,
             draft: None,
             compactor: Compactor::new(context, database),
@@ -107,24 +112,42 @@ impl Uploader {
         if let Some(draft) = self.draft.take_if(|draft| draft.is_written) {
             return Some(draft);
         }
-        let summaries = self.compactor.take_summaries();
         // A second collection would replace the draft's archive.
         let has_collection = (self.draft.as_ref()).is_some_and(|draft| draft.collection.is_some());
         let collection = (!has_collection)
             .then(|| self.take_collection_request())
             .flatten();
-        let is_due = are_records_due || !summaries.is_empty() || collection.is_some();
+        let is_due = are_records_due || collection.is_some();
+        if !is_due && self.draft.is_none() && self.compactor.has_summary() && self.defer_summaries()
+        {
+            return None;
+        }
+        let summaries = self.compactor.take_summaries();
+        let is_due = is_due || !summaries.is_empty();
         let mut draft = self
             .draft
             .take()
             .or_else(|| is_due.then(|| self.create_draft()))?;
         for summary in summaries {
             draft.index.layers.insert(summary);
+            draft.has_summary = true;
         }
         if collection.is_some() {
             (draft.collection, draft.is_collected) = (collection, false);
         }
         Some(draft)
+    }
+
+    /// Returns whether an upload will follow, whose index can publish the finished merges too.
+    fn defer_summaries(&self) -> bool {
+        let mut state = self.database.state.lock();
+        let has_records = state.memory.get_size() > 0;
+        state
+            .get_attachment(self.generation)
+            .is_some_and(|attachment| {
+                attachment.has_deferred_summary = has_records && !attachment.is_ending;
+                attachment.has_deferred_summary
+            })
     }
 
     fn create_draft(&self) -> Draft {
@@ -172,14 +195,43 @@ impl Uploader {
             storage.write_index(id, &draft.index).await?;
             draft.is_written = true;
         }
-        // The write alone cannot detect a second process with the same generation that has passed
-        // this version and deleted it. Validation cannot either, but the listing does.
+        self.find_old_indexes(draft).await
+    }
+
+    /// Fails if a second process with the same generation has passed the version of `draft` and
+    /// deleted it, which neither the write nor the validation detects. Indexes are deleted in
+    /// ascending order, so that has not happened while the previous one exists.
+    async fn find_old_indexes(&self, draft: &Draft) -> Result<Vec<IndexVersion>, StorageError> {
+        let (storage, id) = (&self.context.storage, self.database.id);
+        // A collection also looks for the late indexes of paused predecessors.
+        if self.is_index_unique
+            && !draft.is_retry
+            && draft.collection.is_none()
+            && self.is_index_stored().await?
+        {
+            return Ok(vec![self.index.version]);
+        }
         let mut old_indexes = storage.list_indexes(id).await?;
         old_indexes.sort_unstable();
         if old_indexes.pop() != Some(draft.index.version) {
             return Err(StorageError::IndexConflict);
         }
         Ok(old_indexes)
+    }
+
+    /// Another process may have reused the name of `index`, but not that of its newest layer.
+    async fn is_index_stored(&self) -> Result<bool, StorageError> {
+        match self
+            .context
+            .storage
+            .read_index(self.database.id, self.index.version)
+            .await
+        {
+            Err(error) if error.is_not_found() || matches!(error, StorageError::Corrupt(_)) => {
+                Ok(false)
+            }
+            result => Ok(result?.layers.as_slice() == self.index.layers.as_slice()),
+        }
     }
 
     fn publish_draft(
@@ -189,11 +241,13 @@ impl Uploader {
     ) -> Result<(), StorageError> {
         self.index = Arc::new(draft.index);
         self.has_published = true;
+        self.is_index_unique = (draft.has_records || draft.has_summary) && !draft.is_retry;
         self.database.update_state(|state| {
             state.install_index(Arc::clone(&self.index), &self.context);
             // The next tick decides afresh, from the records that are left.
             if let Some(attachment) = &mut state.attachment {
                 attachment.is_upload_due &= !draft.has_records;
+                attachment.has_deferred_summary = false;
             }
         });
         // The object of a running merge would pass for an orphan.
@@ -226,7 +280,7 @@ impl Uploader {
     fn take_due_records(&self) -> Result<Option<MemoryLayer>, StorageError> {
         let mut state = self.database.state.lock();
         let (has_records, ingested_lsn) = (state.memory.get_size() > 0, state.memory.get_end_lsn());
-        let current_version = state.index.as_ref().map(|index| index.version);
+        let current_version = state.get_index_version();
         let Some(attachment) = state.get_attachment(self.generation) else {
             return Ok(None);
         };
@@ -257,8 +311,7 @@ impl Uploader {
             move || write_history_layer(writer, records.get_start_lsn(), records.iter_records());
         let (layer, hot_pages) = tokio::task::spawn_blocking(write_layer).await??;
         self.context.storage.usage.lock().log_size += log_size as u64;
-        index.layers.insert(layer);
-        index.add_hot_pages(hot_pages);
+        index.add_history_layer(layer, hot_pages);
         Ok(())
     }
 

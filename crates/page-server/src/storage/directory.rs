@@ -35,13 +35,7 @@ impl Storage {
             })
         };
         for directory in self.list_directories(database) {
-            for file_name in list_file_names(directory.clone()).await? {
-                if let Some((name, _)) = file_name.split_once('#')
-                    && is_abandoned(name)
-                {
-                    ignore_not_found(fs::remove_file(directory.join(file_name)).await)?;
-                }
-            }
+            delete_staged_files(directory, is_abandoned).await?;
         }
         Ok(())
     }
@@ -61,6 +55,21 @@ impl Storage {
         let parent = root.join(database.to_string());
         vec![parent.join("indexes"), parent.join("layers"), parent]
     }
+}
+
+/// `is_abandoned` receives the name of the object that a file would have become.
+pub(super) async fn delete_staged_files(
+    directory: PathBuf,
+    is_abandoned: impl Fn(&str) -> bool,
+) -> Result<(), StorageError> {
+    for file_name in list_file_names(directory.clone()).await? {
+        if let Some((name, _)) = file_name.split_once('#')
+            && is_abandoned(name)
+        {
+            ignore_not_found(fs::remove_file(directory.join(file_name)).await)?;
+        }
+    }
+    Ok(())
 }
 
 /// Returns the names in `directory`, staged files included, or none if it does not exist.

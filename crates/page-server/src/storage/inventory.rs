@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use futures::future::try_join_all;
+use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutPayload};
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
@@ -110,15 +111,22 @@ impl Storage {
         self.list_names(TOMBSTONE_PREFIX.into(), parse_id).await
     }
 
+    pub async fn has_tombstone(&self, id: DatabaseId) -> Result<bool, StorageError> {
+        self.has_object(&get_tombstone_path(id)).await
+    }
+
     /// Returns once every later restore will find the tombstone. `name` is for the operator.
     pub async fn ensure_tombstone(&self, id: DatabaseId, name: &str) -> Result<(), StorageError> {
-        let path = format!("{TOMBSTONE_PREFIX}/{id}").into();
-        if !self.has_object(&path).await? {
+        if !self.has_tombstone(id).await? {
             // A catalog that has lost the store must not condemn a database of the new owner.
             self.check_owner().await?;
             self.usage.lock().write_count += 1;
             let contents = PutPayload::from(format!("{name}\n"));
-            if let Err(error) = self.object_store.put(&path, contents).await {
+            if let Err(error) = self
+                .object_store
+                .put(&get_tombstone_path(id), contents)
+                .await
+            {
                 // The store may be full, and the next attempt needs space.
                 self.shrink_reserve().await;
                 return Err(error.into());
@@ -126,6 +134,10 @@ impl Storage {
         }
         self.check_owner().await
     }
+}
+
+fn get_tombstone_path(id: DatabaseId) -> Path {
+    format!("{TOMBSTONE_PREFIX}/{id}").into()
 }
 
 pub(super) fn parse_id(name: &str) -> Option<DatabaseId> {

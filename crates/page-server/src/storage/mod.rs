@@ -3,8 +3,10 @@
 //! An object is immutable and its name is never reused. It is read in blocks, through pointers that
 //! carry a checksum. So the caches need no invalidation, and a bad copy counts as a miss.
 
+mod bundles;
 mod directory;
 mod disk_cache;
+mod envelope;
 mod inventory;
 mod location;
 mod objects;
@@ -28,6 +30,7 @@ use tenure_protocol::messages::page_server::StoreUsage;
 use tenure_protocol::{DatabaseId, StoreOwner};
 
 use crate::{Config, Error, StorageError};
+pub use bundles::{BundleEntry, BundleId, LogRange};
 use disk_cache::DiskCache;
 pub use location::{is_object_store_used, open_object_store};
 pub use objects::ObjectId;
@@ -35,7 +38,7 @@ use objects::PartId;
 pub use ownership::RESTORE_POLL_INTERVAL;
 use upload_window::UploadWindow;
 use write_barrier::WriteBarrier;
-pub use writer::ObjectWriter;
+pub use writer::{ObjectWriter, PART_SIZE};
 
 /// The memory that the block cache spends on an entry beyond its contents.
 const CACHE_ENTRY_OVERHEAD: u64 = 128;

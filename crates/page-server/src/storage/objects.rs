@@ -8,7 +8,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use bytes::BufMut;
+use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
@@ -19,12 +19,15 @@ use tokio::task::JoinHandle;
 
 use super::Storage;
 use super::directory::list_file_names;
+use super::envelope::{Envelope, encode_envelope};
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
 
 const INDEX_MAGIC: &[u8; 4] = b"TNIX";
 /// It also covers the layers that the index refers to, since readers skip a layer's header.
-pub(super) const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 1;
+/// The most names that one request to S3 lists.
+const NAMES_PER_LISTING: usize = 1000;
 
 /// Names a layer or an archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -149,24 +152,13 @@ impl Storage {
         version: IndexVersion,
     ) -> Result<Index, StorageError> {
         let path = version.get_path(database);
+        let bytes = self.read_object(&path).await?;
+        Envelope::parse(&path, &bytes, INDEX_MAGIC, FORMAT_VERSION)?.decode_body()
+    }
+
+    pub(super) async fn read_object(&self, path: &Path) -> Result<Bytes, StorageError> {
         self.usage.lock().read_count += 1;
-        let bytes = self.object_store.get(&path).await?.bytes().await?;
-        let corrupt = || StorageError::Corrupt(path.to_string());
-        let (contents, checksum) = bytes.split_last_chunk().ok_or_else(corrupt)?;
-        if crc32fast::hash(contents) != u32::from_le_bytes(*checksum) {
-            return Err(corrupt());
-        }
-        let contents = contents
-            .strip_prefix(INDEX_MAGIC)
-            .and_then(<[u8]>::split_first_chunk);
-        let (format_version, body) = contents.ok_or_else(corrupt)?;
-        match u16::from_le_bytes(*format_version) {
-            FORMAT_VERSION => postcard::from_bytes_exact(body).map_err(|_| corrupt()),
-            version => Err(StorageError::UnknownVersion {
-                object: path.to_string(),
-                version,
-            }),
-        }
+        Ok(self.object_store.get(path).await?.bytes().await?)
     }
 
     /// Returns once the index is durable. It never replaces an existing one.
@@ -175,10 +167,7 @@ impl Storage {
         database: DatabaseId,
         index: &Index,
     ) -> Result<(), StorageError> {
-        let mut bytes = INDEX_MAGIC.to_vec();
-        bytes.put_u16_le(FORMAT_VERSION);
-        postcard::to_extend(index, &mut bytes).expect("an index has a postcard encoding");
-        bytes.put_u32_le(crc32fast::hash(&bytes));
+        let bytes = encode_envelope(INDEX_MAGIC, FORMAT_VERSION, index);
         let path = index.version.get_path(database);
         self.start_write(database, path, bytes, PutMode::Create)?
             .await?
@@ -193,27 +182,41 @@ impl Storage {
         mode: PutMode,
     ) -> Result<JoinHandle<Result<(), StorageError>>, StorageError> {
         let permit = self.write_barrier.begin_write(database)?;
-        let mut usage = self.usage.lock();
-        usage.write_count += 1;
-        usage.written_size += contents.len() as u64;
         let storage = Arc::clone(self);
         Ok(tokio::spawn(async move {
             let _permit = permit;
-            let (store, size) = (&storage.object_store, contents.len());
-            let write = async {
-                storage.check_root().await?;
-                Ok::<_, StorageError>(store.put_opts(&path, contents.into(), mode.into()).await?)
-            };
-            storage.upload_window.run_write(size, write).await?;
-            storage.check_root().await
+            storage.write_object(&path, contents, mode).await
         }))
+    }
+
+    /// The caller must not cancel it.
+    pub(super) async fn write_object(
+        &self,
+        path: &Path,
+        contents: Vec<u8>,
+        mode: PutMode,
+    ) -> Result<(), StorageError> {
+        let size = contents.len();
+        {
+            let mut usage = self.usage.lock();
+            usage.write_count += 1;
+            usage.written_size += size as u64;
+        }
+        let write = async {
+            self.check_root().await?;
+            let write = self
+                .object_store
+                .put_opts(path, contents.into(), mode.into());
+            Ok::<_, StorageError>(write.await?)
+        };
+        self.upload_window.run_write(size, write).await?;
+        self.check_root().await
     }
 
     /// Ignores the `objects` that `database` does not own.
     pub async fn delete_objects(
         &self,
         database: DatabaseId,
-        indexes: &[IndexVersion],
         objects: &FxHashSet<ObjectId>,
     ) -> Result<(), StorageError> {
         let mut parts = Vec::new();
@@ -221,8 +224,15 @@ impl Storage {
             parts = self.list_parts(database).await?;
             parts.retain(|part| objects.contains(&part.object));
         }
-        self.delete_paths(list_paths(database, indexes, &parts))
-            .await
+        self.delete_paths(list_paths(database, &[], &parts)).await
+    }
+
+    pub async fn delete_index(
+        &self,
+        database: DatabaseId,
+        version: IndexVersion,
+    ) -> Result<(), StorageError> {
+        self.delete_paths(vec![version.get_path(database)]).await
     }
 
     pub(super) async fn delete_paths(&self, paths: Vec<Path>) -> Result<(), StorageError> {
@@ -261,9 +271,13 @@ impl Storage {
         parse: impl Fn(&str) -> Option<T>,
     ) -> Result<Vec<T>, StorageError> {
         self.usage.lock().list_count += 1;
+        let count_further_requests = |name_count: usize| {
+            self.usage.lock().list_count += (name_count / NAMES_PER_LISTING) as u64
+        };
         if let Some(root) = &self.object_directory {
             self.check_root().await?;
             let names = list_file_names(root.join(prefix)).await?;
+            count_further_requests(names.len());
             self.check_root().await?;
             return Ok(names.iter().filter_map(|name| parse(name)).collect());
         }
@@ -272,6 +286,7 @@ impl Storage {
             .list(Some(&prefix.into()))
             .try_collect()
             .await?;
+        count_further_requests(objects.len());
         Ok(objects
             .iter()
             .filter_map(|object| parse(object.location.filename()?))

@@ -144,7 +144,7 @@ async fn object_of_several_parts_is_read_and_deleted_whole() {
 
     let objects = storage.list_objects(DATABASE).await.unwrap();
     assert_eq!(Vec::from_iter(&objects), [&object]);
-    let deletion = storage.delete_objects(DATABASE, &[], &objects);
+    let deletion = storage.delete_objects(DATABASE, &objects);
     deletion.await.unwrap();
     assert_eq!(count_layer_files(&index_directory), 0);
 }

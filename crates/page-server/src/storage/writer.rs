@@ -12,13 +12,15 @@ use tenure_protocol::DatabaseId;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
-use super::objects::{FORMAT_VERSION, PartId};
+use super::objects::PartId;
 use super::{BlockPointer, ObjectId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
 
 const LAYER_MAGIC: &[u8; 4] = b"TNLY";
-const PART_SIZE: usize = 16 << 20;
+/// Readers skip a layer's header, so a new version needs a new version of the index.
+const FORMAT_VERSION: u16 = 1;
+pub const PART_SIZE: usize = 16 << 20;
 const MAX_PENDING_PART_COUNT: usize = 3;
 
 #[derive(Debug)]

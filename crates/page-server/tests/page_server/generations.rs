@@ -192,6 +192,12 @@ async fn a_follower_moves_back_from_a_stale_index_to_a_shorter_valid_one() {
 /// A process that was presumed dead resumes while its replacement holds the same generation.
 #[tokio::test]
 async fn two_processes_with_one_generation_lose_nothing() {
+    resume_paused_process(0).await;
+    // After an index with a layer of its own, the paused process checks without a listing.
+    resume_paused_process(10).await;
+}
+
+async fn resume_paused_process(own_record_count: usize) {
     let cluster = Cluster::start().await;
     let (paused, mut replacement) = (
         cluster.start_server(create_config()).await,
@@ -199,11 +205,12 @@ async fn two_processes_with_one_generation_lose_nothing() {
     );
     let generation = cluster.controller.issue_generation();
     let mut reference = Reference::new(1);
-    cluster.commit_records(DATABASE, &reference.generate_records(50));
+    cluster.commit_records(DATABASE, &reference.generate_records(50 - own_record_count));
     replacement
-        .flush_database(generation, Lsn(50))
+        .flush_database(generation, reference.get_end_lsn())
         .await
         .unwrap();
+    cluster.commit_records(DATABASE, &reference.generate_records(own_record_count));
     paused.flush_database(generation, Lsn(50)).await.unwrap();
     cluster.wait_for_trim(Lsn(50)).await;
     // Only `paused` ingests the next records, so only its next index covers them.
@@ -234,11 +241,9 @@ async fn two_processes_with_one_generation_lose_nothing() {
     .0
     .unwrap();
     cluster.wait_for_trim(Lsn(100)).await;
-    cluster
-        .start_server(create_config())
-        .await
-        .check_history(&reference, 7)
-        .await;
+    let mut reader = cluster.start_server(create_config()).await;
+    reader.source.acceptors.clear();
+    reader.check_history(&reference, 7).await;
 }
 
 /// The read needs the successor's index while the stale page server's own upload does not return.

@@ -1,6 +1,7 @@
 //! Page servers behind real sockets, with scripted acceptors, a scripted controller and an object
 //! store whose faults the tests control.
 
+mod bundles;
 mod compaction;
 mod feed;
 mod generations;

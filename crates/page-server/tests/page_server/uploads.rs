@@ -365,3 +365,20 @@ async fn collection_deletes_what_a_paused_predecessor_wrote_late() {
     assert_eq!(cluster.list_objects("7").await.len(), 2);
     successor.check_history(&reference, 7).await;
 }
+
+#[tokio::test]
+async fn only_the_first_upload_of_a_generation_lists_objects() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_eager_config()).await;
+    let generation = cluster.controller.issue_generation();
+    server.attach_database(generation).await.unwrap();
+    let mut reference = Reference::new(1);
+    for _ in 0..12 {
+        cluster.commit_records(DATABASE, &reference.generate_records(10));
+        cluster.wait_for_trim(reference.get_end_lsn()).await;
+    }
+    let has_one_index = async || cluster.list_objects("7/indexes").await.len() == 1;
+    wait_until("the old indexes are deleted", has_one_index).await;
+    // The load, the uploader's start, its first index, and its search for orphans.
+    assert_eq!(server.store.get_counters().list_count, 4);
+}

@@ -142,6 +142,10 @@ pub enum PageServerRequest {
     },
     /// Starts to load the index of a database that is about to wake. It is only a hint.
     Preload(LogSource),
+    /// Lists the objects that hold the newest records of quiet databases.
+    ListBundles,
+    /// Adds the records of the named bundle to their databases' indexes, for a restore.
+    RecoverBundle(String),
 }
 
 /// A page server's use of the object store since its process started. Sizes are in bytes.
@@ -151,7 +155,7 @@ pub struct StoreUsage {
     pub log_size: u64,
     pub written_size: u64,
     pub write_count: u64,
-    /// Batches of blocks. S3 needs one request for each run of nearby blocks in a batch.
+    /// GET and HEAD requests. A batch of blocks counts once, but S3 needs one for each run of them.
     pub read_count: u64,
     pub list_count: u64,
     pub deleted_object_count: u64,
@@ -250,6 +254,7 @@ pub enum PageServerResponse {
         is_accepted: bool,
     },
     StoredIds(Vec<DatabaseId>),
+    BundleNames(Vec<String>),
     Stored(StoredDatabase),
     /// The objects that a new branch refers to.
     Branched(Vec<BorrowedObject>),

@@ -11,7 +11,7 @@ use tenure_protocol::messages::page_server::{
     PageServerService, Progress, ReadClass,
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{Lsn, Revision, Role};
+use tenure_protocol::{CatalogId, Lsn, Revision, Role};
 use tenure_rpc::Client;
 use tokio::runtime::Runtime;
 
@@ -22,6 +22,8 @@ use super::{Cluster, DATABASE, OWNER, TEST_TIMEOUT, create_secret, wait_until};
 pub struct TestServer {
     /// The log that the methods below refer to.
     pub source: LogSource,
+    /// The catalog that their calls name.
+    pub catalog: CatalogId,
     pub store: Arc<FaultyStore>,
     node: Node,
     data_directory: tempfile::TempDir,
@@ -66,6 +68,7 @@ impl TestServer {
         let client = Client::new(node.get_peer().into(), create_secret());
         Self {
             source: cluster.get_source(DATABASE),
+            catalog: OWNER.catalog,
             store,
             node,
             data_directory,
@@ -79,7 +82,7 @@ impl TestServer {
         request: PageServerRequest,
     ) -> Result<PageServerResponse, PageServerError> {
         self.client
-            .call(&(Some(OWNER.catalog), request), TEST_TIMEOUT * 2)
+            .call(&(Some(self.catalog), request), TEST_TIMEOUT * 2)
             .await
             .unwrap()
     }
