@@ -132,7 +132,9 @@ impl Handler {
                     .map(|source| open_database(context, source).poll_progress());
                 return Ok(PageServerResponse::Progress(progress.collect()));
             }
-            PageServerRequest::Preload(source) => drop(open_database(context, &source)),
+            PageServerRequest::Preload(source) => {
+                drop(tokio::spawn(self.clone().preload_database(source)))
+            }
             PageServerRequest::Attach { source, generation } => {
                 self.open_for_upload(&source)?.attach(generation)?
             }

@@ -6,8 +6,10 @@
 //! number of superseded layers. The others are in its [`Archive`], which only historical reads and
 //! garbage collection load, so the index stays small whatever the database's size and age.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::page_server::BorrowedObject;
@@ -40,6 +42,13 @@ pub struct Index {
     pub hot_pages: Vec<PageNumber>,
     pub layers: LayerSet,
     pub archive: Option<Archive>,
+    /// The pages of the startup image at the end LSN, if a `Flush` ended there. They follow the
+    /// other fields from version 2 on, so that a wake reads no layer.
+    #[serde(skip)]
+    pub startup_pages: BTreeMap<PageNumber, Bytes>,
+    /// Opaque bytes that one writer leaves for the next. They follow `startup_pages`.
+    #[serde(skip)]
+    pub writer_hints: Bytes,
 }
 
 /// An object with one block, which encodes a [`LayerSet`].
@@ -111,6 +120,7 @@ impl Index {
     /// Extends the index by `layer`, whose `hot_pages` go ahead of the previous ones.
     pub fn add_history_layer(&mut self, layer: Layer, hot_pages: Vec<PageNumber>) {
         self.layers.insert(layer);
+        self.startup_pages.clear();
         self.hot_pages = collect_hot_pages(hot_pages.iter().chain(&self.hot_pages).copied());
     }
 
@@ -230,6 +240,7 @@ mod tests {
                 pointer: build_pointer(35),
                 cached_layers: Arc::default(),
             }),
+            ..Index::default()
         };
         let expected = [
             10, 11, 12, 1, 13, 1, 14, 15, 16, 17, 18, 19, 20, 21, 22, 1, 23, 24, 25, 26, 1, 27, 28,

@@ -1,6 +1,7 @@
 //! Runs a read: waits for ingest and for a turn, and starts over if its index becomes outdated.
 
 use bytes::Bytes;
+use futures::future::join_all;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::page_server::{
     LogSource, MAX_PAGES_PER_REQUEST, PageServerError, ReadClass,
@@ -10,6 +11,7 @@ use tokio::time::timeout;
 
 use crate::StorageError;
 use crate::handler::Handler;
+use crate::layer::tree::preload_tree;
 use crate::read_ahead::Window;
 use crate::registry::open_database;
 use crate::snapshot::Snapshot;
@@ -68,6 +70,24 @@ impl Handler {
             pages.await.map(Ok)
         };
         self.run_read(&target, read).await?
+    }
+
+    /// Loads the index and the top of each layer, so that a first miss reads only a leaf.
+    pub(crate) async fn preload_database(self, source: LogSource) -> Option<()> {
+        let (storage, wait_timeout) = (&self.context.storage, self.context.config.wait_timeout);
+        let database = open_database(&self.context, &source);
+        let snapshot = database
+            .wait_for_snapshot(Lsn::ZERO, wait_timeout)
+            .await
+            .ok()?;
+        let _permit = self.scheduler.try_start_optional_read(database.id)?;
+        let stack = snapshot.index.get_stack().ok()?.into_iter();
+        let reads =
+            stack.filter_map(|layer| Some(preload_tree(storage, layer.object, layer.page_tree?)));
+        timeout(wait_timeout, join_all(Vec::from_iter(reads)))
+            .await
+            .ok()
+            .map(drop)
     }
 
     /// If it fails, the request that needs `window` reads it.

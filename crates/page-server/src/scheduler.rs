@@ -77,6 +77,11 @@ impl ClassQueue {
 }
 
 impl Queues {
+    fn occupy_slot(&mut self, database: DatabaseId) {
+        self.running_count += 1;
+        *self.running_counts.entry(database).or_default() += 1;
+    }
+
     fn start_next_read(&mut self) -> Option<(DatabaseId, Waiter)> {
         let max_database_count = self.max_running_count.div_ceil(DATABASE_SHARE_DIVISOR);
         while self.running_count < self.max_running_count {
@@ -90,8 +95,7 @@ impl Queues {
                 .iter_mut()
                 .find_map(|class| class.pop_waiter(has_slot))?;
             if !waiter.is_closed() {
-                self.running_count += 1;
-                *self.running_counts.entry(database).or_default() += 1;
+                self.occupy_slot(database);
                 return Some((database, waiter));
             }
         }
@@ -144,6 +148,20 @@ impl Scheduler {
         }
         self.grant_next_permit();
         Ok(permit)
+    }
+
+    /// Grants a slot only while half of them are free and no rate limit applies.
+    pub fn try_start_optional_read(&self, database: DatabaseId) -> Option<ReadPermit> {
+        let mut queues = self.0.lock();
+        (queues.throttle.is_none() && queues.running_count < queues.max_running_count / 2).then(
+            || {
+                queues.occupy_slot(database);
+                ReadPermit {
+                    scheduler: self.clone(),
+                    database,
+                }
+            },
+        )
     }
 
     /// One new waiter or one released slot lets at most one read start.

@@ -4,6 +4,7 @@ use crate::page::PageNumber;
 
 /// The size of the database header, which precedes the B-tree header on page 1.
 const DATABASE_HEADER_SIZE: usize = 100;
+const INTERIOR_INDEX_PAGE: u8 = 2;
 const INTERIOR_TABLE_PAGE: u8 = 5;
 const LEAF_TABLE_PAGE: u8 = 13;
 
@@ -34,7 +35,7 @@ impl SchemaReferences {
             pointers.filter_map(|pointer| page.get(read_integer(pointer, 2)? as usize..))
         };
         match *header.first()? {
-            INTERIOR_TABLE_PAGE => {
+            INTERIOR_INDEX_PAGE | INTERIOR_TABLE_PAGE => {
                 let cells = iter_cells(12).chain(header.get(8..));
                 self.child_pages
                     .extend(cells.filter_map(|cell| read_integer(cell, 4)));

@@ -57,6 +57,7 @@ async fn build_branch_index(
         oldest_lsn: lsn,
         hot_pages: ancestor_index.hot_pages,
         layers: stack.into_iter().collect(),
-        archive: None,
+        writer_hints: ancestor_index.writer_hints,
+        ..Index::default()
     }))
 }

@@ -119,6 +119,8 @@ impl Maintenance {
         match (uploader, generation) {
             (_, None) => Ok(false),
             (Some(uploader), _) => uploader.run_step().await,
+            // Starting takes requests that would compete with the wake.
+            (None, _) if !self.database.state.lock().has_upload_work() => Ok(false),
             (uploader, Some(generation)) => {
                 uploader
                     .insert(self.start_uploader(generation).await?)

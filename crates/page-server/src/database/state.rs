@@ -147,6 +147,14 @@ impl State {
             })
     }
 
+    pub fn has_upload_work(&self) -> bool {
+        self.attachment.as_ref().is_some_and(|attachment| {
+            attachment.is_upload_due
+                || attachment.flush_lsn.is_some()
+                || attachment.collection.is_some()
+        })
+    }
+
     pub fn get_attachment(&mut self, generation: Revision) -> Option<&mut Attachment> {
         self.attachment
             .as_mut()

@@ -7,6 +7,7 @@
 //! A failed step resumes where it stopped, so no retry writes an object that it already has.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use tenure_node::get_unix_time_us;
 use tenure_protocol::Revision;
@@ -22,10 +23,12 @@ use crate::layer::Layer;
 use crate::layer::history::write_history_layer;
 use crate::memory::MemoryLayer;
 use crate::policy::{Cutoff, find_oldest_lsn, plan_collection};
+use crate::startup_image::read_startup_pages;
 use crate::storage::{ObjectId, Storage};
 
 /// A backlog is uploaded in layers of at most this multiple of the upload size.
 const MAX_LAYER_SIZE_FACTOR: usize = 4;
+const STARTUP_PAGES_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Uploader {
@@ -192,6 +195,7 @@ impl Uploader {
                     .extend(self.collect_garbage(&mut index, cutoff).await?);
                 (draft.index, draft.is_collected) = (index, true);
             }
+            self.add_startup_pages(&mut draft.index).await;
             storage.write_index(id, &draft.index).await?;
             draft.is_written = true;
         }
@@ -313,6 +317,19 @@ impl Uploader {
         self.context.storage.usage.lock().log_size += log_size as u64;
         index.add_history_layer(layer, hot_pages);
         Ok(())
+    }
+
+    /// A stop ends with a `Flush`, and the next wake starts there. The pages are optional.
+    async fn add_startup_pages(&self, index: &mut Index) {
+        let flush_lsn = (self.database.state.lock().get_attachment(self.generation))
+            .and_then(|attachment| attachment.flush_lsn);
+        if flush_lsn == Some(index.get_end_lsn())
+            && index.startup_pages.is_empty()
+            && let read = read_startup_pages(index, &self.context.storage)
+            && let Ok(Ok(pages)) = tokio::time::timeout(STARTUP_PAGES_TIMEOUT, read).await
+        {
+            index.startup_pages = pages;
+        }
     }
 
     /// Drops the layers that expired by `cutoff` from `index`, and moves superseded ones to a new

@@ -14,6 +14,8 @@ use crate::storage::{BlockPointer, ObjectId, ObjectWriter, Storage};
 
 const CHILD_SIZE: usize = 24;
 const MAX_CHILD_COUNT: usize = 256;
+/// Enough for a layer of about 64 MiB. Each takes a request.
+const MAX_PRELOADED_CHILD_COUNT: usize = 16;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Key {
@@ -152,6 +154,20 @@ impl TreeBuilder {
         };
         self.add_child(height + 1, parent, writer)
     }
+}
+
+/// Caches the root, and the other interior blocks if there are few.
+pub async fn preload_tree(
+    storage: &Storage,
+    object: ObjectId,
+    root: TreeRoot,
+) -> Result<(), StorageError> {
+    let blocks = storage.read_blocks(object, &[root.pointer]).await?;
+    if root.height > 1 && blocks[0].len() <= MAX_PRELOADED_CHILD_COUNT * CHILD_SIZE {
+        let pointers = Vec::from_iter(iter_children(&blocks[0]).map(|child| child.pointer));
+        storage.read_blocks(object, &pointers).await?;
+    }
+    Ok(())
 }
 
 /// Finds, for each of the ascending `keys`, the last leaf that does not start after it. Returns

@@ -23,7 +23,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
-use object_store::{OBJECT_STORE_COALESCE_DEFAULT, ObjectStore, ObjectStoreExt, coalesce_ranges};
+use object_store::{ObjectStore, ObjectStoreExt, coalesce_ranges};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::page_server::StoreUsage;
@@ -43,6 +43,8 @@ pub use writer::{ObjectWriter, PART_SIZE};
 /// The memory that the block cache spends on an entry beyond its contents.
 const CACHE_ENTRY_OVERHEAD: u64 = 128;
 const TYPICAL_BLOCK_SIZE: u64 = 8 << 10;
+/// Two blocks share a request if at most this many bytes lie between them.
+const MAX_COALESCED_GAP: u64 = 256 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BlockPointer {
@@ -250,6 +252,6 @@ impl Storage {
                 false => Err(StorageError::Corrupt(format!("the size of {path}"))),
             }
         };
-        coalesce_ranges(&ranges, fetch_range, OBJECT_STORE_COALESCE_DEFAULT).await
+        coalesce_ranges(&ranges, fetch_range, MAX_COALESCED_GAP).await
     }
 }

@@ -25,7 +25,7 @@ use crate::index::{Index, IndexVersion};
 
 const INDEX_MAGIC: &[u8; 4] = b"TNIX";
 /// It also covers the layers that the index refers to, since readers skip a layer's header.
-const FORMAT_VERSION: u16 = 1;
+const FORMAT_VERSION: u16 = 2;
 /// The most names that one request to S3 lists.
 const NAMES_PER_LISTING: usize = 1000;
 
@@ -153,7 +153,16 @@ impl Storage {
     ) -> Result<Index, StorageError> {
         let path = version.get_path(database);
         let bytes = self.read_object(&path).await?;
-        Envelope::parse(&path, &bytes, INDEX_MAGIC, FORMAT_VERSION)?.decode_body()
+        let envelope = Envelope::parse(&path, &bytes, INDEX_MAGIC, FORMAT_VERSION)?;
+        if envelope.version == 1 {
+            return envelope.decode_body();
+        }
+        let (index, startup_pages, writer_hints) = envelope.decode_body()?;
+        Ok(Index {
+            startup_pages,
+            writer_hints,
+            ..index
+        })
     }
 
     pub(super) async fn read_object(&self, path: &Path) -> Result<Bytes, StorageError> {
@@ -167,7 +176,11 @@ impl Storage {
         database: DatabaseId,
         index: &Index,
     ) -> Result<(), StorageError> {
-        let bytes = encode_envelope(INDEX_MAGIC, FORMAT_VERSION, index);
+        let bytes = encode_envelope(
+            INDEX_MAGIC,
+            FORMAT_VERSION,
+            &(index, &index.startup_pages, &index.writer_hints),
+        );
         let path = index.version.get_path(database);
         self.start_write(database, path, bytes, PutMode::Create)?
             .await?

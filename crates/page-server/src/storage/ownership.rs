@@ -120,7 +120,6 @@ impl Storage {
     }
 
     pub(super) async fn has_object(&self, path: &Path) -> Result<bool, StorageError> {
-        self.usage.lock().read_count += 1;
         match self.object_store.head(path).await {
             Ok(_) => Ok(true),
             Err(object_store::Error::NotFound { .. }) => Ok(false),

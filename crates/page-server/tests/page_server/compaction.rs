@@ -8,6 +8,7 @@ use rand::prelude::*;
 use rand::rngs::StdRng;
 use tenure_page_server::Config;
 use tenure_protocol::messages::page_server::{MAX_PAGES_PER_REQUEST, PageServerError};
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::page::{Page, ZERO_PAGE};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, Revision};
@@ -60,7 +61,9 @@ async fn read_cost_and_index_size_do_not_grow_with_history() {
     let [index_path] = &cluster.list_objects("7/indexes").await[..] else {
         panic!("expected one index");
     };
-    assert!(cluster.store.head(index_path).await.unwrap().size < 1000);
+    let image = server.get_startup_image(Lsn(600)).await.unwrap();
+    let image_size = (image.pages.len() * PAGE_SIZE) as u64;
+    assert!(cluster.store.head(index_path).await.unwrap().size < image_size + 1000);
     for lsn in [Lsn(600), Lsn(333)] {
         let cold = cluster.start_server(create_config()).await;
         cold.get_pages(vec![1], lsn, lsn).await.unwrap();
@@ -188,10 +191,12 @@ async fn a_long_chain_costs_one_leaf() {
         .await
         .unwrap();
     let cold = cluster.start_server(create_config()).await;
+    cold.wait_for_upload(Lsn(8000)).await;
+    let index_size = cold.store.get_counters().read_size;
     let pages = cold.get_pages(vec![1], Lsn(7000), Lsn(7000)).await.unwrap();
     assert_eq!(pages, [&reference.get_pages(Lsn(7000))[0][..]]);
     assert!(server.store.get_counters().write_size > 2 << 20);
-    assert!(cold.store.get_counters().read_size < 48 << 10);
+    assert!(cold.store.get_counters().read_size - index_size < 48 << 10);
 }
 
 #[tokio::test]

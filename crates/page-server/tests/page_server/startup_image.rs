@@ -20,7 +20,7 @@ fn query_page_numbers(connection: &Connection, sql: &str) -> BTreeSet<PageNumber
 }
 
 #[tokio::test]
-async fn the_image_has_the_schema_the_root_pages_and_the_hot_pages() {
+async fn a_flushed_index_has_the_schema_and_the_root_interior_and_hot_pages() {
     let cluster = Cluster::start().await;
     let path = cluster.directory.path().join("source.sqlite");
     let connection = Connection::open(&path).unwrap();
@@ -38,6 +38,12 @@ async fn the_image_has_the_schema_the_root_pages_and_the_hot_pages() {
         );
         connection.execute_batch(&sql).unwrap();
     }
+    // The root of this table has interior children.
+    let sql = "CREATE TABLE large AS
+               WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < 1250)
+               SELECT zeroblob(3000) FROM ids;
+               INSERT INTO large VALUES (zeroblob(3000))";
+    connection.execute_batch(sql).unwrap();
     let mut expected = query_page_numbers(
         &connection,
         "SELECT pageno FROM dbstat WHERE name = 'sqlite_schema'",
@@ -45,7 +51,8 @@ async fn the_image_has_the_schema_the_root_pages_and_the_hot_pages() {
     assert!(expected.len() > 2);
     expected.extend(query_page_numbers(
         &connection,
-        "SELECT rootpage FROM sqlite_schema WHERE rootpage > 0",
+        "SELECT rootpage FROM sqlite_schema WHERE rootpage > 0
+         UNION SELECT pageno FROM dbstat WHERE pagetype = 'internal'",
     ));
 
     let file = std::fs::read(path).unwrap();
@@ -64,12 +71,10 @@ async fn the_image_has_the_schema_the_root_pages_and_the_hot_pages() {
         .await
         .unwrap();
 
-    let image = cluster
-        .start_server(create_config())
-        .await
-        .get_startup_image(Lsn(2))
-        .await
-        .unwrap();
+    let reader = cluster.start_server(create_config()).await;
+    let image = reader.get_startup_image(Lsn(2)).await.unwrap();
+    // The store's owner and the index.
+    assert_eq!(reader.store.get_counters().read_count, 2);
     assert_eq!(image.page_count, page_count);
     assert_eq!(
         image
