@@ -47,3 +47,28 @@ async fn writes_survive_each_scenario_and_a_lost_one_is_noticed() {
     let wakes = run_command(&cluster, "wake --wakes 40 --window 0 --warm").await;
     assert_eq!(wakes["error_counts"]["wrong_answer"], 1, "{wakes}");
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_peak_combines_loads_handoffs_and_wakes() {
+    let cluster = TestCluster::start(&["--compute", "small=1,large=2"]).await;
+    run_command(&cluster, "create --databases 15").await;
+    let line =
+        "peak --hot 1 --rate 50 --quiet 5 --wakes 10 --baseline 1 --window 2 --handoff-interval 1";
+    let report = run_command(&cluster, line).await;
+    let figures = &report["figures"];
+    assert_eq!(figures["served_databases"], 10.0, "{report}");
+    assert_eq!(figures["incomplete_handoffs"], 0.0, "{report}");
+    for name in [
+        "handoff_freeze",
+        "quiet_writes",
+        "writes_0_during",
+        "application_1_during",
+    ] {
+        assert!(figures[name]["count"].as_u64() > Some(0), "{report}");
+    }
+    let mut labels = report["error_counts"].as_object().unwrap().keys();
+    assert!(
+        labels.all(|label| label.starts_with("application_1_40")),
+        "{report}"
+    );
+}

@@ -62,6 +62,8 @@ pub struct SoakReport {
     pub commit_count: u64,
     /// Includes the arrivals that found their queue full.
     pub error_count: u64,
+    /// Over the p99 latency of each window.
+    pub window_p99: Option<Percentiles>,
     /// The bytes written to the object store for each byte of log uploaded.
     pub write_amplification: f64,
     pub log_bytes_per_commit: f64,
@@ -136,13 +138,18 @@ pub async fn run_soak(
             }
         });
         let (start_time, mut error_count) = (Instant::now(), 0);
-        let mut ticks = CoreTicks::read_counters();
+        let (mut ticks, mut p99_latencies) = (CoreTicks::read_counters(), Vec::new());
         for window_number in 1..=options.window_count {
             watch
                 .poll_until(start_time + options.window * window_number)
                 .await?;
             let sample = take_sample(target, options, &counters, start_time, &mut ticks);
             error_count += sample.error_count;
+            p99_latencies.extend(
+                sample
+                    .latency
+                    .map(|it| Duration::from_secs_f64(it.p99_ms / 1e3)),
+            );
             report_sample(&sample);
         }
         shared.is_stopping.store(true, Relaxed);
@@ -156,7 +163,8 @@ pub async fn run_soak(
         error_count += unsent.error_counts.values().sum::<u64>();
         error_count += take_sample(target, options, &counters, start_time, &mut ticks).error_count;
         let usage = subtract_usage(fetch_store_usage(target).await?, initial_usage);
-        create_report(&databases, &counters, usage, error_count, watch).await
+        let window_p99 = Percentiles::from_samples(p99_latencies);
+        create_report(&databases, &counters, usage, error_count, window_p99, watch).await
     };
     let report = measure.await;
     shared.is_stopping.store(true, Relaxed);
@@ -281,6 +289,7 @@ async fn create_report(
     counters: &[Counters],
     usage: StoreUsage,
     error_count: u64,
+    window_p99: Option<Percentiles>,
     watch: FailoverWatch,
 ) -> Result<SoakReport, Error> {
     let (mut commit_count, mut violations) = (0, Vec::new());
@@ -315,6 +324,7 @@ async fn create_report(
     Ok(SoakReport {
         commit_count,
         error_count,
+        window_p99,
         write_amplification: usage.written_size as f64 / usage.log_size as f64,
         log_bytes_per_commit: usage.log_size as f64 / commit_count as f64,
         store_requests_per_commit: request_count as f64 / commit_count as f64,

@@ -8,21 +8,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use rand::RngExt;
 use reqwest::Method;
 use tokio::sync::watch;
-use tokio::task::JoinSet;
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep};
 
 use super::FleetReport;
 use super::nodes::{LocalCluster, NodeStatus};
+use super::periodic_writes::{WriteSchedule, open_session, start_writes};
 use super::population::Population;
 use crate::Error;
-use crate::connection::Connection;
 
 const WRITE_INTERVAL: Duration = Duration::from_millis(200);
 const WARMUP: Duration = Duration::from_secs(2);
-const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
 const SETUP_CONCURRENCY: usize = 16;
 const DATABASES_PER_IDLE_TRANSACTION: usize = 4;
 
@@ -40,13 +37,6 @@ pub enum Fault {
     Restart,
 }
 
-/// One committed write. Its wait counts from `scheduled_at`.
-struct Commit {
-    scheduled_at: Instant,
-    sent_at: Instant,
-    completed_at: Instant,
-}
-
 pub async fn measure_fault(
     cluster: &LocalCluster,
     population: &Arc<Population>,
@@ -56,23 +46,12 @@ pub async fn measure_fault(
     population.check_filled_count(options.awake_count)?;
     let admin = cluster.target.get_admin()?;
     let (end_sender, end) = watch::channel(None);
-    let mut sessions = JoinSet::new();
-    let connect = async |index| match population.connect_to_database(index, index).await {
-        Ok(connection) => Ok((index, connection)),
-        Err(failure) => Err(population.convert_failure("connect to", index, failure)),
+    let schedule = WriteSchedule {
+        interval: WRITE_INTERVAL,
+        is_commit_deferred: fault == Fault::Drain,
+        end,
     };
-    let mut connections = stream::iter(0..options.awake_count)
-        .map(connect)
-        .buffered(SETUP_CONCURRENCY);
-    while let Some((index, connection)) = connections.try_next().await? {
-        sessions.spawn(write_periodically(
-            Arc::clone(population),
-            index,
-            connection,
-            fault == Fault::Drain,
-            end.clone(),
-        ));
-    }
+    let sessions = start_writes(population, 0..options.awake_count, schedule).await?;
     let nodes = cluster.list_nodes().await?.into_iter();
     let node = (nodes
         .filter(|node| node.role == "compute")
@@ -95,7 +74,7 @@ pub async fn measure_fault(
     let mut idle_transactions = Vec::new();
     if fault == Fault::Drain {
         for &index in affected.iter().step_by(DATABASES_PER_IDLE_TRANSACTION) {
-            let connection = connect(index).await?.1;
+            let connection = open_session(population, index).await?.1;
             let _ = population.record_result(
                 connection
                     .execute_script("BEGIN; SELECT write_count FROM counter")
@@ -156,49 +135,4 @@ pub async fn measure_fault(
     report.add_latency("affected_writes", affected_waits);
     report.add_latency("other_writes", other_waits);
     Ok(report)
-}
-
-/// Writes until one that was sent after `end` has committed. Returns the session too, so that its
-/// database does not stop while others recover.
-async fn write_periodically(
-    population: Arc<Population>,
-    index: usize,
-    connection: Connection,
-    is_commit_deferred: bool,
-    end: watch::Receiver<Option<Instant>>,
-) -> (usize, Vec<Commit>, Option<Connection>) {
-    let (mut commits, mut connection) = (Vec::new(), Some(connection));
-    let mut scheduled_at = Instant::now() + WRITE_INTERVAL.mul_f64(rand::rng().random());
-    loop {
-        sleep_until(scheduled_at).await;
-        let (sent_at, end_time) = (Instant::now(), *end.borrow());
-        let write = async {
-            let connection = match &mut connection {
-                Some(connection) => connection,
-                absent => absent.insert(population.connect_to_database(index, index).await?),
-            };
-            if is_commit_deferred {
-                connection.execute_script("COMMIT; BEGIN").await?;
-            }
-            population.write_counter(index, connection).await
-        };
-        let result = population.record_result(write.await);
-        match &result {
-            Ok(()) => commits.push(Commit {
-                scheduled_at,
-                sent_at,
-                completed_at: Instant::now(),
-            }),
-            Err(failure) if failure.is_session_usable() => {}
-            Err(_) => connection = None,
-        }
-        if end_time.is_some_and(|end_time| result.is_ok() || sent_at >= end_time + RECOVERY_TIMEOUT)
-        {
-            if let Some(connection) = connection.as_ref().filter(|_| is_commit_deferred) {
-                let _ = population.record_result(connection.execute_script("COMMIT").await);
-            }
-            return (index, commits, connection);
-        }
-        scheduled_at += WRITE_INTERVAL;
-    }
 }

@@ -8,6 +8,8 @@ mod creation;
 mod evacuation;
 mod idle;
 mod nodes;
+mod peak;
+mod periodic_writes;
 mod population;
 mod report;
 mod scaling;
@@ -29,6 +31,8 @@ pub enum Scenario {
     Idle(idle::Options),
     /// Wake many databases while others write
     Wake(wake_burst::Options),
+    /// Run one machine's share of the peak: hot and quiet databases, handoffs and wakes
+    Peak(peak::Options),
     /// Drain the busiest compute node
     Drain(evacuation::Options),
     /// Kill the busiest compute node
@@ -55,6 +59,7 @@ pub async fn run_scenario(data_dir: &Path, scenario: Scenario) -> Result<FleetRe
         Scenario::Hold(share) => return idle::hold_sessions(population, share).await,
         Scenario::Idle(options) => idle::measure_costs(cluster, population, options).await,
         Scenario::Wake(options) => wake_burst::run_wake_burst(cluster, population, options).await,
+        Scenario::Peak(options) => peak::run_peak(cluster, population, options).await,
         Scenario::Drain(options) | Scenario::Kill(options) | Scenario::Restart(options) => {
             let fault = match scenario {
                 Scenario::Drain(_) => evacuation::Fault::Drain,

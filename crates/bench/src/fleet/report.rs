@@ -14,6 +14,8 @@ use crate::{LoadResult, Percentiles};
 enum Figure {
     Number(f64),
     Latency(Option<Percentiles>),
+    /// Only in JSON.
+    Samples(Vec<f64>),
 }
 
 #[derive(Debug, Default, Serialize)]
@@ -48,6 +50,22 @@ impl FleetReport {
         self.figures.push((name.to_owned(), figure));
     }
 
+    /// Also adds each sample, so that the reports of several machines can be combined.
+    pub(super) fn add_samples(&mut self, name: &str, samples: impl IntoIterator<Item = Duration>) {
+        let samples = Vec::from_iter(samples);
+        let values_ms = samples
+            .iter()
+            .map(|sample| sample.as_micros() as f64 / 1e3)
+            .collect();
+        self.add_latency(name, samples);
+        self.figures
+            .push((format!("{name}_samples_ms"), Figure::Samples(values_ms)));
+    }
+
+    pub(super) fn append_figures(&mut self, other: Self) {
+        self.figures.extend(other.figures);
+    }
+
     pub(super) fn add_errors(&mut self, label: &str, count: u64, example: &str) {
         *self.error_counts.entry(label.to_owned()).or_default() += count;
         let examples = self.error_examples.entry(label.to_owned());
@@ -77,7 +95,7 @@ impl fmt::Display for FleetReport {
             match figure {
                 Figure::Number(value) => writeln!(formatter, "{name:<35} {value}")?,
                 Figure::Latency(Some(latency)) => writeln!(formatter, "{name:<35} {latency}")?,
-                Figure::Latency(None) => {}
+                Figure::Latency(None) | Figure::Samples(_) => {}
             }
         }
         write!(

@@ -23,23 +23,35 @@ const RETRY_TIMEOUT: Duration = Duration::from_secs(300);
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
+    #[command(flatten)]
+    storm: StormOptions,
+    /// Keep the page servers' caches, instead of restarting them with empty disks
+    #[arg(long)]
+    warm: bool,
+}
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct StormOptions {
     /// Databases to wake
     #[arg(long = "wakes", value_name = "N", default_value_t = 8000)]
-    wake_count: usize,
+    pub wake_count: usize,
     /// The seconds within which their clients arrive
     #[arg(long = "window", value_name = "SECONDS", default_value_t = 60)]
     window_s: u32,
     /// Further reads of random rows by each client, after its read and its write
     #[arg(long = "further-reads", value_name = "N", default_value_t = 0)]
     further_read_count: usize,
-    /// Keep the page servers' caches, instead of restarting them with empty disks
-    #[arg(long)]
-    warm: bool,
+}
+
+impl StormOptions {
+    pub fn get_window(&self) -> Duration {
+        Duration::from_secs(self.window_s.into())
+    }
 }
 
 /// What one client saw.
 #[derive(Default)]
-struct Visit {
+pub struct Visit {
     /// From its scheduled arrival, retries included.
     first_row_wait: Option<Duration>,
     has_written: bool,
@@ -59,7 +71,7 @@ pub async fn run_wake_burst(
     population: &Arc<Population>,
     options: &Options,
 ) -> Result<FleetReport, Error> {
-    population.check_filled_count(options.wake_count)?;
+    population.check_filled_count(options.storm.wake_count)?;
     if !options.warm {
         clear_page_server_caches(cluster).await?;
     }
@@ -74,40 +86,15 @@ pub async fn run_wake_burst(
     let baseline_start_ns = hot_load.get_time_ns();
     sleep(BASELINE_WINDOW).await;
 
-    let (start, start_ns) = (Instant::now(), hot_load.get_time_ns());
-    let (population_clone, options_clone) = (Arc::clone(population), options.clone());
-    let clients = spawn_blocking(move || start_clients(&population_clone, &options_clone, start));
-    let clients = clients.await.expect("the scheduler does not panic");
-    let visits = clients.join_all().await;
-    let (duration, end_ns) = (start.elapsed(), hot_load.get_time_ns());
+    let (mut report, start_ns) = (FleetReport::default(), hot_load.get_time_ns());
+    let _visits = run_storm(population, &options.storm, &mut report).await;
+    let end_ns = hot_load.get_time_ns();
     let hot_databases = hot_load.get_databases();
     let hot = hot_load.stop().await?;
     for database in &hot_databases {
         cluster.target.delete_database(database).await?;
     }
 
-    let mut report = FleetReport::default();
-    let served_count = visits.iter().filter(|visit| visit.has_written).count();
-    report.add_number("served_databases", served_count as f64);
-    report.add_number("duration_s", duration.as_secs_f64());
-    report.add_number("wakes_per_s", served_count as f64 / duration.as_secs_f64());
-    report.add_latency("connect", visits.iter().filter_map(|it| it.connect_wait));
-    report.add_latency(
-        "connect_to_first_row",
-        visits.iter().filter_map(|it| it.first_row_wait),
-    );
-    report.add_latency(
-        "connect_to_last_row",
-        visits.iter().filter_map(|it| it.total_wait),
-    );
-    report.add_latency(
-        "attempt_to_row_or_refusal",
-        visits.iter().flat_map(|it| it.answer_waits.clone()),
-    );
-    report.add_latency(
-        "attempt_to_refusal",
-        visits.iter().flat_map(|it| it.refusal_waits.clone()),
-    );
     for (name, window_ns) in [
         ("hot_writes_before", baseline_start_ns..start_ns),
         ("hot_writes_during", start_ns..end_ns),
@@ -124,13 +111,47 @@ pub async fn run_wake_burst(
     Ok(report)
 }
 
+/// Wakes the first databases. They stay awake until the result is dropped.
+pub async fn run_storm(
+    population: &Arc<Population>,
+    options: &StormOptions,
+    report: &mut FleetReport,
+) -> Vec<Visit> {
+    let (population, options, start) = (Arc::clone(population), options.clone(), Instant::now());
+    let clients = spawn_blocking(move || start_clients(&population, &options, start));
+    let clients = clients.await.expect("the scheduler does not panic");
+    let (visits, duration) = (clients.join_all().await, start.elapsed());
+    let served_count = visits.iter().filter(|visit| visit.has_written).count();
+    report.add_number("served_databases", served_count as f64);
+    report.add_number("duration_s", duration.as_secs_f64());
+    report.add_number("wakes_per_s", served_count as f64 / duration.as_secs_f64());
+    report.add_latency("connect", visits.iter().filter_map(|it| it.connect_wait));
+    report.add_samples(
+        "connect_to_first_row",
+        visits.iter().filter_map(|it| it.first_row_wait),
+    );
+    report.add_latency(
+        "connect_to_last_row",
+        visits.iter().filter_map(|it| it.total_wait),
+    );
+    report.add_latency(
+        "attempt_to_row_or_refusal",
+        visits.iter().flat_map(|it| it.answer_waits.clone()),
+    );
+    report.add_latency(
+        "attempt_to_refusal",
+        visits.iter().flat_map(|it| it.refusal_waits.clone()),
+    );
+    visits
+}
+
 /// Blocks until the last arrival. A Tokio timer would start each client about a millisecond late.
 fn start_clients(
     population: &Arc<Population>,
-    options: &Options,
+    options: &StormOptions,
     start: Instant,
 ) -> JoinSet<Visit> {
-    let window = Duration::from_secs(options.window_s.into());
+    let window = options.get_window();
     let draw_arrival = |index| (start + window.mul_f64(rand::rng().random()), index);
     let mut arrivals = Vec::from_iter((0..options.wake_count).map(draw_arrival));
     arrivals.sort_unstable();

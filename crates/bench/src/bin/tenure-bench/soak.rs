@@ -82,9 +82,14 @@ fn format_report(report: &SoakReport) -> String {
         true => "none".to_owned(),
         false => report.failovers.join("; "),
     };
+    let window_p99 = report.window_p99.map_or_else(
+        || "no commit".to_owned(),
+        |it| format!("median {:.2}  worst {:.2} ms", it.p50_ms, it.max_ms),
+    );
     format!(
         "commits              {}\n\
          errors               {}\n\
+         p99 of a window      {window_p99}\n\
          log bytes per commit {:.0}\n\
          write amplification  {:.2}\n\
          requests per commit  {:.6}  ({} writes, {} reads, {} lists, {} deletions)\n\

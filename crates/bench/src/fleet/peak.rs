@@ -1,0 +1,215 @@
+//! One load machine's share of the peak: hot and quiet databases, handoffs and a storm of wakes.
+//!
+//! Several machines run it at once, each with its own population and the same `--start-at`.
+
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde_json::json;
+use tenure_protocol::Size;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::FleetReport;
+use super::nodes::LocalCluster;
+use super::periodic_writes::{WriteSchedule, start_writes};
+use super::population::Population;
+use super::wake_burst::{StormOptions, run_storm};
+use crate::handoff::run_handoff;
+use crate::{Database, Error, Load, LoadOptions, Rate, Statements, Wait, Workload};
+
+const SESSIONS_PER_DATABASE: usize = 300;
+const HANDOFF_TIMEOUT: Duration = Duration::from_secs(30);
+const DELETION_CONCURRENCY: usize = 8;
+
+#[derive(Clone, Debug, clap::Args)]
+pub struct Options {
+    /// Hot databases with the `writes` workload
+    #[arg(long = "hot", value_name = "N", default_value_t = 9)]
+    writes_database_count: u16,
+    /// Further hot databases with the `application` workload
+    #[arg(long = "applications", value_name = "N", default_value_t = 1)]
+    application_count: u16,
+    /// Commits per second of each hot database
+    #[arg(long, value_name = "N", default_value_t = 3000)]
+    rate: u16,
+    /// Zipf exponent of the `application` workload's keys
+    #[arg(long = "zipf", value_name = "EXPONENT", default_value_t = 0.5)]
+    zipf_exponent: f64,
+    /// Quiet databases, each of which writes once a second
+    #[arg(long = "quiet", value_name = "N", default_value_t = 57)]
+    quiet_count: usize,
+    #[command(flatten)]
+    storm: StormOptions,
+    /// The seconds between the starts of two handoffs during the storm
+    #[arg(long = "handoff-interval", value_name = "SECONDS", default_value_t = 3)]
+    handoff_interval_s: u16,
+    /// The seconds that are measured before the storm
+    #[arg(long = "baseline", value_name = "SECONDS", default_value_t = 15)]
+    baseline_s: u16,
+    /// The Unix time at which the baseline starts [default: once the loads run]
+    #[arg(long = "start-at", value_name = "SECONDS")]
+    start_time_s: Option<u32>,
+}
+
+impl Options {
+    fn list_loads(&self) -> Vec<(&'static str, LoadOptions)> {
+        let build_load = |workload, database_count: u16| LoadOptions {
+            workload,
+            statements: Statements::Named,
+            size: Size::Large,
+            database_count: database_count.into(),
+            session_count: SESSIONS_PER_DATABASE * usize::from(database_count),
+            rate: Rate::PerSecond(u32::from(self.rate) * u32::from(database_count)),
+            thread_count: 2.try_into().expect("2 is not zero"),
+            seed: rand::random(),
+            ..LoadOptions::default()
+        };
+        let writes = LoadOptions {
+            key_count: Some(5000),
+            zipf_exponent: 0.0,
+            ..build_load(Workload::Writes, self.writes_database_count)
+        };
+        // Within one load, the exponent would skew the databases' rates too.
+        let applications = (0..self.application_count).map(|_| LoadOptions {
+            zipf_exponent: self.zipf_exponent,
+            ..build_load(Workload::Application, 1)
+        });
+        let writes = (self.writes_database_count > 0).then_some(("writes", writes));
+        writes
+            .into_iter()
+            .chain(applications.map(|load| ("application", load)))
+            .collect()
+    }
+}
+
+pub async fn run_peak(
+    cluster: &LocalCluster,
+    population: &Arc<Population>,
+    options: &Options,
+) -> Result<FleetReport, Error> {
+    let wake_count = options.storm.wake_count;
+    let quiet_indexes = wake_count..wake_count.saturating_add(options.quiet_count);
+    population.check_filled_count(quiet_indexes.end)?;
+    let (end_sender, end) = watch::channel(None);
+    let schedule = WriteSchedule {
+        interval: Duration::from_secs(1),
+        is_commit_deferred: false,
+        end,
+    };
+    let quiet_sessions = start_writes(population, quiet_indexes, schedule).await?;
+    let (names, loads): (Vec<_>, Vec<_>) = options.list_loads().into_iter().unzip();
+    let loads = try_join_all(
+        loads
+            .into_iter()
+            .map(|load| Load::start(&cluster.target, load)),
+    )
+    .await?;
+
+    let mut report = FleetReport::default();
+    if let Some(start_time_s) = options.start_time_s {
+        let start_time = SystemTime::UNIX_EPOCH + Duration::from_secs(start_time_s.into());
+        match start_time.duration_since(SystemTime::now()) {
+            Ok(delay) => sleep(delay).await,
+            Err(error) => report.add_number("late_start_s", error.duration().as_secs_f64()),
+        }
+    }
+    let read_clocks = || {
+        Vec::from_iter(
+            loads
+                .iter()
+                .map(|load| (load.get_time_ns(), load.get_commit_count())),
+        )
+    };
+    let baseline_start = read_clocks();
+    sleep(Duration::from_secs(options.baseline_s.into())).await;
+    let storm_start = read_clocks();
+    let databases = Vec::from_iter(loads.iter().flat_map(Load::get_databases));
+    let mut handoff_report = FleetReport::default();
+    let (_visits, handoff_result) = tokio::join!(
+        run_storm(population, &options.storm, &mut report),
+        run_handoffs(cluster, &databases, options, &mut handoff_report),
+    );
+    let storm_end = read_clocks();
+    handoff_result?;
+    report.append_figures(handoff_report);
+
+    end_sender.send_replace(Some(Instant::now()));
+    let (results, quiet_results) = tokio::join!(
+        try_join_all(loads.into_iter().map(Load::stop)),
+        quiet_sessions.join_all()
+    );
+    let quiet_commits = quiet_results.iter().flat_map(|(_, commits, _)| commits);
+    report.add_latency(
+        "quiet_writes",
+        quiet_commits.map(|commit| commit.completed_at - commit.scheduled_at),
+    );
+    for (index, result) in results?.iter().enumerate() {
+        let name = format!("{}_{index}", names[index]);
+        for (phase, start, end) in [
+            ("before", &baseline_start, &storm_start),
+            ("during", &storm_start, &storm_end),
+        ] {
+            let ((start_ns, start_count), (end_ns, end_count)) = (start[index], end[index]);
+            let rate = (end_count - start_count) as f64 * 1e9 / (end_ns - start_ns) as f64;
+            report.add_number(format!("{name}_{phase}_commits_per_s"), rate);
+            let waits = result.waits.get_scheduled_in(start_ns..end_ns).iter();
+            report.add_latency(&format!("{name}_{phase}"), waits.map(Wait::get_duration));
+        }
+        report.record_load_errors(&format!("{name}_"), result);
+    }
+    stream::iter(&databases)
+        .map(|database| cluster.target.delete_database(database))
+        .buffer_unordered(DELETION_CONCURRENCY)
+        .try_collect::<()>()
+        .await?;
+    Ok(report)
+}
+
+/// Moves `databases` in turns, for the length of the storm.
+async fn run_handoffs(
+    cluster: &LocalCluster,
+    databases: &[Database],
+    options: &Options,
+    report: &mut FleetReport,
+) -> Result<(), Error> {
+    let interval = Duration::from_secs(options.handoff_interval_s.into());
+    let end_time = Instant::now() + options.storm.get_window();
+    // Random offsets keep the machines from moving the same kind of database at the same time.
+    let mut next_time = Instant::now() + interval.mul_f64(rand::random());
+    let mut databases = databases
+        .iter()
+        .cycle()
+        .skip(rand::random_range(0..=databases.len()));
+    let (mut completion_times, mut freeze_times, mut incomplete_count) =
+        (Vec::new(), Vec::new(), 0.0);
+    while next_time < end_time
+        && let Some(database) = databases.next()
+    {
+        sleep_until(next_time).await;
+        let (admin, path) = (
+            cluster.target.get_admin()?,
+            format!("/v1/databases/{}/handoffs", database.name),
+        );
+        let status = run_handoff(admin, &path, &json!({}), HANDOFF_TIMEOUT).await?;
+        if status["state"] == "completed" {
+            completion_times.push(next_time.elapsed());
+            freeze_times.extend(
+                status["freeze_ms"]
+                    .as_f64()
+                    .map(|ms| Duration::from_secs_f64(ms / 1e3)),
+            );
+        } else {
+            eprintln!("a handoff of {} did not complete: {status}", database.name);
+            incomplete_count += 1.0;
+        }
+        next_time = Instant::now().max(next_time + interval);
+    }
+    sleep_until(end_time).await;
+    report.add_number("incomplete_handoffs", incomplete_count);
+    report.add_samples("handoff_completion", completion_times);
+    report.add_samples("handoff_freeze", freeze_times);
+    Ok(())
+}
