@@ -14,10 +14,10 @@ use super::population::{Member, Population, ROW_SIZE_BYTES, get_population_path}
 use crate::Error;
 
 const CREATION_CONCURRENCY: usize = 64;
-const FILL_CONCURRENCY: usize = 16;
+const FILL_CONCURRENCY: usize = 6;
 /// The standard deviation of a size's logarithm. One database in a thousand is 40 times the median.
 const SIZE_SIGMA: f64 = 1.2;
-/// A database is filled in one transaction.
+/// Its index must be built within the timeout of one request.
 const MAX_SIZE_BYTES: f64 = (200 << 20) as f64;
 /// Short, so that a scenario soon finds the population stopped again.
 const IDLE_TIMEOUT_MS: u64 = 1000;

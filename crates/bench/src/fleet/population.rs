@@ -25,6 +25,7 @@ use crate::{Error, Statements, Target};
 /// With its index entry.
 pub const ROW_SIZE_BYTES: f64 = 128.0;
 const NOTE_LENGTH: i64 = 100;
+const ROWS_PER_INSERT: usize = 20_000;
 /// Odd, so that distinct rows get distinct, scattered customers.
 const KEY_MULTIPLIER: i64 = 2_654_435_761;
 
@@ -161,17 +162,22 @@ impl Population {
 
     pub async fn fill_database(&self, index: usize) -> Result<(), Failure> {
         let (row_count, blob_size) = (self.members[index].row_count, NOTE_LENGTH / 2);
-        let script = format!(
-            "CREATE TABLE orders (id BIGINT PRIMARY KEY, customer BIGINT, note TEXT);
-             CREATE TABLE counter (write_count BIGINT);
-             INSERT INTO counter VALUES (0);
-             WITH RECURSIVE ids(id) AS (SELECT 1 UNION ALL SELECT id + 1 FROM ids WHERE id < {row_count})
-             INSERT INTO orders
-             SELECT id, (id * {KEY_MULTIPLIER} + {index}) % 4294967296, hex(randomblob({blob_size})) FROM ids;
-             CREATE UNIQUE INDEX orders_by_customer ON orders (customer)"
-        );
         let connection = self.connect_to_database(index, index).await?;
-        connection.execute_script(&script).await?;
+        let script = "CREATE TABLE orders (id BIGINT PRIMARY KEY, customer BIGINT, note TEXT);
+             CREATE TABLE counter (write_count BIGINT);
+             INSERT INTO counter VALUES (0)";
+        connection.execute_script(script).await?;
+        for first_id in (1..=row_count).step_by(ROWS_PER_INSERT) {
+            let last_id = row_count.min(first_id + ROWS_PER_INSERT as i64 - 1);
+            let script = format!(
+                "WITH RECURSIVE ids(id) AS (SELECT {first_id} UNION ALL SELECT id + 1 FROM ids WHERE id < {last_id})
+                 INSERT INTO orders
+                 SELECT id, (id * {KEY_MULTIPLIER} + {index}) % 4294967296, hex(randomblob({blob_size})) FROM ids"
+            );
+            connection.execute_script(&script).await?;
+        }
+        let script = "CREATE UNIQUE INDEX orders_by_customer ON orders (customer)";
+        connection.execute_script(script).await?;
         connection.close_session().await;
         Ok(())
     }
