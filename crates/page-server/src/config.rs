@@ -48,7 +48,8 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             object_directory: None,
-            upload_size: 8 << 20,
+            // Its layer fits one part of an object.
+            upload_size: 14 << 20,
             upload_interval: Duration::from_mins(1),
             memory_limit: 4 << 30,
             block_cache_size: 256 << 20,

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
-use tenure_protocol::messages::log_feed::{FeedRequest, LogFeedService};
+use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedService};
 use tenure_protocol::{DatabaseId, Peer};
 use tenure_rpc::{Backoff, ClusterSecret, RpcError, Sender};
 use tokio::sync::Notify;
@@ -131,10 +131,14 @@ async fn receive_messages(
         }
         *outbox = Outbox::Open(sender);
     }
+    let record_counter = metrics::counter!("tenure_page_server_received_records_total");
     loop {
         let mut received = Some(receiver.receive().await?);
         let now = Instant::now();
         while let Some((id, message)) = received {
+            if let FeedMessage::Records { records, .. } = &message {
+                record_counter.increment(records.len() as u64);
+            }
             if let Some(database) = context.registry.find_database(id) {
                 database.handle_feed_message(link, message, now);
             }

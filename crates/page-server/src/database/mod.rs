@@ -8,6 +8,7 @@ mod maintenance;
 mod releaser;
 mod state;
 mod subscription;
+mod upload_phase;
 mod uploader;
 
 use std::sync::Arc;
@@ -124,8 +125,6 @@ impl Database {
         let mut state = self.state.lock();
         match message {
             FeedMessage::Records { after_lsn, records } => {
-                metrics::counter!("tenure_page_server_received_records_total")
-                    .increment(records.len() as u64);
                 if state.ingest_records(after_lsn, &records, now)
                     && state.subscription.record_progress()
                 {

@@ -10,6 +10,7 @@ use tenure_protocol::{DatabaseId, Lsn, Revision};
 use tokio::sync::oneshot;
 
 use super::subscription::Subscription;
+use super::upload_phase::UploadPhase;
 use crate::Config;
 use crate::context::Context;
 use crate::index::{Index, IndexVersion};
@@ -94,6 +95,9 @@ pub struct State {
     refresh_count: u32,
     /// Whether the next refresh must find the newest index, and not just a newer one.
     pub is_listing_required: bool,
+    upload_phase: UploadPhase,
+    /// The start of `memory` at the last boundary of `upload_phase` that called for an upload.
+    boundary_start_lsn: Option<Lsn>,
     is_ingest_paused: bool,
     /// Why ingest or maintenance last failed, until either succeeds.
     pub failure: Option<String>,
@@ -118,6 +122,8 @@ impl State {
             next_refresh_at: None,
             refresh_count: 0,
             is_listing_required: false,
+            upload_phase: UploadPhase::new(source.database),
+            boundary_start_lsn: None,
             is_ingest_paused: false,
             failure: None,
             request_count: 0,
@@ -210,6 +216,7 @@ impl State {
         if self.index.is_none() || self.is_ingest_paused || after_lsn > previous_lsn {
             return false;
         }
+        let previous_size = self.memory.get_size();
         for record in records.iter().skip((previous_lsn.0 - after_lsn.0) as usize) {
             if let Err(error) = self.memory.append(record, now) {
                 let failure = format!(
@@ -225,6 +232,8 @@ impl State {
             }
             self.failure = None;
         }
+        self.upload_phase
+            .record_ingest(self.memory.get_size() - previous_size);
         self.used_at = self.used_at.and(Some(now));
         self.memory.get_end_lsn() > previous_lsn
     }
@@ -287,9 +296,10 @@ impl State {
             exceeds(2) || size >= config.upload_size || age >= Some(max_age)
         };
         let (oldest_time, is_bundled) = (self.memory.get_oldest_time(), self.is_bundled());
+        let is_boundary_passed = self.poll_upload_phase(config, now);
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
-            attachment.is_upload_due = is_upload_due(oldest_time, is_bundled);
+            attachment.is_upload_due = is_boundary_passed || is_upload_due(oldest_time, is_bundled);
             return attachment.is_upload_due.then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
@@ -298,6 +308,23 @@ impl State {
         (is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE)
             && self.poll_refresh(config.upload_size, now))
         .then_some(Work::Refresh)
+    }
+
+    /// Returns whether a boundary has passed since the last upload. Only a database that would reach
+    /// the upload size within the interval heeds boundaries, so that they add only one upload.
+    fn poll_upload_phase(&mut self, config: &Config, now: Instant) -> bool {
+        let size = self.memory.get_size();
+        if self.upload_phase.poll_boundary(config.upload_size)
+            && size >= MAX_BUNDLED_SIZE
+            && let Some(oldest_time) = self.memory.get_oldest_time()
+            && now
+                .duration_since(oldest_time)
+                .div_duration_f64(config.upload_interval)
+                < size as f64 / config.upload_size as f64
+        {
+            self.boundary_start_lsn = Some(self.memory.get_start_lsn());
+        }
+        self.boundary_start_lsn == Some(self.memory.get_start_lsn())
     }
 
     fn poll_refresh(&mut self, upload_size: usize, now: Instant) -> bool {

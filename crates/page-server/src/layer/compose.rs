@@ -19,6 +19,8 @@ pub struct Composer {
     page_number: PageNumber,
     checksum: u32,
     contents: Page,
+    /// Whether one of the deltas was an image. The next two fields are then unused.
+    has_image: bool,
     /// [`KNOWN`] or an offset in the base. Meaningful only where `written_mask` is set.
     sources: [u16; PAGE_SIZE],
     /// One bit for each byte of the page.
@@ -31,6 +33,7 @@ impl Default for Composer {
             page_number: 0,
             checksum: 0,
             contents: ZERO_PAGE,
+            has_image: false,
             sources: [KNOWN; _],
             written_mask: [0; _],
         }
@@ -39,6 +42,7 @@ impl Default for Composer {
 
 impl Composer {
     pub fn clear(&mut self) {
+        self.has_image = false;
         self.written_mask.fill(0);
     }
 
@@ -46,9 +50,8 @@ impl Composer {
         delta.apply(&mut self.contents)?;
         self.page_number = delta.page_number;
         self.checksum = delta.checksum;
-        if delta.base == Base::Zero {
-            self.written_mask.fill(u64::MAX);
-            self.sources.fill(KNOWN);
+        self.has_image |= delta.base == Base::Zero;
+        if self.has_image {
             return Ok(());
         }
         let previous = delta.has_copy().then(|| Box::new(self.clone()));
@@ -70,7 +73,9 @@ impl Composer {
 
     /// Appends the net delta. It is a page image once every byte of the page is known.
     pub fn encode(&self, output: &mut Vec<u8>) -> Result<(), RecordError> {
-        if self.find_bit(0, false).is_none() && self.sources == [KNOWN; PAGE_SIZE] {
+        if self.has_image
+            || (self.find_bit(0, false).is_none() && self.sources == [KNOWN; PAGE_SIZE])
+        {
             return self.encode_image(output);
         }
         output.put_u32_le(self.page_number);

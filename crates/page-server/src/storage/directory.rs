@@ -1,9 +1,11 @@
-//! Lists a directory store, detects its absence, and removes the files in it that are not objects.
+//! Lists a directory store, detects its absence, writes its large objects, and removes the files in
+//! it that are not objects.
 //!
 //! The store writes an object as `<name>#<number>` and then renames it, so a killed process leaves
 //! such a staged file. The store also keeps a directory after its last object is deleted.
 
-use std::io::{self, ErrorKind};
+use std::fs::File;
+use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
 use tenure_protocol::DatabaseId;
@@ -12,6 +14,9 @@ use tokio::fs;
 use super::{PartId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
+
+/// Bounds what the sync of an acceptor on the same disk queues behind.
+pub(super) const SYNC_CHUNK_SIZE: usize = 512 << 10;
 
 impl Storage {
     /// Fails while a directory store is missing, where a listing would be empty and a write would
@@ -55,6 +60,36 @@ impl Storage {
         let parent = root.join(database.to_string());
         vec![parent.join("indexes"), parent.join("layers"), parent]
     }
+}
+
+/// Returns once the object `name` is durable. The store's own write would sync all of it at once.
+pub(super) async fn write_large_file(
+    root: PathBuf,
+    name: String,
+    contents: Vec<u8>,
+) -> Result<(), StorageError> {
+    let write_file = move || {
+        let (path, staged_path) = (root.join(&name), root.join(format!("{name}#1")));
+        let directories = Vec::from_iter(
+            path.ancestors()
+                .skip(1)
+                .take_while(|it| it.starts_with(&root)),
+        );
+        let publish_file = || {
+            std::fs::create_dir_all(directories[0])?;
+            let mut file = File::create_new(&staged_path)?;
+            for chunk in contents.chunks(SYNC_CHUNK_SIZE) {
+                file.write_all(chunk)?;
+                file.sync_data()?;
+            }
+            std::fs::rename(&staged_path, &path)
+        };
+        publish_file().inspect_err(|_| _ = std::fs::remove_file(&staged_path))?;
+        directories
+            .iter()
+            .try_for_each(|directory| File::open(directory)?.sync_all())
+    };
+    Ok(tokio::task::spawn_blocking(write_file).await??)
 }
 
 /// `is_abandoned` receives the name of the object that a file would have become.

@@ -18,7 +18,7 @@ use tenure_protocol::{CatalogId, DatabaseId, Revision, StoreOwner};
 use tokio::task::JoinHandle;
 
 use super::Storage;
-use super::directory::list_file_names;
+use super::directory::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
 use super::envelope::{Envelope, encode_envelope};
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
@@ -217,10 +217,17 @@ impl Storage {
         }
         let write = async {
             self.check_root().await?;
-            let write = self
-                .object_store
-                .put_opts(path, contents.into(), mode.into());
-            Ok::<_, StorageError>(write.await?)
+            match (&self.object_directory, mode) {
+                (Some(root), PutMode::Overwrite) if size > SYNC_CHUNK_SIZE => {
+                    write_large_file(root.clone(), path.to_string(), contents).await?;
+                }
+                (_, mode) => {
+                    self.object_store
+                        .put_opts(path, contents.into(), mode.into())
+                        .await?;
+                }
+            }
+            Ok::<_, StorageError>(())
         };
         self.upload_window.run_write(size, write).await?;
         self.check_root().await

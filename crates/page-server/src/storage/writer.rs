@@ -21,6 +21,8 @@ const LAYER_MAGIC: &[u8; 4] = b"TNLY";
 /// Readers skip a layer's header, so a new version needs a new version of the index.
 const FORMAT_VERSION: u16 = 1;
 pub const PART_SIZE: usize = 16 << 20;
+/// Past this size the buffer is allocated whole, since each doubling copies it to fresh pages.
+const MAX_GROWN_SIZE: u64 = 256 << 10;
 const MAX_PENDING_PART_COUNT: usize = 3;
 
 #[derive(Debug)]
@@ -68,7 +70,10 @@ impl ObjectWriter {
     pub fn write_block(&mut self, block: &[u8]) -> Result<BlockPointer, StorageError> {
         if self.buffer.len() + block.len() > PART_SIZE {
             self.write_part()?;
-            self.buffer.reserve_exact(PART_SIZE);
+        }
+        if self.size >= MAX_GROWN_SIZE {
+            self.buffer
+                .reserve_exact(PART_SIZE.saturating_sub(self.buffer.len()));
         }
         let pointer = BlockPointer::new(self.part_count, self.buffer.len() as u32, block);
         self.buffer.put_slice(block);
