@@ -6,7 +6,7 @@
 use std::iter::once;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use bytes::BytesMut;
 use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use hashlink::LinkedHashSet;
@@ -48,11 +48,11 @@ impl Database {
     /// Returns those of the pages that are cached, as of the head.
     pub fn copy_cached_pages(&self, page_numbers: &[PageNumber]) -> Vec<PageImage> {
         let cache = self.shared.store.cache.borrow();
+        let mut buffer = BytesMut::with_capacity(page_numbers.len() * PAGE_SIZE);
         let copy_page = |&number| {
-            Some(PageImage {
-                number,
-                data: Bytes::copy_from_slice(cache.get_head_page(number)?),
-            })
+            buffer.extend_from_slice(cache.get_head_page(number)?);
+            let data = buffer.split().freeze();
+            Some(PageImage { number, data })
         };
         page_numbers.iter().filter_map(copy_page).collect()
     }

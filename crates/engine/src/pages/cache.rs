@@ -65,8 +65,6 @@ pub struct PageCache {
     /// For all pages, since there last was no open snapshot. A candidate extends it with that of its
     /// predecessor, and so knows which of its pages an older snapshot can read.
     recent_writes: LastWrittenLsns,
-    /// It applies another writer's records, and may yet get that writer's snapshots.
-    is_following: bool,
 }
 
 impl PageCache {
@@ -85,7 +83,6 @@ impl PageCache {
             history: History::new(capacity / 4),
             last_written_lsns: LastWrittenLsns::new(lsn),
             recent_writes: LastWrittenLsns::new(lsn),
-            is_following: false,
         }
     }
 
@@ -174,10 +171,9 @@ impl PageCache {
         }
     }
 
-    /// Drops the superseded versions that no open snapshot can read.
+    /// From now on, only the superseded versions that an open snapshot can read are kept.
     pub fn stop_following(&mut self) {
-        self.is_following = false;
-        self.history.limit_unclaimed_versions(0);
+        self.history.is_following = false;
     }
 
     pub fn discard_history(&mut self) {
@@ -238,7 +234,7 @@ impl PageCache {
         page_count: u32,
         changes: impl IntoIterator<Item = (PageNumber, Option<StampedPage>)>,
     ) {
-        let has_snapshots = self.is_following || self.get_oldest_snapshot_lsn().is_some();
+        let has_snapshots = self.history.is_following || self.get_oldest_snapshot_lsn().is_some();
         for (number, data) in changes {
             self.head.content_lsn = lsn;
             if number == HEADER_PAGE {
@@ -266,10 +262,7 @@ impl PageCache {
             }
             if let Some(CachedPage { first_lsn, data }) = previous {
                 let lsns = first_lsn.min(self.recent_writes.get(number))..=self.head.lsn;
-                match self.is_following {
-                    true => self.history.insert_unclaimed(number, lsns, data),
-                    false => self.history.insert(number, lsns, data),
-                }
+                self.history.insert(number, lsns, data);
             }
             self.recent_writes.insert(number, lsn);
         }
@@ -294,14 +287,14 @@ impl PageCache {
             }
             changes.push((delta.page_number, data.map(StampedPage::new)));
         }
-        self.is_following = true;
+        self.history.is_following = true;
         self.advance(self.head.lsn.next(), record.page_count, changes);
         Ok(())
     }
 
     /// Moves the head over records of another writer, which changed `changed_pages`.
     pub fn skip_to(&mut self, lsn: Lsn, page_count: u32, changed_pages: &[PageNumber]) {
-        self.is_following = true;
+        self.history.is_following = true;
         let changes = changed_pages.iter().map(|number| (*number, None));
         self.advance(lsn, page_count, changes);
     }

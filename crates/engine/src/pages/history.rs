@@ -2,7 +2,11 @@
 //!
 //! The versions are only a cache: a snapshot that finds one missing fetches it at its own LSN. So a
 //! transaction can stay open for any length of time within a fixed amount of memory.
+//!
+//! Most versions are visible only to transactions that end within milliseconds. A version therefore
+//! starts in a short *young* queue, and joins the *old* one only if a snapshot can then still read it.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::RangeInclusive;
 
@@ -12,14 +16,16 @@ use tenure_protocol::Lsn;
 use tenure_protocol::page::PageNumber;
 
 use super::stamped_page::StampedPage;
-
 use crate::memory::free_memory;
 
 /// A page and the last LSN at which a version of it was current.
 type VersionKey = (PageNumber, Lsn);
 
+const MAX_YOUNG_COUNT: usize = 256;
 /// Enough for the snapshots that a candidate first learns of at the freeze.
-const MAX_UNCLAIMED_VERSION_COUNT: usize = 1024;
+const MAX_FOLLOWING_YOUNG_COUNT: usize = 1024;
+/// Freeing all versions of a long transaction at once would stall the thread.
+const MAX_REMOVAL_COUNT: usize = 8;
 
 /// A superseded page as it is sent to a candidate.
 #[derive(Serialize, Deserialize)]
@@ -29,25 +35,35 @@ pub struct PageVersion {
     pub data: Bytes,
 }
 
+struct StoredVersion {
+    /// The first LSN at which `page` is known to be current.
+    first_lsn: Lsn,
+    page: StampedPage,
+    /// It has been read since it joined the old queue, or last passed its front.
+    is_used: Cell<bool>,
+}
+
 pub(super) struct History {
+    /// The cache applies another writer's records, and may yet get that writer's snapshots. So young
+    /// versions stay even if no snapshot can read them.
+    pub is_following: bool,
     /// Each snapshot LSN with its number of readers, in ascending order.
     snapshots: VecDeque<(Lsn, usize)>,
-    /// Each version's contents and the first LSN at which they are known to be current.
-    versions: BTreeMap<VersionKey, (Lsn, StampedPage)>,
-    insertion_order: VecDeque<VersionKey>,
+    versions: BTreeMap<VersionKey, StoredVersion>,
+    young_queue: VecDeque<VersionKey>,
+    old_queue: VecDeque<VersionKey>,
     capacity: usize,
-    /// The newest versions that a candidate has superseded, whether or not it has a snapshot of them.
-    unclaimed_versions: VecDeque<(PageNumber, RangeInclusive<Lsn>, StampedPage)>,
 }
 
 impl History {
     pub fn new(capacity: usize) -> Self {
         Self {
+            is_following: false,
             snapshots: VecDeque::new(),
             versions: BTreeMap::new(),
-            insertion_order: VecDeque::new(),
+            young_queue: VecDeque::new(),
+            old_queue: VecDeque::new(),
             capacity,
-            unclaimed_versions: VecDeque::new(),
         }
     }
 
@@ -74,62 +90,43 @@ impl History {
             return;
         }
         self.snapshots.remove(index);
-        let oldest_lsn = self
-            .snapshots
-            .front()
-            .map_or(Lsn(u64::MAX), |(lsn, _)| *lsn);
-        while let Some(key) = self
-            .insertion_order
-            .pop_front_if(|(_, last)| *last < oldest_lsn)
-        {
-            self.versions.remove(&key);
+        if self.is_following || self.versions.is_empty() {
+            return;
+        }
+        let Some(oldest_lsn) = self.get_oldest_snapshot_lsn() else {
+            return self.discard_versions();
+        };
+        for queue in [&mut self.young_queue, &mut self.old_queue] {
+            let pop_expired = || queue.pop_front_if(|(_, last_lsn)| *last_lsn < oldest_lsn);
+            for key in std::iter::from_fn(pop_expired).take(MAX_REMOVAL_COUNT) {
+                self.versions.remove(&key);
+            }
         }
     }
 
     pub fn get(&self, number: PageNumber, lsn: Lsn) -> Option<&StampedPage> {
-        self.find_version(number, lsn).map(|(_, page)| page)
+        let (_, version) = self.find_version(number, lsn)?;
+        version.is_used.set(true);
+        Some(&version.page)
     }
 
     pub fn copy_version(&self, number: PageNumber, lsn: Lsn) -> Option<PageVersion> {
-        let (lsns, page) = self.find_version(number, lsn)?;
-        let data = Bytes::copy_from_slice(&**page);
-        Some(PageVersion { number, lsns, data })
+        let (last_lsn, version) = self.find_version(number, lsn)?;
+        Some(PageVersion {
+            number,
+            lsns: version.first_lsn..=last_lsn,
+            data: Bytes::copy_from_slice(&*version.page),
+        })
     }
 
-    fn find_version(
-        &self,
-        number: PageNumber,
-        lsn: Lsn,
-    ) -> Option<(RangeInclusive<Lsn>, &StampedPage)> {
+    fn find_version(&self, number: PageNumber, lsn: Lsn) -> Option<(Lsn, &StoredVersion)> {
         let candidates = (number, lsn)..=(number, Lsn(u64::MAX));
-        let ((_, last_lsn), (first_lsn, page)) = self.versions.range(candidates).next()?;
-        (*first_lsn <= lsn).then_some((*first_lsn..=*last_lsn, page))
-    }
-
-    /// Like [`Self::insert`], but also keeps `page` for a snapshot that opens soon.
-    pub fn insert_unclaimed(
-        &mut self,
-        number: PageNumber,
-        lsns: RangeInclusive<Lsn>,
-        page: StampedPage,
-    ) {
-        if self.is_visible(&lsns) {
-            return self.insert(number, lsns, page);
-        }
-        self.unclaimed_versions.push_back((number, lsns, page));
-        self.limit_unclaimed_versions(self.capacity.min(MAX_UNCLAIMED_VERSION_COUNT));
-    }
-
-    pub fn limit_unclaimed_versions(&mut self, max_count: usize) {
-        while self.unclaimed_versions.len() > max_count
-            && let Some((number, lsns, page)) = self.unclaimed_versions.pop_front()
-        {
-            self.insert(number, lsns, page);
-        }
+        let ((_, last_lsn), version) = self.versions.range(candidates).next()?;
+        (version.first_lsn <= lsn).then_some((*last_lsn, version))
     }
 
     /// Returns whether an open snapshot has one of `lsns`.
-    pub fn is_visible(&self, lsns: &RangeInclusive<Lsn>) -> bool {
+    fn is_visible(&self, lsns: &RangeInclusive<Lsn>) -> bool {
         let index = self
             .snapshots
             .partition_point(|(lsn, _)| lsn < lsns.start());
@@ -138,33 +135,99 @@ impl History {
             .is_some_and(|(lsn, _)| lsns.contains(lsn))
     }
 
-    /// Keeps `page`, which was current at `lsns`, if an open snapshot can read it.
+    /// Keeps `page`, which was current at `lsns`, if a snapshot may read it.
     pub fn insert(&mut self, number: PageNumber, lsns: RangeInclusive<Lsn>, page: StampedPage) {
-        if !self.is_visible(&lsns) {
+        if !self.is_following && !self.is_visible(&lsns) {
             return;
         }
         let key = (number, *lsns.end());
-        if self.versions.insert(key, (*lsns.start(), page)).is_none() {
-            self.insertion_order.push_back(key);
+        let version = StoredVersion {
+            first_lsn: *lsns.start(),
+            page,
+            is_used: Cell::new(false),
+        };
+        if self.versions.insert(key, version).is_none() {
+            self.young_queue.push_back(key);
+        }
+        let max_young_count = match self.is_following {
+            true => MAX_FOLLOWING_YOUNG_COUNT,
+            false => MAX_YOUNG_COUNT,
+        };
+        let excess_count =
+            (self.young_queue.len()).saturating_sub(max_young_count.min(self.capacity / 2));
+        for _ in 0..excess_count.min(MAX_REMOVAL_COUNT) {
+            let key = self
+                .young_queue
+                .pop_front()
+                .expect("the queue has an excess");
+            self.requeue_or_remove(key, false);
         }
         self.set_capacity(self.capacity);
     }
 
-    pub fn discard_versions(&mut self) {
-        let version_count = self.versions.len() + self.unclaimed_versions.len();
-        let versions = std::mem::take(&mut self.versions);
-        let unclaimed_versions = std::mem::take(&mut self.unclaimed_versions);
-        self.insertion_order.clear();
-        free_memory((versions, unclaimed_versions), version_count);
+    fn requeue_or_remove(&mut self, key: VersionKey, requires_use: bool) {
+        let version = &self.versions[&key];
+        if (version.is_used.take() || !requires_use)
+            && self.is_visible(&(version.first_lsn..=key.1))
+        {
+            self.old_queue.push_back(key);
+        } else {
+            self.versions.remove(&key);
+        }
     }
 
-    /// Drops the oldest versions beyond `capacity`.
+    pub fn discard_versions(&mut self) {
+        let version_count = self.versions.len();
+        self.young_queue.clear();
+        self.old_queue.clear();
+        free_memory(std::mem::take(&mut self.versions), version_count);
+    }
+
+    /// Drops the oldest unused versions beyond `capacity`.
     pub fn set_capacity(&mut self, capacity: usize) {
         self.capacity = capacity;
         while self.versions.len() > capacity
-            && let Some(oldest_key) = self.insertion_order.pop_front()
+            && let Some(key) = (self.old_queue.pop_front()).or_else(|| self.young_queue.pop_front())
         {
-            self.versions.remove(&oldest_key);
+            self.requeue_or_remove(key, true);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_protocol::page::ZERO_PAGE;
+
+    use super::*;
+
+    fn insert_version(history: &mut History, number: PageNumber, first_lsn: u64, last_lsn: u64) {
+        let lsns = Lsn(first_lsn)..=Lsn(last_lsn);
+        history.insert(number, lsns, StampedPage::copy_from(&ZERO_PAGE));
+    }
+
+    #[test]
+    fn short_transactions_evict_no_version_of_a_long_one() {
+        let mut history = History::new(16);
+        history.add_snapshot(Lsn(1));
+        insert_version(&mut history, 7, 1, 1);
+        for lsn in 2..100 {
+            history.add_snapshot(Lsn(lsn));
+            insert_version(&mut history, 7, lsn, lsn);
+            history.remove_snapshot(Lsn(lsn));
+        }
+        assert!(history.get(7, Lsn(1)).is_some());
+        history.remove_snapshot(Lsn(1));
+        assert_eq!(history.get_version_count(), 0);
+    }
+
+    #[test]
+    fn used_version_outlasts_unused_ones() {
+        let mut history = History::new(16);
+        history.add_snapshot(Lsn(1));
+        for number in 1..100 {
+            insert_version(&mut history, number, 1, number.into());
+            assert!(history.get(1, Lsn(1)).is_some() && history.get_version_count() <= 16);
+        }
+        assert!(history.get(2, Lsn(1)).is_none());
     }
 }

@@ -176,6 +176,7 @@ async fn prefetch_replaces_misses_but_no_page_that_changed_meanwhile() {
     let is_changed = |number: &_| storage.get_version(*number, lsn).0 == lsn;
     let changed_pages = Vec::from_iter((1..=page_count).filter(is_changed));
     database.skip_to(lsn, page_count, &changed_pages).unwrap();
+    database.append_empty_record();
     database.release_memory();
     database.complete_prefetch(&prefetch, &pages).unwrap();
 
