@@ -98,11 +98,11 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Gateway(role) => role.run_role(tenure_gateway::run),
         Command::Controller(role) => role.run_role(tenure_controller::run),
         Command::Compute(role) => {
-            process::disable_huge_pages();
+            process::prevent_memory_stalls();
             role.run_role(tenure_compute::run)
         }
         Command::Acceptor(role) => {
-            process::disable_huge_pages();
+            process::prevent_memory_stalls();
             role.run_role(tenure_acceptor::run)
         }
         Command::PageServer(role) => role.run_role(tenure_page_server::run),

@@ -48,11 +48,17 @@ fn exit_on_panic() {
     }));
 }
 
-/// For a role on the commit path whose memory grows under load. In a virtual machine, the first
-/// access to a 2 MiB page can stall its thread for 6 to 18 ms. `MIMALLOC_ALLOW_THP=2` keeps huge
-/// pages, which saves about 6% of the role's CPU and suits hardware on which that access is fast.
-/// See `journal/handoff-tail.md`.
-pub fn disable_huge_pages() {
+/// For a role on the commit path whose memory grows and shrinks under load.
+pub fn prevent_memory_stalls() {
+    disable_huge_pages();
+    // A failure only leaves the stalls.
+    let _ = tenure_engine::CachingAllocator::start_purge_thread();
+}
+
+/// In a virtual machine, the first access to a 2 MiB page can stall its thread for 6 to 18 ms.
+/// `MIMALLOC_ALLOW_THP=2` keeps huge pages, which saves about 6% of the role's CPU and suits
+/// hardware on which that access is fast. See `journal/handoff-tail.md`.
+fn disable_huge_pages() {
     #[cfg(target_os = "linux")]
     if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
         // A refusal only leaves the stalls.

@@ -9,10 +9,13 @@
 
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
-use std::ptr;
+use std::time::Duration;
+use std::{ptr, thread};
 
 use mimalloc::MiMalloc;
 
+/// Half of mimalloc's own delay, so that no other thread finds a purge due.
+const PURGE_INTERVAL: Duration = Duration::from_secs(2);
 const ALIGNMENT: usize = 8;
 /// Enough for a page of SQLite's cache with its header.
 const MAX_BLOCK_SIZE: usize = 5120;
@@ -96,6 +99,23 @@ fn get_class_layout(class: usize) -> Layout {
 }
 
 pub struct CachingAllocator;
+
+impl CachingAllocator {
+    /// Starts a thread that returns freed memory to the operating system. mimalloc otherwise does that
+    /// inside some thread's allocation or free, which takes over 100 ms for a gigabyte.
+    pub fn start_purge_thread() -> std::io::Result<()> {
+        let purge_periodically = || {
+            loop {
+                thread::sleep(PURGE_INTERVAL);
+                mimalloc::collect(true);
+            }
+        };
+        (thread::Builder::new()
+            .name("purge".into())
+            .spawn(purge_periodically))
+        .map(drop)
+    }
+}
 
 // SAFETY: a layout always maps to the same class, whose blocks are large and aligned enough for it.
 // `thread_local!` never calls the global allocator, and is bypassed once the thread is exiting.

@@ -82,8 +82,11 @@ pub(super) fn translate_batch(
 ) -> Result<Vec<Option<Translation>>, SqlError> {
     static THREADS: Semaphore = Semaphore::const_new(MAX_BATCH_THREAD_COUNT);
     let permit = suspend_until(THREADS.acquire())?;
+    // Each query from the other thread would wait for this one.
+    let batch_cache = SchemaCache::default();
+    Schema::new(source, &batch_cache).read_all_objects()?;
     let (translations, batch_cache) = run_in_background(source, move |source| {
-        let (_permit, cache) = (permit, SchemaCache::default());
+        let (_permit, cache) = (permit, batch_cache);
         let translate_short = |statement: &HotStatement| {
             let sql = (str::from_utf8(&statement.sql).ok())
                 .filter(|sql| sql.len() < MIN_BACKGROUND_SQL_SIZE)?;

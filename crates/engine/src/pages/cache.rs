@@ -20,6 +20,8 @@ use crate::DatabaseConfig;
 use crate::memory::{CacheShare, free_memory};
 
 const MIN_CAPACITY: usize = 8;
+/// A cache that is being filled then grows to its final size, since a rehash cannot yield.
+const MAX_REHASHED_PAGE_COUNT: usize = 10_000;
 
 /// The state of the database after one record.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -221,6 +223,11 @@ impl PageCache {
             && !self.pages.contains_key(&number)
             && self.get_last_written_lsn(number) <= lsn
         {
+            if self.pages.len() == MAX_REHASHED_PAGE_COUNT {
+                let max_count = self.get_max_page_count().min(self.head.page_count as usize);
+                self.pages
+                    .reserve(max_count.saturating_sub(self.pages.len()));
+            }
             self.install_page(number, lsn, data);
             self.pages.to_front(&number);
         }

@@ -61,6 +61,17 @@ impl Schema<'_> {
         Ok(relations)
     }
 
+    /// Reads `sqlite_schema` into the cache, so that loading a relation needs no query.
+    pub fn read_all_objects(&self) -> Result<(), SqlError> {
+        let mut objects = HashMap::<_, Vec<_>>::new();
+        for object in self.list_objects("true", &[])? {
+            let key = object.table_name.to_ascii_lowercase();
+            objects.entry(key).or_default().push(object);
+        }
+        self.cache.unloaded_objects.replace(Some(objects));
+        Ok(())
+    }
+
     /// Returns the relation with the lowercase `name`, and its indexes and triggers. `sqlite_schema`
     /// has no index, so a scan for each relation would take quadratic time.
     fn take_objects_of(&self, name: &str) -> Result<Vec<StoredObject>, SqlError> {
@@ -68,12 +79,7 @@ impl Schema<'_> {
         if self.cache.relations.borrow().len() >= MAX_SCAN_COUNT
             && unloaded_objects.borrow().is_none()
         {
-            let mut objects = HashMap::<_, Vec<_>>::new();
-            for object in self.list_objects("true", &[])? {
-                let key = object.table_name.to_ascii_lowercase();
-                objects.entry(key).or_default().push(object);
-            }
-            unloaded_objects.replace(Some(objects));
+            self.read_all_objects()?;
         }
         let objects = (unloaded_objects.borrow_mut().as_mut()).and_then(|it| it.remove(name));
         objects.map_or_else(
