@@ -29,7 +29,8 @@ pub struct PageCopy {
     unsent_schema_pages: Vec<PageNumber>,
     /// The cache at the start of the copy, from the most recently used page on.
     hot_pages: Vec<PageNumber>,
-    sent_count: usize,
+    /// Of `hot_pages`.
+    pub sent_count: usize,
     /// Present if the cache has more pages than those.
     scan: Option<CacheScan>,
     initial_miss_count: u64,

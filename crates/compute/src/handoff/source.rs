@@ -14,16 +14,28 @@ use crate::storage::WriterStorage;
 const MAX_HOT_STATEMENT_COUNT: usize = 2048;
 const MAX_PART_SIZE: usize = 256 << 10;
 
-/// What the source sends next. The candidate prepares the statements while the pages arrive.
+/// The order of the first copy. The candidate prepares the statements while the pages arrive, and
+/// keeps page versions once it knows the snapshots. Listing either stalls this thread for about a
+/// millisecond, so pages go between them.
+const STAGES: &[Stage] = &[
+    Stage::SchemaPages,
+    Stage::Pages { end_count: 256 },
+    Stage::Statements,
+    Stage::Pages { end_count: 768 },
+    Stage::Snapshots,
+    Stage::Pages {
+        end_count: usize::MAX,
+    },
+    Stage::AwaitStatements,
+];
+
 #[derive(Clone, Copy)]
 enum Stage {
     SchemaPages,
-    /// The sooner the candidate knows them, the more of their page versions it keeps.
+    Pages { end_count: usize },
+    Statements,
     Snapshots,
-    OtherPages,
-    Sessions,
-    /// Transactions keep changing, so each round of the feed sends their changes only once.
-    RoundEnd,
+    AwaitStatements,
 }
 
 pub struct EngineSource {
@@ -34,7 +46,9 @@ pub struct EngineSource {
     /// Page servers then warm the candidate sooner than this writer could.
     is_link_slow: bool,
     transactions: TransactionExporter,
-    stage: Stage,
+    remaining_stages: &'static [Stage],
+    /// Transactions keep changing, so each round of the feed sends their changes only once.
+    is_round_complete: bool,
     temp_objects: TempExporter,
 }
 
@@ -47,7 +61,8 @@ impl EngineSource {
             engine,
             pages: PageCopy::default(),
             is_link_slow,
-            stage: Stage::SchemaPages,
+            remaining_stages: STAGES,
+            is_round_complete: false,
         }
     }
 
@@ -60,25 +75,36 @@ impl EngineSource {
         }
     }
 
-    fn finish_stage(&mut self, now: Timestamp) -> Option<StatePart> {
-        match self.stage {
-            Stage::SchemaPages => {
-                self.stage = Stage::Snapshots;
-                Some(self.list_statements())
+    fn take_initial_part(&mut self, now: Timestamp) -> Option<StatePart> {
+        loop {
+            let (&stage, later_stages) = self.remaining_stages.split_first()?;
+            let part = match stage {
+                Stage::SchemaPages => self.pages.take_schema_part(&self.engine, now),
+                Stage::Pages { end_count } if self.pages.sent_count >= end_count => None,
+                Stage::Pages { .. } => self.pages.take_early_part(&self.engine, now),
+                Stage::Statements => Some(self.list_statements()),
+                Stage::Snapshots if self.transactions.is_caught_up() => None,
+                Stage::Snapshots => self.take_transactions(),
+                Stage::AwaitStatements => Some(StatePart::AwaitStatements),
+            };
+            if part.is_none() || matches!(stage, Stage::Statements | Stage::AwaitStatements) {
+                self.remaining_stages = later_stages;
             }
-            Stage::Snapshots => {
-                self.stage = Stage::OtherPages;
-                self.take_part(now)
-            }
-            Stage::OtherPages => {
-                self.stage = Stage::Sessions;
-                Some(StatePart::AwaitStatements)
-            }
-            Stage::Sessions | Stage::RoundEnd => {
-                self.stage = Stage::Sessions;
-                None
+            if part.is_some() {
+                return part;
             }
         }
+    }
+
+    fn take_changes(&mut self) -> Option<StatePart> {
+        if std::mem::take(&mut self.is_round_complete) {
+            return None;
+        }
+        self.take_temp_objects().or_else(|| {
+            let part = self.take_transactions()?;
+            self.is_round_complete = self.transactions.is_caught_up();
+            Some(part)
+        })
     }
 
     fn take_transactions(&mut self) -> Option<StatePart> {
@@ -123,20 +149,7 @@ impl FeedSource for EngineSource {
     }
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {
-        let part = match self.stage {
-            Stage::SchemaPages => self.pages.take_schema_part(&self.engine, now),
-            Stage::Snapshots if !self.transactions.is_caught_up() => self.take_transactions(),
-            Stage::OtherPages => self.pages.take_early_part(&self.engine, now),
-            Stage::Sessions => self.take_temp_objects().or_else(|| {
-                let part = self.take_transactions()?;
-                if self.transactions.is_caught_up() {
-                    self.stage = Stage::RoundEnd;
-                }
-                Some(part)
-            }),
-            Stage::Snapshots | Stage::RoundEnd => None,
-        };
-        part.or_else(|| self.finish_stage(now))
+        self.take_initial_part(now).or_else(|| self.take_changes())
     }
 
     fn take_final_parts(&mut self, state: &FinalState) -> Result<Vec<StatePart>, SqlError> {
