@@ -5,7 +5,7 @@
 The dialect promises PostgreSQL's result or an error. Expected values in a test show only what its author
 believed, and release 0.1.0 passed such tests with dozens of silent wrong results. So `tests/postgres` starts
 PostgreSQL 15 and a cluster, sends both the same statements, and compares the bytes of every row, the column
-names and types, the parameter types, the tags, the SQLSTATEs and the final tables.
+names, types and type modifiers, the parameter types, the tags, the SQLSTATEs and the final tables.
 
 | Part | What it runs |
 | --- | --- |
@@ -30,23 +30,30 @@ Two tolerances remain, only for statements with fallible parts, and each is coun
 
 ## Results
 
-Seeds 0 to 5,009, in three processes:
-`TENURE_FIRST_SEED=0 TENURE_SEED_COUNT=1670 cargo test --test postgres generated_statements_match -- --nocapture`.
+Seeds 200,000 to 204,999, in 20 runs on three consecutive builds:
+`TENURE_FIRST_SEED=200000 TENURE_SEED_COUNT=250 cargo test --test postgres generated_statements_match -- --nocapture`.
 
 | Outcome | Statements |
 | --- | --- |
-| The same answer, with 2,238,312 rows in all | 848,191 |
-| The same SQLSTATE | 169,123 |
-| Another order of evaluation | 2,361 (0.23%) |
-| Refused | 1,413 (0.14%) |
-| Mismatch | 0 |
-| Total | 1,021,088 |
+| The same answer, with 2,702,387 rows in all | 859,939 |
+| The same SQLSTATE | 162,482 |
+| Another order of evaluation | 2,150 (0.21%) |
+| Refused | 1,344 (0.13%) |
+| Mismatch | 2 |
+| Total | 1,025,917 |
 
-Of the refusals, 971 were NaN or an infinite `numeric`, 235 a repeated key in an upsert, 200 an operand that
+Of the refusals, 893 were NaN or an infinite `numeric`, 245 a repeated key in an upsert, 199 an operand that
 PostgreSQL skips, and 7 lookaround in a pattern. The generator writes only documented syntax, so the rate
 says nothing about SQL outside it.
 
-That was the second run of these seeds. The first had 7 mismatches, none of them a wrong result. In five, an
+Both mismatches were the type modifier of a column that `CREATE TABLE AS` made from `coalesce(NULL, a, b)`. PostgreSQL
+describes that statement without a modifier, but its planner removes the NULL, and a portal or a new table then gets the
+modifier of `a`. Matching that needs its constant folding, so the difference remains and the manual lists it. The
+generator now hides the folding from a new table, with which both seeds pass. Where a portal's columns differ, the test
+expects those of PostgreSQL's description of the statement.
+
+Before modifiers were compared, seeds 0 to 5,009 ran twice, with no mismatch in the second run. The first had 7, none of
+them a wrong result. In five, an
 `UPDATE` of no rows failed because a constant date was too long for its text column; PostgreSQL does not fold
 that cast, and now neither does Tenure. In two, the generator let a subquery capture a bare column name, and
 the servers refused the resulting cast with different SQLSTATEs; it now qualifies the name.

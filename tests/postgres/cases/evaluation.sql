@@ -76,3 +76,17 @@ EXECUTE q('{1}', 1 + 1);
 ALTER TABLE t ALTER a TYPE numeric;
 EXECUTE i(1.6);
 EXECUTE i('2.6');
+
+-- A limited scan in the order of an index, wherever a query can stand.
+CREATE TABLE t (id int PRIMARY KEY, b numeric, c varchar(5));
+CREATE INDEX ON t (b, c, id);
+INSERT INTO t SELECT i, round(nullif(i % 3, 0), i % 2), nullif(i % 4, 0) FROM generate_series(1, 60) i;
+(SELECT id FROM t ORDER BY b, c, id DESC LIMIT 23) UNION ALL (SELECT id FROM t ORDER BY b DESC, c DESC, id LIMIT 7);
+SELECT id, (SELECT id FROM t ORDER BY b, c, id LIMIT 1 OFFSET 17), (SELECT id FROM t u WHERE u.id > t.id ORDER BY b, c, id LIMIT 1) FROM t;
+WITH w AS (SELECT * FROM t x ORDER BY 2, 3, 1 LIMIT 25) SELECT * FROM w JOIN w v USING (b) WHERE w.c = '1' AND v.id > 9;
+SELECT id, count(*) OVER () FROM t ORDER BY b, c, id LIMIT 3;
+SELECT id FROM t ORDER BY b, c, id LIMIT 5 OFFSET 9223372036854775807;
+SELECT id FROM t ORDER BY b, c, id LIMIT -1;
+INSERT INTO t SELECT id + 100, b, c FROM t ORDER BY b, c, id LIMIT 18;
+UPDATE t SET c = NULL WHERE id IN (SELECT id FROM t ORDER BY b, c, id LIMIT 4);
+DELETE FROM t WHERE id IN (SELECT id FROM t WHERE id > 5 ORDER BY b DESC, c, id LIMIT 22);

@@ -205,14 +205,9 @@ impl Generator {
             self.create_list(4, Self::choose_type),
         );
         let mut query = self.create_select(&types, &[], 1);
-        // PostgreSQL takes a new table's type modifiers from the plan, after constant folding.
+        // PostgreSQL takes a new table's type modifiers from the plan. `OFFSET` hides its constant folding.
         if kind.ends_with("TABLE") && (query.contains("CASE") || query.contains("coalesce")) {
-            let casts = (list_output_columns(&types).into_iter())
-                .map(|column| format!("{}::{}", column.name, column.data_type.name));
-            query = format!(
-                "SELECT {} FROM ({query}) q",
-                Vec::from_iter(casts).join(", ")
-            );
+            query = format!("SELECT * FROM ({query} OFFSET 0) q");
         }
         self.add_command(format!(
             "CREATE {kind} {name} AS {query} ORDER BY {} LIMIT 20",
