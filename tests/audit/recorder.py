@@ -114,12 +114,14 @@ class Recorder:
         return order_id
 
     def copy_rows(self, table: str, rows: list[tuple[int, str]]) -> None:
+        """Records the statement first, since it may commit although its reply is lost."""
+        sql = f"INSERT INTO {table} VALUES {', '.join(map(repr, rows))}"
+        self.transaction.statements.append((sql, None))
         with self.time_request(), self.connection.cursor() as cursor:
             with cursor.copy(f"COPY {table} FROM STDIN") as copy:
                 for row in rows:
                     copy.write_row(row)
-            sql = f"INSERT INTO {table} VALUES {', '.join(map(repr, rows))}"
-            self.transaction.statements.append((sql, str(cursor.rowcount)))
+            self.transaction.statements[-1] = (sql, str(cursor.rowcount))
 
     @contextlib.contextmanager
     def open_transaction(
