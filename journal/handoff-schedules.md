@@ -40,6 +40,7 @@ late read ends. On real processes, schedule 2 fails only once four separate chec
 | A statement waits for a lock while handoffs repeat | `lock_timeout` never fired | The time waited moves with the ticket. The gateway cannot charge it, since it does not know how much of a request was a lock wait |
 | A gateway hears of one handoff after a second has retired that writer | `40001` for a transaction that had moved on | The request is held unless the lost writer had answered this gateway |
 | A writer reports its uncommitted head as the oldest snapshot, and is lost | In 3 of the first 25,000 seeds, a later transaction started before that LSN | It reports at most its commit position |
+| The gateway ends a cancelled transaction as its idle timeout fires | `25P03` closed a session without a transaction, in 1 of 50,000 seeds | The gateway ignores that timeout |
 
 These already worked, and now have tests: a cancel in transit of an implicit transaction and after a savepoint, a deadlock
 across a move, a lock and its waiter across a thaw, a long `FOR UPDATE` that finds its row last, and a late read whose

@@ -112,7 +112,10 @@ impl Router {
                 self.handle_response(writer, session, id, response, now);
             }
             WriterMessage::Terminated(session, error) => {
-                if self.get_writer() == Some(writer) {
+                // The router may have ended the transaction whose idle timeout this reports.
+                let has_work = (self.sessions.get(&session))
+                    .is_some_and(|it| it.transaction.is_some() || it.command.is_some());
+                if has_work && self.get_writer() == Some(writer) {
                     self.terminate_session(session, error, now);
                 }
             }

@@ -242,6 +242,21 @@ fn cancel_ends_a_request_whose_writer_does_not_answer() {
     assert!(script.advance_ms(9000).contains("s2 08007"));
 }
 
+#[test]
+fn idle_timeout_spares_a_session_whose_transaction_a_cancel_has_ended() {
+    let mut script = Script::with_sessions(2);
+    script.begin_transaction(1, 1);
+    script.begin_transaction(1, 2);
+    script.submit_read(1);
+    script.cancel_request(1);
+    assert!(script.advance_ms(1000).contains("s1 57014"));
+    assert_eq!(script.send_idle_timeout(1, 1), "");
+    assert_eq!(
+        script.send_idle_timeout(1, 2),
+        "s2 FATAL 25P03, w1 close s2"
+    );
+}
+
 /// The writer rolls back the transactions of a gateway that it lost contact with. Their next
 /// statement must not run outside them, although no writer was lost.
 #[test]

@@ -149,6 +149,15 @@ impl Script {
         self.receive_message(writer, WriterMessage::Notice(notice))
     }
 
+    pub fn send_idle_timeout(&mut self, writer: u64, session: u64) -> String {
+        let state = tenure_protocol::SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT;
+        let error = tenure_protocol::SqlError::new(state, "idle");
+        self.receive_message(
+            writer,
+            WriterMessage::Terminated(create_session_id(session), error),
+        )
+    }
+
     pub fn push_route(&mut self, route: Route) -> String {
         self.router.handle_route(route, self.now);
         self.drain_actions()
