@@ -186,3 +186,47 @@ async fn burst_after_a_stall_needs_no_memory_for_each_transactions_schema() {
         assert!(growth_mib < MAX_GROWTH_MIB, "{id} grew by {growth_mib} MiB");
     }
 }
+
+#[tokio::test]
+async fn lock_prediction_survives_a_wake() {
+    const READ: &str = "BEGIN; SELECT tag FROM items WHERE id = 1";
+    let (cluster, database) = start_shop(&[], json!({})).await;
+    insert_item(&cluster.connect(&database).await, "first")
+        .await
+        .unwrap();
+    // Only a read that predicts a write waits for the locked row, for longer than its timeout.
+    let is_write_predicted = async || {
+        let (holder, reader) = (
+            cluster.connect(&database).await,
+            cluster.connect(&database).await,
+        );
+        holder
+            .batch_execute(&format!("{READ} FOR UPDATE"))
+            .await
+            .unwrap();
+        reader
+            .batch_execute("SET statement_timeout = 200")
+            .await
+            .unwrap();
+        get_sqlstate(&reader.batch_execute(READ).await) == Some("57014")
+    };
+    wait_until("an unknown read to wait", is_write_predicted).await;
+    // The writer sends what it has learned periodically, so a stop can come too early.
+    let learn_and_wake = async || {
+        let client = cluster.connect(&database).await;
+        for _ in 0..50 {
+            client
+                .batch_execute(&format!("{READ}; COMMIT"))
+                .await
+                .unwrap();
+            insert_item(&client, "later").await.unwrap();
+        }
+        drop(client);
+        cluster.stop_writer(&database.name).await;
+        cluster
+            .wait_for_database_state(&database.name, "stopped")
+            .await;
+        !is_write_predicted().await
+    };
+    wait_until("a woken writer to know the read", learn_and_wake).await;
+}

@@ -17,6 +17,7 @@ pub async fn poll_page_servers(shard: Rc<Shard>) {
     loop {
         tokio::time::sleep(PROGRESS_POLL_INTERVAL).await;
         let writers = shard.list_active_writers();
+        writers.iter().for_each(|it| it.storage.send_new_hints());
         request_progress(&shard.context, writers.iter().map(|writer| &writer.storage));
     }
 }

@@ -75,6 +75,20 @@ impl WriterStorage {
         })
     }
 
+    /// A failed call is not repeated, since a later writer can learn the same again.
+    pub fn send_new_hints(&self) {
+        let Some(hints) = self.writer.get_engine().and_then(|it| it.take_new_hints()) else {
+            return;
+        };
+        for peer in self.writer.get_page_servers() {
+            let (context, source) = (Rc::clone(&self.context), self.writer.get_log_source());
+            let request = PageServerRequest::SetWriterHints(source, hints.clone());
+            spawn_local(async move {
+                drop((context.pages.call(&peer, &request, PROGRESS_POLL_TIMEOUT)).await)
+            });
+        }
+    }
+
     pub fn needs_progress(&self) -> bool {
         self.pacer.borrow().needs_progress()
     }

@@ -4,6 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Request, StateId};
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
@@ -118,7 +119,7 @@ impl Database {
                 write_lock: Rc::default(),
                 concurrency_control: Cell::new(config.concurrency_control),
                 tickets: RefCell::default(),
-                predictions: RefCell::default(),
+                predictions: RefCell::new(Predictions::from_hints(&image.writer_hints)),
                 rowid_sequences: RowidSequences::default(),
                 digest_key: DigestKey::generate(),
                 staged_transactions: RefCell::default(),
@@ -207,6 +208,11 @@ impl Database {
     /// A wait for the write lock does not count.
     pub fn is_waiting_for_lock(&self, session: SessionId) -> bool {
         self.shared.get_locks().is_waiting(session)
+    }
+
+    /// Returns the [`StartupImage::writer_hints`] for a later writer, if they have changed.
+    pub fn take_new_hints(&self) -> Option<Bytes> {
+        self.shared.predictions.borrow_mut().take_new_hints()
     }
 
     /// Applies to the transactions that begin afterwards.

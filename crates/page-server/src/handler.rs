@@ -132,6 +132,9 @@ impl Handler {
                     .map(|source| open_database(context, source).poll_progress());
                 return Ok(PageServerResponse::Progress(progress.collect()));
             }
+            PageServerRequest::SetWriterHints(source, hints) => {
+                open_database(context, &source).set_writer_hints(&hints)
+            }
             PageServerRequest::Preload(source) => {
                 drop(tokio::spawn(self.clone().preload_database(source)))
             }

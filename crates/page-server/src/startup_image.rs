@@ -54,6 +54,7 @@ pub async fn build_startup_image(
         page_count,
         pages,
         hot_page_numbers,
+        writer_hints: snapshot.index.writer_hints.clone(),
     })
 }
 

@@ -25,6 +25,8 @@ pub struct PageImage {
     pub data: Bytes,
 }
 
+pub const MAX_WRITER_HINTS_SIZE: usize = 4096;
+
 /// All that a writer needs to start at `lsn`: the database's size, and the pages that its first
 /// queries are likely to read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,4 +36,6 @@ pub struct StartupImage {
     pub pages: Vec<PageImage>,
     /// Further pages that were written lately, in descending order of priority for a prefetch.
     pub hot_page_numbers: Vec<PageNumber>,
+    /// What an earlier writer has learned about the workload. Only writers decode it.
+    pub writer_hints: Bytes,
 }

@@ -1,10 +1,12 @@
 //! What a database has learned about which statements should lock their rows exclusively.
 //!
-//! A read is assumed to precede a write until it has been seen not to. So a writer that has just
-//! woken, and knows nothing, makes some readers wait but no transaction fail.
+//! A read is assumed to precede a write until it has been seen not to. So a writer that knows nothing
+//! makes some readers wait, but no transaction fail. The most recently changed counters outlast a stop,
+//! as *hints* that the page servers store.
 
 use std::hash::Hasher;
 
+use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use rustc_hash::{FxBuildHasher, FxHashMap, FxHasher};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,11 @@ const MAX_SCORE: u32 = 64;
 /// execution in this many can fail.
 const PENALTY_PER_CONFLICT: u32 = 100;
 const MAX_PENALTY: u32 = 100_000;
+/// Hints of another version are ignored. Raise it when their encoding or a fingerprint's meaning changes.
+const HINTS_VERSION: u8 = 1;
+/// These keep the hints within [`MAX_WRITER_HINTS_SIZE`](tenure_protocol::page::MAX_WRITER_HINTS_SIZE).
+const MAX_STORED_SCORE_COUNT: usize = 320;
+const MAX_STORED_PENALTY_COUNT: usize = 32;
 
 /// What a transaction has done before a read. One text is often used to load a row for its update, and
 /// to look up another row afterwards.
@@ -56,14 +63,57 @@ enum SessionRole {
 /// From least to most recently changed.
 type Counters = LinkedHashMap<Fingerprint, u32, FxBuildHasher>;
 
+#[derive(Serialize, Deserialize)]
+struct Hints {
+    version: u8,
+    read_scores: Counters,
+    penalties: Counters,
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Predictions {
     read_scores: Counters,
     penalties: Counters,
     session_roles: FxHashMap<SessionId, SessionRole>,
+    /// A counter has changed by more than the usual fluctuation since the last hints were taken.
+    has_new_hints: bool,
 }
 
 impl Predictions {
+    pub fn from_hints(hints: &[u8]) -> Self {
+        match postcard::from_bytes_exact(hints) {
+            Ok(Hints {
+                version: HINTS_VERSION,
+                read_scores,
+                penalties,
+            }) => Self {
+                read_scores,
+                penalties,
+                ..Self::default()
+            },
+            _ => Self::default(),
+        }
+    }
+
+    pub fn take_new_hints(&mut self) -> Option<Bytes> {
+        let copy_newest = |counters: &Counters, max_count| {
+            let newest = counters
+                .iter()
+                .skip(counters.len().saturating_sub(max_count));
+            newest
+                .map(|(statement, count)| (*statement, *count))
+                .collect()
+        };
+        std::mem::take(&mut self.has_new_hints).then(|| {
+            let hints = postcard::to_vec(&Hints {
+                version: HINTS_VERSION,
+                read_scores: copy_newest(&self.read_scores, MAX_STORED_SCORE_COUNT),
+                penalties: copy_newest(&self.penalties, MAX_STORED_PENALTY_COUNT),
+            });
+            hints.expect("hints have a postcard encoding").into()
+        })
+    }
+
     pub fn predicts_write(&self, read: Fingerprint, session: SessionId) -> bool {
         self.read_scores.get(&read) != Some(&0)
             && self.session_roles.get(&session) != Some(&SessionRole::Reading)
@@ -72,10 +122,13 @@ impl Predictions {
     pub fn record_read(&mut self, read: Fingerprint, is_followed_by_write: bool) {
         update_counter(&mut self.read_scores, read, |score| {
             let score = score.unwrap_or(INITIAL_SCORE);
-            match is_followed_by_write {
-                true => (score + SCORE_PER_WRITE).min(MAX_SCORE),
+            let new_score = match is_followed_by_write {
+                true => score.saturating_add(SCORE_PER_WRITE).min(MAX_SCORE),
                 false => score.saturating_sub(1),
-            }
+            };
+            let classify_score = |score| (score == 0, score > INITIAL_SCORE);
+            self.has_new_hints |= classify_score(score) != classify_score(new_score);
+            new_score
         });
     }
 
@@ -94,10 +147,15 @@ impl Predictions {
     }
 
     pub fn penalize_statement(&mut self, sql: &[u8]) {
-        let add_penalty =
-            |penalty: Option<u32>| (penalty.unwrap_or(0) + PENALTY_PER_CONFLICT).min(MAX_PENALTY);
+        let add_penalty = |penalty: Option<u32>| {
+            penalty
+                .unwrap_or(0)
+                .saturating_add(PENALTY_PER_CONFLICT)
+                .min(MAX_PENALTY)
+        };
         let statement = Fingerprint::new(sql, None);
         update_counter(&mut self.penalties, statement, add_penalty);
+        self.has_new_hints = true;
     }
 
     /// Returns whether this execution of `sql` must lock its rows, and counts it if so.
@@ -112,6 +170,7 @@ impl Predictions {
         *penalty = penalty.saturating_sub(1);
         if *penalty == 0 {
             self.penalties.remove(&statement);
+            self.has_new_hints = true;
         }
         true
     }
@@ -125,5 +184,38 @@ fn update_counter(
     counters.insert(statement, update(counters.get(&statement).copied()));
     if counters.len() > MAX_STATEMENT_COUNT {
         counters.pop_front();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_protocol::page::MAX_WRITER_HINTS_SIZE;
+
+    use super::*;
+
+    #[test]
+    fn hints_keep_the_newest_counters_within_their_size_limit() {
+        let mut predictions = Predictions::default();
+        for statement in (u64::MAX - 2000..=u64::MAX).map(Fingerprint) {
+            predictions.record_read(statement, true);
+            predictions.penalties.insert(statement, MAX_PENALTY);
+        }
+        let (hints, newest) = (predictions.take_new_hints().unwrap(), Fingerprint(u64::MAX));
+        assert!(hints.len() <= MAX_WRITER_HINTS_SIZE);
+        let restored = Predictions::from_hints(&hints);
+        assert_eq!(
+            restored.read_scores[&newest],
+            INITIAL_SCORE + SCORE_PER_WRITE
+        );
+        assert_eq!(restored.penalties[&newest], MAX_PENALTY);
+        predictions.record_read(newest, false);
+        assert_eq!(predictions.take_new_hints(), None);
+        for invalid_hints in [&[][..], &hints[..100], &[&[2], &hints[1..]].concat()] {
+            assert!(
+                Predictions::from_hints(invalid_hints)
+                    .read_scores
+                    .is_empty()
+            );
+        }
     }
 }

@@ -19,6 +19,7 @@ use tenure_protocol::messages::log_feed::FeedMessage;
 use tenure_protocol::messages::page_server::{
     CollectionReport, LogSource, PageServerError, Progress,
 };
+use tenure_protocol::page::MAX_WRITER_HINTS_SIZE;
 use tenure_protocol::{DatabaseId, Lsn, Peer, Revision};
 use tokio::sync::{Notify, oneshot};
 
@@ -91,6 +92,12 @@ impl Database {
         Progress {
             ingested_lsn: state.memory.get_end_lsn(),
             uploaded_lsn: state.memory.get_start_lsn(),
+        }
+    }
+
+    pub fn set_writer_hints(&self, hints: &[u8]) {
+        if hints.len() <= MAX_WRITER_HINTS_SIZE {
+            self.state.lock().writer_hints = Some(hints.to_vec().into());
         }
     }
 

@@ -86,6 +86,8 @@ pub struct State {
     pub memory: MemoryLayer,
     pub subscription: Subscription,
     pub attachment: Option<Attachment>,
+    /// The newest that a writer has sent to this process.
+    pub writer_hints: Option<Bytes>,
     /// Every lower generation is known to be stale.
     min_generation: Revision,
     /// When `index` last changed.
@@ -117,6 +119,7 @@ impl State {
             memory: MemoryLayer::default(),
             subscription: Subscription::new(source),
             attachment: generation.map(Attachment::new),
+            writer_hints: None,
             min_generation: generation.unwrap_or_default(),
             installed_at: now,
             next_refresh_at: None,

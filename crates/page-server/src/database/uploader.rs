@@ -316,6 +316,9 @@ impl Uploader {
         let (layer, hot_pages) = tokio::task::spawn_blocking(write_layer).await??;
         self.context.storage.usage.lock().log_size += log_size as u64;
         index.add_history_layer(layer, hot_pages);
+        if let Some(hints) = &self.database.state.lock().writer_hints {
+            index.writer_hints = hints.clone();
+        }
         Ok(())
     }
 

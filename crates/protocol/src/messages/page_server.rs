@@ -142,6 +142,8 @@ pub enum PageServerRequest {
     },
     /// Starts to load the index of a database that is about to wake. It is only a hint.
     Preload(LogSource),
+    /// Stores [`StartupImage::writer_hints`] with the next layer. Oversized ones are ignored.
+    SetWriterHints(LogSource, Bytes),
     /// Lists the objects that hold the newest records of quiet databases.
     ListBundles,
     /// Adds the records of the named bundle to their databases' indexes, for a restore.
