@@ -87,3 +87,4 @@ cores at some time during the first run of the later build.
 | Compute CPU per commit, µs | 393 / 420 / 400 | 334 / 340 / 333 |
 
 That leaves no headroom: with continuous handoffs, a backlog that had formed never cleared.
+[Lock queues](lock-queues.md) has the cause.

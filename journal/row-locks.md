@@ -60,7 +60,8 @@ That is fixed, and a step that needs 256 rounds now becomes exclusive.
 
 A statement's score rises by 16 when its transaction writes the row and falls by 1 when it does not, because an abort
 costs more than a wait. The scores move with a handoff. Storing them for a wake would have changed a stored format.
-Instead an unknown statement locks, so a wake costs a few readers a wait and nobody an abort.
+Instead an unknown statement locks, so a wake costs a few readers a wait and nobody an abort. They were
+[stored later](lock-queues.md#predictions-across-a-stop).
 
 The design released the lock after 50 ms idle. A reader that sends a statement every 10 ms is never idle, so the timeout
 counts from the grant, or from the end of the transaction's last wait. It applies only when someone waits. A session whose

@@ -7,7 +7,7 @@ use std::time::Duration;
 use tenure_protocol::SessionId;
 use tokio::time::Instant;
 
-use super::table::TableState;
+use super::table::{Owner, TableState};
 use super::{LockPurpose, LockTarget, WaitOutcome};
 
 /// A session that has not waited for a lock for this long loses a predicted lock to any waiter.
@@ -67,7 +67,9 @@ impl TableState {
         target: &LockTarget,
         due_time: Option<Instant>,
     ) -> Option<Instant> {
+        let progress_time = self.find_holder_progress(target);
         let (now, lock) = (Instant::now(), self.locks.get_mut(target)?);
+        lock.timer.waiting_since = lock.timer.waiting_since.max(progress_time);
         // This thread has stalled, so the holder's next request may not have been read yet.
         if let Some(delay) = (due_time.map(|time| now - time)).filter(|it| *it > CHECK_INTERVAL) {
             let postpone = |time: &mut Option<Instant>| *time = time.map(|it| now.min(it + delay));
@@ -98,6 +100,18 @@ impl TableState {
             self.abandon_predictions(target);
         }
         Some(next_check)
+    }
+
+    /// Returns when a queue last moved in which a holder of `target` waits or has waited.
+    fn find_holder_progress(&self, target: &LockTarget) -> Option<Instant> {
+        let holders = self.locks.get(target)?.holders.iter();
+        let find_progress = |owner: &Owner| match &owner.awaited_target {
+            None | Some(LockTarget::Schema) => owner.last_wait_end,
+            Some(target) => self.locks[target].timer.waiting_since,
+        };
+        holders
+            .filter_map(|it| find_progress(&self.owners[&it.session]))
+            .max()
     }
 
     /// Lets each read that waits for a predicted lock on `target` go on without it.

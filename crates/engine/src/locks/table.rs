@@ -45,6 +45,7 @@ pub(super) struct Owner {
     held_targets: Vec<LockTarget>,
     wait_outcome: WaitOutcome,
     waker: Option<Waker>,
+    pub last_wait_end: Option<Instant>,
     /// The start of the timeout of its predicted locks.
     pub predicted_at: Option<Instant>,
 }
@@ -445,8 +446,9 @@ impl Owner {
     fn end_wait(&mut self, outcome: WaitOutcome, is_prediction_granted: bool) {
         self.awaited_target = None;
         self.wait_outcome = outcome;
+        self.last_wait_end = Some(Instant::now());
         if is_prediction_granted || self.predicted_at.is_some() {
-            self.predicted_at = Some(Instant::now());
+            self.predicted_at = self.last_wait_end;
         }
         self.wake_request();
     }

@@ -180,3 +180,26 @@ async fn read_after_an_update_is_predicted_apart_from_the_same_read_after_an_ins
         client.query("ROLLBACK").await;
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn read_keeps_waiting_while_the_holder_advances_in_another_queue() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let sql = format!(
+        "REPLACE INTO account(id, value) SELECT i, 0 FROM {}",
+        format_series(10)
+    );
+    Client::new(&fixture.database, 0).query(&sql).await;
+    let run_session = async |sequence: u64| {
+        let (mut client, id) = (Client::new(&fixture.database, sequence), sequence / 2);
+        let update = format!("UPDATE account SET value = value + 1 WHERE id = {id} RETURNING id");
+        let sql = match sequence % 2 {
+            0 => format!("BEGIN;; {update};; {SELECT_FIRST} FOR UPDATE"),
+            _ => format!("BEGIN;; SELECT value FROM account WHERE id = {id};; {update}"),
+        };
+        tokio::time::sleep(Duration::from_millis(sequence)).await;
+        client.query(&sql).await;
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        client.query("COMMIT").await;
+    };
+    join_all((4..20).map(run_session)).await;
+}
