@@ -112,10 +112,16 @@ impl Blockers {
         self.current.is_empty() && self.check_at.is_some()
     }
 
-    pub fn iter_reported(&self, now: Timestamp) -> impl Iterator<Item = Blocker> {
-        let is_long = self
-            .blocked_since
-            .is_some_and(|since| since + MIN_REPORTED_WAIT <= now);
+    /// `wait` is the time since the candidate was first ready.
+    pub fn iter_reported(
+        &self,
+        wait: Option<Duration>,
+        now: Timestamp,
+    ) -> impl Iterator<Item = Blocker> {
+        let is_long = wait >= Some(MIN_REPORTED_WAIT)
+            && self
+                .blocked_since
+                .is_some_and(|since| since + MIN_REPORTED_WAIT <= now);
         let blockers = self.current.iter().copied();
         blockers.filter(move |blocker| is_long || blocker.reason != PinReason::OpenTransaction)
     }

@@ -180,7 +180,10 @@ impl Writer {
             })
         };
         let pins = self.sessions.table.iter().flat_map(list_blockers);
-        let mut blockers: Vec<_> = pins.chain(handoff.blockers.iter_reported(now)).collect();
+        let wait = handoff.timeline.measure_phases(now).wait;
+        let mut blockers: Vec<_> = pins
+            .chain(handoff.blockers.iter_reported(wait, now))
+            .collect();
         blockers.sort_unstable();
         blockers.dedup();
         let progress = match handoff.stage {

@@ -324,20 +324,27 @@ impl Cluster {
 
     /// Starts a candidate and reports it ready.
     pub fn begin_handoff(&mut self, policy: Option<SessionStatePolicy>) {
+        self.start_candidate(policy);
+        self.report_candidate_ready();
+    }
+
+    pub fn start_candidate(&mut self, policy: Option<SessionStatePolicy>) {
         self.start_writer(WriterStart::Follow {
             predecessor: build_location(OLD).id,
             membership: build_membership(),
         });
-        let candidate = build_location(NEW);
         let command = WriterCommand::BeginHandoff {
             id: HandoffId(1),
-            candidate: candidate.clone(),
+            candidate: build_location(NEW),
             policy,
         };
         assert_eq!(self.run_command(OLD, command), ComputeResponse::Done);
+    }
+
+    pub fn report_candidate_ready(&mut self) {
         self.hosts[OLD]
             .writer
-            .handle_candidate_progress(candidate.id, true);
+            .handle_candidate_progress(build_location(NEW).id, true);
         self.run_until_idle();
     }
 

@@ -247,6 +247,21 @@ fn transaction_that_cannot_move_postpones_and_holds_nobody() {
 }
 
 #[test]
+fn blocker_is_not_reported_while_the_candidate_prepares() {
+    let mut cluster = Cluster::start();
+    set_blocker(&mut cluster, 1);
+    cluster.start_candidate(None);
+    cluster.advance_time(Duration::from_secs(5));
+    cluster.report_candidate_ready();
+    assert_eq!(get_progress(&mut cluster), Some(HandoffProgress::Preparing));
+    cluster.advance_time(Duration::from_secs(1));
+    assert_eq!(
+        get_progress(&mut cluster),
+        build_postponement(1, PinReason::OpenTransaction)
+    );
+}
+
+#[test]
 fn sessions_that_block_in_turn_are_held_for_a_bounded_time() {
     let mut cluster = Cluster::start();
     set_blocker(&mut cluster, 1);
