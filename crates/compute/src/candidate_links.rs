@@ -7,6 +7,7 @@ use rustc_hash::FxHashMap;
 use tenure_protocol::messages::handoff::{CandidateMessage, HandoffService, PredecessorMessage};
 use tenure_protocol::{WriterId, WriterLocation};
 use tenure_rpc::{ClusterSecret, Endpoint, Receiver, RpcError, Sender};
+use tokio::runtime::Handle;
 use tokio::sync::{Mutex, Semaphore, mpsc};
 
 /// A candidate sends one message for each acknowledgement request, and one at its end.
@@ -16,8 +17,8 @@ const MAX_QUEUED_MESSAGES: usize = 8;
 /// state would queue behind the others' parts.
 const WINDOW_SIZE: usize = 2;
 
-#[derive(Default)]
 pub struct CandidateLinks {
+    runtime: Handle,
     links: RefCell<FxHashMap<Endpoint, Rc<Mutex<Option<Link>>>>>,
 }
 
@@ -39,6 +40,13 @@ pub struct CandidateChannel {
 }
 
 impl CandidateLinks {
+    pub fn new(runtime: Handle) -> Self {
+        Self {
+            runtime,
+            links: RefCell::default(),
+        }
+    }
+
     pub async fn open(
         &self,
         candidate: &WriterLocation,
@@ -50,8 +58,11 @@ impl CandidateLinks {
         let link = match slot.take().filter(|link| !link.sender.is_closed()) {
             Some(link) => link,
             None => {
+                let secret = secret.clone();
+                let connect =
+                    async move { tenure_rpc::connect::<HandoffService>(&endpoint, &secret).await };
                 let (sender, receiver) =
-                    tenure_rpc::connect::<HandoffService>(&endpoint, secret).await?;
+                    (self.runtime.spawn(connect).await).map_err(|_| RpcError::Closed)??;
                 let inboxes = Inboxes::default();
                 tokio::task::spawn_local(dispatch_messages(receiver, Rc::clone(&inboxes)));
                 Link {

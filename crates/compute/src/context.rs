@@ -6,6 +6,7 @@ use std::rc::Rc;
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::NodeMemory;
 use tenure_node::{ControllerClient, Node};
+use tokio::runtime::Handle;
 
 use crate::acceptor_links::AcceptorLinks;
 use crate::candidate_links::CandidateLinks;
@@ -25,6 +26,9 @@ pub struct ShardContext {
     pub gateways: GatewayLinks,
     pub acceptors: Rc<AcceptorLinks>,
     pub candidates: CandidateLinks,
+    /// Runs the connections of handoffs on other threads. Their system calls, encryption and page
+    /// faults are most of the work of copying a cache.
+    pub feed_runtime: Handle,
     pub pages: PageClient,
     pub next_prefetch_at: Cell<Timestamp>,
     /// Kept so that a commit does not look the counter up by name.
@@ -32,14 +36,20 @@ pub struct ShardContext {
 }
 
 impl ShardContext {
-    pub fn new(node: Node, resources: Resources, memory: &'static NodeMemory) -> Self {
+    pub fn new(
+        node: Node,
+        resources: Resources,
+        memory: &'static NodeMemory,
+        feed_runtime: Handle,
+    ) -> Self {
         let scheduler = Rc::new(Scheduler::new());
         let directory = Rc::new(WriterDirectory::default());
         Self {
             controller: node.create_controller_client(),
             gateways: GatewayLinks::default(),
             acceptors: AcceptorLinks::new(node.get_secret().clone(), Rc::clone(&directory)),
-            candidates: CandidateLinks::default(),
+            candidates: CandidateLinks::new(feed_runtime.clone()),
+            feed_runtime,
             pages: PageClient::new(
                 node.get_secret(),
                 node.get_links().clone(),

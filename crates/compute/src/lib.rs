@@ -81,16 +81,23 @@ pub fn run(options: Options) -> Result<(), Error> {
     // The last quarter is for messages in transit, the log's tail and the allocator's overhead.
     let budget = options.memory.get_limit_bytes() / 8 * 3;
     let memory: &NodeMemory = Box::leak(Box::new(NodeMemory::new(budget, budget)));
+    let feed_runtime = (tokio::runtime::Builder::new_multi_thread())
+        .worker_threads(shard_count.into())
+        .thread_name("feeds")
+        .enable_all()
+        .build()
+        .map_err(Error::Runtime)?;
     build_runtime()?.block_on(async {
         let (node, mut listener) = Node::bind(&options.node, Role::Compute).await?;
         let (mut shards, mut heartbeats) = (Vec::new(), Vec::new());
         for index in 0..shard_count {
             let (sender, connections) = mpsc::channel(MAX_QUEUED_CONNECTIONS);
             let (node, heartbeat) = (node.clone(), Heartbeat::default());
+            let feed_runtime = feed_runtime.handle().clone();
             heartbeats.push(heartbeat.clone());
             spawn_shard(format!("shard-{index}"), move || {
                 tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
-                server::run_shard(node, resources, memory, connections)
+                server::run_shard(node, resources, memory, feed_runtime, connections)
             })?;
             shards.push(sender);
         }

@@ -6,6 +6,7 @@ use tenure_engine::NodeMemory;
 use tenure_node::Node;
 use tenure_protocol::ServiceKind;
 use tenure_rpc::Incoming;
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 
@@ -20,13 +21,19 @@ pub async fn run_shard(
     node: Node,
     resources: Resources,
     memory: &'static NodeMemory,
+    feed_runtime: Handle,
     mut connections: mpsc::Receiver<Incoming>,
 ) {
     let mut registration = node.watch_incarnation();
     if registration.wait_for(Option::is_some).await.is_err() {
         return;
     }
-    let shard = Rc::new(Shard::new(ShardContext::new(node, resources, memory)));
+    let shard = Rc::new(Shard::new(ShardContext::new(
+        node,
+        resources,
+        memory,
+        feed_runtime,
+    )));
     spawn_local(run_turns(Rc::clone(&shard)));
     spawn_local(run_timers(Rc::clone(&shard)));
     spawn_local(poll_page_servers(Rc::clone(&shard)));
@@ -58,7 +65,7 @@ async fn serve_connection(shard: Rc<Shard>, incoming: Incoming) {
         ServiceKind::ComputeControl => serve_controller(&shard, incoming).await,
         ServiceKind::Handoff => {
             let find_candidate = |id| Some(Rc::clone(&shard.get_writer(id)?.candidacy));
-            serve_predecessor(incoming, find_candidate).await
+            serve_predecessor(incoming, &shard.context.feed_runtime, find_candidate).await
         }
         service => tracing::debug!(?service, "a compute node does not offer this service"),
     }

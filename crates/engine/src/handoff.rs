@@ -11,7 +11,7 @@ use futures::future::{join, join_all};
 use futures::{StreamExt, stream};
 use hashlink::LinkedHashSet;
 use tenure_protocol::Lsn;
-use tenure_protocol::page::{PAGE_SIZE, Page, PageImage, PageNumber};
+use tenure_protocol::page::{PAGE_SIZE, PageImage, PageNumber};
 use tenure_protocol::record::Record;
 use tenure_protocol::schema_pages::SchemaReferences;
 use tenure_protocol::statement::{PragmaSet, SessionState};
@@ -117,17 +117,15 @@ impl Database {
                 page_count,
             });
         }
-        self.install_unchanged_pages(&pages, self.get_head_lsn());
+        self.install_unchanged_pages(pages, self.get_head_lsn());
         Ok(())
     }
 
     /// Like [`Self::install_pages`], for `pages` as of `lsn`. It skips those written since.
-    pub fn install_unchanged_pages(&self, pages: &[PageImage], lsn: Lsn) {
+    pub fn install_unchanged_pages(&self, pages: Vec<PageImage>, lsn: Lsn) {
         let mut cache = self.shared.store.cache.borrow_mut();
         for PageImage { number, data } in pages {
-            if let Ok(page) = <&Page>::try_from(&**data) {
-                cache.install_unused_page(*number, lsn, page);
-            }
+            cache.install_unused_page(number, lsn, data);
         }
     }
 

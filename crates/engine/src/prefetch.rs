@@ -48,12 +48,12 @@ impl Database {
     ) -> Result<(), EngineError> {
         let mut cache = self.shared.store.cache.borrow_mut();
         for (&number, data) in prefetch.page_numbers.iter().zip(pages) {
-            let page = <&Page>::try_from(&**data).map_err(|_| EngineError::InvalidPage {
+            <&Page>::try_from(&**data).map_err(|_| EngineError::InvalidPage {
                 number,
                 size: data.len(),
                 page_count: cache.get_head().page_count,
             })?;
-            cache.install_unused_page(number, prefetch.lsn, page);
+            cache.install_unused_page(number, prefetch.lsn, data.clone());
         }
         Ok(())
     }

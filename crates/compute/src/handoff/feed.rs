@@ -144,7 +144,9 @@ impl HostedFeed {
                     if slots.len() < feed.borrow().count_window_slots() {
                         slots.push(slot);
                         // An acknowledgement that has already arrived would let no request run.
-                        yield_now().await;
+                        if channel.get_window().available_permits() == 0 {
+                            yield_now().await;
+                        }
                     }
                 }
                 () = self.changed.notified() => {}

@@ -10,12 +10,15 @@ use tenure_node::wait_at_failpoint;
 use tenure_protocol::WriterId;
 use tenure_protocol::messages::handoff::{CandidateMessage, HandoffService, PredecessorMessage};
 use tenure_rpc::{Incoming, Sender};
+use tokio::runtime::Handle;
 use tokio::sync::mpsc;
 use tokio::task::spawn_local;
 use tokio::time::timeout;
 
 use super::target::{EngineTarget, TargetError};
 use crate::storage::WriterStorage;
+
+const MAX_QUEUED_MESSAGE_COUNT: usize = 64;
 
 type PredecessorSender = Sender<(WriterId, CandidateMessage)>;
 /// Bounded by the old writer, which waits for an acknowledgement after each part and round.
@@ -94,13 +97,21 @@ impl Candidacy {
 /// Gives each candidate on the connection its own task, so that one's wait delays no other.
 pub async fn serve_predecessor(
     incoming: Incoming,
+    feed_runtime: &Handle,
     find_candidate: impl Fn(WriterId) -> Option<Rc<Candidacy>>,
 ) {
-    let Ok((sender, mut receiver)) = incoming.accept_stream::<HandoffService>().await else {
+    let connection = feed_runtime.spawn(incoming.accept_stream::<HandoffService>());
+    let Ok(Ok((sender, mut receiver))) = connection.await else {
         return;
     };
+    let (message_sender, mut messages) = mpsc::channel(MAX_QUEUED_MESSAGE_COUNT);
+    feed_runtime.spawn(async move {
+        while let Ok(message) = receiver.receive().await
+            && message_sender.send(message).await.is_ok()
+        {}
+    });
     let mut inboxes = FxHashMap::<WriterId, mpsc::UnboundedSender<PredecessorMessage>>::default();
-    while let Ok((id, message)) = receiver.receive().await {
+    while let Some((id, message)) = messages.recv().await {
         if let PredecessorMessage::Start { .. } = message
             && let Some(candidacy) = find_candidate(id).filter(|it| it.is_awaiting_feed())
         {

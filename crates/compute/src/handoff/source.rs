@@ -11,7 +11,7 @@ use tenure_protocol::{Lsn, SessionId, SqlError};
 use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
 
-const MAX_HOT_STATEMENT_COUNT: usize = 2048;
+const MAX_HOT_STATEMENT_COUNT: usize = 4096;
 const MAX_PART_SIZE: usize = 256 << 10;
 
 /// The order of the first copy. The candidate prepares the statements while the pages arrive, and

@@ -110,9 +110,9 @@ impl FeedTarget for EngineTarget {
             StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
             StatePart::Transactions(part) => engine.install_transactions(&part)?,
             StatePart::DeferredPages { lsn, pages } => {
-                engine.install_unchanged_pages(&pages, lsn);
                 metrics::counter!("tenure_compute_handoff_deferred_pages_total")
                     .increment(pages.len() as u64);
+                engine.install_unchanged_pages(pages, lsn);
             }
         }
         Ok(())

@@ -18,7 +18,7 @@ use super::row_access::RowAccess;
 use crate::sqlite::{Effects, Statement, TableUse};
 
 /// A statement that is described without parameter types takes two entries.
-const MAX_CACHED_PLAN_COUNT: usize = 2048;
+const MAX_CACHED_PLAN_COUNT: usize = 4096;
 const MAX_CACHED_SQL_SIZE: usize = 1 << 20;
 
 /// A statement as its client sent it.

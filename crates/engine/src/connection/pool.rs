@@ -179,15 +179,21 @@ impl ConnectionPool {
         self.idle_connections.borrow().len()
     }
 
-    /// Visits the warmest connection's statements in their order of use, and then those of all.
+    /// Visits the warmest connection's statements in their order of use. If it lacks more than a few,
+    /// those of all connections follow.
     pub fn visit_hot_statements(&self, mut visit: impl FnMut(&HotStatement)) {
         let connections = self.idle_connections.borrow();
         let connections = connections.iter().map(|idle| &idle.connection);
+        let mut visited_count = 0;
         if let Some(connection) = connections.max_by_key(|it| it.plans.count_statements()) {
             connection.iter_hot_statements().for_each(&mut visit);
+            visited_count = connection.plans.count_statements();
         }
-        if let Some(cache) = self.relations.get_newest_cache() {
-            (cache.translations.borrow().iter_hot_statements()).for_each(visit);
+        if let Some(cache) = self.relations.get_newest_cache()
+            && let translations = cache.translations.borrow()
+            && translations.count_statements() > visited_count + visited_count / 16
+        {
+            translations.iter_hot_statements().for_each(visit);
         }
     }
 

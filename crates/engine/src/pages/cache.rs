@@ -4,6 +4,7 @@
 //! that it replaces to the [`History`]. Nothing here is dirty, because a commit is in the log before
 //! anything can evict its pages, so the least recently used page can always go.
 
+use bytes::Bytes;
 use hashlink::LinkedHashMap;
 use hashlink::linked_hash_map::RawEntryMut;
 use rustc_hash::FxBuildHasher;
@@ -218,18 +219,23 @@ impl PageCache {
     }
 
     /// Adds the page as of `lsn` as the least recently used one, if it is current and there is room.
-    pub fn install_unused_page(&mut self, number: PageNumber, lsn: Lsn, data: &Page) {
+    /// It takes over the allocation of `data`, unless that is shared.
+    pub fn install_unused_page(&mut self, number: PageNumber, lsn: Lsn, data: Bytes) {
+        let first_lsn = self.get_last_written_lsn(number);
         if self.get_free_page_count() > 0
             && !self.pages.contains_key(&number)
-            && self.get_last_written_lsn(number) <= lsn
+            && first_lsn <= lsn
+            && let Ok(data) = Vec::from(data).try_into()
         {
             if self.pages.len() == MAX_REHASHED_PAGE_COUNT {
                 let max_count = self.get_max_page_count().min(self.head.page_count as usize);
                 self.pages
                     .reserve(max_count.saturating_sub(self.pages.len()));
             }
-            self.install_page(number, lsn, data);
+            let data = StampedPage::new(data);
+            self.pages.insert(number, CachedPage { first_lsn, data });
             self.pages.to_front(&number);
+            self.evict_excess_pages();
         }
     }
 

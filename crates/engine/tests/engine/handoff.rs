@@ -51,7 +51,7 @@ async fn deferred_pages_keep_their_order_and_never_replace_a_later_write() {
     let pages = old.database.copy_cached_pages(&hot_pages);
     let [idle, active] = [(); 2].map(|()| open_candidate(&old).database);
     for batch in pages.chunks(7) {
-        idle.install_unchanged_pages(batch, lsn);
+        idle.install_unchanged_pages(batch.to_vec(), lsn);
     }
     assert_eq!(idle.list_hot_pages(1000), hot_pages);
 
@@ -61,7 +61,7 @@ async fn deferred_pages_keep_their_order_and_never_replace_a_later_write() {
         .await;
     let record = old.storage.records.borrow().last().unwrap().clone();
     active.apply_record(&record).unwrap();
-    active.install_unchanged_pages(&pages, lsn);
+    active.install_unchanged_pages(pages, lsn);
     client.database = active;
     assert_eq!(client.query(SUM).await, ["5"]);
     assert_eq!(old.storage.fetches.borrow().len(), 1);
