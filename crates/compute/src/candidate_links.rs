@@ -12,10 +12,10 @@ use tokio::sync::{Mutex, Semaphore, mpsc};
 
 /// A candidate sends one message for each acknowledgement request, and one at its end.
 const MAX_QUEUED_MESSAGES: usize = 8;
-/// The unacknowledged parts on a link: one is sent while the candidate installs another. All
+/// The unacknowledged parts on a link: one for each of the four threads that a part passes. All
 /// handoffs share them, or many at once would keep both shards from their requests, and each final
 /// state would queue behind the others' parts.
-const WINDOW_SIZE: usize = 2;
+const WINDOW_SIZE: usize = 4;
 
 pub struct CandidateLinks {
     runtime: Handle,
