@@ -50,7 +50,7 @@ async fn writes_survive_each_scenario_and_a_lost_one_is_noticed() {
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_peak_combines_loads_handoffs_and_wakes() {
-    let cluster = TestCluster::start(&["--compute", "small=1,large=2"]).await;
+    let cluster = TestCluster::start(&["--compute", "small=1,medium=2,large=2"]).await;
     run_command(&cluster, "create --databases 15").await;
     let line =
         "peak --hot 1 --rate 50 --quiet 5 --wakes 10 --baseline 1 --window 2 --handoff-interval 1";

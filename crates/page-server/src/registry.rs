@@ -13,6 +13,7 @@ use tokio::time::MissedTickBehavior;
 use crate::Config;
 use crate::context::Context;
 use crate::database::{Database, MemoryUsage};
+use crate::index::IndexVersion;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(50);
 
@@ -25,6 +26,8 @@ struct Entries {
     loaded: FxHashMap<DatabaseId, Arc<Database>>,
     /// The databases that were unloaded for idleness while attached. A load attaches them again.
     unloaded_generations: FxHashMap<DatabaseId, Revision>,
+    /// The last index of each unloaded database. A load tries it first, which saves a listing.
+    unloaded_versions: FxHashMap<DatabaseId, IndexVersion>,
 }
 
 /// Keeps a database loaded while a request uses it.
@@ -71,6 +74,7 @@ impl Registry {
     pub fn remove_database(&self, id: DatabaseId) {
         let mut entries = self.0.write();
         entries.unloaded_generations.remove(&id);
+        entries.unloaded_versions.remove(&id);
         if let Some(database) = entries.loaded.remove(&id) {
             database.unload();
         }
@@ -89,6 +93,9 @@ impl Registry {
             if let Some(generation) = database.get_generation() {
                 entries.unloaded_generations.insert(database.id, generation);
             }
+            if let Some(version) = database.get_index_version() {
+                entries.unloaded_versions.insert(database.id, version);
+            }
             database.unload();
         }
     }
@@ -105,7 +112,8 @@ pub fn open_database(context: &Arc<Context>, source: &LogSource) -> DatabaseGuar
     }
     let mut entries = context.registry.0.write();
     let generation = entries.unloaded_generations.remove(&source.database);
-    let load_database = || Database::load(context, source, generation);
+    let last_version = entries.unloaded_versions.remove(&source.database);
+    let load_database = || Database::load(context, source, generation, last_version);
     create_guard(
         entries
             .loaded

@@ -26,10 +26,10 @@ const DELETION_CONCURRENCY: usize = 8;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
-    /// Hot databases with the `writes` workload
+    /// Hot databases with the `writes` workload, on large nodes
     #[arg(long = "hot", value_name = "N", default_value_t = 9)]
     writes_database_count: u16,
-    /// Further hot databases with the `application` workload
+    /// Further hot databases with the `application` workload, on medium nodes
     #[arg(long = "applications", value_name = "N", default_value_t = 1)]
     application_count: u16,
     /// Commits per second of each hot database
@@ -75,6 +75,7 @@ impl Options {
         // Within one load, the exponent would skew the databases' rates too.
         let applications = (0..self.application_count).map(|_| LoadOptions {
             zipf_exponent: self.zipf_exponent,
+            size: Size::Medium,
             ..build_load(Workload::Application, 1)
         });
         let writes = (self.writes_database_count > 0).then_some(("writes", writes));

@@ -18,10 +18,14 @@ use crate::index::{Index, IndexVersion};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_secs(4));
 
-pub async fn run_maintenance(context: Arc<Context>, database: Arc<Database>) {
+pub async fn run_maintenance(
+    context: Arc<Context>,
+    database: Arc<Database>,
+    last_version: Option<IndexVersion>,
+) {
     let maintenance = Maintenance { context, database };
     tokio::select! {
-        () = maintenance.run_refreshes() => {}
+        () = maintenance.run_refreshes(last_version) => {}
         () = maintenance.run_uploads() => {}
     }
 }
@@ -33,7 +37,20 @@ struct Maintenance {
 
 impl Maintenance {
     /// Loads the index, and again whenever a refresh is requested. It does not return.
-    async fn run_refreshes(&self) {
+    async fn run_refreshes(&self, last_version: Option<IndexVersion>) {
+        if let Some(version) = last_version
+            && let Ok(index) = self
+                .context
+                .storage
+                .read_index(self.database.id, version)
+                .await
+        {
+            self.database.update_state(|state| {
+                state.install_index(Arc::new(index), &self.context);
+                state.is_index_unlisted = true;
+            });
+            self.database.refresh_requested.notified().await;
+        }
         let operator = self.context.node.get_operator_channel();
         let mut failures = operator.track_failures("load an index from the object store");
         loop {

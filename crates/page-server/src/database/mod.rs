@@ -55,6 +55,7 @@ impl Database {
         context: &Arc<Context>,
         source: &LogSource,
         generation: Option<Revision>,
+        last_version: Option<IndexVersion>,
     ) -> Arc<Self> {
         let database = Arc::new(Self {
             id: source.database,
@@ -66,6 +67,7 @@ impl Database {
         tokio::spawn(maintenance::run_maintenance(
             Arc::clone(context),
             Arc::clone(&database),
+            last_version,
         ));
         database
     }
@@ -83,6 +85,10 @@ impl Database {
 
     pub fn get_generation(&self) -> Option<Revision> {
         self.state.lock().get_generation()
+    }
+
+    pub fn get_index_version(&self) -> Option<IndexVersion> {
+        self.state.lock().get_index_version()
     }
 
     /// A poll counts as demand for records, because a writer polls while it is ahead.
@@ -160,6 +166,10 @@ impl Database {
             None => {}
         }
         if state.subscription.check_health(&context.config, now) {
+            if std::mem::take(&mut state.is_index_unlisted) {
+                state.is_listing_required = true;
+                self.refresh_requested.notify_one();
+            }
             // Requests that still wait renew their demand.
             self.state_changed.notify_waiters();
         }

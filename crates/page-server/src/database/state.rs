@@ -97,6 +97,8 @@ pub struct State {
     refresh_count: u32,
     /// Whether the next refresh must find the newest index, and not just a newer one.
     pub is_listing_required: bool,
+    /// The load made no listing, so a newer index may have the records that no acceptor sends.
+    pub is_index_unlisted: bool,
     upload_phase: UploadPhase,
     /// The start of `memory` at the last boundary of `upload_phase` that called for an upload.
     boundary_start_lsn: Option<Lsn>,
@@ -125,6 +127,7 @@ impl State {
             next_refresh_at: None,
             refresh_count: 0,
             is_listing_required: false,
+            is_index_unlisted: false,
             upload_phase: UploadPhase::new(source.database),
             boundary_start_lsn: None,
             is_ingest_paused: false,

@@ -21,9 +21,9 @@ const RESTORE_REQUEST_NAME: &str = "restore-request";
 
 impl Storage {
     pub async fn read_owner(&self) -> Result<Option<StoreOwner>, StorageError> {
-        let bytes = match self.read_object(&StoreOwner::OBJECT_NAME.into()).await {
-            Err(error) if error.is_not_found() => return Ok(None),
-            result => result?,
+        let bytes = match self.object_store.get(&StoreOwner::OBJECT_NAME.into()).await {
+            Err(object_store::Error::NotFound { .. }) => return Ok(None),
+            result => result?.bytes().await?,
         };
         let owner = StoreOwner::parse(&String::from_utf8_lossy(&bytes));
         owner.map(Some).ok_or(StorageError::UnreadableOwner)

@@ -8,7 +8,9 @@ use tenure_protocol::Lsn;
 use tenure_protocol::page::{PAGE_SIZE, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 
-use crate::support::{Cluster, DATABASE, create_config};
+use crate::support::reference::Reference;
+use crate::support::store::WriteFault;
+use crate::support::{Cluster, DATABASE, create_config, wait_until};
 
 fn query_page_numbers(connection: &Connection, sql: &str) -> BTreeSet<PageNumber> {
     let mut statement = connection.prepare(sql).unwrap();
@@ -112,4 +114,32 @@ async fn the_image_lists_recently_written_pages_that_it_does_not_include() {
     let included_numbers = image.pages.iter().map(|page| page.number);
     assert!(included_numbers.eq([1].into_iter().chain(11..=26)));
     assert_eq!(image.hot_page_numbers, [70, 71, 30, 27, 28, 29]);
+}
+
+#[tokio::test]
+async fn a_reload_lists_the_indexes_only_if_the_last_one_is_outdated() {
+    let (cluster, mut reference) = (Cluster::start().await, Reference::new(1));
+    let uploader = cluster.start_server(create_config()).await;
+    let mut reader = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    cluster.commit_records(DATABASE, &reference.generate_records(10));
+    uploader.flush_database(generation, Lsn(10)).await.unwrap();
+    let wait_for_subscriptions = async |count| {
+        let has_count = async || cluster.count_subscriptions() == count;
+        wait_until("the reader has loaded or unloaded", has_count).await;
+    };
+    for _ in 0..2 {
+        reader.check_state(&reference, Lsn(10)).await.unwrap();
+        wait_for_subscriptions(2).await;
+        reader.detach_database(generation).await;
+        wait_for_subscriptions(1).await;
+    }
+    assert_eq!(reader.store.get_counters().list_count, 1);
+
+    // The outdated index stays, and no acceptor reports that the log was trimmed past it.
+    uploader.store.set_write_fault(WriteFault::FailDeletions);
+    cluster.commit_records(DATABASE, &reference.generate_records(10));
+    uploader.flush_database(generation, Lsn(20)).await.unwrap();
+    reader.source.acceptors.clear();
+    reader.check_state(&reference, Lsn(20)).await.unwrap();
 }

@@ -157,7 +157,7 @@ pub struct StoreUsage {
     pub log_size: u64,
     pub written_size: u64,
     pub write_count: u64,
-    /// Whole objects and batches of blocks. S3 needs one request for each run of nearby blocks.
+    /// Indexes, bundles and batches of blocks. S3 needs one request for each run of nearby blocks.
     pub read_count: u64,
     pub list_count: u64,
     pub deleted_object_count: u64,
