@@ -161,7 +161,7 @@ impl Router {
         };
         self.send_message(recipient, message);
         // The `Attach` closes any session whose `Open` is unanswered, so that `Open` is repeated.
-        self.hold_unanswered_opens(now);
+        self.send_unanswered_opens(now);
         self.schedule_timeout(now + STALL_TIMEOUT);
     }
 

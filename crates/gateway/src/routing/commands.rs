@@ -247,9 +247,9 @@ impl Router {
         }
     }
 
-    pub(super) fn hold_unanswered_opens(&mut self, now: Duration) {
-        for id in self.find_sessions(|it| !it.has_lease && it.get_recipient().is_some()) {
-            self.hold_command(id, now);
+    pub(super) fn send_unanswered_opens(&mut self, now: Duration) {
+        for id in self.find_sessions(|session| !session.has_lease) {
+            self.dispatch_command(id, now);
         }
     }
 
@@ -296,7 +296,9 @@ impl Router {
             return self.fail_command(id, now);
         }
         let deadline = command.deadline;
-        if let Some(recipient) = recipient.filter(|_| phase == Phase::Serving) {
+        // An `Open` right behind the `Attach` saves a round trip, and a writer can always refuse it.
+        let is_early_open = !session.has_lease && matches!(phase, Phase::Attaching { .. });
+        if let Some(recipient) = recipient.filter(|_| phase == Phase::Serving || is_early_open) {
             session.request_id.0 = session.request_id.0.wrapping_add(1);
             set_destination(&mut command.envelope, recipient.writer, session.request_id);
             let send = Action::Send(recipient.endpoint.clone(), command.envelope.clone());

@@ -20,8 +20,11 @@ fn sessions_of_a_stopped_database_share_one_lookup() {
     assert_eq!(script.open_session(2), "");
     assert_eq!(script.answer_lookup(Err(create_unavailable_error())), "");
     assert_eq!(script.advance_ms(25), "lookup");
-    assert_eq!(script.answer_lookup(Ok(create_route(1, 1))), "w1 attach []");
-    assert_eq!(script.serve_term(1, 1), "w1 open s1, w1 open s2");
+    assert_eq!(
+        script.answer_lookup(Ok(create_route(1, 1))),
+        "w1 attach [], w1 open s1, w1 open s2"
+    );
+    assert_eq!(script.serve_term(1, 1), "");
     assert_eq!(script.send_response(1, 1, Opened), "s1 opened");
 }
 
@@ -32,7 +35,11 @@ fn open_that_loses_the_race_with_a_stop_wakes_the_database() {
     assert_eq!(script.open_session(2), "w1 open s2");
     assert_eq!(script.send_notice(1, Gone), "lookup past 1");
     assert_eq!(script.send_response(1, 2, NotExecuted), "");
-    assert_eq!(script.answer_lookup(Ok(create_route(2, 2))), "w2 attach []");
+    assert_eq!(
+        script.answer_lookup(Ok(create_route(2, 2))),
+        "w2 attach [], w2 open s2"
+    );
+    assert_eq!(script.send_response(2, 2, NotExecuted), "");
     assert_eq!(script.serve_term(2, 2), "w2 open s2");
 }
 
