@@ -281,6 +281,13 @@ impl Database {
         tokio::time::timeout(timeout, wait).await.ok()
     }
 
+    /// The layers of a stop go to the disk cache, for the next wake. Those of busy databases would
+    /// only displace them.
+    fn is_flushed_through(&self, lsn: Lsn) -> bool {
+        (self.state.lock().attachment.as_ref())
+            .is_some_and(|attachment| attachment.flush_lsn >= Some(lsn))
+    }
+
     fn describe_error(&self, error: &StorageError) -> String {
         format!("database {}: {error}", self.id)
     }

@@ -309,7 +309,8 @@ impl Uploader {
         let writer = self
             .context
             .storage
-            .create_writer(self.database.id, index.version);
+            .create_writer(self.database.id, index.version)
+            .with_caching(self.database.is_flushed_through(records.get_end_lsn()));
         let log_size: usize = records.iter_records().map(<[u8]>::len).sum();
         let write_layer =
             move || write_history_layer(writer, records.get_start_lsn(), records.iter_records());

@@ -83,7 +83,7 @@ impl Storage {
         let (storage, path) = (Arc::clone(self), id.get_path());
         let write = async move {
             storage
-                .write_object(&path, contents, PutMode::Overwrite)
+                .write_object(&path, contents.into(), PutMode::Overwrite)
                 .await
         };
         tokio::spawn(write).await??;

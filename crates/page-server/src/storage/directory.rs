@@ -8,6 +8,7 @@ use std::fs::File;
 use std::io::{self, ErrorKind, Write};
 use std::path::PathBuf;
 
+use bytes::Bytes;
 use tenure_protocol::DatabaseId;
 use tokio::fs;
 
@@ -66,7 +67,7 @@ impl Storage {
 pub(super) async fn write_large_file(
     root: PathBuf,
     name: String,
-    contents: Vec<u8>,
+    contents: Bytes,
 ) -> Result<(), StorageError> {
     let write_file = move || {
         let (path, staged_path) = (root.join(&name), root.join(format!("{name}#1")));

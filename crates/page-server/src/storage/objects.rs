@@ -182,7 +182,7 @@ impl Storage {
             &(index, &index.startup_pages, &index.writer_hints),
         );
         let path = index.version.get_path(database);
-        self.start_write(database, path, bytes, PutMode::Create)?
+        self.start_write(database, path, bytes.into(), PutMode::Create)?
             .await?
     }
 
@@ -191,7 +191,7 @@ impl Storage {
         self: &Arc<Self>,
         database: DatabaseId,
         path: Path,
-        contents: Vec<u8>,
+        contents: Bytes,
         mode: PutMode,
     ) -> Result<JoinHandle<Result<(), StorageError>>, StorageError> {
         let permit = self.write_barrier.begin_write(database)?;
@@ -206,7 +206,7 @@ impl Storage {
     pub(super) async fn write_object(
         &self,
         path: &Path,
-        contents: Vec<u8>,
+        contents: Bytes,
         mode: PutMode,
     ) -> Result<(), StorageError> {
         let size = contents.len();

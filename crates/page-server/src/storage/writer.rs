@@ -6,14 +6,14 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use bytes::BufMut;
+use bytes::{BufMut, Bytes};
 use object_store::PutMode;
 use tenure_protocol::DatabaseId;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
 use super::objects::PartId;
-use super::{BlockPointer, ObjectId, Storage};
+use super::{BlockKey, BlockPointer, ObjectId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
 
@@ -32,6 +32,8 @@ pub struct ObjectWriter {
     size: u64,
     /// The contents of part `part_count`.
     buffer: Vec<u8>,
+    /// The blocks of `buffer`, if they also go to the disk cache.
+    cached_pointers: Option<Vec<BlockPointer>>,
     part_count: u32,
     pending_writes: VecDeque<JoinHandle<Result<(), StorageError>>>,
     is_finished: bool,
@@ -55,6 +57,7 @@ impl Storage {
             },
             size: buffer.len() as u64,
             buffer,
+            cached_pointers: None,
             part_count: 0,
             pending_writes: VecDeque::new(),
             is_finished: false,
@@ -63,6 +66,13 @@ impl Storage {
 }
 
 impl ObjectWriter {
+    /// Also writes the blocks to the disk cache if `is_cached`, unless the store is a directory.
+    pub fn with_caching(mut self, is_cached: bool) -> Self {
+        let is_remote = self.storage.object_directory.is_none();
+        self.cached_pointers = (is_cached && is_remote).then(Vec::new);
+        self
+    }
+
     pub fn get_size(&self) -> u64 {
         self.size
     }
@@ -77,6 +87,9 @@ impl ObjectWriter {
         }
         let pointer = BlockPointer::new(self.part_count, self.buffer.len() as u32, block);
         self.buffer.put_slice(block);
+        if let Some(pointers) = &mut self.cached_pointers {
+            pointers.push(pointer);
+        }
         self.size += block.len() as u64;
         Ok(pointer)
     }
@@ -92,7 +105,15 @@ impl ObjectWriter {
     fn write_part(&mut self) -> Result<(), StorageError> {
         self.wait_for_writes(MAX_PENDING_PART_COUNT - 1)?;
         let path = self.get_part(self.part_count).get_path();
-        let contents = std::mem::take(&mut self.buffer);
+        let contents = Bytes::from(std::mem::take(&mut self.buffer));
+        if let Some(pointers) = &mut self.cached_pointers {
+            let blocks = pointers.drain(..).map(|pointer| {
+                let range = pointer.get_range();
+                let block = contents.slice(range.start as usize..range.end as usize);
+                (BlockKey::new(self.object, &pointer), block)
+            });
+            self.storage.disk_cache.insert_blocks(blocks.collect());
+        }
         let write =
             (self.storage).start_write(self.object.owner, path, contents, PutMode::Overwrite);
         self.pending_writes.push_back(write?);

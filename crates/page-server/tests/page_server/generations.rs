@@ -9,7 +9,9 @@ use tenure_protocol::messages::page_server::PageServerRequest;
 
 use crate::support::reference::Reference;
 use crate::support::store::WriteFault;
-use crate::support::{Cluster, DATABASE, OBSERVATION_PERIOD, OWNER, create_config, wait_until};
+use crate::support::{
+    Cluster, DATABASE, OBSERVATION_PERIOD, OWNER, create_config, create_diskless_config, wait_until,
+};
 
 #[tokio::test]
 async fn a_stale_page_server_neither_trims_nor_deletes() {
@@ -156,7 +158,7 @@ async fn a_flush_does_not_rely_on_the_index_of_another_generation() {
 async fn a_follower_moves_back_from_a_stale_index_to_a_shorter_valid_one() {
     let cluster = Cluster::start().await;
     let (stale, new) = (
-        cluster.start_server(create_config()).await,
+        cluster.start_server(create_diskless_config()).await,
         cluster.start_server(create_config()).await,
     );
     let [stale_generation, new_generation] =

@@ -12,7 +12,7 @@ use tenure_protocol::page::{PAGE_SIZE, StartupImage};
 use tenure_protocol::record::RecordBuilder;
 
 use crate::support::reference::Reference;
-use crate::support::{Cluster, DATABASE, create_config, wait_until};
+use crate::support::{Cluster, DATABASE, create_config, create_diskless_config, wait_until};
 
 /// Returns a cluster whose object store holds `record_count` records that acceptors have trimmed.
 async fn create_uploaded_database(record_count: usize) -> (Cluster, Reference) {
@@ -230,7 +230,7 @@ async fn a_scan_is_read_ahead_at_its_own_lsn() {
     let create_page =
         |number: u32, lsn: u32| [(number * lsn).to_le_bytes(); PAGE_SIZE / 4].concat();
     let cluster = Cluster::start().await;
-    let server = cluster.start_server(create_config()).await;
+    let server = cluster.start_server(create_diskless_config()).await;
     let generation = cluster.controller.issue_generation();
     for lsn in 1..=2 {
         let mut builder = RecordBuilder::new(0, PAGE_COUNT);

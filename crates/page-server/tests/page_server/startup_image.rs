@@ -143,3 +143,18 @@ async fn a_reload_lists_the_indexes_only_if_the_last_one_is_outdated() {
     reader.source.acceptors.clear();
     reader.check_state(&reference, Lsn(20)).await.unwrap();
 }
+
+#[tokio::test]
+async fn the_layer_of_a_flush_goes_to_the_disk_cache() {
+    let (cluster, mut reference) = (Cluster::start().await, Reference::new(1));
+    let server = cluster.start_server(create_config()).await;
+    cluster.commit_records(DATABASE, &reference.generate_records(8000));
+    let generation = cluster.controller.issue_generation();
+    server.flush_database(generation, Lsn(8000)).await.unwrap();
+    // The startup pages alone take a few leaves.
+    wait_until("the layer is cached", async || {
+        server.get_disk_size() > 2 << 20
+    })
+    .await;
+    server.check_history(&reference, 500).await;
+}

@@ -53,6 +53,14 @@ pub fn create_config() -> Config {
     }
 }
 
+/// The page server reads even its own layers from the object store.
+pub fn create_diskless_config() -> Config {
+    Config {
+        disk_cache_size: 0,
+        ..create_config()
+    }
+}
+
 pub async fn wait_until(description: &str, mut is_satisfied: impl AsyncFnMut() -> bool) {
     let wait = async {
         while !is_satisfied().await {

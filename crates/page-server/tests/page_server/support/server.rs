@@ -224,6 +224,11 @@ impl TestServer {
         }
     }
 
+    pub fn get_disk_size(&self) -> u64 {
+        let path = self.data_directory.path().join("block-cache");
+        path.metadata().unwrap().len()
+    }
+
     /// Inverts a byte in every kibibyte of the local disk, and returns the size of its contents.
     pub fn corrupt_disk(&self) -> usize {
         let path = self.data_directory.path().join("block-cache");
