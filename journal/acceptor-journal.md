@@ -74,7 +74,7 @@ every log (load average 33 to 52):
 | 100,000/s | 3.3 / 3.9 / 4.6 | 5.3 / 4.5 / 5.2 |
 | Saturated | 0.89 / 0.89 / 0.81 | 1.69 / 1.68 / 1.48 |
 
-The feed's 4 ms interval between passes is an estimate; no other value was measured.
+The feed's 4 ms interval between passes was an estimate. It is now [20 ms unless a read waits](upload-pacing.md#cpu).
 
 ## How to free segments
 

@@ -26,7 +26,10 @@ use crate::store::RecordRead;
 
 /// The least time between two passes for new commits. A page server is off the commit path, and
 /// waking it costs more CPU than many records do. A new subscription or a backlog does not wait.
-const PASS_INTERVAL: Duration = Duration::from_millis(4);
+const PASS_INTERVAL: Duration = Duration::from_millis(20);
+/// The same while reads wait for records, and for [`EXPEDITE_DURATION`] afterwards.
+const EXPEDITED_PASS_INTERVAL: Duration = Duration::from_millis(4);
+const EXPEDITE_DURATION: Duration = Duration::from_millis(100);
 const MAX_UNSENT_SIZE: usize = 1 << 20;
 const MAX_CONCURRENT_DISK_READS: usize = 4;
 /// Appends get a turn after this many databases of a pass.
@@ -72,6 +75,7 @@ struct Feed<'a> {
     changes: Rc<ChangeSet>,
     /// `None` if the next pass may start at once.
     next_pass_time: Option<Instant>,
+    expedited_until: Instant,
     queued_reads: VecDeque<(DatabaseId, Lsn, RecordRead)>,
     running_reads: JoinSet<(DatabaseId, Lsn, Result<Vec<Bytes>, JournalError>)>,
 }
@@ -87,6 +91,7 @@ pub async fn serve_feed(
         subscriptions: FxHashMap::default(),
         changes: Rc::default(),
         next_pass_time: None,
+        expedited_until: Instant::now(),
         queued_reads: VecDeque::new(),
         running_reads: JoinSet::new(),
     };
@@ -131,6 +136,12 @@ impl Feed<'_> {
                 self.schedule_pass(database);
             }
             FeedRequest::Unsubscribe => self.unsubscribe(database),
+            FeedRequest::Expedite => {
+                let now = Instant::now();
+                if std::mem::replace(&mut self.expedited_until, now + EXPEDITE_DURATION) <= now {
+                    self.next_pass_time = None;
+                }
+            }
             FeedRequest::Trim(lsn) => {
                 if self.acceptor.state.borrow().logs.contains_key(&database) {
                     self.acceptor
@@ -157,7 +168,11 @@ impl Feed<'_> {
     }
 
     async fn run_pass(&mut self) -> Result<(), ServiceError> {
-        self.next_pass_time = Some(Instant::now() + PASS_INTERVAL);
+        let now = Instant::now();
+        self.next_pass_time = Some(match now < self.expedited_until {
+            true => now + EXPEDITED_PASS_INTERVAL,
+            false => now + PASS_INTERVAL,
+        });
         let mut newest_entry = Position::default();
         let commits: Vec<(DatabaseId, Lsn)> = {
             let state = self.acceptor.state.borrow();

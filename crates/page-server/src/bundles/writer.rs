@@ -108,6 +108,7 @@ pub(super) async fn run_writes(context: &Context) {
     let mut failures = operator.track_failures("upload to the object store");
     let mut interval = tokio::time::interval(context.config.upload_interval);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    interval.reset();
     loop {
         interval.tick().await;
         let mut backoff = RETRY_BACKOFF;

@@ -149,11 +149,16 @@ impl State {
         self.index.as_ref().map(|index| index.version)
     }
 
-    /// Returns whether bundles take the records in memory. A generation's first upload is a layer,
-    /// so a restore has an index to extend, and a predecessor's bundle soon becomes unnecessary.
+    /// Returns whether bundles take the records in memory.
     pub fn is_bundled(&self) -> bool {
+        self.attachment.is_some() && (1..MAX_BUNDLED_SIZE).contains(&self.memory.get_size())
+    }
+
+    /// A generation's first layer does not wait, so a restore has an index to extend, and a
+    /// predecessor's bundle soon becomes unnecessary.
+    fn can_defer_layer(&self) -> bool {
         let index_generation = self.get_index_version().map(|version| version.generation);
-        (1..MAX_BUNDLED_SIZE).contains(&self.memory.get_size())
+        self.is_bundled()
             && self.attachment.as_ref().is_some_and(|attachment| {
                 Some(attachment.generation) == index_generation && !attachment.has_deferred_summary
             })
@@ -236,7 +241,7 @@ impl State {
                 self.subscription.switch_acceptor();
                 break;
             }
-            self.failure = None;
+            (self.failure, self.is_index_unlisted) = (None, false);
         }
         self.upload_phase
             .record_ingest(self.memory.get_size() - previous_size);
@@ -293,19 +298,20 @@ impl State {
         let exceeds = |quarter_count| {
             usage.total_size >= quarter * quarter_count && size > quarter / usage.database_count
         };
-        let is_upload_due = |oldest_time: Option<Instant>, is_bundled| {
-            let max_age = match is_bundled {
+        let is_upload_due = |oldest_time: Option<Instant>, is_deferred| {
+            let max_age = match is_deferred {
                 true => config.get_layer_interval(),
                 false => config.upload_interval,
             };
             let age = oldest_time.map(|time| now.duration_since(time));
             exceeds(2) || size >= config.upload_size || age >= Some(max_age)
         };
-        let (oldest_time, is_bundled) = (self.memory.get_oldest_time(), self.is_bundled());
+        let (oldest_time, is_deferred) = (self.memory.get_oldest_time(), self.can_defer_layer());
         let is_boundary_passed = self.poll_upload_phase(config, now);
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
-            attachment.is_upload_due = is_boundary_passed || is_upload_due(oldest_time, is_bundled);
+            attachment.is_upload_due =
+                is_boundary_passed || is_upload_due(oldest_time, is_deferred);
             return attachment.is_upload_due.then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
@@ -392,7 +398,7 @@ impl State {
     fn require_lsn(&mut self, lsn: Lsn) -> bool {
         let is_ingested = lsn <= self.memory.get_end_lsn();
         if !is_ingested {
-            self.subscription.record_demand();
+            self.subscription.expedite_records();
         }
         is_ingested
     }

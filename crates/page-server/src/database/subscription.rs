@@ -27,6 +27,8 @@ pub struct Subscription {
     link: Option<Arc<Link>>,
     /// When demand began, if no record has arrived since.
     demanded_at: Option<Instant>,
+    /// Whether `Expedite` was sent after the last records arrived.
+    is_expedited: bool,
     consecutive_stall_count: usize,
     last_trim: Option<Trim>,
     /// The position in the last `Trimmed` that ended a subscription.
@@ -50,6 +52,7 @@ impl Subscription {
             acceptor_index: rand::random::<u16>().into(),
             link: None,
             demanded_at: None,
+            is_expedited: false,
             consecutive_stall_count: 0,
             last_trim: None,
             trimmed_lsn: Lsn::ZERO,
@@ -116,9 +119,19 @@ impl Subscription {
         self.demanded_at.get_or_insert_with(Instant::now);
     }
 
+    /// Records the demand of a request that waits.
+    pub fn expedite_records(&mut self) {
+        self.record_demand();
+        if let Some(link) = &self.link
+            && !std::mem::replace(&mut self.is_expedited, true)
+        {
+            link.send_request(self.database, FeedRequest::Expedite);
+        }
+    }
+
     /// Records that new records arrived, and returns whether there was demand for them.
     pub fn record_progress(&mut self) -> bool {
-        self.consecutive_stall_count = 0;
+        (self.consecutive_stall_count, self.is_expedited) = (0, false);
         self.demanded_at.take().is_some()
     }
 

@@ -24,6 +24,8 @@ pub enum FeedRequest {
     /// Everything through this position is in the object store, under a generation that the
     /// controller validated after the upload.
     Trim(Lsn),
+    /// A request waits for records, so the acceptor batches them for less time.
+    Expedite,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

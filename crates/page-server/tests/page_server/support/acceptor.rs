@@ -75,6 +75,7 @@ impl State {
             FeedRequest::Subscribe { after_lsn, .. } => {
                 log.subscriptions.insert(connection_index, after_lsn);
             }
+            FeedRequest::Expedite => {}
             FeedRequest::Unsubscribe => _ = log.subscriptions.remove(&connection_index),
             FeedRequest::Trim(lsn) => {
                 log.trim_lsn = log.trim_lsn.max(lsn);
