@@ -25,6 +25,9 @@ impl Neighbours {
         sizes: &[Size],
         count_per_node: usize,
     ) -> Result<Self, Error> {
+        if count_per_node == 0 {
+            return Ok(Self { loads: Vec::new() });
+        }
         let nodes = target.get_admin()?.list_nodes().await?;
         let (mut sizes, mut loads) = (sizes.to_vec(), Vec::new());
         sizes.dedup();
