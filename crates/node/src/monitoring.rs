@@ -8,8 +8,9 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use metrics_exporter_prometheus::{BuildError, PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
+use tokio::sync::oneshot;
 
-use crate::{Node, NodeError};
+use crate::Node;
 
 /// Every histogram measures seconds.
 const HISTOGRAM_BUCKETS: [f64; 12] = [
@@ -17,18 +18,15 @@ const HISTOGRAM_BUCKETS: [f64; 12] = [
 ];
 /// Samples are buffered until they are counted into buckets, which must not depend on a scrape.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
+/// Lets a connection that has just been accepted send its request.
+const CLOSE_DELAY: Duration = Duration::from_millis(500);
 
-/// Starts recording the process's metrics, and returns the future that serves them.
-pub(crate) async fn bind_monitoring(
-    address: &str,
+/// Serves until it is dropped. The open connections then close after [`CLOSE_DELAY`].
+pub(crate) async fn serve_monitoring(
+    listener: TcpListener,
+    recorder: PrometheusHandle,
     node: Node,
-) -> Result<impl Future<Output = ()> + use<>, NodeError> {
-    let listener = TcpListener::bind(address).await;
-    let listener = listener.map_err(|source| NodeError::Listen {
-        address: address.into(),
-        source,
-    })?;
-    let recorder = install_recorder()?;
+) {
     let render_metrics = {
         let (node, recorder) = (node.clone(), recorder.clone());
         async move || {
@@ -50,15 +48,18 @@ pub(crate) async fn bind_monitoring(
             recorder.run_upkeep();
         }
     };
-    Ok(async move {
-        tokio::select! {
-            () = run_upkeep => {}
-            result = axum::serve(listener, routes) => tracing::error!(?result, "monitoring stopped"),
-        }
-    })
+    let (_drop_guard, dropped) = oneshot::channel::<()>();
+    let server = axum::serve(listener, routes).with_graceful_shutdown(async {
+        let _ = dropped.await;
+        tokio::time::sleep(CLOSE_DELAY).await;
+    });
+    tokio::select! {
+        () = run_upkeep => {}
+        result = server => tracing::error!(?result, "monitoring stopped"),
+    }
 }
 
-fn install_recorder() -> Result<PrometheusHandle, BuildError> {
+pub(crate) fn install_recorder() -> Result<PrometheusHandle, BuildError> {
     PrometheusBuilder::new()
         .set_buckets(&HISTOGRAM_BUCKETS)?
         .install_recorder()

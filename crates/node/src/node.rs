@@ -5,7 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::messages::controller::{
     ControllerRequest, ControllerResponse, Refusal, Registration,
 };
@@ -19,8 +21,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::links::Links;
-use crate::monitoring::bind_monitoring;
-use crate::{ControllerClient, NodeError, NodeOptions, OperatorChannel};
+use crate::monitoring::{install_recorder, serve_monitoring};
+use crate::{
+    ControllerClient, NodeError, NodeOptions, NodeSockets, OperatorChannel, register_listener,
+};
 
 const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -47,7 +51,18 @@ struct Shared {
     is_recovering: AtomicBool,
     operator_channel: OperatorChannel,
     is_draining: AtomicBool,
+    is_stopping: AtomicBool,
     load_source: OnceLock<Arc<dyn LoadSource>>,
+    recorder: Option<PrometheusHandle>,
+}
+
+/// What a process needs to continue another's incarnation without registering.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct NodeState {
+    incarnation: Option<Revision>,
+    catalog_id: Option<CatalogId>,
+    live_gateways: LiveGateways,
+    is_draining: bool,
 }
 
 /// Supplies the load that probes report.
@@ -60,15 +75,20 @@ impl Node {
         options: &NodeOptions,
         role: Role,
     ) -> Result<(Self, NodeListener), NodeError> {
+        let sockets = NodeSockets::bind(options).await?;
+        let node = Self::new(options, role, &sockets)?;
+        Ok((node.clone(), node.start_listener(&sockets)?))
+    }
+
+    /// Returns a node that accepts no connection before [`Self::start_listener`].
+    pub fn new(
+        options: &NodeOptions,
+        role: Role,
+        sockets: &NodeSockets,
+    ) -> Result<Self, NodeError> {
         let secret = options.read_secret()?;
-        let convert_error = |source| NodeError::Listen {
-            address: options.listen.clone(),
-            source,
-        };
-        let listener = Listener::bind(&options.listen, secret.clone())
-            .await
-            .map_err(convert_error)?;
-        let local_address = listener.get_local_address().map_err(convert_error)?;
+        let local_address = sockets.node.local_addr().map_err(NodeError::Socket)?;
+        let recorder = sockets.monitoring.is_some().then(install_recorder);
         let address = match &options.advertise {
             Some(address) => address.into(),
             None if local_address.ip().is_unspecified() => {
@@ -93,23 +113,45 @@ impl Node {
             operator_channel: OperatorChannel::default(),
             is_recovering: AtomicBool::new(role == Role::Acceptor),
             is_draining: AtomicBool::new(false),
+            is_stopping: AtomicBool::new(false),
             load_source: OnceLock::new(),
+            recorder: recorder.transpose()?,
         });
-        let node = Self { shared };
+        Ok(Self { shared })
+    }
+
+    pub fn start_listener(&self, sockets: &NodeSockets) -> Result<NodeListener, NodeError> {
         let mut tasks = JoinSet::new();
-        let rounds = Arc::clone(node.get_links()).run_rounds();
+        let rounds = Arc::clone(self.get_links()).run_rounds();
         tasks.spawn(async { match rounds.await {} });
-        if let Some(address) = &options.monitoring_listen {
-            tasks.spawn(bind_monitoring(address, node.clone()).await?);
+        if let (Some(socket), Some(recorder)) = (&sockets.monitoring, &self.shared.recorder) {
+            let listener = register_listener(socket)?;
+            tasks.spawn(serve_monitoring(listener, recorder.clone(), self.clone()));
         }
-        Ok((
-            node.clone(),
-            NodeListener {
-                listener,
-                node,
-                tasks,
-            },
-        ))
+        Ok(NodeListener {
+            listener: Listener::new(register_listener(&sockets.node)?, self.get_secret().clone()),
+            node: self.clone(),
+            tasks,
+        })
+    }
+
+    pub fn export_state(&self) -> NodeState {
+        NodeState {
+            incarnation: self.get_incarnation(),
+            catalog_id: self.get_catalog_id(),
+            live_gateways: self.shared.live_gateways.borrow().clone(),
+            is_draining: self.is_draining(),
+        }
+    }
+
+    pub fn import_state(&self, state: NodeState) {
+        if let Some(catalog_id) = state.catalog_id {
+            self.shared.secret.set_cluster_id(catalog_id.cluster_id);
+        }
+        *self.shared.catalog_id.lock() = state.catalog_id;
+        self.shared.incarnation.send_replace(state.incarnation);
+        self.shared.live_gateways.send_replace(state.live_gateways);
+        (self.shared.is_draining).store(state.is_draining, Ordering::SeqCst);
     }
 
     pub fn get_peer(&self) -> &Peer {
@@ -253,12 +295,23 @@ impl Node {
         self.shared.is_draining.load(Ordering::SeqCst)
     }
 
+    /// Fails the readiness check from now on, because the process is about to exit.
+    pub fn mark_stopping(&self) {
+        self.shared.is_stopping.store(true, Ordering::SeqCst);
+    }
+
+    pub fn is_stopping(&self) -> bool {
+        self.shared.is_stopping.load(Ordering::SeqCst)
+    }
+
     /// Returns the reason why this node should get no new work, if there is one.
     pub(crate) fn check_readiness(&self) -> Result<(), &'static str> {
         if self.get_incarnation().is_none() {
             Err("not registered")
         } else if self.shared.is_recovering.load(Ordering::Relaxed) {
             Err("recovering")
+        } else if self.is_stopping() {
+            Err("stopping")
         } else if self.is_draining() {
             Err("draining")
         } else if self.get_links().is_cut_off_from_all_peers() {

@@ -63,6 +63,8 @@ pub enum NodeError {
     Secret(#[from] SecretFileError),
     #[error("cannot listen on {address}: {source}")]
     Listen { address: String, source: io::Error },
+    #[error("cannot use a listening socket: {0}")]
+    Socket(io::Error),
     #[error("other nodes cannot connect to the wildcard address {0}; pass --advertise")]
     MissingAdvertise(String),
     #[error("the controller refused the registration: {0}")]

@@ -27,11 +27,15 @@ pub struct Listener {
 
 impl Listener {
     pub async fn bind(address: impl ToSocketAddrs, secret: ClusterSecret) -> io::Result<Self> {
-        Ok(Self {
-            socket: TcpListener::bind(address).await?,
+        Ok(Self::new(TcpListener::bind(address).await?, secret))
+    }
+
+    pub fn new(socket: TcpListener, secret: ClusterSecret) -> Self {
+        Self {
+            socket,
             secret,
             pending: JoinSet::new(),
-        })
+        }
     }
 
     pub fn get_local_address(&self) -> io::Result<SocketAddr> {

@@ -113,9 +113,13 @@ impl Writer {
         closed_sessions.retain(|id| !ids.contains(id));
         self.close_sessions(closed_sessions, now);
         for session in sessions {
-            self.sessions
-                .open(session.id, holder)
-                .update_pins(session.pins);
+            let lease = self.sessions.open(session.id, holder);
+            // A replaced gateway process lists a session until it learns that its successor has it.
+            if lease.holder > holder {
+                continue;
+            }
+            lease.holder = holder;
+            lease.update_pins(session.pins);
             if !session.is_awaiting_reply {
                 self.abort_unexpected_work(session.id, session.transaction);
             }
@@ -149,6 +153,12 @@ impl Writer {
                 .and_then(|session| session.request);
             request.is_some_and(|request| request.id == id)
         };
+        // An `Execute` takes the lease for its holder below. Another holder's other commands are outdated.
+        if !matches!(command, SessionCommand::Execute { .. })
+            && (self.sessions.table.get(&session_id)).is_some_and(|it| it.holder != holder)
+        {
+            return;
+        }
         match command {
             SessionCommand::Open(id) => self.open_session(link, holder, session_id, id, now),
             SessionCommand::Close => self.close_sessions([session_id], now),
@@ -169,7 +179,7 @@ impl Writer {
                 if let Some(image) = transaction_image {
                     self.install_transaction(session_id, &request.state, image);
                 }
-                if let Some(refusal) = self.check_admission(session_id, request.state) {
+                if let Some(refusal) = self.check_admission(session_id, holder, request.state) {
                     return self
                         .actions
                         .push_back(Action::respond(link, session_id, id, refusal));
@@ -251,11 +261,19 @@ impl Writer {
     }
 
     /// Returns the answer to a request that must not reach the engine.
-    fn check_admission(&mut self, id: SessionId, state: SessionState) -> Option<SessionResponse> {
+    fn check_admission(
+        &mut self,
+        id: SessionId,
+        holder: LeaseHolder,
+        state: SessionState,
+    ) -> Option<SessionResponse> {
         if !self.is_admitting() {
             return Some(SessionResponse::NotExecuted);
         }
-        let session = self.sessions.table.get(&id);
+        let session = self.sessions.table.get_mut(&id).map(|session| {
+            session.holder = holder;
+            &*session
+        });
         let is_running = session.is_some_and(|session| session.request.is_some());
         let message = if is_running {
             "the session's previous request was abandoned and has not ended"

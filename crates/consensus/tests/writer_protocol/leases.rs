@@ -163,3 +163,25 @@ fn idle_holder_of_the_write_lock_is_terminated() {
     };
     assert_eq!(error.state, SqlState::IDLE_IN_TRANSACTION_SESSION_TIMEOUT);
 }
+
+/// Counterexample: the replaced process's `Close` or `Attach` ends the lease that its successor took.
+#[test]
+fn replaced_gateway_process_cannot_end_a_lease_of_its_successor() {
+    let mut cluster = Cluster::start();
+    let attach = GatewayMessage::Attach {
+        holder: LeaseHolder { shard: 1, ..HOLDER },
+        sessions: vec![build_attached_session(1, None)],
+    };
+    let (successor_link, now) = (tenure_consensus::writer::LinkId(2), cluster.now);
+    (cluster.hosts[OLD].writer).handle_gateway_message(successor_link, attach, now);
+
+    cluster.attach_sessions(OLD, &[build_attached_session(1, None)]);
+    cluster.send_command(OLD, 1, SessionCommand::Close);
+    cluster.attach_sessions(OLD, &[]);
+    cluster.send_message(OLD, GatewayMessage::Detach);
+    assert_eq!(cluster.get_status(OLD).session_count, 1);
+
+    let close = GatewayMessage::Session(build_session(1), SessionCommand::Close);
+    (cluster.hosts[OLD].writer).handle_gateway_message(successor_link, close, now);
+    assert_eq!(cluster.get_status(OLD).session_count, 0);
+}

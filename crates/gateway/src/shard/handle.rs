@@ -113,7 +113,7 @@ impl SessionHandle {
         };
         let holder = LeaseHolder {
             gateway,
-            shard: shard.index,
+            shard: shard.index.into(),
         };
         let mut state = shard.state.borrow_mut();
         state.sessions.insert(handle.id, handle.entry.clone());

@@ -25,7 +25,9 @@ define_service! {
 pub struct LeaseHolder {
     /// The gateway's incarnation.
     pub gateway: Revision,
-    pub shard: u16,
+    /// The shards of a process that continues the incarnation have higher numbers than its
+    /// predecessor's. They take over its sessions by naming them in an `Attach` or an `Execute`.
+    pub shard: u32,
 }
 
 /// The kinds of state that a session keeps between transactions.
