@@ -150,8 +150,9 @@ impl Database {
         execute_request(&self.shared, session, request, sink).await
     }
 
-    /// Runs those of `requests` that are one short autocommit statement, at less cost than
-    /// [`Self::execute`]. Their sessions must differ. A request without a completion has had no effect.
+    /// Runs those of `requests` that are one short autocommit statement or the commit of a small
+    /// transaction, at less cost than [`Self::execute`]. Their sessions must differ. A request without a
+    /// completion has had no effect.
     pub fn execute_batch(&self, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
         execute_batch(&self.shared, requests)
     }

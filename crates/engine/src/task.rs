@@ -101,8 +101,8 @@ pub struct Task {
     deferral_start: Cell<Option<Duration>>,
     /// Cleared for work that its caller cannot await.
     pub can_yield: bool,
-    /// Set for a statement of a batch, which stops where another would start to yield.
-    pub is_speculative: bool,
+    /// Set for a statement of a batch, which stops after this CPU time instead of yielding.
+    pub speculation_limit: Option<Duration>,
     /// Set while SQLite copies the arguments of a function, which must not fail.
     pub is_loading_arguments: Cell<bool>,
     /// Other sessions wait for its session's row locks, so any delay of it delays them too.
@@ -140,7 +140,7 @@ impl Task {
             deferred_miss: Cell::new(None),
             deferral_start: Cell::new(None),
             can_yield: true,
-            is_speculative: false,
+            speculation_limit: None,
             is_loading_arguments: Cell::new(false),
             has_priority: Cell::new(false),
             is_committing: Cell::new(false),
@@ -220,7 +220,10 @@ impl Task {
                 return Err(create_timeout_error());
             }
             None if self.blocking_target.borrow().is_some() => return Err(create_stop_error()),
-            None if self.is_speculative && self.cpu_time.get() > EXEMPT_TIME => {
+            None if self
+                .speculation_limit
+                .is_some_and(|limit| self.cpu_time.get() > limit) =>
+            {
                 return Err(create_stop_error());
             }
             None => return self.trace.check_stop(),
@@ -259,7 +262,7 @@ impl Task {
     /// A chain of function calls never checks for an interrupt, so only a failed allocation stops it.
     pub fn must_refuse_allocation(&self, size: usize) -> bool {
         const MAX_SPECULATIVE_TIME: Duration = Duration::from_millis(1);
-        self.is_speculative
+        self.speculation_limit.is_some()
             && (self.cpu_time.get() > MAX_SPECULATIVE_TIME || size >= MIN_LARGE_VALUE_SIZE)
     }
 

@@ -1,27 +1,30 @@
 //! The scripts of `tenure-bench`, on one database whose sessions take turns statement by statement.
 
-use std::cell::{Cell, RefCell};
+use std::cell::Cell;
 use std::rc::Rc;
-use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tenure_engine::{Database, DatabaseConfig, get_thread_time};
+use tenure_protocol::SessionId;
 use tenure_protocol::page::StartupImage;
-use tenure_protocol::statement::{Output, SessionState, Step, TransactionMode};
+use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step, TransactionMode};
 use tenure_sql::oid;
+use tokio::sync::{mpsc, oneshot};
 
-use crate::{CountingStorage, create_step, send_steps};
+use crate::{CountingStorage, create_step, execute_request, send_steps};
 
 const COMMIT_COUNT: u64 = 60_000;
-const COMMITS_PER_WINDOW: u64 = 1000;
 const ROW_COUNT: i64 = 100_000;
 const TABLE_COUNT: i64 = 200;
 const ROWS_PER_TABLE: i64 = ROW_COUNT / TABLE_COUNT;
 
+type QueuedRequest = ((SessionId, Request), oneshot::Sender<Reply>);
+
 struct Session {
-    database: Database,
+    queue: mpsc::UnboundedSender<QueuedRequest>,
     index: u64,
     state: SessionState,
     random: SmallRng,
@@ -30,24 +33,31 @@ struct Session {
     last_row_id: Rc<Cell<i64>>,
 }
 
-#[derive(Default)]
-struct CommitClock {
-    commit_count: u64,
-    window_ends: Vec<Duration>,
-}
-
-impl CommitClock {
-    fn record_commit(&mut self) {
-        self.commit_count += 1;
-        if self.commit_count.is_multiple_of(COMMITS_PER_WINDOW) {
-            self.window_ends.push(get_thread_time());
+/// Runs the queued requests as a compute node does: in a batch, and the rest one by one.
+async fn serve_requests(
+    database: Database,
+    mut queue: mpsc::UnboundedReceiver<QueuedRequest>,
+    batch_size: usize,
+) {
+    let mut received = Vec::new();
+    while queue.recv_many(&mut received, batch_size).await > 0 {
+        let (requests, senders): (Vec<_>, Vec<_>) = received.drain(..).unzip();
+        let completions = database.execute_batch(&requests);
+        for (((session, request), sender), completion) in
+            requests.into_iter().zip(senders).zip(completions)
+        {
+            if let Some(completion) = completion {
+                let _ = sender.send(completion.reply);
+                continue;
+            }
+            let database = database.clone();
+            let mut future = Box::pin(async move {
+                drop(sender.send(execute_request(&database, session, request).await))
+            });
+            if (&mut future).now_or_never().is_none() {
+                tokio::task::spawn_local(future);
+            }
         }
-    }
-
-    /// Other work on the machine affects the fastest window least.
-    fn get_best_time_us(&self) -> f64 {
-        let durations = self.window_ends.windows(2).map(|ends| ends[1] - ends[0]);
-        durations.min().unwrap_or_default().as_secs_f64() * 1e6 / COMMITS_PER_WINDOW as f64
     }
 }
 
@@ -90,9 +100,12 @@ impl Session {
     async fn send_step(&mut self, step: Step) -> Vec<Output> {
         self.queued_steps.push(step);
         let steps = std::mem::take(&mut self.queued_steps);
-        let outputs = send_steps(&self.database, self.index, &mut self.state, steps).await;
-        tokio::task::yield_now().await;
-        outputs
+        let execute = async |session, request| {
+            let (sender, reply) = oneshot::channel();
+            let _ = self.queue.send(((session, request), sender));
+            reply.await.expect("the server replies")
+        };
+        send_steps(execute, self.index, &mut self.state, steps).await
     }
 
     fn begin_transaction(&mut self) {
@@ -243,7 +256,7 @@ pub async fn measure_workload(workload: &'static str) {
         .into_iter()
         .map(|sql| create_step(sql, &[], &[]));
     send_steps(
-        &database,
+        async |session, request| execute_request(&database, session, request).await,
         0,
         &mut SessionState::default(),
         setup_steps.collect(),
@@ -255,11 +268,15 @@ pub async fn measure_workload(workload: &'static str) {
         tokio::task::LocalSet::new(),
         Rc::new(Cell::new(ROWS_PER_TABLE)),
     );
-    let clock = Rc::new(RefCell::new(CommitClock::default()));
+    let (queue, requests) = mpsc::unbounded_channel();
+    sessions.spawn_local(serve_requests(
+        database.clone(),
+        requests,
+        session_count as usize / 4,
+    ));
     let spawn_session = |index| {
-        let clock = clock.clone();
         let mut session = Session {
-            database: database.clone(),
+            queue: queue.clone(),
             index,
             state: SessionState::default(),
             random: SmallRng::seed_from_u64(index),
@@ -277,7 +294,6 @@ pub async fn measure_workload(workload: &'static str) {
                     "tpcb" => session.run_tpcb().await,
                     _ => session.run_application().await,
                 }
-                clock.borrow_mut().record_commit();
             }
         })
     };
@@ -289,8 +305,5 @@ pub async fn measure_workload(workload: &'static str) {
         .expect("every request succeeds");
     let time_us = (get_thread_time() - start_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
     let step_count = database.get_statistics().replayed_step_count as f64 / COMMIT_COUNT as f64;
-    let best_time_us = clock.borrow().get_best_time_us();
-    println!(
-        "{workload:<28}{time_us:>6.2} µs{step_count:>6.1} replayed steps, best window {best_time_us:.2} µs"
-    );
+    println!("{workload:<28}{time_us:>6.2} µs{step_count:>6.1} steps replayed outside batches");
 }

@@ -21,7 +21,7 @@ use tenure_engine::{
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
 use tenure_protocol::statement::{
-    Execution, Output, Request, SessionState, Step, Timeouts, TransactionMode,
+    Execution, Output, Reply, Request, SessionState, Step, Timeouts, TransactionMode,
 };
 use tenure_protocol::{Lsn, Revision, SessionId, SqlError};
 use tenure_sql::oid;
@@ -102,7 +102,8 @@ async fn run_steps(database: &Database, steps: Vec<Step>, row_count: u64) {
         .iter()
         .filter(|step| matches!(step, Step::Execute(_)))
         .count();
-    let outputs = send_steps(database, 1, &mut SessionState::default(), steps).await;
+    let execute = async |session, request| execute_request(database, session, request).await;
+    let outputs = send_steps(execute, 1, &mut SessionState::default(), steps).await;
     assert_eq!(
         outputs
             .iter()
@@ -199,8 +200,15 @@ async fn measure_workload(workload: &str, database_count: usize) {
     );
 }
 
+/// As on a compute node, each request has an allocation of its own.
+async fn execute_request(database: &Database, session: SessionId, request: Request) -> Reply {
+    Box::pin(database.execute(session, request, &mut DiscardingSink))
+        .await
+        .reply
+}
+
 async fn send_steps(
-    database: &Database,
+    execute: impl AsyncFnOnce(SessionId, Request) -> Reply,
     sequence: u64,
     state: &mut SessionState,
     steps: Vec<Step>,
@@ -214,10 +222,7 @@ async fn send_steps(
         gateway: Revision(1),
         sequence,
     };
-    // As on a compute node, each request has an allocation of its own.
-    let reply = Box::pin(database.execute(session, request, &mut DiscardingSink))
-        .await
-        .reply;
+    let reply = execute(session, request).await;
     assert_eq!(reply.error, None);
     *state = reply.state;
     reply.outputs

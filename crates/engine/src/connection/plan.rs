@@ -42,6 +42,8 @@ pub struct Plan {
     pub needs_write_lock: bool,
     /// How many more executions must not join a batch.
     pub batch_exclusion_count: Cell<u8>,
+    /// The same for batches of commits.
+    pub replay_exclusion_count: Cell<u8>,
     pub(super) is_running: Cell<bool>,
     pub(super) row_access: RowAccess,
     pub(super) key_enforcement: KeyEnforcement,
@@ -92,6 +94,7 @@ impl Plan {
             table_use: Rc::new(handle.take_table_use()),
             is_read_only,
             batch_exclusion_count: Cell::new(0),
+            replay_exclusion_count: Cell::new(0),
             is_running: Cell::new(false),
             row_access: RowAccess::default(),
             key_enforcement: KeyEnforcement::default(),

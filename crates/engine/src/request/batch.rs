@@ -1,15 +1,18 @@
 //! Runs the short autocommit statements of several sessions in one SQLite transaction.
 //!
 //! Beginning and committing cost more than a point read or a one-row write does. So the reads of a
-//! batch share one snapshot, and its writes then share one commit and one log record.
+//! batch share one snapshot, and its writes then share one commit and one log record. `commit_batch`
+//! does the same for the commits of interactive transactions.
 //!
 //! A batch is speculative. It never waits or yields, so no cancel, timeout or freeze falls inside it,
 //! and it reports no error. A read that fails or would have to wait is left to the ordinary path. Such
 //! a write rolls the transaction back, and leaves all writes to it. `journal/autocommit-batches.md` has
 //! the measurements.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
@@ -17,11 +20,13 @@ use tenure_protocol::{SessionId, SqlError};
 
 use super::admission::is_replayable;
 use super::autocommit::check_table_locks;
+use super::commit_batch::is_batchable_commit;
 use super::cursor::INITIAL_BUFFER_SIZE;
 use super::measure_step;
 use super::statement::{count_changes, describe_plan};
 use crate::Completion;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::cpu_share::EXEMPT_TIME;
 use crate::database::Shared;
 use crate::session::Session;
 use crate::task::Task;
@@ -29,9 +34,9 @@ use crate::task::Task;
 /// Bounds the commit, which cannot yield, and the work that one failure discards.
 const MAX_WRITES_PER_COMMIT: usize = 32;
 /// Applies to a statement with its parameters, and to its rows.
-const MAX_DATA_SIZE: usize = 16 << 10;
+pub(super) const MAX_DATA_SIZE: usize = 16 << 10;
 /// A plan that has failed in a batch stays out of them for this many executions.
-const EXCLUSION_COUNT: u8 = 64;
+pub(super) const EXCLUSION_COUNT: u8 = 64;
 
 struct BatchedStatement<'a> {
     /// The position among the caller's requests.
@@ -50,16 +55,25 @@ pub fn execute_batch(
     let mut executions = (requests.iter().enumerate())
         .filter_map(|(index, (id, request))| Some((index, find_execution(shared, *id, request)?)))
         .peekable();
-    let Some(mut connection) = (executions.peek())
-        .and_then(|(index, _)| take_connection(shared, &requests[*index].1.state))
+    let commit_indexes = Vec::from_iter(
+        (0..requests.len())
+            .filter(|&index| is_batchable_commit(shared, requests[index].0, &requests[index].1)),
+    );
+    let Some(mut connection) = (executions.peek().map(|(index, _)| index))
+        .or(commit_indexes.first())
+        .and_then(|index| take_connection(shared, &requests[*index].1.state))
     else {
         return completions;
     };
     connection.view.open_snapshot();
     let find_statement = |(index, execution): (usize, _)| {
         let (session, Request { state, .. }) = &requests[index];
-        Some(BatchedStatement {
-            plan: find_batchable_plan(shared, &mut connection, state, execution)?,
+        let plan = find_batchable_plan(&mut connection, state, execution, |plan| {
+            &plan.batch_exclusion_count
+        })?;
+        let has_sequence = |table: &_| shared.rowid_sequences.find_sequence(*table).is_some();
+        (!plan.table_use.written_tables.iter().any(has_sequence)).then_some(BatchedStatement {
+            plan,
             session: *session,
             index,
             state,
@@ -68,6 +82,15 @@ pub fn execute_batch(
     };
     let (reads, writes): (Vec<_>, Vec<_>) =
         (executions.filter_map(find_statement)).partition(|it| it.plan.is_read_only);
+    let mut task = Task::new(shared.task_context.clone(), SessionState::default());
+    task.can_yield = false;
+    let mut batch = Batch {
+        shared,
+        connection: &mut connection,
+        task,
+    };
+    // The commits go first, since they release locks. Their failure does not affect the rest.
+    batch.run_commits(requests, &commit_indexes, &mut completions);
     let mut complete_statement = |statement: &BatchedStatement<'_>, reply| {
         (shared.tickets.borrow_mut()).take_saved_ticket(statement.session);
         completions[statement.index] = Some(Completion {
@@ -75,13 +98,6 @@ pub fn execute_batch(
             gate_lsn: Some(shared.store.get_head().lsn),
             resume_step: None,
         });
-    };
-    let mut task = Task::new(shared.task_context.clone(), SessionState::default());
-    task.can_yield = false;
-    let mut batch = Batch {
-        shared,
-        connection: &mut connection,
-        task,
     };
     if batch.run_reads(&reads, &mut complete_statement).is_some() {
         (writes.chunks(MAX_WRITES_PER_COMMIT))
@@ -124,29 +140,27 @@ fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connecti
     (shared.pool.try_take_connection(state.pragmas, schema_lsn)).ok()?
 }
 
-fn find_batchable_plan(
-    shared: &Shared,
+pub(super) fn find_batchable_plan(
     connection: &mut Connection,
     state: &SessionState,
     execution: &Execution,
+    get_exclusion_count: fn(&Plan) -> &Cell<u8>,
 ) -> Option<Rc<Plan>> {
     let plan =
         connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
-    let exclusion_count = plan.batch_exclusion_count.get();
-    (plan.batch_exclusion_count).set(exclusion_count.saturating_sub(1));
-    let mut written_tables = plan.table_use.written_tables.iter();
+    let exclusion_count = get_exclusion_count(&plan);
+    let exclusion_count = exclusion_count.replace(exclusion_count.get().saturating_sub(1));
     (exclusion_count == 0
         && is_replayable(&plan)
         && plan.is_plain_statement()
-        && written_tables.all(|table| shared.rowid_sequences.find_sequence(*table).is_none())
         && plan.check_execution(execution).is_ok())
     .then_some(plan)
 }
 
 /// After a method has returned `None`, SQLite's transaction must be rolled back.
-struct Batch<'a> {
-    shared: &'a Shared,
-    connection: &'a mut Connection,
+pub(super) struct Batch<'a> {
+    pub shared: &'a Shared,
+    pub connection: &'a mut Connection,
     /// Begins and commits the transactions.
     task: Task,
 }
@@ -157,6 +171,8 @@ impl Batch<'_> {
         reads: &[BatchedStatement<'_>],
         complete_statement: &mut impl FnMut(&BatchedStatement<'_>, Reply),
     ) -> Option<()> {
+        self.connection.release_snapshot().ok()?;
+        self.connection.view.open_snapshot();
         if reads.len() > 1 {
             self.execute_command("BEGIN")?;
         }
@@ -173,20 +189,38 @@ impl Batch<'_> {
         writes: &[BatchedStatement<'_>],
         complete_statement: &mut impl FnMut(&BatchedStatement<'_>, Reply),
     ) -> Option<()> {
-        let _write_guard = self.shared.write_lock.try_acquire(writes[0].session)?;
+        let replies: Vec<_> = self.run_in_write_transaction(writes[0].session, |batch| {
+            writes
+                .iter()
+                .map(|write| batch.run_statement(write))
+                .collect()
+        })?;
+        (writes.iter().zip(replies)).for_each(|(write, reply)| complete_statement(write, reply));
+        Some(())
+    }
+
+    /// Runs `function` under the write lock, which it takes for `session`, and commits.
+    pub fn run_in_write_transaction<T>(
+        &mut self,
+        session: SessionId,
+        function: impl FnOnce(&mut Self) -> Option<T>,
+    ) -> Option<T> {
+        let _write_guard = self.shared.write_lock.try_acquire(session)?;
         let context = &mut Context::from_waker(Waker::noop());
         if (self.shared.store.storage.poll_write_capacity(context)).is_pending() {
             return None;
         }
         self.connection.view.allow_writes();
         self.execute_command("BEGIN")?;
-        let mut replies = Vec::with_capacity(writes.len());
-        for write in writes {
-            replies.push(self.run_statement(write)?);
-        }
-        self.execute_command("COMMIT")?;
-        (writes.iter().zip(replies)).for_each(|(write, reply)| complete_statement(write, reply));
-        Some(())
+        let output = function(self)?;
+        self.execute_command("COMMIT").map(|()| output)
+    }
+
+    pub fn create_speculative_task(&self, state: SessionState, max_cpu_time: Duration) -> Task {
+        let mut task = Task::new(self.shared.task_context.clone(), state);
+        (task.can_yield, task.speculation_limit) = (false, Some(max_cpu_time));
+        task.set_miss_deferral(true);
+        task
     }
 
     fn execute_command(&mut self, sql: &str) -> Option<()> {
@@ -200,12 +234,12 @@ impl Batch<'_> {
         if exclusion_count.get() > 0 {
             return None;
         }
-        let mut task = Task::new(self.shared.task_context.clone(), *statement.state);
-        (task.can_yield, task.is_speculative) = (false, true);
+        let task = self.create_speculative_task(*statement.state, EXEMPT_TIME);
         task.autocommit_session.set(Some(statement.session));
         task.set_transaction_time(false);
-        task.set_miss_deferral(true);
-        let execute = |connection: &mut Connection| execute_plan(connection, &task, statement);
+        let execute = |connection: &mut Connection| {
+            execute_plan(connection, &task, &statement.plan, statement.execution)
+        };
         let Some(Ok(Some(outputs))) = self.connection.run(&task, execute).now_or_never() else {
             exclusion_count.set(EXCLUSION_COUNT);
             return None;
@@ -222,12 +256,13 @@ impl Batch<'_> {
 }
 
 /// Runs on a coroutine. Returns `None` if a transaction of the statement's own could end differently.
-fn execute_plan(
+pub(super) fn execute_plan(
     connection: &Connection,
     task: &Task,
-    statement: &BatchedStatement<'_>,
+    plan: &Rc<Plan>,
+    execution: &Execution,
 ) -> Result<Option<Vec<Output>>, SqlError> {
-    let (plan, execution) = (&statement.plan, statement.execution);
+    let initial_change_count = task.state.get().total_change_count;
     check_table_locks(task, plan)?;
     let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
     let progress = count_changes(connection, task, plan.is_row_change(), || {
@@ -247,7 +282,7 @@ fn execute_plan(
         let state = task.state.get();
         row_count = state.change_count;
         // A virtual table postpones some of its indirect changes, which would count for another session.
-        let total_count = statement.state.total_change_count.wrapping_add(row_count);
+        let total_count = initial_change_count.wrapping_add(row_count);
         if state.total_change_count != total_count || connection.handle.has_deferred_violations() {
             return Ok(None);
         }

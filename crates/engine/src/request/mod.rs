@@ -8,6 +8,7 @@ mod admission;
 mod autocommit;
 mod batch;
 mod commit;
+mod commit_batch;
 mod cursor;
 mod output;
 mod prediction;

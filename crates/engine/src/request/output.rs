@@ -76,6 +76,15 @@ impl OutputBuffer {
     }
 }
 
+/// Returns what [`OutputBuffer::finish_digest`] would for `outputs`.
+pub fn compute_digest(key: DigestKey, outputs: &[Output]) -> u64 {
+    let mut hasher = SipHasher13::new_with_key(&key.0);
+    outputs
+        .iter()
+        .for_each(|output| hash_output(&mut hasher, output));
+    hasher.finish()
+}
+
 /// Unlike a derived `Hash`, this is the same in every build that a transaction can move to.
 fn hash_output(hasher: &mut SipHasher13, output: &Output) {
     match output {

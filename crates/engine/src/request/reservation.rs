@@ -2,14 +2,16 @@
 
 use std::rc::Rc;
 
-use tenure_protocol::{ConcurrencyControl, Lsn, SqlError};
+use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
 
 use super::RunningRequest;
 use super::admission::{Admission, Readiness};
 use super::transaction::create_conflict_error;
-use crate::connection::{Plan, RowidKind};
+use crate::connection::{Connection, Plan, RowidKind};
+use crate::database::Shared;
 use crate::locks::TableKey;
 use crate::rowids::{RowidSource, Sequence};
+use crate::task::Task;
 use crate::trace::StatementTraits;
 use crate::transaction::GeneratedRowids;
 
@@ -55,46 +57,6 @@ impl RunningRequest<'_> {
         Ok(readiness)
     }
 
-    /// Returns the plan to run for `plan`, which is another one for an insert into a table that has
-    /// a sequence, and describes the statement to the trace.
-    pub(super) async fn choose_plan(&mut self, plan: Rc<Plan>) -> Result<Rc<Plan>, SqlError> {
-        let (sequences, id) = (&self.shared.rowid_sequences, self.id);
-        let mut traits = StatementTraits {
-            reads_rowid: plan.effects.reads_rowid,
-            table_use: Some(plan.table_use.clone()),
-            insert_target: None,
-        };
-        let mut chosen_plan = None;
-        let (connection, task) = self.get_connection();
-        if let Some(target) = connection.find_insert_target(task, &plan).await? {
-            let rowids = task.trace.list_recorded_rowids();
-            // A replay repeats the recorded rowids, also after their sequence has ended.
-            let sequence = (sequences.find_sequence(target.table))
-                .filter(|sequence| connection.view.get_lsn() >= sequence.start_lsn)
-                .or_else(|| (!rowids.is_empty()).then(|| Sequence::start(Lsn::ZERO)));
-            if let Some(sequence) = &sequence {
-                chosen_plan = (connection.find_reserving_plan(task, &plan, &target)).await?;
-                // SQLite takes a reserved rowid for the client's own key, so a conflict clause would
-                // replace or update the row that has it now.
-                if (connection.contains_any_rowid(task, &plan, &target, &rowids)).await? {
-                    return Err(create_conflict_error());
-                }
-                let source =
-                    (chosen_plan.is_some()).then(|| RowidSource::new(sequence.clone(), id));
-                task.rowid_source.replace(source);
-            }
-            let generated_rowids = match target.rowid_kind {
-                _ if chosen_plan.is_some() => None,
-                RowidKind::Hidden => Some(GeneratedRowids::Hidden),
-                RowidKind::Reservable(_) if sequence.is_none() => Some(GeneratedRowids::Reservable),
-                _ => Some(GeneratedRowids::Unreservable),
-            };
-            traits.insert_target = Some((target.table, generated_rowids));
-        }
-        task.trace.record_traits(traits);
-        Ok(chosen_plan.unwrap_or(plan))
-    }
-
     /// Returns whether the transaction's private rows can have rowids that others have reserved.
     pub(super) fn has_bypassed_sequence(&self) -> bool {
         let transaction = self.session.transaction.iter();
@@ -104,4 +66,48 @@ impl RunningRequest<'_> {
                 && self.shared.rowid_sequences.find_sequence(*table).is_some()
         })
     }
+}
+
+/// Returns the plan to run for `plan`, which is another one for an insert into a table that has
+/// a sequence, and describes the statement to the trace.
+pub(super) async fn choose_plan(
+    shared: &Shared,
+    id: SessionId,
+    connection: &mut Connection,
+    task: &Task,
+    plan: Rc<Plan>,
+) -> Result<Rc<Plan>, SqlError> {
+    let sequences = &shared.rowid_sequences;
+    let mut traits = StatementTraits {
+        reads_rowid: plan.effects.reads_rowid,
+        table_use: Some(plan.table_use.clone()),
+        insert_target: None,
+    };
+    let mut chosen_plan = None;
+    if let Some(target) = connection.find_insert_target(task, &plan).await? {
+        let rowids = task.trace.list_recorded_rowids();
+        // A replay repeats the recorded rowids, also after their sequence has ended.
+        let sequence = (sequences.find_sequence(target.table))
+            .filter(|sequence| connection.view.get_lsn() >= sequence.start_lsn)
+            .or_else(|| (!rowids.is_empty()).then(|| Sequence::start(Lsn::ZERO)));
+        if let Some(sequence) = &sequence {
+            chosen_plan = (connection.find_reserving_plan(task, &plan, &target)).await?;
+            // SQLite takes a reserved rowid for the client's own key, so a conflict clause would
+            // replace or update the row that has it now.
+            if (connection.contains_any_rowid(task, &plan, &target, &rowids)).await? {
+                return Err(create_conflict_error());
+            }
+            let source = (chosen_plan.is_some()).then(|| RowidSource::new(sequence.clone(), id));
+            task.rowid_source.replace(source);
+        }
+        let generated_rowids = match target.rowid_kind {
+            _ if chosen_plan.is_some() => None,
+            RowidKind::Hidden => Some(GeneratedRowids::Hidden),
+            RowidKind::Reservable(_) if sequence.is_none() => Some(GeneratedRowids::Reservable),
+            _ => Some(GeneratedRowids::Unreservable),
+        };
+        traits.insert_target = Some((target.table, generated_rowids));
+    }
+    task.trace.record_traits(traits);
+    Ok(chosen_plan.unwrap_or(plan))
 }

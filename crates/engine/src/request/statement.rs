@@ -11,6 +11,7 @@ use tenure_sql::ParameterSource;
 use super::RunningRequest;
 use super::autocommit::check_table_locks;
 use super::cursor::create_buffer_error;
+use super::reservation::choose_plan;
 use crate::OutputSink;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::coroutine::report_failure;
@@ -69,7 +70,9 @@ impl RunningRequest<'_> {
             } else if plan.is_row_change()
                 && (self.session.transaction.is_some() || !self.shared.rowid_sequences.is_empty())
             {
-                let chosen_plan = self.choose_plan(plan.clone()).await?;
+                let (shared, id) = (self.shared, self.id);
+                let (connection, task) = self.get_connection();
+                let chosen_plan = choose_plan(shared, id, connection, task, plan.clone()).await?;
                 let result = self.start_plan(chosen_plan, execution).await;
                 self.task.rowid_source.take();
                 result?

@@ -74,6 +74,10 @@ impl StepLog {
         self.steps.iter().any(|logged| logged.pages.is_some())
     }
 
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
     pub fn has_space_for(&self, step: &Step) -> bool {
         self.size + get_step_size(step) <= MAX_SIZE
     }

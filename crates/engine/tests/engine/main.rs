@@ -2,6 +2,7 @@
 
 mod batches;
 mod caching;
+mod commit_batches;
 mod connection_reuse;
 mod contention;
 mod copy;
