@@ -43,6 +43,8 @@ pub(super) struct PagerCache {
     /// Counts the times that SQLite has emptied the cache.
     epoch: Cell<u64>,
     stamp_validity: Cell<StampValidity>,
+    /// Bit `n` is set if the stamps were valid when the `n`th previous epoch ended.
+    valid_epochs: Cell<u128>,
     /// Counts the starts and ends of exclusive locks. Only while it is odd, or in a rollback, does SQLite
     /// unpin a buffer that it has changed. It does not write such a buffer if it has freed the page.
     lock_phase: Cell<u64>,
@@ -133,6 +135,11 @@ impl PagerCache {
         }
     }
 
+    fn is_valid_epoch(&self, epoch: u64) -> bool {
+        let age = self.epoch.get() - epoch;
+        age < u128::BITS.into() && self.valid_epochs.get() >> age & 1 == 1
+    }
+
     fn locate_state(&self, page: &ffi::sqlite3_pcache_page) -> *mut BufferState {
         page.pExtra.wrapping_byte_add(self.state_offset).cast()
     }
@@ -183,6 +190,7 @@ unsafe extern "C" fn create_cache(
         inner: Cell::new(inner),
         state_offset,
         epoch: Cell::new(0),
+        valid_epochs: Cell::new(0),
         lock_phase: Cell::new(0),
         stamp_validity: Cell::new(StampValidity::Unused),
     });
@@ -219,7 +227,9 @@ unsafe extern "C" fn fetch_page(
             return ptr::null_mut();
         } else {
             marker.write(ptr::null_mut());
-            (*state).stamp.get().filter(|_| (*state).is_from_file.get())
+            (*state).stamp.get().filter(|_| {
+                (*state).is_from_file.get() && cache.is_valid_epoch((*state).epoch.get())
+            })
         };
         state.write(BufferState {
             epoch: Cell::new(epoch),
@@ -268,12 +278,15 @@ unsafe extern "C" fn renumber_page(
 unsafe extern "C" fn truncate_cache(cache: *mut ffi::sqlite3_pcache, first_number: c_uint) {
     let cache = unsafe { get_cache(cache) };
     // SQLite keeps page 1 for as long as any page is pinned.
-    if first_number == 1 && cache.stamp_validity.get() == StampValidity::Valid {
-        return cache.epoch.update(|epoch| epoch + 1);
-    } else if first_number == 1 {
-        cache.change_validity(StampValidity::Invalid, StampValidity::Valid);
+    if first_number > 1 || cache.stamp_validity.get() == StampValidity::Unused {
+        return unsafe { call_default!(xTruncate(cache.inner.get(), first_number)) };
     }
-    unsafe { call_default!(xTruncate(cache.inner.get(), first_number)) }
+    let is_valid = cache.stamp_validity.get() == StampValidity::Valid;
+    cache
+        .valid_epochs
+        .update(|bits| (bits | u128::from(is_valid)) << 1);
+    cache.epoch.update(|epoch| epoch + 1);
+    cache.change_validity(StampValidity::Invalid, StampValidity::Valid);
 }
 
 unsafe extern "C" fn destroy_cache(cache: *mut ffi::sqlite3_pcache) {
