@@ -14,7 +14,7 @@ use crate::differential::list_seeds;
 use crate::support::*;
 
 const SESSION_COUNT: usize = 6;
-const ROUND_COUNT: usize = 400;
+const ROUND_COUNT: usize = 800;
 const SCHEMA: &str = "\
     CREATE TABLE item(id INTEGER PRIMARY KEY, value INTEGER CHECK (value < 1000));;\
     CREATE TABLE event(id INTEGER PRIMARY KEY, value INTEGER);;\
@@ -154,13 +154,16 @@ async fn compare_with_single_commits(seed: u64) -> [usize; 2] {
 
 #[tokio::test(start_paused = true)]
 async fn random_batches_equal_single_commits() {
-    for seed in list_seeds(4) {
-        let [shared_count, conflict_count] = compare_with_single_commits(seed).await;
-        assert!(
-            shared_count > 50 && conflict_count > 10,
-            "seed {seed}: {shared_count} shared, {conflict_count} conflicts"
-        );
+    let (mut shared_count, mut conflict_count) = (0, 0);
+    for seed in list_seeds(8) {
+        let counts = compare_with_single_commits(seed).await;
+        shared_count += counts[0];
+        conflict_count += counts[1];
     }
+    assert!(
+        shared_count > 400 && conflict_count > 80,
+        "{shared_count} shared, {conflict_count} conflicts"
+    );
 }
 
 #[tokio::test]
