@@ -86,6 +86,9 @@ impl HostedWriter {
     }
 
     fn perform_action(self: &Rc<Self>, action: Action) {
+        if self.feed.borrow().is_some() || is_latency_sensitive(&action) {
+            self.context.scheduler.coalescing.suspend_coalescing();
+        }
         match action {
             Action::ConnectAcceptors(membership) => self.connect_acceptors(&membership),
             Action::SendToAcceptor(acceptor, message) => {
@@ -249,6 +252,17 @@ impl HostedWriter {
                 .handle
                 .fail(format!("cannot open the database at LSN {lsn}: {error}")),
         }
+    }
+}
+
+/// Returns whether `action` is one of a sequence of round trips: an election, a transaction or a stream.
+fn is_latency_sensitive(action: &Action) -> bool {
+    match action {
+        Action::Execute(_, request) => request.state.transaction.is_some(),
+        _ => matches!(
+            action,
+            Action::ConnectAcceptors(_) | Action::OpenEngine(_) | Action::Continue(_)
+        ),
     }
 }
 

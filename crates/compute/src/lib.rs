@@ -15,12 +15,13 @@
 //! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
 //! | `storage`, `prefetch`, `pacer`, `load` | What the engine reads and writes through |
 //! | `context`, the links, `page_client` | The connections that a shard's writers share |
-//! | `writer_handle`, `scheduler` | Report an event to a writer, and queue its turn |
+//! | `writer_handle`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
 
 mod acceptor_connection;
 mod acceptor_links;
 mod activity;
 mod candidate_links;
+mod coalescing;
 mod context;
 mod control;
 mod execution;
@@ -40,6 +41,7 @@ mod watchdog;
 mod writer_handle;
 
 use std::num::{NonZeroU16, NonZeroU32};
+use std::time::Duration;
 
 use tenure_engine::NodeMemory;
 use tenure_node::{MemoryOptions, Node, NodeOptions, build_runtime, spawn_shard};
@@ -68,6 +70,15 @@ pub struct Options {
     /// Prefer other nodes beyond this many awake databases [default: 8192, 2048 or 512 for each thread, by size]
     #[arg(long, value_name = "N")]
     pub max_writers: Option<NonZeroU32>,
+    /// The least time between the wakeups of a thread whose databases commit often. It saves CPU and adds about as much latency
+    #[arg(
+        long,
+        env = "TENURE_WAKEUP_INTERVAL_US",
+        value_name = "MICROSECONDS",
+        default_value_t = 500
+    )]
+    #[arg(value_parser = clap::value_parser!(u64).range(..=5000))]
+    pub wakeup_interval_us: u64,
     #[command(flatten)]
     pub memory: MemoryOptions,
 }
@@ -78,6 +89,7 @@ pub fn run(options: Options) -> Result<(), Error> {
     let shard_count = options
         .threads
         .map_or(resources.default_shard_count, NonZeroU16::get);
+    let wakeup_interval = Duration::from_micros(options.wakeup_interval_us);
     // The last quarter is for messages in transit, the log's tail and the allocator's overhead.
     let budget = options.memory.get_limit_bytes() / 8 * 3;
     let memory: &NodeMemory = Box::leak(Box::new(NodeMemory::new(budget, budget)));
@@ -97,7 +109,7 @@ pub fn run(options: Options) -> Result<(), Error> {
             heartbeats.push(heartbeat.clone());
             spawn_shard(format!("shard-{index}"), move || {
                 tokio::task::spawn_local(heartbeat.run(CHECK_INTERVAL));
-                server::run_shard(node, resources, memory, feed_runtime, connections)
+                server::run_shard(node, resources, memory, feed_runtime, wakeup_interval, connections)
             })?;
             shards.push(sender);
         }

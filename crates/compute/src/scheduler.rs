@@ -2,7 +2,7 @@
 //!
 //! Connection tasks only record events and queue the writer. One task then gives every queued
 //! writer a turn, after which the transport writes each connection once. So whatever arrived
-//! together leaves together, across databases, and nothing waits for a timer.
+//! together leaves together, across databases, and only [coalescing](crate::coalescing) waits for a timer.
 
 use std::cell::RefCell;
 use std::collections::{BTreeSet, VecDeque};
@@ -16,10 +16,13 @@ use tenure_protocol::WriterId;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
+use crate::coalescing::CoalescingPolicy;
+
 /// The most engine time by which runnable requests put off the turns.
 const MAX_TURN_DELAY: Duration = Duration::from_millis(1);
 
 pub struct Scheduler {
+    pub coalescing: CoalescingPolicy,
     origin: Instant,
     queue: RefCell<VecDeque<WriterId>>,
     writer_queued: Notify,
@@ -30,6 +33,7 @@ pub struct Scheduler {
 impl Scheduler {
     pub fn new() -> Self {
         Self {
+            coalescing: CoalescingPolicy::default(),
             origin: Instant::now(),
             queue: RefCell::default(),
             writer_queued: Notify::new(),
@@ -80,10 +84,14 @@ impl Scheduler {
         }
     }
 
-    pub async fn run_turns(&self, run_turn: impl Fn(WriterId)) {
+    pub async fn run_turns(&self, wakeup_interval: Duration, run_turn: impl Fn(WriterId)) {
         let pop_writer = || self.queue.borrow_mut().pop_front();
         loop {
             self.writer_queued.notified().await;
+            let now = Instant::now();
+            if self.coalescing.should_coalesce(now - self.origin) {
+                tenure_node::defer_next_poll(Some(now.into_std() + wakeup_interval));
+            }
             yield_to_runnable_requests().await;
             while let Some(writer) = pop_writer() {
                 run_turn(writer);

@@ -1,6 +1,7 @@
 //! Starts a shard's tasks, and gives each incoming connection to its service.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_engine::NodeMemory;
 use tenure_node::Node;
@@ -22,6 +23,7 @@ pub async fn run_shard(
     resources: Resources,
     memory: &'static NodeMemory,
     feed_runtime: Handle,
+    wakeup_interval: Duration,
     mut connections: mpsc::Receiver<Incoming>,
 ) {
     let mut registration = node.watch_incarnation();
@@ -34,7 +36,7 @@ pub async fn run_shard(
         memory,
         feed_runtime,
     )));
-    spawn_local(run_turns(Rc::clone(&shard)));
+    spawn_local(run_turns(Rc::clone(&shard), wakeup_interval));
     spawn_local(run_timers(Rc::clone(&shard)));
     spawn_local(poll_page_servers(Rc::clone(&shard)));
     spawn_local(sweep_idle_writers(Rc::clone(&shard)));
@@ -43,9 +45,11 @@ pub async fn run_shard(
     }
 }
 
-async fn run_turns(shard: Rc<Shard>) {
+async fn run_turns(shard: Rc<Shard>, wakeup_interval: Duration) {
     let scheduler = &shard.context.scheduler;
-    scheduler.run_turns(|id| shard.run_turn(id)).await
+    scheduler
+        .run_turns(wakeup_interval, |id| shard.run_turn(id))
+        .await
 }
 
 async fn run_timers(shard: Rc<Shard>) {

@@ -138,6 +138,7 @@ impl Storage for WriterStorage {
         lsn: Lsn,
         last_written_lsn: Lsn,
     ) -> LocalBoxFuture<'static, Result<Vec<Bytes>, SqlError>> {
+        self.context.scheduler.coalescing.suspend_coalescing();
         self.load_meter.record_fetch(page_numbers.len());
         let (context, writer) = (Rc::clone(&self.context), Rc::clone(&self.writer));
         let prefetcher = Rc::clone(&self.prefetcher);
@@ -151,6 +152,10 @@ impl Storage for WriterStorage {
     fn append_record(&self, record: Bytes) {
         let get_time = || self.context.scheduler.get_time();
         self.get_pacer().record_append(record.len(), get_time);
+        self.context
+            .scheduler
+            .coalescing
+            .record_append(self.writer.id);
         self.context.record_counter.increment(1);
         if let Some(subscriber) = &*self.subscriber.borrow() {
             subscriber.push_record(&record);

@@ -27,7 +27,7 @@ pub use memory::MemoryOptions;
 pub use node::{LoadSource, Node, NodeListener, NodeState};
 pub use operator::{Notice, OperatorChannel};
 pub use options::{NodeError, NodeOptions, NodeTls};
-pub use shard::{build_runtime, spawn_shard};
+pub use shard::{build_runtime, defer_next_poll, spawn_shard};
 pub use sockets::{NodeSockets, register_listener};
 pub use text_file::{SecretFileError, read_secret_file, read_text_file};
 pub use tls::{TlsError, TlsOptions};

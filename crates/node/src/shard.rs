@@ -1,16 +1,34 @@
 //! A shard is one thread with its own runtime. Its tasks share state without locks.
 
+use std::cell::Cell;
 use std::thread::JoinHandle;
+use std::time::Instant;
 
 use tokio::runtime::{Builder, LocalOptions, LocalRuntime};
 
 use crate::NodeError;
+
+thread_local! {
+    static NEXT_POLL_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+}
+
+/// Once this thread has no runnable task, it sleeps until `time`, whatever arrives or expires meanwhile.
+pub fn defer_next_poll(time: Option<Instant>) {
+    NEXT_POLL_TIME.set(time);
+}
+
+fn sleep_until_next_poll() {
+    if let Some(time) = NEXT_POLL_TIME.take() {
+        std::thread::sleep(time.saturating_duration_since(Instant::now()));
+    }
+}
 
 /// Builds a runtime for the current thread, on which `tokio::task::spawn_local` works.
 pub fn build_runtime() -> Result<LocalRuntime, NodeError> {
     let mut builder = Builder::new_current_thread();
     builder
         .enable_all()
+        .on_thread_park(sleep_until_next_poll)
         .build_local(LocalOptions::default())
         .map_err(NodeError::Runtime)
 }

@@ -77,7 +77,9 @@ impl Candidacy {
                 false => inbox.recv().await,
             };
             let message = message.ok_or(FollowError::Closed)?;
-            let received_at = self.storage.context.scheduler.get_time();
+            let scheduler = &self.storage.context.scheduler;
+            scheduler.coalescing.suspend_coalescing();
+            let received_at = scheduler.get_time();
             match message {
                 PredecessorMessage::Start { .. } => wait_at_failpoint("before-warm-up").await,
                 PredecessorMessage::Final { .. } => wait_at_failpoint("after-final-lsn").await,
