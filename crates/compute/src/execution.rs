@@ -74,11 +74,6 @@ pub fn start_executions(
     session: SessionId,
     request: Request,
 ) {
-    static IS_DISABLED: std::sync::LazyLock<bool> =
-        std::sync::LazyLock::new(|| std::env::var("TENURE_NO_BATCH").is_ok());
-    if *IS_DISABLED {
-        return start_execution(writer, credits, engine.clone(), session, request);
-    }
     let Some(next_request) = writer.poll_execution() else {
         return start_execution(writer, credits, engine.clone(), session, request);
     };

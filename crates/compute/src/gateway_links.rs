@@ -52,18 +52,6 @@ impl GatewayLinks {
         let mut message_count = 0u32;
         while let Ok((id, message)) = receiver.receive().await {
             if let Some(writer) = directory.get_writer(id) {
-                let scheduler = &writer.scheduler;
-                if scheduler.is_self_clocked
-                    && scheduler.leader.get().is_some()
-                    && tokio::time::timeout(
-                        std::time::Duration::from_millis(5),
-                        scheduler.committed.notified(),
-                    )
-                    .await
-                    .is_err()
-                {
-                    scheduler.leader.set(None);
-                }
                 writer.update(|machine, now| machine.handle_gateway_message(link, message, now));
             } else if let Some(answer) = answer_for_unknown_writer(&message) {
                 self.send(link, id, answer);

@@ -67,13 +67,6 @@ impl HostedWriter {
         self.handle.flush_events();
         self.perform_actions();
         self.storage.release_capacity_waiter();
-        let scheduler = &self.context.scheduler;
-        if scheduler.leader.get() == Some(self.handle.id)
-            && self.handle.get_machine().get_uncommitted_size() == 0
-        {
-            scheduler.leader.set(None);
-            scheduler.committed.notify_waiters();
-        }
 
         // A timer that is too early only causes an empty turn, so a busy writer seldom moves it.
         let deadline = self.handle.get_machine().get_deadline();

@@ -24,9 +24,6 @@ const MAX_TURN_DELAY: Duration = Duration::from_millis(1);
 pub struct Scheduler {
     pub coalescing: CoalescingPolicy,
     origin: Instant,
-    pub leader: std::cell::Cell<Option<WriterId>>,
-    pub committed: Notify,
-    pub is_self_clocked: bool,
     queue: RefCell<VecDeque<WriterId>>,
     writer_queued: Notify,
     timers: RefCell<BTreeSet<(Timestamp, WriterId)>>,
@@ -38,9 +35,6 @@ impl Scheduler {
         Self {
             coalescing: CoalescingPolicy::default(),
             origin: Instant::now(),
-            leader: None.into(),
-            committed: Notify::new(),
-            is_self_clocked: std::env::var("TENURE_SELF_CLOCKED").is_ok(),
             queue: RefCell::default(),
             writer_queued: Notify::new(),
             timers: RefCell::default(),

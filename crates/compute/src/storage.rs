@@ -156,10 +156,6 @@ impl Storage for WriterStorage {
             .scheduler
             .coalescing
             .record_append(self.writer.id);
-        self.context
-            .scheduler
-            .leader
-            .update(|it| it.or(Some(self.writer.id)));
         self.context.record_counter.increment(1);
         if let Some(subscriber) = &*self.subscriber.borrow() {
             subscriber.push_record(&record);

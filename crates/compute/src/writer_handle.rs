@@ -21,7 +21,7 @@ pub struct WriterHandle {
     pub acceptors: RefCell<Vec<Peer>>,
     machine: RefCell<Writer>,
     engine: RefCell<Engine>,
-    pub scheduler: Rc<Scheduler>,
+    scheduler: Rc<Scheduler>,
     is_queued: Cell<bool>,
 }
 

@@ -26,11 +26,6 @@ fn sleep_until_next_poll() {
 /// Builds a runtime for the current thread, on which `tokio::task::spawn_local` works.
 pub fn build_runtime() -> Result<LocalRuntime, NodeError> {
     let mut builder = Builder::new_current_thread();
-    let role = std::env::args().nth(1).unwrap_or_default();
-    if let Ok(text) = std::env::var(format!("TENURE_MIN_CYCLE_US_{role}")) {
-        let cycle = std::time::Duration::from_micros(text.parse().unwrap_or(0));
-        builder.on_thread_unpark(move || defer_next_poll(Some(Instant::now() + cycle)));
-    }
     builder
         .enable_all()
         .on_thread_park(sleep_until_next_poll)
