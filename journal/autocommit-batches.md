@@ -68,4 +68,3 @@ without each of these rules:
 - A failed write rolls back the others.
 - The write lock is free.
 - No locking clause, key with orphans, changed result type, row limit or temp object joins a batch.
-SEQ

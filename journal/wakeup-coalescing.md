@@ -28,6 +28,10 @@ It applies only while a thread appends for different databases 4,000 times a sec
 by its own load, at any rate. A handoff, an election, a page fetch, a streamed result or a transaction's statement suspends it for
 20 to 40 ms, since each of their round trips would pay. A thread with steady interactive traffic therefore gains nothing.
 
+Two alternating runs on a busy machine, with a simulated sync, showed no cost elsewhere. At 3,000/s on one database the
+p50 was 1.06 / 1.09 ms without it and 1.13 / 1.09 with it. Among 20 databases at 20,000/s, the median longest wait of eight
+handoffs was 11.7 / 10.1 and 9.7 / 11.5 ms.
+
 **The target is missed,** and no interval reaches it: gateways alone take 35 µs, and three acceptors that sync without
 pause take 16.
 
