@@ -14,11 +14,11 @@
 //! - `locks`, `rowids` and `trace` keep concurrent transactions from failing their validation.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
-//!   Only these and `block_cache`, the process's allocator, use `unsafe`.
+//!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
 //! - `pages` is the file that SQLite sees.
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
-mod block_cache;
+mod caching_allocator;
 mod config;
 mod connection;
 mod coroutine;
@@ -43,7 +43,7 @@ mod trace;
 mod transaction;
 mod transfer;
 
-pub use block_cache::CachingAllocator;
+pub use caching_allocator::CachingAllocator;
 pub use config::{DatabaseConfig, Limits};
 pub use connection::HotStatement;
 pub use cpu_share::get_thread_time;
