@@ -18,14 +18,9 @@ use tenure_protocol::{SqlError, SqlState};
 use super::pager_cache::install_pager_cache;
 use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
-use crate::cpu_share::MIN_LARGE_VALUE_SIZE;
 use crate::memory::SqliteAccount;
 use crate::task::Task;
 use crate::trace::create_stop_error;
-
-/// SQLite allocates this much at once, and then continues in a temp file. Its default would count as a
-/// large value, which ends a batch.
-const STATEMENT_JOURNAL_SIZE: usize = MIN_LARGE_VALUE_SIZE / 2;
 
 /// Precedes each block. Its alignment is the 8 bytes that SQLite requires.
 #[repr(align(8))]
@@ -68,13 +63,6 @@ pub(super) fn install_allocator() -> Result<(), EngineError> {
             (
                 "MALLOC",
                 ffi::sqlite3_config(ffi::SQLITE_CONFIG_MALLOC, &raw const methods),
-            ),
-            (
-                "STMTJRNL_SPILL",
-                ffi::sqlite3_config(
-                    ffi::SQLITE_CONFIG_STMTJRNL_SPILL,
-                    STATEMENT_JOURNAL_SIZE as c_int,
-                ),
             ),
             ("PCACHE2", install_pager_cache()),
             // By default each connection allocates 20 pages at once, which most never use.
