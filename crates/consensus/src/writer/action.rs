@@ -62,6 +62,13 @@ pub enum Action {
 }
 
 impl Action {
+    pub(super) fn get_answered_session(&self) -> Option<SessionId> {
+        match self {
+            Self::SendToGateway(_, WriterMessage::Response(session, ..)) => Some(*session),
+            _ => None,
+        }
+    }
+
     pub(super) fn notify(link: LinkId, notice: Notice) -> Self {
         Self::SendToGateway(link, WriterMessage::Notice(notice))
     }

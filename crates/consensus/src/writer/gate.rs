@@ -7,8 +7,8 @@
 
 use std::collections::VecDeque;
 
-use tenure_protocol::Lsn;
 use tenure_protocol::messages::append::Round;
+use tenure_protocol::{Lsn, SessionId};
 
 use super::Action;
 
@@ -43,6 +43,10 @@ impl Gate {
             actions.push_back(reply.action);
         }
         self.replies.len() < held_count
+    }
+
+    pub fn has_reply_for(&self, session: SessionId) -> bool {
+        (self.replies.iter()).any(|reply| reply.action.get_answered_session() == Some(session))
     }
 
     pub fn is_empty(&self) -> bool {

@@ -12,25 +12,43 @@ use super::Timestamp;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct LockTimers {
-    /// Deadlines are on a clock that omits the pauses.
-    deadlines: BTreeMap<SessionId, Duration>,
+    timers: BTreeMap<SessionId, Timer>,
     queue: BTreeSet<(Duration, SessionId)>,
     paused_at: Option<Timestamp>,
     total_pause: Duration,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Timer {
+    /// On a clock that omits the pauses.
+    deadline: Duration,
+    timeout: Duration,
 }
 
 impl LockTimers {
     pub fn start_timer(&mut self, id: SessionId, timeout: Duration, now: Timestamp) {
         self.stop_timer(id);
         let deadline = self.read_clock(now) + timeout;
-        self.deadlines.insert(id, deadline);
+        self.timers.insert(id, Timer { deadline, timeout });
         self.queue.insert((deadline, id));
     }
 
-    pub fn stop_timer(&mut self, id: SessionId) {
-        if let Some(deadline) = self.deadlines.remove(&id) {
-            self.queue.remove(&(deadline, id));
+    /// Keeps the timer from expiring until it is restarted.
+    pub fn suspend_timer(&mut self, id: SessionId) {
+        if let Some(timer) = self.timers.get(&id) {
+            self.queue.remove(&(timer.deadline, id));
         }
+    }
+
+    pub fn restart_timer(&mut self, id: SessionId, now: Timestamp) {
+        if let Some(timer) = self.timers.get(&id) {
+            self.start_timer(id, timer.timeout, now);
+        }
+    }
+
+    pub fn stop_timer(&mut self, id: SessionId) {
+        self.suspend_timer(id);
+        self.timers.remove(&id);
     }
 
     pub fn pause_all(&mut self, now: Timestamp) {
@@ -45,8 +63,9 @@ impl LockTimers {
 
     pub fn get_remaining_time(&self, id: SessionId, now: Timestamp) -> Option<Duration> {
         Some(
-            self.deadlines
+            self.timers
                 .get(&id)?
+                .deadline
                 .saturating_sub(self.read_clock(now)),
         )
     }

@@ -113,11 +113,20 @@ impl Writer {
         let Some(proposer) = &self.proposer else {
             return;
         };
+        let first_index = self.actions.len();
         let has_released = self.gate.release_replies(
             proposer.get_commit_lsn(),
             proposer.get_confirmed_round(),
             &mut self.actions,
         );
+        // A session is idle only once it has its reply.
+        for session in self
+            .actions
+            .range(first_index..)
+            .filter_map(Action::get_answered_session)
+        {
+            self.sessions.lock_timers.restart_timer(session, now);
+        }
         self.check_stall(has_released, now);
     }
 }

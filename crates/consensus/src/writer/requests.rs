@@ -369,6 +369,10 @@ impl Writer {
 
     pub(super) fn expire_session_timers(&mut self, now: Timestamp) {
         while let Some(id) = self.sessions.lock_timers.find_expired_timer(now) {
+            if self.gate.has_reply_for(id) {
+                self.sessions.lock_timers.suspend_timer(id);
+                continue;
+            }
             let link = self
                 .sessions
                 .table

@@ -84,6 +84,8 @@ pub enum Work {
     BeginWrite,
     /// A statement of the open transaction.
     Update,
+    /// Like `Update`, with rows that must pass the output gate.
+    UpdateReturning,
     /// Runs until a freeze suspends it before its second step.
     WaitForLock,
     /// Runs in the open transaction until [`Cluster::finish_long_read`].
@@ -149,7 +151,7 @@ impl Host {
                 self.append_record();
             }
             Work::BeginWrite | Work::LongRead => state.transaction = Some(id),
-            Work::Update => state.step_count += 1,
+            Work::Update | Work::UpdateReturning => state.step_count += 1,
             Work::CreateTempTable => state.temp_objects = Some(id),
             Work::SetPragma => state.pragmas = PragmaSet(1),
         }
@@ -185,8 +187,9 @@ impl Host {
         state: SessionState,
         now: Timestamp,
     ) {
-        let is_writing = matches!(work, Work::BeginWrite | Work::Update);
-        let gate_lsn = (!is_writing).then_some(self.head_lsn);
+        let skips_gate = matches!(work, Work::BeginWrite | Work::Update);
+        let is_writing = skips_gate || work == Work::UpdateReturning;
+        let gate_lsn = (!skips_gate).then_some(self.head_lsn);
         let reply = Reply {
             outputs: Vec::new(),
             error: None,
@@ -207,6 +210,7 @@ impl Host {
 }
 
 pub struct Cluster {
+    pub lock_timeout: Duration,
     pub hosts: Vec<Host>,
     pub acceptors: Vec<(NodeId, AcceptorLog)>,
     pub now: Timestamp,
@@ -231,6 +235,7 @@ impl Cluster {
             .map(create_log)
             .collect();
         let mut cluster = Self {
+            lock_timeout: LOCK_TIMEOUT,
             hosts: Vec::new(),
             acceptors,
             now: Timestamp::ZERO,
@@ -417,11 +422,14 @@ impl Cluster {
         sequence: u64,
         work: Work,
     ) -> Option<SessionResponse> {
-        let transaction =
-            matches!(work, Work::Update | Work::LongRead | Work::Commit).then_some(StateId {
-                writer: WriterId(1),
-                sequence,
-            });
+        let transaction = matches!(
+            work,
+            Work::Update | Work::UpdateReturning | Work::LongRead | Work::Commit
+        )
+        .then_some(StateId {
+            writer: WriterId(1),
+            sequence,
+        });
         let request = Request {
             state: SessionState {
                 transaction,
@@ -431,7 +439,7 @@ impl Cluster {
             timeouts: Timeouts {
                 statement_ms: 0,
                 lock_ms: 0,
-                idle_in_transaction_ms: LOCK_TIMEOUT.as_millis() as u32,
+                idle_in_transaction_ms: self.lock_timeout.as_millis() as u32,
             },
             steps: Vec::new(),
         };

@@ -185,3 +185,20 @@ fn replaced_gateway_process_cannot_end_a_lease_of_its_successor() {
     (cluster.hosts[OLD].writer).handle_gateway_message(successor_link, close, now);
     assert_eq!(cluster.get_status(OLD).session_count, 0);
 }
+
+#[test]
+#[test]
+fn session_is_not_idle_while_its_reply_waits_at_the_gate() {
+    let mut cluster = Cluster::start();
+    let timeout = Duration::from_secs(1);
+    cluster.lock_timeout = timeout;
+    assert!(cluster.is_served(OLD, 1, Work::BeginWrite));
+    cluster.hosts[OLD].is_partitioned = true;
+    assert_eq!(cluster.execute_request(OLD, 1, Work::UpdateReturning), None);
+    cluster.advance_time(timeout * 3 / 2);
+    cluster.heal_partition(OLD);
+    cluster.advance_time(timeout - Duration::from_millis(1));
+    assert_eq!(cluster.hosts[OLD].aborted_sessions, []);
+    cluster.advance_time(Duration::from_millis(1));
+    assert_eq!(cluster.hosts[OLD].aborted_sessions, [build_session(1)]);
+}
