@@ -80,7 +80,10 @@ async fn removed_acceptor_drops_its_records_if_it_returns() {
     let cluster = start_cluster(&["--acceptors", "4"]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     let database_name = ledger.database.name.clone();
-    let request = ControllerRequest::GetCredentials { database_name };
+    let request = ControllerRequest::GetCredentials {
+        database_name,
+        gateway: None,
+    };
     let ControllerResponse::Credentials(credentials) = call_leader(&cluster, request).await else {
         panic!("expected credentials");
     };

@@ -187,7 +187,6 @@ fn replaced_gateway_process_cannot_end_a_lease_of_its_successor() {
 }
 
 #[test]
-#[test]
 fn session_is_not_idle_while_its_reply_waits_at_the_gate() {
     let mut cluster = Cluster::start();
     let timeout = Duration::from_secs(1);

@@ -57,7 +57,8 @@ impl From<RequestError> for ApiError {
             RequestError::Replica(_)
             | RequestError::StoreMismatch(_)
             | RequestError::Timeout(_)
-            | RequestError::WakeQueueFull => Self::unavailable(error),
+            | RequestError::WakeQueueFull
+            | RequestError::GatewayRevoked => Self::unavailable(error),
         }
     }
 }

@@ -195,6 +195,12 @@ impl Catalog {
             .is_some_and(|uploader| uploader.generation == generation)
     }
 
+    pub fn is_gateway_revoked(&self, incarnation: Revision) -> bool {
+        let mut gateways = self.nodes.iter_role(Role::Gateway);
+        incarnation <= self.revision
+            && !gateways.any(|it| it.incarnation == incarnation && it.health != Health::Expired)
+    }
+
     pub fn list_live_gateways(&self) -> LiveGateways {
         let gateways = self.nodes.iter_role(Role::Gateway);
         let (incarnations, addresses) = (gateways

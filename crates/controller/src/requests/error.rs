@@ -18,6 +18,8 @@ pub enum RequestError {
     Timeout(&'static str),
     #[error("too many databases are starting; this one cannot start in time")]
     WakeQueueFull,
+    #[error("the gateway's incarnation has been revoked")]
+    GatewayRevoked,
 }
 
 impl From<RequestError> for ControllerError {
@@ -29,6 +31,7 @@ impl From<RequestError> for ControllerError {
             RequestError::Catalog(CatalogError::UnknownDatabase) => Self::UnknownDatabase,
             RequestError::Catalog(CatalogError::Deposed) => Self::Deposed,
             RequestError::WakeQueueFull => Self::WakeRefused(error.to_string()),
+            RequestError::GatewayRevoked => Self::GatewayRevoked,
             RequestError::Replica(ReplicaError::Unavailable)
             | RequestError::Timeout(_)
             | RequestError::Catalog(

@@ -117,7 +117,15 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
                 }
             })
         }
-        ControllerRequest::GetCredentials { database_name } => {
+        ControllerRequest::GetCredentials {
+            database_name,
+            gateway,
+        } => {
+            if gateway
+                .is_some_and(|it| leader.read_catalog(|catalog| catalog.is_gateway_revoked(it)))
+            {
+                return Err(RequestError::GatewayRevoked);
+            }
             let credentials = get_credentials(leader, &database_name).await?;
             Ok(ControllerResponse::Credentials(credentials))
         }

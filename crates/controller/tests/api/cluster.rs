@@ -231,7 +231,10 @@ impl Cluster {
     pub async fn get_credentials(&self, name: &str) -> Credentials {
         let database_name = name.to_owned();
         match self
-            .call_leader(ControllerRequest::GetCredentials { database_name })
+            .call_leader(ControllerRequest::GetCredentials {
+                database_name,
+                gateway: None,
+            })
             .await
         {
             ControllerResponse::Credentials(credentials) => credentials,

@@ -123,9 +123,14 @@ pub(crate) async fn run_shard(
 }
 
 impl Shard {
-    pub async fn wait_for_incarnation(&self) {
+    /// Returns the first incarnation after `previous`.
+    pub async fn wait_for_incarnation(&self, previous: Option<Revision>) -> Option<Revision> {
+        let mut incarnation = self.incarnation.subscribe();
         // The wait fails only without a sender, which `self` holds.
-        let _ = self.incarnation.subscribe().wait_for(Option::is_some).await;
+        *incarnation
+            .wait_for(|current| *current > previous)
+            .await
+            .ok()?
     }
 
     /// Passes an event to the router of database `id`, if it has one, and performs its actions.

@@ -86,11 +86,7 @@ async fn admit_client(
     if !delay.is_zero() {
         sleep(delay).await;
     }
-    let lookup = async {
-        shard.wait_for_incarnation().await;
-        fetch_credentials(shard, &startup.database).await
-    };
-    let credentials = timeout_at(deadline, lookup)
+    let credentials = timeout_at(deadline, fetch_credentials(shard, &startup.database))
         .await
         .map_err(|_| create_refusal("no controller is reachable"))??;
     let credentials =
@@ -131,14 +127,20 @@ async fn admit_client(
 
 /// Returns `None` if there is no such database.
 async fn fetch_credentials(shard: &Shard, database_name: &str) -> Outcome<Option<Credentials>> {
-    let request = ControllerRequest::GetCredentials {
-        database_name: database_name.to_owned(),
-    };
-    match shard.controller.call(&request).await {
-        Ok(ControllerResponse::Credentials(credentials)) => Ok(Some(credentials)),
-        Err(ControllerError::UnknownDatabase) => Ok(None),
-        Ok(_) => Err(create_refusal("the controller sent no credentials")),
-        Err(error) => Err(create_refusal(error.to_string())),
+    let mut revoked_incarnation = None;
+    loop {
+        let gateway = shard.wait_for_incarnation(revoked_incarnation).await;
+        let request = ControllerRequest::GetCredentials {
+            database_name: database_name.to_owned(),
+            gateway,
+        };
+        match shard.controller.call(&request).await {
+            Ok(ControllerResponse::Credentials(credentials)) => return Ok(Some(credentials)),
+            Ok(_) => return Err(create_refusal("the controller sent no credentials")),
+            Err(ControllerError::GatewayRevoked) => revoked_incarnation = gateway,
+            Err(ControllerError::UnknownDatabase) => return Ok(None),
+            Err(error) => return Err(create_refusal(error.to_string())),
+        }
     }
 }
 

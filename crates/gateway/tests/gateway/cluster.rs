@@ -31,6 +31,7 @@ pub struct Catalog {
     /// `None` while the database has no writer.
     pub route: Option<Route>,
     pub is_unavailable: bool,
+    pub revoked_incarnation: Option<Revision>,
     pub lookup_count: usize,
     pub registration_count: u64,
     gateway_address: String,
@@ -169,7 +170,14 @@ impl Catalog {
                     cluster_id: 0,
                 })
             }
-            ControllerRequest::GetCredentials { database_name } => match database_name.as_str() {
+            ControllerRequest::GetCredentials { gateway, .. }
+                if gateway == self.revoked_incarnation =>
+            {
+                self.lookup_count += 1;
+                Err(ControllerError::GatewayRevoked)
+            }
+            ControllerRequest::GetCredentials { database_name, .. } => match database_name.as_str()
+            {
                 "shop" | "blog" => Ok(ControllerResponse::Credentials(Credentials {
                     database: DATABASE,
                     verifier: create_verifier(&format!("password of {database_name}")),

@@ -265,6 +265,18 @@ async fn revoked_gateway_refuses_a_waiting_login_with_57p03() {
 }
 
 #[tokio::test]
+async fn login_that_precedes_the_notice_of_a_revocation_waits_for_the_next_incarnation() {
+    let cluster = Cluster::start().await;
+    cluster.catalog.lock().unwrap().revoked_incarnation = Some(Revision(10));
+    let revoke = async {
+        wait_until(|| cluster.catalog.lock().unwrap().lookup_count > 0).await;
+        revoke_gateway(&cluster).await;
+    };
+    let (mut client, ()) = tokio::join!(cluster.connect_raw(), revoke);
+    assert_eq!(client.run_query("UPDATE a").await, "C(UPDATE 1) Z(I)");
+}
+
+#[tokio::test]
 async fn revoked_gateway_closes_its_sessions_and_registers_again() {
     let cluster = Cluster::start().await;
     let (mut idle, mut writing) = (cluster.connect_raw().await, cluster.connect_raw().await);

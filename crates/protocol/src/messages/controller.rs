@@ -67,7 +67,11 @@ pub enum ControllerRequest {
         after: Option<DatabaseId>,
     },
     /// Returns what a gateway needs to authenticate a client. It wakes nothing.
-    GetCredentials { database_name: String },
+    GetCredentials {
+        database_name: String,
+        /// The incarnation that would hold the session, which may not know yet that it is revoked.
+        gateway: Option<Revision>,
+    },
     /// Returns the database's route, waking it if it is stopped and waiting a bounded time for its
     /// writer. If `unreachable_term` is still the route's term, the controller probes that writer's
     /// node at once and waits briefly for a newer route before it returns the same one.
@@ -229,6 +233,8 @@ pub enum ControllerError {
     /// The catalog no longer names the sender as the database's writer or candidate.
     #[error("the writer has been deposed")]
     Deposed,
+    #[error("the gateway's incarnation has been revoked")]
+    GatewayRevoked,
     /// The request contradicts the catalog, and repeating it will not help.
     #[error("{0}")]
     Conflict(String),

@@ -35,6 +35,7 @@ impl Session {
     pub async fn open(gateway: &Rc<Gateway>, database: DatabaseId) -> Option<Self> {
         let request = ControllerRequest::GetCredentials {
             database_name: format_database_name(database),
+            gateway: None,
         };
         let Ok(ControllerResponse::Credentials(credentials)) = call_controller(request).await
         else {
