@@ -59,6 +59,8 @@ These machines are too noisy to show a gain in the probes' median.
 - The new writer's first turn takes 1-3 ms, for the held requests and their rebuilt transactions.
 - At 3,000 commits/s the hottest row's lock fell behind on these machines, also on a large writer without a miss.
 - With the 1 GB cache, the control windows had 20-27 ms in the runs with the purge thread, and 11 ms in the one run before it.
+  One pair of runs with half that cache, on a busy 32-core machine, did not implicate the thread: 8 ms with it, and 16 without any purge.
+- A drain of 500 databases took 1.4-2.0 s on these machines, and 0.9-2.5 s before. Alternating on the busy machine gave 0.8-1.9 against 2.9-4.5 s.
 
 ## Jobs that reconnect
 
