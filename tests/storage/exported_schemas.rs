@@ -132,10 +132,7 @@ async fn a_schema_that_plain_sqlite_cannot_keep_is_reported_and_exported_exactly
     client.batch_execute(sql).await.unwrap();
     let path = cluster.get_data_path().join("first.db");
     let stderr = export_database(&cluster, "shop", &path, &[]).await;
-    assert!(
-        stderr.contains("table \"codes\" calls regexp()"),
-        "{stderr}"
-    );
+    assert!(stderr.contains("table \"codes\" uses regexp,"), "{stderr}");
 
     // SQLite's times have only milliseconds.
     let sql = "CREATE TABLE times (time TEXT CHECK (time::timestamp::text = time)); \

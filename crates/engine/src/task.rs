@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
-use tenure_protocol::statement::{SessionState, TimeZoneId};
+use tenure_protocol::statement::{IntervalStyle, SessionState, TimeZoneId};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 use tokio::sync::Semaphore;
 
@@ -78,6 +78,7 @@ pub struct Task {
     pub state: Cell<SessionState>,
     /// The request's. A replay resets `state` to that of an earlier request.
     pub time_zone: TimeZoneId,
+    pub interval_style: IntervalStyle,
     pub trace: Trace,
     pub progress: StepProgress,
     /// Set while `SKIP LOCKED` skips the rows that this session cannot lock in this mode.
@@ -123,6 +124,7 @@ impl Task {
             context,
             state: Cell::new(state),
             time_zone: state.time_zone,
+            interval_style: state.interval_style,
             trace: Trace::default(),
             progress: StepProgress::default(),
             skipping_locker: Cell::new(None),

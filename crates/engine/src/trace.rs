@@ -9,7 +9,7 @@ use std::rc::Rc;
 use chacha20::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
-use tenure_protocol::statement::TimeZoneId;
+use tenure_protocol::statement::{IntervalStyle, TimeZoneId};
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::locks::{RowKey, RowWrite, TableKey};
@@ -36,6 +36,7 @@ impl DigestKey {
 pub struct Inputs {
     pub time_us: Option<u64>,
     pub time_zone: Option<TimeZoneId>,
+    pub interval_style: Option<IntervalStyle>,
     pub random_seed: Option<[u8; 32]>,
     pub rowids: Vec<i64>,
     /// Sorted. `SKIP LOCKED` skips all other rows.
@@ -160,6 +161,12 @@ impl Trace {
     pub fn exchange_time_zone(&self, session_zone: TimeZoneId) -> TimeZoneId {
         self.update(|footprint| *footprint.inputs.time_zone.get_or_insert(session_zone))
             .unwrap_or(session_zone)
+    }
+
+    /// Like [`Self::exchange_time_zone`].
+    pub fn exchange_interval_style(&self, session_style: IntervalStyle) -> IntervalStyle {
+        self.update(|footprint| *footprint.inputs.interval_style.get_or_insert(session_style))
+            .unwrap_or(session_style)
     }
 
     /// Fills `target` from the step's generator, which `fill_fresh` seeds unless a seed is recorded.

@@ -62,6 +62,14 @@ impl Default for TimeZoneId {
     }
 }
 
+/// A value of the `IntervalStyle` parameter.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IntervalStyle {
+    #[default]
+    Postgres,
+    Iso8601,
+}
+
 /// A session's state between two requests. The gateway returns the last value it received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionState {
@@ -75,6 +83,8 @@ pub struct SessionState {
     pub pragmas: PragmaSet,
     /// The gateway sets it for each request.
     pub time_zone: TimeZoneId,
+    /// The gateway sets it for each request.
+    pub interval_style: IntervalStyle,
     /// The Unix time at which the open transaction began.
     pub transaction_time_us: Option<u64>,
     pub last_insert_rowid: i64,

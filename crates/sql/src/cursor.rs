@@ -206,7 +206,7 @@ impl<'a> Cursor<'a> {
             .peek()
             .filter(|token| depth > 0 || !token.is_any(terminators))
         {
-            if token.is_any(&["(", "ARRAY["]) {
+            if token.is_any(&["(", "[", "ARRAY["]) {
                 depth += 1;
             } else if token.is_any(&[")", "]"]) {
                 depth = depth.checked_sub(1).ok_or_else(|| self.create_error())?;

@@ -1,6 +1,7 @@
 //! What functions and codecs need from the engine that runs them.
 
 use jiff::tz::TimeZone;
+use tenure_protocol::statement::IntervalStyle;
 use tenure_protocol::{SqlError, SqlState};
 
 /// Applies where the engine sets no limit.
@@ -18,6 +19,10 @@ pub trait Environment {
 
     fn get_time_zone(&self) -> TimeZone {
         TimeZone::UTC
+    }
+
+    fn get_interval_style(&self) -> IntervalStyle {
+        IntervalStyle::default()
     }
 
     fn fill_random(&self, bytes: &mut [u8]);

@@ -3,6 +3,11 @@
 //! It skips whitespace and comments, never allocates and never fails: text that has no closing
 //! delimiter becomes one [`Kind::Unterminated`] token, which its consumer reports.
 
+/// The keywords that an operand can follow.
+const PREFIX_KEYWORDS: &str = "all and asymmetric between both by case default distinct else escape \
+    first for from glob groups having ilike in into is leading like limit match next not offset on or \
+    placing range regexp returning rows select symmetric then to trailing values when where zone";
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
     /// A keyword or an unquoted identifier.
@@ -20,7 +25,7 @@ pub(crate) enum Kind {
     Parameter,
     /// `:name`, `@name` or `$name`.
     NamedParameter,
-    /// Punctuation, an operator or `ARRAY[`.
+    /// Punctuation, an operator, `ARRAY[`, or the `[` of a subscript that cannot be a name.
     Symbol,
     Unterminated,
 }
@@ -77,6 +82,7 @@ impl Token<'_> {
 pub(crate) struct Lexer<'a> {
     sql: &'a str,
     offset: usize,
+    previous: (Kind, &'a str),
     is_stored: bool,
 }
 
@@ -85,6 +91,7 @@ impl<'a> Lexer<'a> {
         Self {
             sql,
             offset: 0,
+            previous: (Kind::Symbol, ""),
             is_stored: false,
         }
     }
@@ -94,6 +101,17 @@ impl<'a> Lexer<'a> {
         Self {
             is_stored: true,
             ..Self::new(sql)
+        }
+    }
+
+    #[cold]
+    fn is_after_operand(&self) -> bool {
+        match self.previous {
+            (Kind::Symbol, text) => matches!(text, ")" | "]"),
+            (Kind::Word, text) => {
+                !(PREFIX_KEYWORDS.split(' ')).any(|keyword| keyword.eq_ignore_ascii_case(text))
+            }
+            _ => true,
         }
     }
 
@@ -128,13 +146,32 @@ impl<'a> Iterator for Lexer<'a> {
         if rest.is_empty() {
             return None;
         }
-        let (kind, length) = scan_token(rest).unwrap_or((Kind::Unterminated, rest.len()));
+        let (kind, length) = match scan_postfix_symbol(rest.as_bytes()) {
+            Some(length) if !self.is_stored && self.is_after_operand() => (Kind::Symbol, length),
+            _ => scan_token(rest).unwrap_or((Kind::Unterminated, rest.len())),
+        };
+        self.previous = (kind, &rest[..length]);
         self.offset += length;
         Some(Token {
             kind,
             text: &rest[..length],
             start,
         })
+    }
+}
+
+/// Returns the length of a symbol that PostgreSQL has after an operand. Elsewhere its first character
+/// starts SQLite's parameter or quoted name.
+#[inline]
+fn scan_postfix_symbol(bytes: &[u8]) -> Option<usize> {
+    match bytes {
+        [b'?', b'0'..=b'9', ..] => None,
+        [b'?', b'|' | b'&', ..] => Some(2),
+        [b'?', ..]
+        | [b'[', b'\'', ..]
+        | [b'[', b'$', b'0'..=b'9', ..]
+        | [b'[', b'e' | b'E', b'\'', ..] => Some(1),
+        _ => None,
     }
 }
 

@@ -18,7 +18,7 @@ pub fn convert_schema(path: &Path) -> anyhow::Result<Vec<String>> {
     for object in list_objects(&connection)? {
         let portable = convert_to_portable_sql(&object.sql);
         notes.extend(portable.remaining_functions.iter().map(|function| {
-            format!("warning: {object} calls {function}(), which SQLite or some of its builds lack")
+            format!("warning: {object} uses {function}, which SQLite or some of its builds lack")
         }));
         if portable.has_substitutes {
             notes.push(format!("Rewrote {object} with SQLite's own functions."));

@@ -17,11 +17,8 @@ SELECT '"\u0000"'::jsonb;
 SELECT '"\ud83d"'::jsonb;
 SELECT '[1 2]'::json;
 SELECT '1'::jsonb -> 0, '1'::json -> 0, '[1]'::jsonb -> '0', '{"0": 1}'::jsonb -> 0, 'null'::jsonb ->> 0;
--- refused
 SELECT '{"a": 1}'::jsonb || '{"b": 2}';
--- refused
 SELECT '{"a": 1}'::jsonb - 'a';
--- refused
 SELECT '{"a": 1}'::jsonb @> '{}';
 
 SELECT '{"a":{"b":[1,2]}}'::jsonb -> 'a' -> 'b' ->> -1, '{"é":1,"z":2,"aa":3}'::jsonb, '"\u2028"'::jsonb, '1E400'::jsonb IS NULL, '[1.0e-5,-0e1]'::jsonb;
@@ -33,3 +30,22 @@ SELECT json_object('{a}', '{b}');
 
 -- refused
 SELECT * FROM json_each('{"a": 1, "a": 2}');
+
+-- Containment, paths and edits.
+CREATE TABLE t (id int PRIMARY KEY, j jsonb CHECK (j['x'] IS NULL AND NOT j ? 'y'));
+INSERT INTO t VALUES (1, '{"a": [1, {"b": 2.0}], "c]; --": null, "0": "z"}'), (2, '["a", [1, 2], 1]'), (3, '"a"'), (4, '{}'), (5, '[]'), (6, NULL), (7, '{"a": [{"b": 2}]}'), (8, '[[2], [1]]'), (9, '1.0'), (10, '{"a": 1}');
+SELECT a.id, b.id, a.j @> b.j, a.j <@ b.j, a.j || b.j FROM t a, t b;
+SELECT j ? 'a', j?'0', t.j ?| ARRAY['0', 'a'], "j" ?& '{a,0,NULL}', j ?| '{}', j ?& ARRAY[]::text[] FROM t;
+SELECT j['a'], t.j['a'][1]['b'], j[0], j[-1], j['c]; --'], (SELECT j)['a'], j['a']::text FROM t;
+-- parameters: ["a", "1"]
+SELECT j[$1::text][$2::int] FROM t WHERE id < 5;
+PREPARE p AS SELECT j[$1] FROM t WHERE j ? $1;
+EXECUTE p('a');
+SELECT j #> '{}', j #>> '{}', j #> '{a, -1}', j #>> ARRAY['1', ' +0'], j #> '{a,NULL}', jsonb_extract_path_text(j, 'a', '1', 'b') FROM t;
+SELECT ' {"a" : [ 1 , "x" ] } '::json #> '{a}', ' [ 1 ] '::json #> '{}', '"a"'::json #>> '{}';
+SELECT j - 'a', j - ARRAY['a', '0'], jsonb_set(j, '{5}', '1'), jsonb_set(j, '{-5}', '1'), jsonb_set(j, '{1,0}', '{}', false), jsonb_set(j, '{}', '1') FROM t WHERE id NOT IN (3, 9);
+SELECT jsonb_set('[1]', '{a}', '1');
+SELECT jsonb_set('{"a": 1}', '{a,NULL}', '1');
+SELECT jsonb_set('1', '{a}', '1');
+SELECT '{}'::jsonb - 0;
+SELECT '1'::jsonb - 'a';

@@ -62,3 +62,5 @@ DELETE FROM parent WHERE a = 0;
 -- parameters: ["2024-03-10"]
 SELECT mod(extract(hour FROM $1::date), 'a'::char(12)::numeric);
 SELECT CASE WHEN false THEN 'a'::text::int ELSE 1 END;
+
+SELECT power(0.0001, -1.25), power(100, 1.5), power(10000, 0.5), power(0.01, 2.5), power(100, 3.5), power(100, -0.5);

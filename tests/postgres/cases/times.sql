@@ -6,10 +6,6 @@ SELECT extract(epoch FROM timestamptz '2024-05-06 07:08:09.5Z'), extract(epoch F
 SELECT date($1), date('2024-05-06 23:00-05');
 SELECT 1 WHERE date('2024-05-06 23:00-05') = '2024-05-06';
 SELECT date_part('fortnight', now());
--- refused
-SELECT now() - interval '1 day';
--- refused
-SELECT now() - now();
 
 -- Input, output and casts use the session's time zone.
 CREATE TABLE t (at timestamptz, local timestamp, day date);

@@ -68,6 +68,9 @@ pub(super) fn canonicalize(sql: &str, data_type: Type) -> String {
     match data_type.name {
         "numeric" => format!("round({sql}, 4)"),
         "float4" | "float8" => format!("({sql} + 0::float4)"),
+        "interval" => format!(
+            "(interval '1 sec' * extract(epoch FROM {sql}) - interval '126 hours' * extract(year FROM {sql}))"
+        ),
         "bpchar" => format!("({sql})::char(12)"),
         _ => sql.to_owned(),
     }
@@ -196,6 +199,13 @@ impl Generator {
             "like" | "regexp" | "key" => {
                 let text = self.choose(&SECTIONS[form]).1.to_owned();
                 self.render_untyped(data_type, Some(text))
+            }
+            "path" => {
+                let steps = self.create_list(3, |it| it.choose(&SECTIONS["step"]).1);
+                match self.draw_percent(30) {
+                    true => format!("ARRAY['{}']", steps.join("', '")),
+                    false => self.render_array(data_type, Some(&steps.join(","))),
+                }
             }
             "like_parts" | "regexp_parts" => {
                 let text = self.create_string(SECTIONS[form][0].1, 5);

@@ -94,6 +94,8 @@ pub fn generate_script(seed: u64) -> Vec<(Statement, Protocol)> {
             8 => {
                 let zone = generator.choose(&TIME_ZONES);
                 generator.add_command(format!("SET TIME ZONE {zone}"));
+                let style = generator.choose(&["postgres", "ISO_8601"]);
+                generator.add_command(format!("SET IntervalStyle = {style}"));
             }
             9 => generator.add_cursor(),
             10..13 => generator.add_prepare_and_execute(),

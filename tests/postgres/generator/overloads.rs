@@ -12,6 +12,7 @@ const TEMPLATES: &str = "
     mod(@, @); length(@); char_length(@); octet_length(@); upper(@); trim(@); ltrim(@, @); left(@, @); substr(@, @)
     substring(@ FROM @); position(@ IN @); replace(@, 'a', 'b'); quote_literal(@); concat('a', @)
     extract(day FROM @); date_part('day', @); @ AT TIME ZONE 'UTC'; jsonb_array_length(@)
+    date_trunc('day', @); @ ? @
     count(@); sum(@); avg(@); min(@); bool_or(@); string_agg(@, @); lag(@) OVER (); lag(@, 1, @) OVER ()";
 
 /// Returns one script for each template.

@@ -27,7 +27,7 @@ impl TypeInfo {
 pub(super) type Type = &'static TypeInfo;
 
 #[rustfmt::skip]
-pub(super) static TYPES: [TypeInfo; 17] = [
+pub(super) static TYPES: [TypeInfo; 18] = [
     TypeInfo { name: "bool", oid: 16, array_oid: 1000, spellings: &["boolean", "bool"], narrow_spellings: &[],
         valid_values: "t|f|true|FALSE|yes|n|on|off|1|0| tr ", invalid_values: "2|o||maybe" },
     TypeInfo { name: "int2", oid: 21, array_oid: 1005, spellings: &["smallint", "int2"], narrow_spellings: &[],
@@ -56,23 +56,26 @@ pub(super) static TYPES: [TypeInfo; 17] = [
     TypeInfo { name: "bytea", oid: 17, array_oid: 1001, spellings: &["bytea"], narrow_spellings: &[],
         valid_values: "|abc|\\x616263|\\x00|\\x00ff|\\xDE AD|a\\000\\\\|é|12", invalid_values: "\\x0|\\xzz|a\\b" },
     TypeInfo { name: "date", oid: 1082, array_oid: 1182, spellings: &["date"], narrow_spellings: &[],
-        valid_values: "2024-05-06|2024-5-7|20240229|1999-12-31|1970-01-01|2021-01-03|2024-03-10|2024-11-03|2024-05-06 23:00+02|1883-01-01|epoch|infinity",
+        valid_values: "2024-05-06|2024-5-7|20240229|1999-12-31|1970-01-01|2021-01-03|2024-03-10|2024-11-03|2024-05-06 23:00+02|1883-01-01|2024-01-31|epoch|infinity",
         invalid_values: "2023-02-29|2024-13-01|0000-01-01|soon|" },
     TypeInfo { name: "time", oid: 1083, array_oid: 1183, spellings: &["time", "time without time zone"], narrow_spellings: &["time(0)", "time(2)"],
         valid_values: "00:00|07:08:09|7:08:09.5|07:08:09.123456|12:00:00+02|23:59:59.999|24:00:00|101112", invalid_values: "25:00|10:60|noon" },
     TypeInfo { name: "timestamp", oid: 1114, array_oid: 1115, spellings: &["timestamp", "timestamp without time zone"],
         narrow_spellings: &["timestamp(0)", "timestamp(3)"],
-        valid_values: "2024-05-06|2024-05-06 07:08:09|2024-05-06T07:08:09.500Z|2024-05-06 07:08:09.1234567|1999-12-31 23:59:59.5|2024-03-10 02:30|2024-03-10 03:15|2024-11-03 01:30|2024-10-27 02:30|1969-12-31 23:59:59.25|-infinity",
+        valid_values: "2024-05-06|2024-05-06 07:08:09|2024-05-06T07:08:09.500Z|2024-05-06 07:08:09.1234567|1999-12-31 23:59:59.5|2024-03-10 02:30|2024-03-10 03:15|2024-03-31 12:00|2024-11-03 01:30|2024-10-27 02:30|1969-12-31 23:59:59.25|-infinity",
         invalid_values: "2024-05-06 25:00|2024-02-30 01:00|abc" },
     TypeInfo { name: "timestamptz", oid: 1184, array_oid: 1185, spellings: &["timestamptz", "timestamp with time zone"],
         narrow_spellings: &["timestamptz(0)", "timestamp(3) with time zone"],
-        valid_values: "2024-05-06|2024-05-06 07:08:09|2024-05-06T09:08:09+02:00|2024-05-06 07:08:09.5-0330|2024-05-06 00:00 UTC|2024-03-10 07:20Z|2024-11-03 05:30Z|2024-11-03 06:30Z|2024-11-03 01:30|2024-07-01 12:00 Europe/Paris|1999-12-31 23:59:59.9995+00|infinity",
+        valid_values: "2024-05-06|2024-05-06 07:08:09|2024-05-06T09:08:09+02:00|2024-05-06 07:08:09.5-0330|2024-05-06 00:00 UTC|2024-03-10 07:20Z|2024-03-09 02:30|2024-10-03 01:30|2024-11-03 05:30Z|2024-11-03 06:30Z|2024-11-03 01:30|2024-07-01 12:00 Europe/Paris|1999-12-31 23:59:59.9995+00|infinity",
         invalid_values: "2024-05-06 10:00+16|2024-05-06 10:61|abc" },
+    TypeInfo { name: "interval", oid: 1186, array_oid: 1187, spellings: &["interval"], narrow_spellings: &[],
+        valid_values: "0|1 day|1 mon 2 days 03:04:05.5|24:00|30 days|1 month|-1 mons|1 year|-1 days +02:03:00|1 day -1 sec|90 minutes|1.5 weeks|@ 2 hours ago|1-2|3 4:05:06|P1Y2M3DT4H5M6.5S|PT-0.000001S|1h30m|0.7 mon|1 days 3600.000000 seconds|238 days",
+        invalid_values: "|1 fortnight|1 day 2 days|10:61|P1H|3000000000 days|day" },
     TypeInfo { name: "uuid", oid: 2950, array_oid: 2951, spellings: &["uuid"], narrow_spellings: &[],
         valid_values: "a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11|A0EEBC999C0B4EF8BB6D6BB9BD380A11|{00000000-0000-0000-0000-000000000001}|1234-5678-1234-5678-1234-5678-1234-5678|ffffffff-ffff-ffff-ffff-ffffffffffff",
         invalid_values: "a0eebc99|a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a1g" },
     TypeInfo { name: "jsonb", oid: 3802, array_oid: 3807, spellings: &["jsonb"], narrow_spellings: &[],
-        valid_values: r#"{}|[]|null|true|9|10|"a"|1.50|[1,"a",null,[2]]|{"n":9}|{ "n" : 10, "a":"x" }|{"n":"7","a":{"n":true},"2024":1e2}|{"bb":1,"a":[1,2],"a":null}|{"a":"\u00e9\n\"","n":-0.25}"#,
+        valid_values: r#"{}|[]|null|true|9|10|"a"|1.50|[1,"a",null,[2]]|["a"]|[[2],1]|{"a":{}}|{"a":[{"n":1,"a":2},"n"]}|{"a":[{"n":1}]}|{"n":9}|{ "n" : 10, "a":"x" }|{"n":"7","a":{"n":true},"2024":1e2}|{"bb":1,"a":[1,2],"a":null}|{"a":"\u00e9\n\"","n":-0.25}"#,
         invalid_values: r#"{|{a:1}|[1,]|01||"\u0000""# },
 ];
 
@@ -150,6 +153,20 @@ impl Generator {
                 self.create_string(DIGITS, 22)
             ),
             "text" => self.create_string("a a b B é É ß % _ \\ , - 1 \t \n", 6),
+            "interval" => {
+                let mut fields = vec![format!("{sign}{} us", self.random.random_range(0..1 << 30))];
+                for unit in ["years", "mons", "w", "days", "hours", "min"] {
+                    let (count, scale) = (
+                        self.random.random_range(-9.0..12.0),
+                        self.choose(&[0, 0, 1, 5]),
+                    );
+                    fields.extend(
+                        self.draw_percent(40)
+                            .then(|| format!("{count:.scale$} {unit}")),
+                    );
+                }
+                fields.join(" ")
+            }
             "date" | "timestamp" | "timestamptz" => {
                 let micros = self.random.random_range(-1 << 50..1 << 52);
                 jiff::Timestamp::from_microsecond(micros)
@@ -206,10 +223,13 @@ impl Generator {
                 None => "NULL".to_owned(),
             });
         elements.truncate(self.random.random_range(0..10));
-        let text = self
-            .draw_percent(95)
-            .then(|| format!("{{{}}}", elements.join(",")));
-        self.render_with_oid(data_type.array_oid, text)
+        let elements = self.draw_percent(95).then(|| elements.join(","));
+        self.render_array(data_type, elements.as_deref())
+    }
+
+    /// `elements` are separated by commas.
+    pub(super) fn render_array(&mut self, data_type: Type, elements: Option<&str>) -> String {
+        self.render_with_oid(data_type.array_oid, elements.map(|it| format!("{{{it}}}")))
     }
 
     /// Returns a constant that has `data_type` in any context.

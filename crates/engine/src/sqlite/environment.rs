@@ -1,6 +1,7 @@
 //! Gives SQL functions and codecs the clock, time zone, random bytes and limits of the current task.
 
 use rusqlite::ffi;
+use tenure_protocol::statement::IntervalStyle;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
 
@@ -25,6 +26,11 @@ impl Environment for SystemEnvironment {
     fn get_time_zone(&self) -> TimeZone {
         let zone = with_current_task(|task| task.trace.exchange_time_zone(task.time_zone));
         load_time_zone(zone.unwrap_or_default())
+    }
+
+    fn get_interval_style(&self) -> IntervalStyle {
+        with_current_task(|task| task.trace.exchange_interval_style(task.interval_style))
+            .unwrap_or_default()
     }
 
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {

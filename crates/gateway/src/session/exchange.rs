@@ -79,6 +79,7 @@ impl Session {
         let request = Request {
             state: SessionState {
                 time_zone: self.parameters.get_time_zone(),
+                interval_style: self.parameters.get_interval_style(),
                 ..self.state
             },
             timeouts: self.parameters.get_timeouts(),

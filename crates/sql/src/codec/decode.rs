@@ -8,7 +8,7 @@ use tenure_protocol::{SqlError, SqlState};
 use uuid::Uuid;
 
 use super::{array, float, is_canonical_text, numeric};
-use crate::datetime::{self, MICROS_PER_DAY};
+use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
 use crate::errors::{create_input_error, create_range_error, create_unsupported_error};
@@ -103,6 +103,7 @@ pub(crate) fn parse_text<'a>(
             Some(digits) => parse_hexadecimal(digits)?.into(),
             None => parse_escaped_bytes(text).ok_or_else(create_error)?.into(),
         })),
+        Type::Interval => Interval::parse(text).map(Interval::to_value),
         Type::Uuid => Ok(parse_uuid(text)
             .ok_or_else(create_error)?
             .to_string()
@@ -140,6 +141,11 @@ pub(super) fn parse_binary<'a>(
         (Type::Float4, 4) => float::create_real(input.get_f32().into()),
         (Type::Bytea, _) => Ok(Value::Blob(bytes.into())),
         (Type::Uuid, 16) => Ok(Uuid::from_u128(input.get_u128()).to_string().into()),
+        (Type::Interval, 16) => {
+            let (micros, days, months) = (input.get_i64(), input.get_i32(), input.get_i32());
+            Interval::from_parts([months.into(), days.into(), micros.into()])
+                .map(Interval::to_value)
+        }
         (Type::Jsonb, 1..) if input.get_u8() == 1 => {
             parse_text(data_type, decode_text(input)?, environment)
         }

@@ -10,7 +10,7 @@ use uuid::Uuid;
 use super::decode::{check_integer_range, parse_bool};
 use super::float::format_real;
 use super::{array, catalog, is_canonical, numeric};
-use crate::datetime::{self, MICROS_PER_DAY};
+use crate::datetime::{self, Interval, MICROS_PER_DAY};
 use crate::decimal::Decimal;
 use crate::environment::Environment;
 use crate::types::Type;
@@ -115,6 +115,9 @@ fn write_text(
         Type::Numeric(_) | Type::LegacyNumeric => &Decimal::from_value(value)?.to_string(),
         Type::Bool => ["f", "t"][usize::from(get_bool(value)?)],
         Type::Bytea => &format_bytea(get_bytes(value)?),
+        Type::Interval => {
+            &Interval::from_value(value)?.format_text(environment.get_interval_style())
+        }
         Type::Uuid => &get_uuid(value)?.to_string(),
         Type::Date | Type::Time(_) | Type::Timestamp(_) => {
             &datetime::format_stored(data_type, datetime::parse_stored(data_type, value)?)
@@ -158,6 +161,12 @@ fn write_binary(
         Type::Bool => output.push(get_bool(value)?.into()),
         Type::Bytea => output.put_slice(get_bytes(value)?),
         Type::Uuid => output.put_slice(get_uuid(value)?.as_bytes()),
+        Type::Interval => {
+            let interval = Interval::from_value(value)?;
+            output.put_i64(interval.micros);
+            output.put_i32(interval.days);
+            output.put_i32(interval.months);
+        }
         Type::Date => output.put_i32(match datetime::parse_stored(data_type, value)? {
             i64::MAX => i32::MAX,
             i64::MIN => i32::MIN,

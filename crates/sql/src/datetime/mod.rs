@@ -4,8 +4,10 @@
 //! what SQLite's `datetime()` returns for the same instant.
 
 mod clock_literal;
+mod interval;
 mod parser;
 mod time_zone;
+mod unit;
 
 use std::fmt::Write;
 use std::ops::Range;
@@ -16,9 +18,11 @@ use jiff::tz::TimeZone;
 use tenure_protocol::{SqlError, SqlState};
 
 pub use self::clock_literal::ClockLiteral;
+pub(crate) use self::interval::{DAYS_PER_MONTH, Interval, compare_intervals};
 pub(crate) use self::parser::{parse_stored, parse_text};
 pub(crate) use self::time_zone::{convert_to_local, convert_to_utc, find_named_zone};
 pub use self::time_zone::{load_time_zone, parse_time_zone};
+pub(crate) use self::unit::{MICROS_PER_MINUTE, Unit};
 use crate::types::Type;
 use crate::value::Value;
 

@@ -80,11 +80,11 @@ impl Decimal {
             );
         }
         let base = self.abs();
-        let exponent = estimate_exponent(
-            base.compute_ln(power.get_exponent())?
-                .multiply(power)
-                .to_real(),
-        )?;
+        // PostgreSQL's estimate has about 8 digits, and its rounding decides the scale of a power of ten.
+        let estimate_scale = (8 - base.estimate_ln_exponent()?).max(0);
+        let ln_estimate = base.compute_ln(estimate_scale)?.round(estimate_scale);
+        let exponent =
+            estimate_exponent(ln_estimate.multiply(power).round(estimate_scale).to_real())?;
         let scale = integer_power.map_or(select_scale(exponent, &[self, power]), |_| {
             integer_power_scale
         });

@@ -6,6 +6,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::FunctionResult;
 use super::arithmetic::{compute_float, narrow_float, parse_operand};
+use super::interval::IntervalSum;
 use crate::codec::float::create_real;
 use crate::codec::format_value;
 use crate::decimal::Decimal;
@@ -57,6 +58,8 @@ const fn define_aggregate(
 pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_sum_numeric", 1, || Box::new(NumericSum::default())),
     define_aggregate("pg_avg_numeric", 1, || Box::new(NumericSum { is_average: true, ..NumericSum::default() })),
+    define_aggregate("pg_sum_interval", 1, || Box::new(IntervalSum::default())),
+    define_aggregate("pg_avg_interval", 1, || Box::new(IntervalSum::for_average())),
     define_aggregate("pg_sum_float4", 1, || Box::new(FloatSum { is_float4: true, ..FloatSum::default() })),
     define_aggregate("pg_sum_float8", 1, || Box::new(FloatSum::default())),
     define_aggregate("pg_avg_float8", 1, || Box::new(FloatSum { is_average: true, ..FloatSum::default() })),

@@ -113,6 +113,14 @@ fn convert_value(
         (Numeric(_) | LegacyNumeric, Int2 | Int4 | Int8) => {
             check_integer_range(Decimal::from_value(value)?.to_integer(), target)
         }
+        (Time(_), Interval) => {
+            let micros = datetime::parse_stored(source, value)?;
+            Ok(datetime::Interval::from_parts([0, 0, micros.into()])?.to_value())
+        }
+        (Interval, Time(_)) => {
+            let micros = datetime::Interval::from_value(value)?.micros;
+            datetime::create_value(target, micros.rem_euclid(MICROS_PER_DAY))
+        }
         (Float4, Float8) => value.get_real().map(Value::Real),
         (Float8, Float4) => narrow_float(value.get_real()?),
         (Float4 | Float8, Numeric(_)) => {

@@ -37,7 +37,11 @@ pub(super) fn get_member_text(
     environment: &dyn Environment,
 ) -> FunctionResult {
     let document = format_value(&arguments[0]);
-    Ok(match find_source(&document, &arguments[1], environment)? {
+    convert_to_text(find_source(&document, &arguments[1], environment)?)
+}
+
+pub(super) fn convert_to_text(source: Option<&str>) -> FunctionResult {
+    Ok(match source {
         None | Some("null") => Value::Null,
         Some(string) if string.starts_with('"') => json::decode_string(string)?.into_owned().into(),
         Some(source) => source.to_owned().into(),

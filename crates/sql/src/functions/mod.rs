@@ -8,17 +8,21 @@ mod arithmetic;
 mod casts;
 mod clauses;
 mod datetime;
+mod interval;
 mod json;
+mod jsonb;
 mod legacy;
 mod like;
 mod regexp;
 mod stored_form;
 mod text;
+mod truncation;
 
 use std::cmp::Ordering;
 use std::sync::LazyLock;
 
 use bigdecimal::RoundingMode;
+use jiff::tz::TimeZone;
 use tenure_protocol::SqlError;
 
 pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
@@ -29,7 +33,7 @@ use crate::catalog;
 pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
-use crate::types::{JSONB_COLLATION, NUMERIC_COLLATION, Type};
+use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, Type};
 use crate::value::Value;
 
 pub type FunctionResult = Result<Value<'static>, SqlError>;
@@ -58,6 +62,10 @@ pub static COLLATIONS: &[Collation] = &[
     Collation {
         name: JSONB_COLLATION,
         compare: crate::json::compare_documents,
+    },
+    Collation {
+        name: INTERVAL_COLLATION,
+        compare: |left, right, _| crate::datetime::compare_intervals(left, right),
     },
 ];
 
@@ -145,9 +153,30 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_at_time_zone", 3, strict!(datetime::convert_time_zone)),
     define_deterministic("pg_add_days", 2, strict!(datetime::add_days)),
     define_deterministic("pg_subtract_dates", 2, strict!(datetime::subtract_dates)),
+    define_deterministic("pg_date_trunc", 3, strict!(|arguments, _| truncation::truncate_value(arguments, &NoEnvironment))),
+    define_volatile("pg_date_trunc_local", 3, strict!(truncation::truncate_value)),
     define_volatile("pg_earliest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, i64::min))),
     define_volatile("pg_latest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, i64::max))),
 
+    define_deterministic("pg_interval", 3, strict!(interval::apply_operator)),
+    define_deterministic("pg_add_interval", 3, strict!(|arguments, _| interval::add_to_timestamp(arguments, &TimeZone::UTC))),
+    define_volatile("pg_add_interval_local", 3, strict!(|arguments, environment| interval::add_to_timestamp(arguments, &environment.get_time_zone()))),
+    define_deterministic("pg_add_to_time", 3, strict!(interval::add_to_time)),
+    define_deterministic("pg_subtract_times", 2, strict!(|arguments, _| interval::subtract_times(arguments, Type::TIME))),
+    define_deterministic("pg_subtract_timestamps", 2, strict!(|arguments, _| interval::subtract_times(arguments, Type::TIMESTAMPTZ))),
+    define_deterministic("pg_interval_extract", 2, strict!(|arguments, _| interval::extract_field(arguments)?.0.to_value())),
+    define_deterministic("pg_interval_date_part", 2, strict!(|arguments, _| Ok(Value::Real(interval::extract_field(arguments)?.1)))),
+
+    define_deterministic("pg_jsonb_contains", 2, strict!(jsonb::contains_document)),
+    define_deterministic("pg_jsonb_has_key", 2, strict!(jsonb::has_key)),
+    define_deterministic("pg_jsonb_has_any_key", 2, strict!(|arguments, environment| jsonb::has_keys(arguments, environment, false))),
+    define_deterministic("pg_jsonb_has_all_keys", 2, strict!(|arguments, environment| jsonb::has_keys(arguments, environment, true))),
+    define_deterministic("pg_jsonb_concat", 2, strict!(jsonb::concatenate_documents)),
+    define_deterministic("pg_jsonb_remove", 2, strict!(jsonb::remove_item)),
+    define_deterministic("pg_jsonb_remove_keys", 2, strict!(jsonb::remove_keys)),
+    define_deterministic("pg_jsonb_set", 4, strict!(jsonb::set_path)),
+    define_deterministic("pg_json_get_path", 2, strict!(jsonb::get_path)),
+    define_deterministic("pg_json_get_path_text", 2, strict!(jsonb::get_path_text)),
     define_deterministic("pg_json_get", 2, strict!(json::get_member)),
     define_deterministic("pg_json_get_text", 2, strict!(json::get_member_text)),
     define_deterministic("tenure_json_alternative", 1, json::get_alternative),

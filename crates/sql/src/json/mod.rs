@@ -1,18 +1,22 @@
 //! `json` and `jsonb`, as text.
 //!
-//! A document can have 32 MiB, so nothing here builds a tree or recurses. Each operation is one pass
-//! over the tokens, which reports its progress to the engine.
+//! A document can have 32 MiB, so nothing here builds a tree. Each operation scans the tokens, and
+//! reports its progress to the engine.
 
+mod edit;
 mod normalize;
 mod order;
+mod search;
 
 use std::borrow::Cow;
 
 use serde_json::value::RawValue;
 use tenure_protocol::{SqlError, SqlState};
 
+pub(crate) use self::edit::{concatenate_documents, remove_items, set_path};
 pub(crate) use self::normalize::normalize_document;
 pub(crate) use self::order::compare_documents;
+pub(crate) use self::search::{contains_document, find_child, has_key, is_string};
 use crate::environment::Environment;
 use crate::errors::create_input_error;
 use crate::types::Type;
@@ -39,6 +43,12 @@ impl<'a> Tokens<'a> {
         validate_document(document)?;
         let rest = document.trim_ascii();
         Ok(Self { rest, environment })
+    }
+
+    /// Starts at the first item of a normalized array or object.
+    fn enter_container(container: &'a str, environment: &'a dyn Environment) -> Self {
+        let rest = &container[1..];
+        Self { rest, environment }
     }
 
     fn take_token(&mut self) -> Result<Option<&'a str>, SqlError> {
@@ -74,6 +84,13 @@ impl<'a> Tokens<'a> {
             if depth <= 0 {
                 return Ok((depth == 0).then(|| &start[..offset + token.len()]));
             }
+        }
+    }
+
+    fn take_member(&mut self) -> Result<Option<(&'a str, &'a str)>, SqlError> {
+        match self.take_value()? {
+            Some(key) => Ok(Some(key).zip(self.take_value()?)),
+            None => Ok(None),
         }
     }
 

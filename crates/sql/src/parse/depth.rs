@@ -48,7 +48,7 @@ impl DepthEstimator {
         }
         let level = &mut self.current;
         match (token.fold_case(&mut [0; 24]), level.is_case) {
-            (b"(" | b"array[", _) => self.open_group(false)?,
+            (b"(" | b"[" | b"array[", _) => self.open_group(false)?,
             (b"case", _) => self.open_group(true)?,
             (b")" | b"]", _) | (b"end", true) => self.close_group(),
             (b",", _) | (b"when" | b"then", true) => {

@@ -117,7 +117,7 @@ impl Tokenizer<'_> {
             return Ok(Token::RBracket);
         }
         let is_operand = |token: lexer::Token<'_>| {
-            (token.is_name() || token.text == ")" || token.kind == Kind::Parameter)
+            (token.is_name() || token.is_any(&[")", "]"]) || token.kind == Kind::Parameter)
                 && !token.is_any(&["AS", "SELECT", "FROM", "WHERE", "BY", "TABLE"])
         };
         let is_value =
@@ -125,8 +125,13 @@ impl Tokenizer<'_> {
         if self.find_adjacent_token(source).is_some_and(is_operand)
             || (is_value && self.previous.is_some_and(is_operand))
         {
-            let hint = "Store a JSON array, and read it with -> or json_each.";
-            return Err(create_unsupported_error("a subscript", hint));
+            if name.parse::<i64>().is_err() {
+                let feature = "a subscript other than a literal or a parameter";
+                return Err(create_unsupported_error(feature, "Use -> on a JSON value."));
+            }
+            self.push_token(Token::LBracket, source);
+            self.push_token(Token::Number(name.into_owned(), false), source);
+            return Ok(Token::RBracket);
         }
         Ok(Token::make_word(&name, Some('`')))
     }
@@ -166,6 +171,7 @@ impl Tokenizer<'_> {
             ")" => Token::RParen,
             "." => Token::Period,
             ";" => Token::SemiColon,
+            "[" => Token::LBracket,
             "]" => Token::RBracket,
             "::" => Token::DoubleColon,
             "=" => Token::Eq,
@@ -205,7 +211,7 @@ impl Tokenizer<'_> {
             "^@" => Token::CaretAt,
             "@" => Token::AtSign,
             "|/" => Token::PGSquareRoot,
-            "#" | "#>" | "#>>" | "#-" | "@>" | "<@" | "&&" | "@@" => {
+            "#" | "#>" | "#>>" | "#-" | "@>" | "<@" | "&&" | "@@" | "?" | "?|" | "?&" => {
                 Token::CustomBinaryOperator(source.text.to_owned())
             }
             other => return Err(create_syntax_error(Some(other))),

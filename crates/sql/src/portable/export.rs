@@ -8,12 +8,12 @@ use std::collections::BTreeSet;
 use tenure_protocol::SqlError;
 
 use super::calls::{Node, rewrite_nodes};
-use super::substitutes::find_substitute;
+use super::substitutes::{find_substitute, render_interval_key};
 use crate::functions::{AGGREGATES, FUNCTIONS};
 use crate::lexer::Lexer;
 use crate::quoting::quote_name;
 use crate::schema::definition::TableDefinition;
-use crate::types::{JSONB_COLLATION, NUMERIC_COLLATION};
+use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION};
 
 /// A JSON array with the checksum and the original text follows. This is a stored format.
 const COMMENT_PREFIX: &str = "/*tenure:exported ";
@@ -33,13 +33,26 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
     if Lexer::for_stored(sql).any(|token| token.matches_text("REGEXP")) {
         remaining_functions.insert("regexp".to_owned());
     }
+    let has_query = sql.starts_with("CREATE VIEW") || sql.starts_with("CREATE TRIGGER");
     let mut portable = rewrite_nodes(sql, |node| match node {
         Node::Collate {
             name: NUMERIC_COLLATION,
             operand: Some(operand),
         } => Some(format!("CAST({operand} AS NUMERIC)")),
+        // A query's result columns also have the collation, and must not become seconds.
         Node::Collate {
-            name: NUMERIC_COLLATION | JSONB_COLLATION,
+            name: INTERVAL_COLLATION,
+            ..
+        } if has_query => {
+            remaining_functions.insert(format!("COLLATE {INTERVAL_COLLATION}"));
+            None
+        }
+        Node::Collate {
+            name: INTERVAL_COLLATION,
+            operand: Some(operand),
+        } if let Some(key) = render_interval_key(operand) => Some(key),
+        Node::Collate {
+            name: NUMERIC_COLLATION | JSONB_COLLATION | INTERVAL_COLLATION,
             operand,
         } => Some(operand.unwrap_or_default().to_owned()),
         Node::Call { name, arguments } if is_added_function(name, arguments.len()) => {

@@ -29,7 +29,35 @@ pub(super) fn find_substitute(name: &str, arguments: &[&str]) -> Option<String> 
     if let Some(value) = evaluate_call(name, arguments) {
         return Some(format!("({})", value.to_sql_literal()));
     }
-    let template = find_template(name, arguments)?;
+    expand_template(&find_template(name, arguments)?, arguments)
+}
+
+/// Returns the number of seconds by which the interval `operand` compares.
+pub(super) fn render_interval_key(operand: &str) -> Option<String> {
+    let [months, days, seconds] = render_interval_parts("$0");
+    let template = format!("({months} * 30 + {days}) * 86400 + {seconds}");
+    expand_template(&template, &[operand])
+}
+
+/// Returns the months, days and seconds of the stored form `text`.
+fn render_interval_parts(text: &str) -> [String; 3] {
+    let take_number =
+        |head: &str| format!("substr({head}, length(rtrim({head}, '+-0123456789:.')) + 1)");
+    let [years, months, days] = ["year", "mon", "day"]
+        .map(|unit| take_number(&format!("substr({text}, 1, instr({text}, ' {unit}') - 1)")));
+    let [minutes, seconds] =
+        [1, 4].map(|offset| format!("substr({text}, instr({text} || ':', ':') + {offset})"));
+    let time = take_number(text);
+    [
+        format!("({years} * 12 + {months})"),
+        format!("({days} + 0)"),
+        format!(
+            "(iif({time} GLOB '-*', -1, 1) * (abs({time} * 3600) + {minutes} * 60 + {seconds}))"
+        ),
+    ]
+}
+
+fn expand_template(template: &str, arguments: &[&str]) -> Option<String> {
     let mut parts = template.split('$');
     let mut sql = format!("({}", parts.next()?);
     for (index, text) in parts.map(|part| part.split_at(1)) {
@@ -110,6 +138,15 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
                 );
             }
         },
+        "pg_add_interval" => {
+            let ([months, days, seconds], sign) = (render_interval_parts("$2"), get_text(1)?);
+            return Some(format!(
+                "rtrim(rtrim(strftime('%Y-%m-%d %H:%M:%f', \
+                min(date($0, ({sign}{months}) || ' months'), \
+                date($0, 'start of month', (1 {sign} {months}) || ' months', '-1 day')) || substr($0, 11), \
+                ({sign}{days}) || ' days', ({sign}{seconds}) || ' seconds'), '0'), '.')"
+            ));
+        }
         "pg_float" => return find_operator_template(&get_text(1)?),
         "pg_numeric" => {
             return Some(format_number(

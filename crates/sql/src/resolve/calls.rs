@@ -49,7 +49,10 @@ impl Resolver<'_> {
         if name == "raise" {
             return self.resolve_raise(&sources);
         }
-        let arguments = self.resolve_each(sources)?;
+        let arguments = match &*name {
+            "jsonb_set" => self.resolve_operands(sources)?,
+            _ => self.resolve_each(sources)?,
+        };
         let (is_distinct, order) = match &call.args {
             FunctionArguments::List(list) => (
                 list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct),
@@ -150,6 +153,11 @@ impl Resolver<'_> {
                     &name.to_ascii_uppercase(),
                     "Write a column of that name in double quotes.",
                 );
+            }
+            // A path such as `$.a` selects SQLite's function.
+            ("jsonb_set", [_, path, ..]) if matches!(path.as_constant(), Some(Value::Text(text)) if text.starts_with('$')) =>
+            {
+                arguments[1].data_type = Type::Text;
             }
             ("lower" | "upper", _) => refuse_ascii_collation(&arguments)?,
             ("json_object" | "jsonb_object", [keys] | [keys, _]) if matches!(keys.as_constant(), Some(Value::Text(text)) if text.starts_with('{')) =>

@@ -49,10 +49,12 @@ impl Resolver<'_> {
         if let Some(value) = expression.as_constant() {
             // PostgreSQL evaluates a cast of a typed constant in order with the other constant expressions.
             // With a table, the cast must also fail for no row, so it cannot wait for execution.
-            let defers_error = source != Type::Unknown
-                && context == CastContext::Explicit
+            // A stable cast is evaluated only for a row.
+            let is_in_order = context == CastContext::Explicit
                 && self.sources.is_empty()
                 && self.stored_in.is_none();
+            let defers_error =
+                source != Type::Unknown && (is_in_order || cast.volatility == Volatility::Stable);
             match convert_constant(value, cast.argument_types[0], target, context) {
                 Ok(Some(value)) => return Ok(Expression::from_constant(value, target)),
                 Err(error) if !defers_error => return Err(error),

@@ -91,6 +91,10 @@ impl Resolver<'_> {
                 format: None,
                 ..
             } => self.resolve_cast(expr, data_type),
+            Expr::Interval(literal) => self.resolve_interval(literal, false),
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                self.resolve_subscripts(source, root, access_chain)
+            }
             Expr::Collate { expr, collation } => self.resolve_collation(expr, collation),
             Expr::UnaryOp { op, expr } => self.resolve_unary_operator(*op, expr),
             Expr::BinaryOp { left, op, right } => self.resolve_binary_operator(left, op, right),
@@ -355,10 +359,6 @@ pub(super) fn is_keyword(identifier: &ast::Ident, keyword: &str) -> bool {
 /// Returns the error for syntax that no other part of the resolver handles.
 pub(super) fn refuse_expression<T>(source: &Expr) -> Result<T> {
     match source {
-        Expr::Interval(_) => refuse(
-            "interval",
-            "Use SQLite's modifiers, as in datetime(now(), '-1 day').",
-        ),
         Expr::Array(_) => refuse("an array outside = ANY and <> ALL", ARRAY_HINT),
         Expr::AnyOp { .. } | Expr::AllOp { .. } | Expr::Like { .. } | Expr::ILike { .. } => refuse(
             "ANY or ALL with this operator",

@@ -171,7 +171,7 @@ impl Resolver<'_> {
     }
 
     /// Returns the elements of `ARRAY[...]`, under any number of casts, and their type.
-    fn resolve_elements(
+    pub(super) fn resolve_elements(
         &mut self,
         source: &Expr,
         target: Option<Type>,

@@ -20,6 +20,7 @@ mod joins;
 mod locking;
 mod membership;
 mod names;
+mod operands;
 mod operators;
 mod ordered_scans;
 mod ordering;

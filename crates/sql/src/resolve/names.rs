@@ -65,6 +65,14 @@ pub(super) fn get_expression_name(source: &Expr, value: &Expression) -> String {
             {
                 break fallback.take().or(Some("bpchar".to_owned()));
             }
+            Expr::Interval(_) => break fallback.take().or(Some("interval".to_owned())),
+            Expr::CompoundFieldAccess { root, access_chain } => {
+                let last_name = access_chain.iter().rev().find_map(|access| match access {
+                    ast::AccessExpr::Dot(name) => Some(name),
+                    ast::AccessExpr::Subscript(_) => None,
+                });
+                last_name.unwrap_or(root)
+            }
             Expr::Subquery(_) => break find_subquery_name(value),
             _ => break find_own_name(source),
         };

@@ -154,7 +154,7 @@ impl Resolver<'_> {
         operands: [&Expr; 2],
         escape: Option<&Expr>,
     ) -> Result<Expression> {
-        let operands = self.resolve_each(operands.into_iter().chain(escape))?;
+        let operands = self.resolve_operands(operands.into_iter().chain(escape))?;
         if symbol.ends_with("~*") {
             refuse_ascii_collation(&operands)?;
         }

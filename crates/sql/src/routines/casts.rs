@@ -3,6 +3,7 @@
 use std::cell::Cell;
 
 use jiff::tz::TimeZone;
+use tenure_protocol::statement::IntervalStyle;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{IDENTITY_TEMPLATE, Routine, Volatility};
@@ -28,6 +29,7 @@ pub enum CastContext {
 pub(super) enum Category {
     Array,
     Boolean,
+    Interval,
     Number,
     String,
     Temporal,
@@ -39,6 +41,7 @@ pub(super) fn get_category(data_type: Type) -> Category {
     match data_type {
         Type::Array(_) => Category::Array,
         Type::Bool => Category::Boolean,
+        Type::Interval => Category::Interval,
         Type::Any | Type::SqliteJson | Type::Unknown => Category::Untyped,
         _ if data_type.is_number() || data_type.is_object_identifier() => Category::Number,
         _ if data_type.is_string() => Category::String,
@@ -69,7 +72,7 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
     use {CastContext::*, Type::*};
     Some(match (source, target) {
         _ if source.without_modifier() == target.without_modifier() => Implicit,
-        (Unknown | Any | SqliteJson, _) | (_, Any) => Implicit,
+        (Unknown | Any | SqliteJson, _) | (_, Any) | (Time(_), Interval) => Implicit,
         (Int2 | Int4 | Int8 | Oid, _) if target.is_object_identifier() => Implicit,
         (_, Oid) if source.is_object_identifier() => Implicit,
         (_, Int4 | Int8) if source.is_object_identifier() => Assignment,
@@ -78,7 +81,7 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
         _ if target.is_string() => Assignment,
         _ if source.is_string() => Explicit,
         (Int2 | Int4 | Int8, Bool)
-        | (Timestamp(_) | Timestamptz(_), Time(_))
+        | (Timestamp(_) | Timestamptz(_) | Interval, Time(_))
         | (Json, Jsonb)
         | (Jsonb, Json) => Assignment,
         (Bool, Int4) | (Jsonb, Bool) => Explicit,
@@ -150,7 +153,7 @@ fn find_simple_template(source: Type, target: Type) -> Option<&'static str> {
     })
 }
 
-/// Returns whether a cast can read the time zone, or the clock for text such as `now`.
+/// Returns whether a cast can read `TimeZone` or `IntervalStyle`, or the clock for text such as `now`.
 fn depends_on_session(source: Type, target: Type) -> bool {
     match (source, target) {
         (Type::Array(element), _) => depends_on_session(*element, target),
@@ -158,6 +161,7 @@ fn depends_on_session(source: Type, target: Type) -> bool {
         // SQLite's date functions work in UTC.
         (Type::Any, _) | (_, Type::Any) | (Type::Timestamptz(_), Type::Timestamptz(_)) => false,
         (Type::Timestamptz(_), _) | (_, Type::Timestamptz(_)) => true,
+        (Type::Interval, other) | (other, Type::Interval) => other.is_string(),
         _ => source.is_string() && target.is_temporal(),
     }
 }
@@ -218,6 +222,11 @@ impl Environment for PlanEnvironment {
     fn get_time_zone(&self) -> TimeZone {
         self.is_used.set(true);
         TimeZone::UTC
+    }
+
+    fn get_interval_style(&self) -> IntervalStyle {
+        self.is_used.set(true);
+        IntervalStyle::default()
     }
 
     fn fill_random(&self, _: &mut [u8]) {

@@ -33,6 +33,7 @@ fn find_operand_types(left: Type, right: Type) -> Option<[Type; 2]> {
         [Unknown, known] | [known, Unknown] => [known; 2],
         [left, right] if left == right => types,
         [Char(_), Varchar(_)] | [Varchar(_), Char(_)] => [Char(None); 2],
+        [Time(_), Interval] | [Interval, Time(_)] => [Interval; 2],
         _ if are_all(Type::is_string) => [Text; 2],
         _ if are_all(|operand| operand.is_integer() || operand.is_object_identifier()) => types,
         _ if are_all(|operand| operand.is_temporal() && operand != Type::TIME) => types,

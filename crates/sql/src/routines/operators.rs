@@ -1,6 +1,5 @@
 //! The operators other than comparisons.
 
-use super::refusals::DATE_HINT;
 use super::signature::patterns::*;
 use super::signature::{Signature, define, define_refused};
 
@@ -45,13 +44,30 @@ pub(super) static OPERATORS: &[Signature] = &[
     define("+ -", &[DATE, INT4], DATE, "pg_add_days({0}, {name} {1})"),
     define("+", &[INT4, DATE], DATE, "pg_add_days({1}, {0})"),
     define("-", &[DATE, DATE], INT4, "pg_subtract_dates({*})"),
-    define_refused("+ -", &[DATE, TIME], DATE_HINT),
+    // The stored form of a time is also the text of an interval.
+    define("+", &[DATE, TIME], TIMESTAMP, "pg_add_interval({0}, '+', {1})"),
+    define("+", &[TIME, DATE], TIMESTAMP, "pg_add_interval({1}, '+', {0})"),
+    define("+ -", &[DATE, INTERVAL], TIMESTAMP, "pg_add_interval({0}, '{name}', {1})"),
+    define("+", &[INTERVAL, DATE], TIMESTAMP, "pg_add_interval({1}, '+', {0})"),
+    define("+ -", &[TIMESTAMP, INTERVAL], TIMESTAMP, "pg_add_interval({0}, '{name}', {1})"),
+    define("+", &[INTERVAL, TIMESTAMP], TIMESTAMP, "pg_add_interval({1}, '+', {0})"),
+    define("+ -", &[TIMESTAMPTZ, INTERVAL], TIMESTAMPTZ, "pg_add_interval_local({0}, '{name}', {1})").stable(),
+    define("+", &[INTERVAL, TIMESTAMPTZ], TIMESTAMPTZ, "pg_add_interval_local({1}, '+', {0})").stable(),
+    define("+ -", &[TIME, INTERVAL], TIME, "pg_add_to_time({0}, '{name}', {1})"),
+    define("+", &[INTERVAL, TIME], TIME, "pg_add_to_time({1}, '+', {0})"),
+    define("-", &[TIME, TIME], INTERVAL, "pg_subtract_times({*})"),
+    define("-", &[TIMESTAMP, TIMESTAMP], INTERVAL, "pg_subtract_timestamps({*})"),
+    define("-", &[TIMESTAMPTZ, TIMESTAMPTZ], INTERVAL, "pg_subtract_timestamps({*})"),
+    define("+ -", &[INTERVAL, INTERVAL], INTERVAL, "pg_interval({0}, '{name}', {1})"),
+    define("* /", &[INTERVAL, FLOAT8], INTERVAL, "pg_interval({0}, '{name}', {1})"),
+    define("*", &[FLOAT8, INTERVAL], INTERVAL, "pg_interval({1}, '*', {0})"),
+    define("-", &[INTERVAL], INTERVAL, "pg_interval('0', '-', {0})"),
 
     define("||", &[TEXT, TEXT], TEXT, "({0} || {1})"),
     define("||", &[TEXT, CastToText], TEXT, "({0} || {1})"),
     define("||", &[CastToText, TEXT], TEXT, "({0} || {1})"),
     define("||", &[BYTEA, BYTEA], BYTEA, "CAST({0} || {1} AS BLOB)"),
-    define_refused("||", &[JSONB, JSONB], "Use json_patch."),
+    define("||", &[JSONB, JSONB], JSONB, "pg_jsonb_concat({*})"),
 
     // A `char(n)` operand keeps its padding.
     define("~~", &[TEXT, TEXT], BOOL, "({0} GLOB pg_glob({1}, '\\'))"),
@@ -78,7 +94,19 @@ pub(super) static OPERATORS: &[Signature] = &[
     define("->>", &[JSON, INT4], TEXT, "pg_json_get_text({*})"),
     define("->>", &[JSONB, TEXT], TEXT, "pg_json_get_text({*})"),
     define("->>", &[JSONB, INT4], TEXT, "pg_json_get_text(pg_jsonb_wrap({0}), {1})"),
-    // PostgreSQL has neither operator on text, so these are SQLite's.
+    define("#>", &[JSON, TEXT_ARRAY], JSON, "pg_json_get_path({1}, {0})"),
+    define("#>", &[JSONB, TEXT_ARRAY], JSONB, "pg_json_get_path({1}, {0})"),
+    define("#>>", &[JSON, TEXT_ARRAY], TEXT, "pg_json_get_path_text({1}, {0})"),
+    define("#>>", &[JSONB, TEXT_ARRAY], TEXT, "pg_json_get_path_text({1}, {0})"),
+    define("@>", &[JSONB, JSONB], BOOL, "pg_jsonb_contains({0}, {1})"),
+    define("<@", &[JSONB, JSONB], BOOL, "pg_jsonb_contains({1}, {0})"),
+    define("?", &[JSONB, TEXT], BOOL, "pg_jsonb_has_key({*})"),
+    define("?|", &[JSONB, TEXT_ARRAY], BOOL, "pg_jsonb_has_any_key({*})"),
+    define("?&", &[JSONB, TEXT_ARRAY], BOOL, "pg_jsonb_has_all_keys({*})"),
+    define("-", &[JSONB, TEXT], JSONB, "pg_jsonb_remove({*})"),
+    define("-", &[JSONB, INT4], JSONB, "pg_jsonb_remove({*})"),
+    define("-", &[JSONB, TEXT_ARRAY], JSONB, "pg_jsonb_remove_keys({*})"),
+    // PostgreSQL has neither `->` nor `->>` on text, so these are SQLite's.
     define("->", &[TEXT, ANY], SQLITE_JSON, "({0} -> {1})"),
     define("->", &[BYTEA, ANY], SQLITE_JSON, "({0} -> {1})"),
     define("->", &[Dynamic, ANY], SQLITE_JSON, "({0} -> {1})"),

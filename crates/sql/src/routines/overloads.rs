@@ -62,6 +62,8 @@ fn accepts_arguments(signature: &Signature, arguments: &[Type]) -> bool {
     let count = |is_match: fn(Pattern, Type) -> bool| count_matches(signature, arguments, is_match);
     let mismatch_count = count(|pattern, argument| match pattern {
         Pattern::Exact(parameter) => !is_implicit_cast(argument, parameter),
+        // SQLite would compute with the first number of the text.
+        Pattern::Dynamic => argument == Type::Interval,
         Pattern::CastToText => matches!(argument, Type::Array(_)),
         _ => false,
     });
@@ -111,23 +113,32 @@ fn narrow_candidates(candidates: &mut Vec<&Signature>, arguments: &[Type], is_op
             count_matches(signature, arguments, is_preferred_match),
         )
     });
+    let has_time = arguments.iter().any(|it| matches!(it, Type::Time(_)));
     for (index, argument) in arguments.iter().enumerate() {
-        if matches!(argument, Type::Unknown | Type::Any) {
-            narrow_by_category(candidates, index);
+        if matches!(argument, Type::Unknown | Type::Any)
+            && !narrow_by_category(candidates, index, has_time)
+        {
+            return;
         }
     }
 }
 
 /// An argument without a type takes a string type if some overload offers one, or else the one
-/// category that all offer. Within the category it takes the preferred type.
-fn narrow_by_category(candidates: &mut Vec<&Signature>, index: usize) {
+/// category that all offer. Within the category it takes the preferred type. `interval` is the first
+/// choice beside a `time`, and otherwise the last. Returns false if the category is ambiguous.
+fn narrow_by_category(candidates: &mut Vec<&Signature>, index: usize, has_time: bool) -> bool {
     let get_type = |signature: &Signature| match signature.get_parameter(index) {
         Pattern::Exact(parameter) => parameter,
         _ => Type::Any,
     };
     keep_best(candidates, |signature| get_type(signature).is_string());
+    keep_best(candidates, |signature| {
+        (get_type(signature) == Type::Interval) == has_time
+    });
     let category = get_category(get_type(candidates[0]));
-    if (candidates.iter()).all(|signature| get_category(get_type(signature)) == category) {
+    let is_unique = (candidates.iter()).all(|it| get_category(get_type(it)) == category);
+    if is_unique {
         keep_best(candidates, |signature| is_preferred(get_type(signature)));
     }
+    is_unique
 }

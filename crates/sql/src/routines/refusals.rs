@@ -5,8 +5,6 @@ use tenure_protocol::{SqlError, SqlState};
 use crate::errors::{abbreviate_text, create_unsupported_error, matches_pattern};
 use crate::types::Type;
 
-pub(super) const DATE_HINT: &str = "Use datetime(t, '+1 day') or unixepoch(a) - unixepoch(b).";
-
 /// PostgreSQL's functions that Tenure lacks. A name may contain the wildcard `*`.
 #[rustfmt::skip]
 const FUNCTION_HINTS: &[(&str, &str)] = &[
@@ -21,14 +19,15 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("to_json*", "Use json_quote."),
     ("json*_typeof", "Use json_type."),
     ("json*_array_elements* unnest", "Use json_each."),
-    ("json*_extract_path*", "Use -> and ->>."),
+    ("json_extract_path*", "Use #> and #>>."),
     ("array_* cardinality string_to_array", "Use JSON arrays and SQLite's JSON functions."),
     ("to_char", "Use strftime or printf."),
-    ("date_trunc", "Use strftime, or datetime with a modifier such as 'start of day'."),
+    ("date_trunc", "Pass a unit and a timestamp or interval, and use AT TIME ZONE for another zone."),
     ("to_timestamp", "Use datetime(seconds, 'unixepoch')."),
     ("clock_timestamp", "Use statement_timestamp()."),
     ("current_time", "Use localtime."),
-    ("age make_interval", DATE_HINT),
+    ("age", "Subtract the timestamps."),
+    ("make_interval", "Multiply, as in n * interval '1 day'."),
     ("lpad rpad", "Use printf, as in printf('%05d', n)."),
     ("like", "Use the LIKE operator."),
     ("regexp_*", "Use the ~ operator, replace or split_part."),
@@ -66,11 +65,8 @@ pub(super) fn create_operator_error(symbol: &str, operands: &[Type]) -> SqlError
         _ if has_operand(|operand| matches!(operand, Type::Array(_))) => {
             "Use = ANY(...), or JSON arrays with json_each."
         }
-        "+" | "-" | "*" | "/" if has_operand(Type::is_temporal) => DATE_HINT,
-        "-" | "#-" if operands.first() == Some(&Type::Jsonb) => "Use json_remove.",
-        "#>" | "#>>" | "@>" | "<@" | "?" | "?|" | "?&" | "@?" | "@@" => {
-            "Use ->, ->>, json_extract, json_type or json_each."
-        }
+        "#-" => "Use - and jsonb_set.",
+        "@?" | "@@" => "Use ->, #>, @> or ?.",
         "%" if has_operand(Type::is_float) => {
             let hint =
                 "Cast to numeric. For a random integer below n, use floor(random() * n)::int.";

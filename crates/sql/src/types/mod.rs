@@ -19,6 +19,7 @@ pub use self::oids::{get_type_size, oid};
 /// The collation of `numeric`. The `sqlite3` shell has one with this name and order.
 pub const NUMERIC_COLLATION: &str = "decimal";
 pub const JSONB_COLLATION: &str = "jsonb";
+pub const INTERVAL_COLLATION: &str = "interval";
 
 const ANY_CODE: i64 = 1;
 const LEGACY_NUMERIC_CODE: i64 = 2;
@@ -57,6 +58,8 @@ pub enum Type {
     Timestamp(Option<u8>),
     /// Like `Timestamp`, in UTC.
     Timestamptz(Option<u8>),
+    /// Text as PostgreSQL prints it by default, such as `1 mon -2 days +03:04:05.5`.
+    Interval,
     /// Lower-case text with hyphens.
     Uuid,
     /// The text as sent.
@@ -77,7 +80,7 @@ pub enum Type {
 }
 
 /// The types that have an OID of their own, without modifiers.
-static BASE_TYPES: [Type; 20] = [
+static BASE_TYPES: [Type; 21] = [
     Type::Int4,
     Type::Int8,
     Type::Text,
@@ -95,6 +98,7 @@ static BASE_TYPES: [Type; 20] = [
     Type::TIME,
     Type::TIMESTAMP,
     Type::TIMESTAMPTZ,
+    Type::Interval,
     Type::Uuid,
     Type::Json,
     Type::Jsonb,
@@ -168,6 +172,7 @@ impl Type {
             Self::Time(_) => oid::TIME,
             Self::Timestamp(_) => oid::TIMESTAMP,
             Self::Timestamptz(_) => oid::TIMESTAMPTZ,
+            Self::Interval => oid::INTERVAL,
             Self::Uuid => oid::UUID,
             Self::Json | Self::SqliteJson => oid::JSON,
             Self::Jsonb => oid::JSONB,
@@ -307,6 +312,7 @@ impl Type {
             Self::Numeric(_) => Some(NUMERIC_COLLATION),
             Self::Char(_) => Some("RTRIM"),
             Self::Jsonb => Some(JSONB_COLLATION),
+            Self::Interval => Some(INTERVAL_COLLATION),
             _ => None,
         }
     }
@@ -315,7 +321,12 @@ impl Type {
     /// a sort key. SQLite passes a `COLLATE` in any subexpression upward, so that is overridden.
     pub fn collate(self, sql: String) -> String {
         let has_type_collation = |rest: &str| {
-            let names = [NUMERIC_COLLATION, "RTRIM", JSONB_COLLATION];
+            let names = [
+                NUMERIC_COLLATION,
+                "RTRIM",
+                JSONB_COLLATION,
+                INTERVAL_COLLATION,
+            ];
             names.iter().any(|name| rest.starts_with(name))
         };
         match self.get_collation() {

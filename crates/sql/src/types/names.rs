@@ -13,10 +13,6 @@ const MAX_TIME_PRECISION: i64 = 6;
 /// PostgreSQL's types that Tenure lacks, each with its alternative.
 const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
     (
-        &["interval"],
-        "Use datetime(t, '+1 day') or unixepoch(a) - unixepoch(b), and store seconds.",
-    ),
-    (
         &["timetz", "time with time zone"],
         "Use time or timestamptz.",
     ),
@@ -69,6 +65,10 @@ impl Type {
                 let hint = "Use a one-dimensional array of a type without a length or precision.";
                 create_unsupported_error(&format!("an array of {element}"), hint)
             });
+        }
+        if name.starts_with("interval ") || (name == "interval" && !modifiers.is_empty()) {
+            let feature = "an interval type with fields or a precision";
+            return Err(create_unsupported_error(feature, "Use plain interval."));
         }
         let base_type = find_type(name).and_then(Self::from_oid);
         let base_type = base_type.ok_or_else(|| create_missing_type_error(name))?;

@@ -59,6 +59,7 @@ define_types! {
     TIME = 1083, 1183, 8, ["time", "time without time zone"];
     TIMESTAMP = 1114, 1115, 8, ["timestamp", "timestamp without time zone", "datetime"];
     TIMESTAMPTZ = 1184, 1185, 8, ["timestamptz", "timestamp with time zone"];
+    INTERVAL = 1186, 1187, 16, ["interval"];
     NUMERIC = 1700, 1231, -1, ["numeric", "numeric", "decimal", "dec"];
     UUID = 2950, 2951, 16, ["uuid"];
     JSONB = 3802, 3807, -1, ["jsonb"];
@@ -140,6 +141,8 @@ pub(crate) fn find_column_type(declared_type: &str) -> Option<TypeOid> {
     match find_type(first_word) {
         Some(oid::TIMESTAMP) if contains("with time") => Some(oid::TIMESTAMPTZ),
         Some(oid::TIME) if contains("with time") => Some(oid::TEXT),
+        // Release 0.1.0 stored any value in such a column.
+        Some(oid::INTERVAL) => None,
         Some(type_oid) => Some(widen_type(type_oid)),
         // These contain "INT" but hold no integers.
         None if contains("interval") || contains("point") => None,

@@ -142,7 +142,7 @@ fn refuses_invalid_parameters() {
         (oid::DATE, Format::Text, b"2023-02-29", "22008"),
         (oid::INT8, Format::Binary, &[0; 4], "22P03"),
         (oid::TIMESTAMP, Format::Binary, &[0x70; 8], "22008"),
-        (TypeOid(1186), Format::Binary, &[0; 16], "0A000"),
+        (TypeOid(600), Format::Binary, &[0; 16], "0A000"),
     ] {
         let error = decode_parameter(type_oid, format, Some(bytes), &NoEnvironment).unwrap_err();
         assert_eq!(error.state.as_str(), state, "{error}");

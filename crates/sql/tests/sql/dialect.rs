@@ -251,8 +251,6 @@ fn refuses_with_a_hint() {
         ("CREATE TABLE s (tags text[])", "JSON"),
         ("SELECT tags[1] FROM t", "JSON"),
         ("SELECT ARRAY[1, 2]", "JSON"),
-        ("SELECT now() - interval '1 day'", "datetime("),
-        ("SELECT at + 1 FROM t", "datetime("),
         ("SELECT DISTINCT ON (id) * FROM t", "row_number"),
         ("SELECT * FROM t, LATERAL (SELECT t.id) s", "subquery"),
         ("SELECT upper('é' COLLATE \"C\")", "result"),
@@ -292,10 +290,9 @@ fn refuses_with_a_hint() {
             "separate",
         ),
         ("EXPLAIN ANALYZE SELECT 1", "QUERY PLAN"),
-        ("UPDATE t SET j = j || '{}'", "json_patch"),
-        ("UPDATE t SET j = j || $1", "json_patch"),
-        ("UPDATE t SET j = j - 'key'", "json_remove"),
-        ("SELECT j #>> '{a}' FROM t", "json_extract"),
+        ("SELECT INTERVAL '1' DAY", "in the string"),
+        ("SELECT j[id] FROM t", "->"),
+        ("SELECT j #- '{a}' FROM t", "jsonb_set"),
         ("SELECT :name", "$1"),
         ("SELECT array_agg(id) FROM t", "json_group_array"),
         ("SELECT substring(tags FROM 'a+') FROM t", "position"),
@@ -358,6 +355,26 @@ fn legacy_integer_is_accepted_where_postgresql_takes_int4() {
     database.connection.execute_batch(schema).unwrap();
     let query = "SELECT substr('abc', n), left('abc', n - 1), date '2024-05-06' + n FROM old";
     assert_eq!(database.run_script(query).unwrap().rows, "bc|a|2024-05-08");
+}
+
+#[test]
+fn legacy_interval_column_has_no_type() {
+    let database = Database::new("");
+    let schema = "CREATE TABLE old (d interval); INSERT INTO old VALUES (90), ('2 weeks')";
+    database.connection.execute_batch(schema).unwrap();
+    let script = "INSERT INTO old VALUES ('36 hours'); SELECT d, d + 1, d::interval FROM old";
+    assert_eq!(
+        database.run_script(script).unwrap().rows,
+        "90|91|00:01:30; 2 weeks|3|14 days; 36 hours|37|36:00:00"
+    );
+}
+
+#[test]
+fn question_mark_is_an_operator_only_after_an_operand() {
+    let query = "SELECT ?||?, CASE ? WHEN ? THEN j ? ? END, json(jsonb_set(j, '$.a', 2)) \
+        FROM (SELECT '{\"a\": 1}'::jsonb AS j) LIMIT ?";
+    let result = Database::new("").run_statement(query, &[], &["x", "y", "1", "1", "a", "1"]);
+    assert_eq!(result.unwrap().rows, r#"xy|t|{"a":2}"#);
 }
 
 #[test]

@@ -8,6 +8,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(super) const APPLICATION_NAME: &str = "application_name";
 pub(super) const IDLE_IN_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_session_timeout";
+pub(super) const INTERVAL_STYLE: &str = "IntervalStyle";
 pub(super) const LOCK_TIMEOUT: &str = "lock_timeout";
 pub(super) const SESSION_AUTHORIZATION: &str = "session_authorization";
 pub(super) const STATEMENT_TIMEOUT: &str = "statement_timeout";
@@ -55,7 +56,7 @@ enum Kind {
     DateStyle,
     TimeZone,
     SearchPath,
-    /// Values that all have the same effect.
+    /// Accepts these values, in any letter case.
     Choice(&'static [&'static str]),
 }
 
@@ -90,7 +91,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_parameter(IDLE_IN_TRANSACTION_TIMEOUT, "30s", Kind::Duration),
     define_reported("in_hot_standby", "off", Kind::Constant),
     define_reported("integer_datetimes", "on", Kind::Constant),
-    define_reported("IntervalStyle", "postgres", Kind::Text),
+    define_reported(INTERVAL_STYLE, "postgres", Kind::Choice(&["postgres", "iso_8601"])),
     define_reported("is_superuser", "off", Kind::Constant),
     define_parameter("jit", "off", Kind::Boolean),
     define_parameter(LOCK_TIMEOUT, "0", Kind::Duration),
@@ -149,7 +150,9 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
         Kind::Duration => (parse_milliseconds(value).map(format_milliseconds))
             .ok_or_else(|| refuse_value("a duration such as 500ms, 30s or 5min")),
         Kind::Fixed(spellings) if is_any_of(value, spellings) => Ok(definition.default.into()),
-        Kind::Choice(spellings) if is_any_of(value, spellings) => Ok(value.into()),
+        Kind::Choice(spellings) if is_any_of(value, spellings) => {
+            Ok(value.to_ascii_lowercase().into())
+        }
         Kind::Fixed(spellings) | Kind::Choice(spellings) => {
             Err(refuse_value(&spellings.join(" or ")))
         }

@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use smol_str::SmolStr;
-use tenure_protocol::statement::{Step, TimeZoneId, Timeouts};
+use tenure_protocol::statement::{IntervalStyle, Step, TimeZoneId, Timeouts};
 use tenure_protocol::{SqlError, SqlState};
 
 use self::definitions::{
@@ -53,6 +53,7 @@ pub(crate) struct Parameters {
     /// Derived from `current`, since every request needs them.
     timeouts: Timeouts,
     time_zone: TimeZoneId,
+    interval_style: IntervalStyle,
     is_read_only_by_default: bool,
 }
 
@@ -69,6 +70,7 @@ impl Parameters {
             snapshots: Vec::new(),
             timeouts: Timeouts::default(),
             time_zone: TimeZoneId::default(),
+            interval_style: IntervalStyle::default(),
             is_read_only_by_default: false,
         };
         for (name, value) in settings {
@@ -86,6 +88,10 @@ impl Parameters {
 
     pub(super) fn get_time_zone(&self) -> TimeZoneId {
         self.time_zone
+    }
+
+    pub(super) fn get_interval_style(&self) -> IntervalStyle {
+        self.interval_style
     }
 
     pub(super) fn is_read_only_by_default(&self) -> bool {
@@ -217,6 +223,10 @@ impl Parameters {
         let parsed_zone =
             tenure_sql::parse_time_zone(self.current.get(TIME_ZONE).unwrap_or_default());
         self.time_zone = parsed_zone.unwrap_or_default().0;
+        self.interval_style = match self.current.get(definitions::INTERVAL_STYLE) {
+            Some("iso_8601") => IntervalStyle::Iso8601,
+            _ => IntervalStyle::Postgres,
+        };
         self.is_read_only_by_default = self.current.get(DEFAULT_READ_ONLY) == Some("on");
     }
 }

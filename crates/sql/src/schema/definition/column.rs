@@ -270,7 +270,7 @@ impl Parser<'_> {
             let mut depth = 0_usize;
             loop {
                 let token = parser.take_if(|token| depth > 0 || !token.is_any(&[",", ")"]))?;
-                if token.is_any(&["(", "CASE", "ARRAY["]) {
+                if token.is_any(&["(", "[", "CASE", "ARRAY["]) {
                     depth += 1;
                 } else if token.is_any(&[")", "END", "]"]) {
                     depth = depth.saturating_sub(1);

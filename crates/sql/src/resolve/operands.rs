@@ -1,0 +1,104 @@
+//! Interval literals, `jsonb` subscripts, and the syntax that is accepted only as an operand.
+
+use sqlparser::ast::{self, AccessExpr, DateTimeField, Expr, Subscript};
+use tenure_protocol::SqlState;
+
+use super::expressions::{ARRAY_HINT, refuse_expression};
+use super::names::strip_parentheses;
+use super::{Resolver, Result, fail, refuse};
+use crate::routines::CastContext;
+use crate::tree::Expression;
+use crate::types::Type;
+
+impl Resolver<'_> {
+    /// Also accepts an `ARRAY[...]` of strings, and `INTERVAL '1' DAY`, whose type modifier does not
+    /// reach an operator's result.
+    pub(super) fn resolve_operands<'e>(
+        &mut self,
+        sources: impl IntoIterator<Item = &'e Expr>,
+    ) -> Result<Vec<Expression>> {
+        let resolve_operand = |source| match strip_parentheses(source) {
+            Expr::Interval(literal) => self.resolve_interval(literal, true),
+            _ => match self.resolve_elements(source, None)? {
+                Some((elements, it)) if it.is_string() || it == Type::Unknown => {
+                    self.call_function("array", elements)
+                }
+                _ => self.resolve_expression(source),
+            },
+        };
+        sources.into_iter().map(resolve_operand).collect()
+    }
+
+    pub(super) fn resolve_interval(
+        &mut self,
+        literal: &ast::Interval,
+        allows_field: bool,
+    ) -> Result<Expression> {
+        use DateTimeField::{Day, Hour, Minute, Month, Second, Year};
+        let has_modifier = literal.last_field.is_some()
+            || literal.leading_precision.is_some()
+            || literal.fractional_seconds_precision.is_some();
+        let text = match &*literal.value {
+            Expr::Value(value) if !has_modifier => value.value.clone().into_string(),
+            _ => None,
+        };
+        let text = match (text, &literal.leading_field) {
+            (Some(text), None) => text,
+            (Some(count), Some(field @ (Year | Month | Day | Hour | Minute | Second)))
+                if allows_field && count.parse::<i64>().is_ok() =>
+            {
+                format!("{count} {field}")
+            }
+            _ => {
+                let hint = "Put the units in the string, as in interval '1 day'.";
+                return refuse("an interval with fields or a precision", hint);
+            }
+        };
+        let text = Expression::from_constant(text.into(), Type::Unknown);
+        self.cast_expression(text, Type::Interval, CastContext::Explicit)
+    }
+
+    /// `source` is `root` followed by `accesses`.
+    pub(super) fn resolve_subscripts(
+        &mut self,
+        source: &Expr,
+        root: &Expr,
+        mut accesses: &[AccessExpr],
+    ) -> Result<Expression> {
+        let document = match root {
+            Expr::Identifier(first) => {
+                let mut path = vec![first.clone()];
+                while let [AccessExpr::Dot(Expr::Identifier(name)), rest @ ..] = accesses {
+                    path.push(name.clone());
+                    accesses = rest;
+                }
+                self.resolve_column(&path)?.value
+            }
+            _ if matches!(accesses, [AccessExpr::Subscript(_), ..]) => {
+                self.resolve_expression(root)?
+            }
+            _ => return refuse_expression(source),
+        };
+        if document.data_type != Type::Jsonb {
+            let feature = format!("a subscript on type {}", document.data_type);
+            return refuse(&feature, ARRAY_HINT);
+        }
+        let mut steps = Vec::new();
+        for access in accesses {
+            let AccessExpr::Subscript(Subscript::Index { index }) = access else {
+                return refuse_expression(source);
+            };
+            let step = self.resolve_expression(index)?;
+            let step = self.apply_default_type(step)?;
+            if !step.data_type.is_string() && !matches!(step.data_type, Type::Int2 | Type::Int4) {
+                let message = format!("subscript type {} is not supported", step.data_type);
+                return fail(SqlState::DATATYPE_MISMATCH, message);
+            }
+            steps.push(self.cast_expression(step, Type::Text, CastContext::Explicit)?);
+        }
+        // The last operand gives the result column its name.
+        let operands = [self.call_function("array", steps)?, document];
+        let syntax = &["pg_json_get_path(", ", ", ")"];
+        Ok(Expression::from_syntax(syntax, operands, Type::Jsonb))
+    }
+}
