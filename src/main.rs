@@ -25,7 +25,7 @@ Examples:
   tenure node list                Show the nodes and their states";
 
 #[derive(Debug, Parser)]
-#[command(version, about, after_help = EXAMPLES)]
+#[command(version = tenure_protocol::Build::NAME, about, after_help = EXAMPLES)]
 struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -41,7 +41,7 @@ enum Command {
     Db(admin::Invocation<admin::DatabaseCommand>),
     /// List, drain and remove nodes
     Node(admin::Invocation<admin::NodeCommand>),
-    /// Show and change the settings of the whole cluster
+    /// Show and change the settings and the version of the whole cluster
     Cluster(admin::Invocation<admin::ClusterCommand>),
     /// Back up and restore the catalog
     Catalog(admin::Invocation<admin::CatalogCommand>),

@@ -3,11 +3,18 @@
 use serde_json::json;
 
 use super::database_command::POLICIES;
-use super::{Cluster, Invocation, get_text};
+use super::output::{Column, format_fields};
+use super::{Cluster, Invocation};
+
+const CLUSTER_FIELDS: &[Column] = &[
+    ("Default session state", "/default_session_state"),
+    ("Version", "/version"),
+    ("Available version", "/available_version"),
+];
 
 #[derive(Debug, clap::Subcommand)]
 pub enum ClusterCommand {
-    /// Show the settings of the cluster
+    /// Show the settings and the version of the cluster
     Show,
     /// Change the settings of the cluster
     #[command(after_help = "Example:\n  tenure cluster update --default-session-state migrate")]
@@ -17,12 +24,23 @@ pub enum ClusterCommand {
         #[arg(long, value_name = "POLICY", value_parser = POLICIES)]
         default_session_state: String,
     },
+    /// Commit a new cluster version, once every node runs a build that supports it
+    #[command(after_help = "This cannot be undone: a build without that version no longer starts.")]
+    Upgrade {
+        /// The cluster version [default: the newest that any node supports]
+        #[arg(long = "to", value_name = "VERSION")]
+        version: Option<u16>,
+    },
 }
 
 pub async fn run_cluster_command(invocation: Invocation<ClusterCommand>) -> anyhow::Result<()> {
     let Cluster { client, output, .. } = Cluster::find(invocation.options)?;
     let settings = match invocation.command {
         ClusterCommand::Show => client.get(&["cluster"]).await?,
+        ClusterCommand::Upgrade { version } => {
+            let body = json!({ "version": version });
+            client.post(&["cluster", "upgrade"], &body).await?
+        }
         ClusterCommand::Update {
             default_session_state,
         } => {
@@ -30,6 +48,5 @@ pub async fn run_cluster_command(invocation: Invocation<ClusterCommand>) -> anyh
             client.patch(&["cluster"], &body).await?
         }
     };
-    let policy = get_text(&settings, "default_session_state")?;
-    output.print_result(&settings, &format!("Default session state  {policy}"))
+    output.print_result(&settings, &format_fields(&settings, CLUSTER_FIELDS))
 }

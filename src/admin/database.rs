@@ -137,6 +137,16 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
                 .await?;
             output.print_result(&response, &format!("Stopped {name}."))
         }
+        DatabaseCommand::Suspend { name } => {
+            let path = ["databases", &name, "suspend"];
+            let response = client.post(&path, &json!({})).await?;
+            output.print_result(&response, &format!("Suspended {name}."))
+        }
+        DatabaseCommand::Resume { name } => {
+            let path = ["databases", &name, "resume"];
+            let response = client.post(&path, &json!({})).await?;
+            output.print_result(&response, &format!("Resumed {name}."))
+        }
         DatabaseCommand::Delete { name, yes } => delete_database(cluster, &name, yes).await,
         DatabaseCommand::Url { name } => {
             let (database, password) = get_credentials(cluster, &name).await?;

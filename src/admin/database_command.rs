@@ -26,6 +26,8 @@ Examples:
         settings: Settings,
     },
     /// Create a database from the present or a past state of another, without copying its pages
+    ///
+    /// It gets the other's present size and settings, except for those given here.
     #[command(after_help = "\
 Examples:
   tenure db branch shop shop-test
@@ -38,7 +40,7 @@ Examples:
         name: String,
         #[command(flatten)]
         position: Position,
-        /// The size of its compute node [default: small]
+        /// The size of its compute node [default: the ancestor's]
         #[arg(long, value_parser = SIZES)]
         size: Option<String>,
         #[command(flatten)]
@@ -73,7 +75,7 @@ Examples:
     #[command(after_help = "Example:\n  tenure db list --state running --search shop")]
     List {
         /// List only the databases in this state
-        #[arg(long, value_parser = ["stopped", "starting", "running", "stopping"])]
+        #[arg(long, value_parser = ["stopped", "starting", "running", "stopping", "suspended"])]
         state: Option<String>,
         /// List only the databases whose name contains this text
         #[arg(long, value_name = "TEXT")]
@@ -118,6 +120,10 @@ Examples:
     CancelHandoff { name: String },
     /// Stop a database that has no sessions. The next connection wakes it
     Stop { name: String },
+    /// Close a database's sessions, stop it, and refuse logins until it is resumed
+    Suspend { name: String },
+    /// Let clients connect to a suspended database again
+    Resume { name: String },
     /// Delete a database that has no sessions, with all its data
     Delete {
         name: String,

@@ -12,8 +12,9 @@ const MAX_DETAILED_DATABASE_COUNT: usize = 100;
 pub async fn print_diagnostics(options: CommonOptions) -> anyhow::Result<()> {
     let client = &Cluster::find(options)?.client;
     let mut report = json!({
-        "version": env!("CARGO_PKG_VERSION"),
+        "version": tenure_protocol::Build::NAME,
         "time": jiff::Timestamp::now().to_string(),
+        "cluster": client.get(&["cluster"]).await?,
         "nodes": client.get(&["nodes"]).await?["nodes"],
         "store_usage": fetch_or_describe_error(client, &["store-usage"]).await,
     });
@@ -33,8 +34,10 @@ pub async fn print_diagnostics(options: CommonOptions) -> anyhow::Result<()> {
 }
 
 fn is_settled(database: &Value) -> bool {
-    matches!(database["state"].as_str(), Some("stopped" | "running"))
-        && !handoff::is_in_progress(&database["handoff"])
+    matches!(
+        database["state"].as_str(),
+        Some("stopped" | "running" | "suspended")
+    ) && !handoff::is_in_progress(&database["handoff"])
 }
 
 async fn fetch_or_describe_error(client: &AdminClient, path: &[&str]) -> Value {

@@ -17,11 +17,13 @@ const NODE_COLUMNS: &[Column] = &[
     ("DATABASES", "/database_count"),
     ("SESSIONS", "/session_count"),
     ("ADDRESS", "/address"),
+    ("BUILD", "/build"),
+    ("VERSIONS", "/versions"),
 ];
 
 #[derive(Debug, clap::Subcommand)]
 pub enum NodeCommand {
-    /// List the nodes and their states
+    /// List the nodes, their states and their builds
     List,
     /// Move everything off a node, and place nothing new on it
     #[command(after_help = "\
@@ -70,6 +72,9 @@ pub async fn run_node_command(invocation: Invocation<NodeCommand>) -> anyhow::Re
             for row in &mut rows {
                 if row["role"] == "controller" || row["role"] == "gateway" {
                     row["database_count"] = Value::Null;
+                }
+                if let Some(newest) = row["versions"].get("newest") {
+                    row["versions"] = format!("{}-{newest}", row["versions"]["oldest"]).into();
                 }
                 if row["is_leader"] == true {
                     row["role"] = "controller (leader)".into();

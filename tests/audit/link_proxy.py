@@ -17,7 +17,7 @@ from typing import NamedTuple
 NODE_HOST = "127.0.0.2"
 ADVERTISED_HOST = "127.0.0.1"
 # A connection's first bytes end with a prefix of the SHA-256 hash of the caller's node id.
-PREAMBLE_SIZE = 25
+PREAMBLE_SIZE = 27
 CALLER_HASH_SIZE = 8
 RETRANSMISSION_TIMEOUT = 0.2
 

@@ -50,6 +50,23 @@ test("the document has exactly the router's paths and methods", async () => {
   }
 });
 
+test("every operation refuses an unknown field or query parameter", async () => {
+  await fetch(`${adminUrl}/v1/databases`, { method: "POST", headers, body: '{"name": "strict"}' });
+  for (const { operationId, path, method } of listOperations(await fetchDocument())) {
+    const inputs = [{ query: "?surplus=1", expected: /surplus/ }];
+    if (method !== "GET" && operationId !== "importPages") {
+      inputs.push({ body: '{"surplus": 1}', expected: /surplus/ }, { body: "[]", expected: /expected an object/ });
+    }
+    for (const url of manifest.admin_urls) {
+      for (const { query = "", body, expected } of inputs) {
+        const response = await fetch(url + path.replace("{name}", "strict").replace("{id}", "1") + query, { method, headers, body });
+        assert.deepEqual([operationId, response.status], [operationId, 400]);
+        assert.match((await response.json()).error.message, expected, operationId);
+      }
+    }
+  }
+});
+
 test("every operation's reply matches its schema", async () => {
   const document = await fetchDocument();
   tightenSchemas(document);
@@ -90,7 +107,7 @@ test("every operation's reply matches its schema", async () => {
   await pollOperation("getHandoff", postponed, ({ blocked_by }) => blocked_by.length > 0);
   await callOperation("cancelHandoff", postponed);
   await callOperation("updateDatabase", { body: { max_sessions: 5 } });
-  await callOperation("updateCluster", { body: await callOperation("getCluster") });
+  await callOperation("updateCluster", { body: { default_session_state: "pin" } });
   const { sessions } = await callOperation("listSessions");
   await callOperation("terminateSession", sessions[0]);
   await pollOperation("getDatabase", {}, ({ session_count }) => session_count === 0);
@@ -106,6 +123,7 @@ test("every operation's reply matches its schema", async () => {
   await callOperation("getImport", { id });
   await pollOperation("commitImport", { id }, ({ name }) => name === "copy");
   await callOperation("stopDatabase", { name: "copy" });
+  for (const operationId of ["suspendDatabase", "resumeDatabase", "getCluster", "upgradeCluster"]) await callOperation(operationId);
   await callOperation("deleteDatabase", { name: "copy" });
 
   for (const operationId of ["beginDrain", "endDrain"]) await callOperation(operationId, { id: "compute-large-1" });

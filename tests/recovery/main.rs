@@ -15,6 +15,7 @@ mod nodes;
 mod operator;
 mod rehearsal;
 mod store_ownership;
+mod suspension;
 mod trusted_disks;
 
 use support::TestCluster;

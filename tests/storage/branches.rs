@@ -291,3 +291,40 @@ async fn a_pending_branch_survives_its_ancestors_garbage_collection() {
     let child = serde_json::from_value(response.expect_status(200)).unwrap();
     assert_eq!(count_stored_items(&cluster, &child).await, 10);
 }
+
+#[tokio::test]
+async fn a_branch_has_the_settings_of_its_ancestor_unless_it_names_its_own() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let settings = json!({
+        "size": "medium", "idle_timeout_ms": 1234, "session_state": "migrate", "autoscale": false,
+        "max_sessions": 7, "concurrency_control": "lock", "retention_ms": 5_000_000,
+    });
+    let overrides = json!({
+        "size": "small", "idle_timeout_ms": 99, "session_state": "pin", "autoscale": true,
+        "max_sessions": 8, "concurrency_control": "hybrid", "retention_ms": 6_000_000,
+    });
+    cluster.create_database("shop", settings.clone()).await;
+    for (name, mut request, expected) in [
+        ("inheriting", json!({}), &settings),
+        ("overriding", overrides.clone(), &overrides),
+    ] {
+        request["ancestor"] = json!({"name": "shop"});
+        cluster.create_database(name, request).await;
+        let branch = cluster.get_database(name).await;
+        for (field, value) in expected.as_object().unwrap() {
+            assert_eq!(branch[field], *value, "{field} of {name}");
+        }
+    }
+
+    cluster.create_database("plain", json!({})).await;
+    create_branch(&cluster, "following", json!({"name": "plain"})).await;
+    let request = json!({"default_session_state": "migrate"});
+    cluster
+        .patch("/v1/cluster", request)
+        .await
+        .expect_status(200);
+    assert_eq!(
+        cluster.get_database("following").await["session_state"],
+        "migrate"
+    );
+}

@@ -80,7 +80,8 @@ impl TestCluster {
         assert!(tar.status().unwrap().success());
     }
 
-    fn new(arguments: &[&str], environment: &[(&str, &str)]) -> Self {
+    /// Starts nothing before [`Self::start_again`].
+    pub fn new(arguments: &[&str], environment: &[(&str, &str)]) -> Self {
         let convert_variable = |&(name, value): &(&str, &str)| (name.to_owned(), value.to_owned());
         Self {
             manifest: Manifest::default(),

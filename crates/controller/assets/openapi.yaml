@@ -11,7 +11,7 @@ paths:
   /v1/databases:
     post:
       operationId: createDatabase
-      summary: Create a stopped database, empty or as a branch of another
+      summary: Create a stopped database, empty or as a branch that has another's data, size and settings
       requestBody: &new_database
         required: true
         content: { application/json: { schema: { $ref: "#/components/schemas/NewDatabase" } } }
@@ -66,6 +66,18 @@ paths:
     post:
       operationId: stopDatabase
       summary: Stop a database that has no session
+      responses: *database_responses
+  /v1/databases/{name}/suspend:
+    parameters: [*name]
+    post:
+      operationId: suspendDatabase
+      summary: Close a database's sessions with 57P01, stop it, and refuse logins
+      responses: *database_responses
+  /v1/databases/{name}/resume:
+    parameters: [*name]
+    post:
+      operationId: resumeDatabase
+      summary: Let clients connect to a suspended database again
       responses: *database_responses
   /v1/databases/{name}/handoffs:
     parameters: [*name]
@@ -259,18 +271,32 @@ paths:
   /v1/cluster:
     get:
       operationId: getCluster
-      summary: Show the settings of the cluster
+      summary: Show the settings and the version of the cluster
       responses: &cluster_responses
         "200":
-          description: The settings
-          content: &cluster
+          description: The cluster
+          content:
             application/json:
-              schema: { type: object, properties: { default_session_state: *session_state } }
+              schema:
+                type: object
+                properties:
+                  default_session_state: *session_state
+                  version: *integer
+                  available_version: { type: integer, description: The newest version that every node supports }
         default: *error
     patch:
       operationId: updateCluster
       summary: Set the policy of every database that has none of its own
-      requestBody: { required: true, content: *cluster }
+      requestBody:
+        required: true
+        content: { application/json: { schema: { type: object, properties: { default_session_state: *session_state } } } }
+      responses: *cluster_responses
+  /v1/cluster/upgrade:
+    post:
+      operationId: upgradeCluster
+      summary: Commit a cluster version, by default the newest that any node supports. It cannot be undone
+      requestBody:
+        content: { application/json: { schema: { type: object, properties: { version: *integer } } } }
       responses: *cluster_responses
   /v1/store-usage:
     get:
@@ -352,7 +378,7 @@ components:
               error: { type: object, properties: { code: *string, message: *string } }
   schemas:
     Size: { type: string, enum: [small, medium, large] }
-    DatabaseState: { type: string, enum: [stopped, starting, running, stopping] }
+    DatabaseState: { type: string, enum: [stopped, starting, running, stopping, suspended] }
     PinReason: { type: string, enum: [temp_object, prepared_statement, pragma, open_transaction] }
     Settings:
       type: object
@@ -381,6 +407,7 @@ components:
         password: { type: string, description: Only when it has just been generated }
         uri: *optional_string
         state: { $ref: "#/components/schemas/DatabaseState" }
+        is_suspended: { type: boolean }
         size: *size
         node: *optional_string
         term: *integer
@@ -453,4 +480,9 @@ components:
         database_count: *integer
         max_writer_count: *optional_integer
         session_count: *optional_integer
+        build: *optional_string
+        versions:
+          type: [object, "null"]
+          description: The cluster versions that the build supports
+          properties: { oldest: *integer, newest: *integer }
         notices: *strings

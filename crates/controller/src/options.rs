@@ -43,6 +43,8 @@ pub enum Error {
     #[error(transparent)]
     OpenCatalog(#[from] OpenError),
     #[error(transparent)]
+    Version(#[from] tenure_protocol::UnsupportedVersion),
+    #[error(transparent)]
     Tls(#[from] TlsError),
     #[error("this controller's address {0} is not listed in --controllers")]
     NotMember(String),

@@ -61,6 +61,7 @@ pub async fn serve_controller(options: Options) -> Result<Infallible, Error> {
     tokio::select! {
         Err(error) = node.maintain_registration(|| node.create_registration()) => Err(error.into()),
         never = controller.run() => Ok(never),
+        error = controller.follow_cluster_version() => Err(error.into()),
         never = rejoin::supervise_rejoin(&node, &controller.replica) => Ok(never),
         never = serve_nodes(listener, &controller, api) => Ok(never),
         result = admin::serve_api(admin_listener, tls_config, public_api) => {

@@ -10,7 +10,7 @@ use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, ControllerService,
 };
 use tenure_protocol::messages::links::NetworkPath;
-use tenure_rpc::{Backoff, ClientPool, ClusterSecret};
+use tenure_rpc::{Backoff, ClientPool, ClusterSecret, RpcError};
 
 use crate::links::{LeaderSearch, Links};
 
@@ -62,6 +62,7 @@ impl ControllerClient {
     ) -> Result<ControllerResponse, ControllerError> {
         let mut search = LeaderSearch::new(&self.addresses, self.latest_path.lock().clone());
         let mut backoff = Backoff::default();
+        let mut is_mismatch_logged = false;
         loop {
             for _ in 0..self.addresses.len() {
                 let path =
@@ -77,6 +78,11 @@ impl ControllerClient {
                         search.record_redirect(leader_address);
                     }
                     Ok(result) => return result,
+                    Err(error @ RpcError::NoCommonVersion { .. }) if !is_mismatch_logged => {
+                        tracing::error!("cannot use the controller at {}: {error}", path.address);
+                        is_mismatch_logged = true;
+                        search.record_failure();
+                    }
                     Err(error) => {
                         tracing::debug!(?path, %error, "cannot reach a controller");
                         search.record_failure();

@@ -4,6 +4,7 @@
 //! serves the connections that [`NodeListener::accept`] yields. Probes, pings and relays are
 //! handled for it.
 
+mod build;
 mod clock;
 mod controller_client;
 mod failpoint;
@@ -19,6 +20,7 @@ mod sockets;
 mod text_file;
 mod tls;
 
+pub use build::get_build;
 pub use clock::get_unix_time_us;
 pub use controller_client::{ATTEMPT_TIMEOUT, ControllerClient};
 pub use failpoint::wait_at_failpoint;

@@ -15,11 +15,14 @@ use tenure_protocol::messages::links::{LinkCheckService, NetworkPath, PingServic
 use tenure_protocol::messages::probe::{
     LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
 };
-use tenure_protocol::{CatalogId, NodeId, Peer, Revision, Role, ServiceKind};
+use tenure_protocol::{
+    CatalogId, ClusterVersion, NodeId, Peer, Revision, Role, ServiceKind, UnsupportedVersion,
+};
 use tenure_rpc::{ClusterSecret, Incoming, Listener};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+use crate::build::get_build;
 use crate::links::Links;
 use crate::monitoring::{install_recorder, serve_monitoring};
 use crate::{
@@ -60,6 +63,7 @@ struct Shared {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeState {
     incarnation: Option<Revision>,
+    cluster_version: Option<ClusterVersion>,
     catalog_id: Option<CatalogId>,
     live_gateways: LiveGateways,
     is_draining: bool,
@@ -138,13 +142,18 @@ impl Node {
     pub fn export_state(&self) -> NodeState {
         NodeState {
             incarnation: self.get_incarnation(),
+            cluster_version: Some(self.shared.secret.get_cluster_version()),
             catalog_id: self.get_catalog_id(),
             live_gateways: self.shared.live_gateways.borrow().clone(),
             is_draining: self.is_draining(),
         }
     }
 
-    pub fn import_state(&self, state: NodeState) {
+    pub fn import_state(&self, state: NodeState) -> Result<(), UnsupportedVersion> {
+        if let Some(version) = state.cluster_version {
+            get_build().versions.check_version(version)?;
+            self.shared.secret.raise_cluster_version(version);
+        }
         if let Some(catalog_id) = state.catalog_id {
             self.shared.secret.set_cluster_id(catalog_id.cluster_id);
         }
@@ -152,6 +161,7 @@ impl Node {
         self.shared.incarnation.send_replace(state.incarnation);
         self.shared.live_gateways.send_replace(state.live_gateways);
         (self.shared.is_draining).store(state.is_draining, Ordering::SeqCst);
+        Ok(())
     }
 
     pub fn get_peer(&self) -> &Peer {
@@ -189,6 +199,7 @@ impl Node {
             failure_domain: self.shared.options.failure_domain.clone(),
             nonce: rand::random(),
             replaced_incarnation: Revision::ZERO,
+            build: get_build().clone(),
         }
     }
 
@@ -355,6 +366,7 @@ impl Node {
             notices: self.shared.operator_channel.list_notices(),
             abnormal_links: self.get_links().list_abnormal_links(),
             scheduling_delay: self.get_links().get_scheduling_delay(),
+            build: get_build().clone(),
         }
     }
 

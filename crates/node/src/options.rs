@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use tenure_protocol::NodeId;
 use tenure_rpc::{CallerId, ClusterSecret, TlsPolicy};
 
-use crate::{SecretFileError, read_secret_file};
+use crate::{SecretFileError, get_build, read_secret_file};
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
@@ -86,6 +86,7 @@ impl NodeOptions {
         };
         let caller = CallerId::from(&NodeId::from(self.node_id.as_str()));
         let secret = ClusterSecret::new(read_secret_file(&self.secret_file)?);
+        let secret = secret.with_versions(get_build().versions);
         Ok(secret.with_tls_policy(tls_policy).with_caller(caller))
     }
 }

@@ -15,6 +15,7 @@ mod service;
 mod sql_error;
 pub mod statement;
 mod store_owner;
+pub mod version;
 
 pub use cluster::{
     ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role, Route, Seal,
@@ -24,6 +25,7 @@ pub use ids::{
     CatalogId, DatabaseId, Epoch, HandoffId, Lsn, NodeId, ParseSessionIdError, Revision, SessionId,
     Term, WriterId,
 };
-pub use service::{Service, ServiceKind, WIRE_VERSION};
+pub use service::{Service, ServiceKind};
 pub use sql_error::{ErrorFields, SqlError, SqlState};
 pub use store_owner::StoreOwner;
+pub use version::{Build, ClusterVersion, UnsupportedVersion, VersionRange};

@@ -3,9 +3,6 @@
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-/// The version of every message in [`crate::messages`]. Nodes exchange it when they connect.
-pub const WIRE_VERSION: u16 = 2;
-
 /// Names a service in the connection handshake.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum ServiceKind {

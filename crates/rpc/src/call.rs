@@ -134,7 +134,7 @@ impl<S: Service> Client<S> {
             }
             None => connect_socket(endpoint, S::KIND, secret).await?,
         };
-        let (sender, receiver) = open_channel(socket);
+        let (sender, receiver) = open_channel(socket, secret);
         let pending_calls = Arc::new(PendingCalls(Mutex::new(Some(FxHashMap::default()))));
         tokio::spawn(dispatch_responses::<S>(
             receiver,
@@ -181,10 +181,11 @@ async fn dispatch_responses<S: Service>(
 /// Answers calls until the connection fails, and returns the failure.
 pub(crate) async fn serve_calls<S: Service, F: Future<Output = S::Response>>(
     socket: Socket,
+    secret: &ClusterSecret,
     mut handler: impl FnMut(S::Request) -> F,
 ) -> RpcError {
     let (sender, mut receiver) =
-        open_channel::<(CallId, S::Response), (CallId, S::Request)>(socket);
+        open_channel::<(CallId, S::Response), (CallId, S::Request)>(socket, secret);
     let mut calls = FuturesUnordered::new();
     loop {
         tokio::select! {

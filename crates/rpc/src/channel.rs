@@ -1,6 +1,9 @@
 //! Typed messages over an authenticated socket.
 //!
 //! A frame is a little-endian `u32` length and a `postcard` message. An empty frame is a keepalive.
+//! A version marker precedes the first frame of each newer cluster version. A node learns of a commit
+//! from such a marker, so it never answers in an older version than it was asked in.
+//!
 //! The connection closes when its [`Receiver`] is dropped, on [`Sender::close`], when the peer is
 //! silent for five seconds, or when the peer leaves too much unread.
 
@@ -14,13 +17,15 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tenure_protocol::record::MAX_RECORD_SIZE;
+use tenure_protocol::version::with_message_version;
+use tenure_protocol::{ClusterVersion, VersionRange};
 use tokio::sync::Notify;
 use tokio::task::yield_now;
 use tokio::time::MissedTickBehavior;
 
-use crate::RpcError;
-use crate::frames::{Frames, LENGTH_SIZE};
+use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
 use crate::socket::{ReadHalf, Socket, WriteHalf};
+use crate::{ClusterSecret, RpcError};
 
 /// The largest message: a record of the largest size, with room for a batch around it.
 pub const MAX_MESSAGE_SIZE: usize = MAX_RECORD_SIZE + (16 << 20);
@@ -35,16 +40,21 @@ const KEEPALIVE_INTERVAL: Duration = Duration::from_secs(1);
 /// Silence is counted in intervals that this process itself ran, so its own pause closes nothing.
 const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Outbox {
     frames: Frames,
+    /// The version of the latest frame.
+    version: ClusterVersion,
     /// The size of the batch that the socket has not fully accepted yet.
     writing_size: usize,
     is_closed: bool,
 }
 
-#[derive(Debug, Default)]
+#[derive(Debug)]
 struct Shared {
+    secret: ClusterSecret,
+    /// The versions that both ends support.
+    versions: VersionRange,
     outbox: Mutex<Outbox>,
     frames_queued: Notify,
     frames_written: Notify,
@@ -54,6 +64,24 @@ struct Shared {
 }
 
 impl Shared {
+    fn new(secret: &ClusterSecret, versions: VersionRange) -> Self {
+        Self {
+            secret: secret.clone(),
+            versions,
+            outbox: Mutex::new(Outbox {
+                frames: Frames::default(),
+                version: versions.oldest,
+                writing_size: 0,
+                is_closed: false,
+            }),
+            frames_queued: Notify::new(),
+            frames_written: Notify::new(),
+            close_requested: Notify::new(),
+            is_receiver_waiting: AtomicBool::new(false),
+            silent_interval_count: AtomicU32::new(0),
+        }
+    }
+
     fn close(&self) {
         let mut outbox = self.outbox.lock();
         outbox.is_closed = true;
@@ -67,9 +95,25 @@ impl Shared {
             return;
         }
         let queued_size = outbox.frames.get_size();
-        let length = outbox.frames.push_message(message, payloads);
-        if length > MAX_MESSAGE_SIZE || outbox.frames.get_size() > MAX_QUEUED_SIZE {
-            tracing::warn!(length, queued_size, "closing an overfull connection");
+        let version = self.secret.get_cluster_version().min(self.versions.newest);
+        if version > outbox.version {
+            outbox.version = version;
+            outbox.frames.push_version(version);
+        }
+        let length = with_message_version(outbox.version, || {
+            outbox.frames.push_message(message, payloads)
+        });
+        if length.is_none_or(|length| length > MAX_MESSAGE_SIZE)
+            || outbox.frames.get_size() > MAX_QUEUED_SIZE
+        {
+            match length {
+                Some(length) => {
+                    tracing::warn!(length, queued_size, "closing an overfull connection")
+                }
+                None => {
+                    tracing::error!(version = %outbox.version, "closing a connection whose version cannot encode a message")
+                }
+            }
             outbox.frames = Frames::default();
             drop(outbox);
             return self.close();
@@ -81,12 +125,16 @@ impl Shared {
     }
 }
 
-pub(crate) fn open_channel<S, R>(socket: Socket) -> (Sender<S>, Receiver<R>) {
-    let shared = Arc::new(Shared::default());
+pub(crate) fn open_channel<S, R>(
+    socket: Socket,
+    secret: &ClusterSecret,
+) -> (Sender<S>, Receiver<R>) {
     let Socket {
         read_half,
         write_half,
+        versions,
     } = socket;
+    let shared = Arc::new(Shared::new(secret, versions));
     tokio::spawn(run_connection(write_half, Arc::clone(&shared)));
     let sender = Sender {
         shared: Arc::clone(&shared),
@@ -97,6 +145,7 @@ pub(crate) fn open_channel<S, R>(socket: Socket) -> (Sender<S>, Receiver<R>) {
         Receiver {
             read_half,
             buffer: BytesMut::new(),
+            version: versions.oldest,
             shared,
             message_type: PhantomData,
         },
@@ -225,6 +274,8 @@ impl<M> std::fmt::Debug for Sender<M> {
 pub struct Receiver<M> {
     read_half: ReadHalf,
     buffer: BytesMut,
+    /// The version of the next frame.
+    version: ClusterVersion,
     shared: Arc<Shared>,
     message_type: PhantomData<fn() -> M>,
 }
@@ -272,7 +323,12 @@ impl<M: DeserializeOwned> Receiver<M> {
     /// Returns the next message if an earlier read already holds all of it.
     pub fn receive_buffered(&mut self) -> Result<Option<M>, RpcError> {
         while let Some((length, rest)) = self.buffer.split_first_chunk::<LENGTH_SIZE>() {
-            let length = u32::from_le_bytes(*length) as usize;
+            let length = u32::from_le_bytes(*length);
+            if let Ok(version) = u16::try_from(length ^ VERSION_FLAG) {
+                self.switch_version(ClusterVersion(version))?;
+                continue;
+            }
+            let length = length as usize;
             if length > MAX_MESSAGE_SIZE {
                 return Err(RpcError::Malformed(format!(
                     "frame length {length} exceeds the limit"
@@ -282,7 +338,7 @@ impl<M: DeserializeOwned> Receiver<M> {
                 break;
             };
             let message = (length > 0)
-                .then(|| postcard::from_bytes_exact(body))
+                .then(|| with_message_version(self.version, || postcard::from_bytes_exact(body)))
                 .transpose();
             let message = message.map_err(|error| RpcError::Malformed(error.to_string()))?;
             self.buffer.advance(LENGTH_SIZE + length);
@@ -291,6 +347,21 @@ impl<M: DeserializeOwned> Receiver<M> {
             }
         }
         Ok(None)
+    }
+
+    /// Consumes the marker of `version` at the start of the buffer.
+    #[cold]
+    fn switch_version(&mut self, version: ClusterVersion) -> Result<(), RpcError> {
+        let versions = self.shared.versions;
+        if !versions.contains(version) {
+            return Err(RpcError::Malformed(format!(
+                "a frame has version {version}, and the connection has {versions}"
+            )));
+        }
+        self.shared.secret.raise_cluster_version(version);
+        self.version = version;
+        self.buffer.advance(LENGTH_SIZE);
+        Ok(())
     }
 }
 

@@ -1,6 +1,6 @@
 use std::io;
 
-use tenure_protocol::WIRE_VERSION;
+use tenure_protocol::VersionRange;
 
 #[derive(Debug, thiserror::Error)]
 pub enum RpcError {
@@ -13,8 +13,14 @@ pub enum RpcError {
     Closed,
     #[error("the peer is not a Tenure node")]
     UnknownProtocol,
-    #[error("the peer has wire version {0}, and this node has version {WIRE_VERSION}")]
-    VersionMismatch(u16),
+    #[error(
+        "this build is too {} for the peer: it supports cluster {local}, and the peer supports {peer}",
+        if local.newest < peer.oldest { "old" } else { "new" }
+    )]
+    NoCommonVersion {
+        local: VersionRange,
+        peer: VersionRange,
+    },
     #[error("the peer has a different cluster secret")]
     Unauthenticated,
     #[error("malformed message: {0}")]

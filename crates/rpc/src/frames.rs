@@ -8,8 +8,11 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
+use tenure_protocol::ClusterVersion;
 
 pub const LENGTH_SIZE: usize = size_of::<u32>();
+/// Set in a length that is instead the version of the following frames.
+pub const VERSION_FLAG: u32 = 1 << 31;
 const MIN_SHARED_SIZE: usize = 1 << 20;
 
 #[derive(Debug, Default)]
@@ -25,8 +28,14 @@ impl Frames {
         self.buffer.len() + self.shared_size
     }
 
-    /// Appends a frame and returns its length. `message` may contain any of `payloads`.
-    pub fn push_message(&mut self, message: &impl Serialize, payloads: &[Bytes]) -> usize {
+    pub fn push_version(&mut self, version: ClusterVersion) {
+        let marker = VERSION_FLAG | u32::from(version.0);
+        self.buffer.extend_from_slice(&marker.to_le_bytes());
+    }
+
+    /// Appends a frame and returns its length, or leaves a partial frame if `message` has no encoding.
+    /// `message` may contain any of `payloads`.
+    pub fn push_message(&mut self, message: &impl Serialize, payloads: &[Bytes]) -> Option<usize> {
         let offset = self.buffer.len();
         self.buffer.extend_from_slice(&[0; LENGTH_SIZE]);
         let previous_size = self.get_size();
@@ -34,11 +43,10 @@ impl Frames {
             frames: self,
             payloads,
         };
-        postcard::serialize_with_flavor(message, encoder)
-            .expect("every message type has a postcard encoding");
+        postcard::serialize_with_flavor(message, encoder).ok()?;
         let length = self.get_size() - previous_size;
         self.buffer[offset..][..LENGTH_SIZE].copy_from_slice(&(length as u32).to_le_bytes());
-        length
+        Some(length)
     }
 
     /// Returns the bytes to send, in order. No part is empty.

@@ -1,14 +1,14 @@
-//! Opens a connection, agrees on TLS, and proves that both ends know the cluster secret.
+//! Opens a connection, agrees on TLS and versions, and proves that both ends know the cluster secret.
 //!
 //! ```text
-//! client: the preamble: magic, wire version, cluster, service, shard, caller
+//! client: the preamble: magic, version range, cluster, service, shard, caller
 //! client: hello (whether it requires TLS, and a nonce)
-//! server: wire version, hello, HMAC(secret, "server", preamble, both hellos)
+//! server: version range, hello, HMAC(secret, "server", preamble, both hellos)
 //! both:   a TLS handshake, if either hello requires it
 //! client: HMAC(secret, "client", preamble, both hellos)
 //! ```
 //!
-//! Both proofs cover both hellos, so removing the requirement in transit fails the handshake. The
+//! Both proofs cover both hellos and both ranges, so changing one in transit fails the handshake. The
 //! client's proof travels inside TLS, which ties the session to the client and to the preamble.
 
 use std::io;
@@ -17,7 +17,7 @@ use std::time::Duration;
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
 use smol_str::SmolStr;
-use tenure_protocol::{Peer, Service, ServiceKind, WIRE_VERSION, WriterLocation};
+use tenure_protocol::{Peer, Service, ServiceKind, VersionRange, WriterLocation};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -38,9 +38,32 @@ fn create_hello(socket: &TcpStream, secret: &ClusterSecret) -> io::Result<Hello>
     Ok(hello)
 }
 
+fn encode_versions(versions: VersionRange) -> Vec<u8> {
+    [versions.oldest.0, versions.newest.0]
+        .map(u16::to_le_bytes)
+        .concat()
+}
+
+async fn read_versions(socket: &mut TcpStream) -> io::Result<VersionRange> {
+    match socket.read_u16_le().await? {
+        // Version 1 sends one number.
+        1 => Ok(VersionRange::new(1, 1)),
+        oldest => Ok(VersionRange::new(oldest, socket.read_u16_le().await?)),
+    }
+}
+
+fn negotiate_versions(
+    secret: &ClusterSecret,
+    peer: VersionRange,
+) -> Result<VersionRange, RpcError> {
+    let local = secret.versions;
+    (local.intersect(peer)).ok_or(RpcError::NoCommonVersion { local, peer })
+}
+
 /// What the proofs cover.
 struct Transcript {
     preamble: Preamble,
+    server_versions: VersionRange,
     /// The client's, then the server's.
     hellos: [Hello; 2],
 }
@@ -53,6 +76,7 @@ impl Transcript {
     fn compute_mac(&self, secret: &ClusterSecret, side: &str) -> Hmac<Sha256> {
         let mac = secret.compute_mac(side, &self.preamble.encode());
         mac.chain_update(self.hellos.as_flattened())
+            .chain_update(encode_versions(self.server_versions))
     }
 
     fn compute_proof(&self, secret: &ClusterSecret, side: &str) -> Proof {
@@ -94,6 +118,7 @@ impl From<&WriterLocation> for Endpoint {
 /// The first bytes of a connection.
 #[derive(Clone, Copy, Debug)]
 pub struct Preamble {
+    pub versions: VersionRange,
     /// 0 if the caller has not registered.
     pub cluster_id: u64,
     pub service: ServiceKind,
@@ -103,10 +128,9 @@ pub struct Preamble {
 
 impl Preamble {
     pub fn encode(self) -> Vec<u8> {
-        let version = WIRE_VERSION.to_le_bytes();
         [
             &MAGIC[..],
-            &version,
+            &encode_versions(self.versions),
             &self.cluster_id.to_le_bytes(),
             &[self.service as u8],
             &self.shard.to_le_bytes(),
@@ -119,15 +143,12 @@ impl Preamble {
         if read_array(socket).await? != MAGIC {
             return Err(RpcError::UnknownProtocol);
         }
-        let version = socket.read_u16_le().await?;
-        if version != WIRE_VERSION {
-            socket.write_u16_le(WIRE_VERSION).await?;
-            return Err(RpcError::VersionMismatch(version));
-        }
+        let versions = read_versions(socket).await?;
         let cluster_id = socket.read_u64_le().await?;
         let service = postcard::from_bytes(&[socket.read_u8().await?])
             .map_err(|_| RpcError::UnknownProtocol)?;
         Ok(Self {
+            versions,
             cluster_id,
             service,
             shard: socket.read_u16_le().await?,
@@ -151,6 +172,7 @@ pub async fn connect<S: Service>(
 ) -> Result<(Sender<S::Request>, Receiver<S::Response>), RpcError> {
     Ok(open_channel(
         connect_socket(endpoint, S::KIND, secret).await?,
+        secret,
     ))
 }
 
@@ -160,6 +182,7 @@ pub(crate) async fn connect_socket(
     secret: &ClusterSecret,
 ) -> Result<Socket, RpcError> {
     let preamble = Preamble {
+        versions: secret.versions,
         cluster_id: secret.get_cluster_id(),
         service,
         shard: endpoint.shard,
@@ -172,17 +195,22 @@ pub(crate) async fn connect_socket(
         socket
             .write_all(&[&preamble.encode()[..], &client_hello].concat())
             .await?;
-        let version = socket.read_u16_le().await?;
-        if version != WIRE_VERSION {
-            return Err(RpcError::VersionMismatch(version));
-        }
+        let server_versions = read_versions(&mut socket).await?;
+        let versions = negotiate_versions(secret, server_versions)?;
         let hellos = [client_hello, read_array(&mut socket).await?];
-        let transcript = Transcript { preamble, hellos };
+        let transcript = Transcript {
+            preamble,
+            server_versions,
+            hellos,
+        };
         verify_proof(&mut socket, transcript.compute_mac(secret, "server")).await?;
-        let mut socket: Socket = if transcript.requires_tls() {
-            Box::pin(secret.tls_identity.connect(socket)).await?.into()
+        let mut socket = if transcript.requires_tls() {
+            Socket::from_tls(
+                Box::pin(secret.tls_identity.connect(socket)).await?,
+                versions,
+            )
         } else {
-            socket.into()
+            Socket::from_tcp(socket, versions)
         };
         let proof = transcript.compute_proof(secret, "client");
         socket.write_half.write_all(&proof).await?;
@@ -201,20 +229,25 @@ pub(crate) async fn authenticate_client(
         socket.set_nodelay(true)?;
         let server_hello = create_hello(&socket, secret)?;
         let hellos = [read_array(&mut socket).await?, server_hello];
-        let transcript = Transcript { preamble, hellos };
+        let transcript = Transcript {
+            preamble,
+            server_versions: secret.versions,
+            hellos,
+        };
         let proof = transcript.compute_proof(secret, "server");
         socket
-            .write_all(&[&WIRE_VERSION.to_le_bytes()[..], &server_hello, &proof].concat())
+            .write_all(&[&encode_versions(secret.versions)[..], &server_hello, &proof].concat())
             .await?;
+        let versions = negotiate_versions(secret, preamble.versions)?;
         let expected = transcript.compute_mac(secret, "client");
         if !transcript.requires_tls() {
             verify_proof(&mut socket, expected).await?;
-            return Ok(socket.into());
+            return Ok(Socket::from_tcp(socket, versions));
         }
         let accept_tls = async {
             let mut stream = secret.tls_identity.accept(socket).await?;
             verify_proof(&mut stream, expected).await?;
-            Ok(stream.into())
+            Ok(Socket::from_tls(stream, versions))
         };
         Box::pin(accept_tls).await
     };

@@ -103,7 +103,8 @@ impl Incoming {
     pub async fn accept_stream<S: Service>(
         self,
     ) -> Result<(Sender<S::Response>, Receiver<S::Request>), RpcError> {
-        Ok(open_channel(self.authenticate(S::KIND).await?))
+        let secret = self.secret.clone();
+        Ok(open_channel(self.authenticate(S::KIND).await?, &secret))
     }
 
     /// Authenticates the peer and answers its calls until the connection closes.
@@ -114,8 +115,9 @@ impl Incoming {
         self,
         handler: impl FnMut(S::Request) -> F,
     ) {
+        let secret = self.secret.clone();
         let error = match self.authenticate(S::KIND).await {
-            Ok(socket) => call::serve_calls::<S, F>(socket, handler).await,
+            Ok(socket) => call::serve_calls::<S, F>(socket, &secret, handler).await,
             Err(error) => error,
         };
         tracing::debug!(service = ?S::KIND, %error, "connection ended");

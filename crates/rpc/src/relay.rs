@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! caller: a handshake with the relay, then the target's address, shard and service
-//! relay:  a handshake with the target, then one byte with the outcome
+//! relay:  a handshake with the target, then the versions that all three support, or a refusal
 //! ```
 //!
 //! The relay then copies frames both ways. It authenticates both ends, so it carries nothing to or
@@ -12,22 +12,24 @@ use std::io;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use smol_str::SmolStr;
-use tenure_protocol::ServiceKind;
+use tenure_protocol::{ServiceKind, VersionRange};
 use tokio::time::timeout;
 
 use crate::handshake::{HANDSHAKE_TIMEOUT, connect_socket};
 use crate::socket::{ReadHalf, Socket, WriteHalf};
 use crate::{ClusterSecret, Endpoint, RpcError};
 
-const CONNECTED: u8 = 0;
-const REFUSED: u8 = 1;
-const MAX_TARGET_SIZE: usize = 1024;
+const MAX_VALUE_SIZE: usize = 1024;
 const COPY_SIZE: usize = 64 << 10;
 /// Both ends send a keepalive every second, and each gives up on the other sooner than this.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 type Target = (SmolStr, u16, ServiceKind);
+/// `None` if the target refused the connection.
+type Outcome = Option<VersionRange>;
 
 pub(crate) async fn connect_through_relay(
     relay_address: &SmolStr,
@@ -42,16 +44,10 @@ pub(crate) async fn connect_through_relay(
         result => result?,
     };
     let target: Target = (endpoint.address.clone(), endpoint.shard, service);
-    let mut bytes = Vec::new();
-    postcard::to_extend(&target, &mut bytes).expect("a target has a postcard encoding");
-    socket.write_half.write_all(&bytes).await?;
-    let mut outcome = BytesMut::new();
-    timeout(HANDSHAKE_TIMEOUT, socket.read_half.read_into(&mut outcome)).await??;
-    match outcome[..] {
-        [CONNECTED] => Ok(socket),
-        [REFUSED] => Err(RpcError::Refused),
-        _ => Err(RpcError::Closed),
-    }
+    write_value(&mut socket.write_half, &target).await?;
+    let outcome: Outcome = timeout(HANDSHAKE_TIMEOUT, read_value(&mut socket.read_half)).await??;
+    socket.versions = outcome.ok_or(RpcError::Refused)?;
+    Ok(socket)
 }
 
 /// Relays one connection until either end closes it.
@@ -59,13 +55,19 @@ pub(crate) async fn serve_relay(
     mut caller: Socket,
     secret: &ClusterSecret,
 ) -> Result<(), RpcError> {
-    let target = timeout(HANDSHAKE_TIMEOUT, read_target(&mut caller.read_half));
+    let target = timeout(
+        HANDSHAKE_TIMEOUT,
+        read_value::<Target>(&mut caller.read_half),
+    );
     let (address, shard, service) = target.await??;
+    let secret = &secret.clone().with_versions(caller.versions);
     let mut target = match connect_socket(&Endpoint::new(address, shard), service, secret).await {
-        Err(RpcError::Refused) => return Ok(caller.write_half.write_all(&[REFUSED]).await?),
+        Err(RpcError::Refused) => {
+            return Ok(write_value(&mut caller.write_half, &Outcome::None).await?);
+        }
         result => result?,
     };
-    caller.write_half.write_all(&[CONNECTED]).await?;
+    write_value(&mut caller.write_half, &Some(target.versions)).await?;
     // The caller must have read the outcome before a frame follows it.
     let mut buffer = BytesMut::new();
     copy_chunk(&mut caller.read_half, &mut target.write_half, &mut buffer).await?;
@@ -76,15 +78,23 @@ pub(crate) async fn serve_relay(
     Ok(())
 }
 
-async fn read_target(reader: &mut ReadHalf) -> Result<Target, RpcError> {
+async fn write_value(writer: &mut WriteHalf, value: &impl Serialize) -> io::Result<()> {
+    let bytes = postcard::to_vec(value).expect("targets and outcomes have a postcard encoding");
+    writer.write_all(&bytes).await
+}
+
+async fn read_value<T: DeserializeOwned>(reader: &mut ReadHalf) -> Result<T, RpcError> {
     let mut buffer = BytesMut::new();
-    while buffer.len() < MAX_TARGET_SIZE && reader.read_into(&mut buffer).await? > 0 {
-        if let Ok(target) = postcard::from_bytes_exact(&buffer) {
-            return Ok(target);
+    while buffer.len() < MAX_VALUE_SIZE {
+        if reader.read_into(&mut buffer).await? == 0 {
+            return Err(RpcError::Closed);
+        }
+        if let Ok(value) = postcard::from_bytes_exact(&buffer) {
+            return Ok(value);
         }
     }
     Err(RpcError::Malformed(
-        "the target of a relay is invalid".into(),
+        "the target or outcome of a relay is invalid".into(),
     ))
 }
 

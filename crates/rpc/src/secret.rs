@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
+use tenure_protocol::{ClusterVersion, VersionRange};
 
 use crate::CallerId;
 use crate::tls::TlsIdentity;
@@ -19,7 +20,8 @@ pub enum TlsPolicy {
     Never,
 }
 
-/// The key that every node of a cluster shares, and this node's [`TlsPolicy`] and [`CallerId`].
+/// The key that every node of a cluster shares, and what else this node's connections need: its
+/// [`TlsPolicy`], its [`CallerId`] and its versions.
 #[derive(Clone)]
 pub struct ClusterSecret {
     key: Arc<[u8]>,
@@ -28,6 +30,9 @@ pub struct ClusterSecret {
     pub(crate) caller: CallerId,
     /// Clones share it. It is 0 until the node has registered.
     cluster_id: Arc<AtomicU64>,
+    pub(crate) versions: VersionRange,
+    /// The newest version that is known to be committed. Clones share it.
+    cluster_version: Arc<AtomicU16>,
 }
 
 impl ClusterSecret {
@@ -35,6 +40,8 @@ impl ClusterSecret {
         let seed = start_mac(secret.as_ref(), "tls key").finalize();
         Self {
             cluster_id: Arc::default(),
+            versions: VersionRange::SUPPORTED,
+            cluster_version: Arc::new(ClusterVersion::FIRST_NEGOTIATED.0.into()),
             key: secret.as_ref().into(),
             tls_identity: TlsIdentity::derive(&seed.into_bytes().into()),
             tls_policy: TlsPolicy::default(),
@@ -48,6 +55,10 @@ impl ClusterSecret {
 
     pub fn with_caller(self, caller: CallerId) -> Self {
         Self { caller, ..self }
+    }
+
+    pub fn with_versions(self, versions: VersionRange) -> Self {
+        Self { versions, ..self }
     }
 
     pub(crate) fn requires_tls(&self, peer_address: SocketAddr) -> bool {
@@ -66,6 +77,17 @@ impl ClusterSecret {
 
     pub(crate) fn get_cluster_id(&self) -> u64 {
         self.cluster_id.load(Ordering::Relaxed)
+    }
+
+    /// Makes every connection, also an open one, use the committed `version` if its peer can.
+    pub fn raise_cluster_version(&self, version: ClusterVersion) {
+        if self.cluster_version.fetch_max(version.0, Ordering::Relaxed) < version.0 {
+            tracing::info!("using cluster version {version}");
+        }
+    }
+
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion(self.cluster_version.load(Ordering::Relaxed))
     }
 
     pub(crate) fn compute_mac(&self, purpose: &str, message: &[u8]) -> Hmac<Sha256> {

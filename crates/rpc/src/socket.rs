@@ -9,6 +9,7 @@ use std::sync::Arc;
 use bytes::BytesMut;
 use parking_lot::Mutex;
 use socket2::SockRef;
+use tenure_protocol::VersionRange;
 use tokio::io::{AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::net::tcp::{OwnedReadHalf, OwnedWriteHalf};
@@ -18,24 +19,26 @@ use crate::tls::TlsStream;
 pub(crate) struct Socket {
     pub read_half: ReadHalf,
     pub write_half: WriteHalf,
+    /// The versions that both ends support.
+    pub versions: VersionRange,
 }
 
-impl From<TcpStream> for Socket {
-    fn from(stream: TcpStream) -> Self {
+impl Socket {
+    pub fn from_tcp(stream: TcpStream, versions: VersionRange) -> Self {
         let (read_half, write_half) = stream.into_split();
         Self {
             read_half: ReadHalf::Plaintext(read_half),
             write_half: WriteHalf::Plaintext(write_half),
+            versions,
         }
     }
-}
 
-impl From<TlsStream> for Socket {
-    fn from(stream: TlsStream) -> Self {
+    pub fn from_tls(stream: TlsStream, versions: VersionRange) -> Self {
         let stream = SharedTlsStream(Arc::new(Mutex::new(stream)));
         Self {
             read_half: ReadHalf::Tls(stream.clone()),
             write_half: WriteHalf::Tls(stream),
+            versions,
         }
     }
 }

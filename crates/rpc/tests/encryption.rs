@@ -11,8 +11,8 @@ use tokio::net::{TcpListener, TcpStream};
 const TIMEOUT: Duration = Duration::from_secs(30);
 const MESSAGE: &str = "a row of a customer";
 /// Where each direction of the handshake says whether its sender requires TLS.
-const CLIENT_REQUIREMENT_OFFSET: usize = 25;
-const SERVER_REQUIREMENT_OFFSET: usize = 2;
+const CLIENT_REQUIREMENT_OFFSET: usize = 27;
+const SERVER_REQUIREMENT_OFFSET: usize = 4;
 
 enum Echo {}
 

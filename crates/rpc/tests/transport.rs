@@ -103,9 +103,9 @@ async fn wrong_secret_is_refused() {
 async fn server_refuses_a_client_without_a_valid_proof() {
     let (mut listener, endpoint) = bind_listener().await;
     let mut socket = TcpStream::connect(endpoint.address.as_str()).await.unwrap();
-    let version = tenure_protocol::WIRE_VERSION.to_le_bytes();
+    let version = tenure_protocol::ClusterVersion::NEWEST.0.to_le_bytes();
     socket
-        .write_all(&[&b"TNUR"[..], &version, &[0; 19 + 17 + 32]].concat())
+        .write_all(&[&b"TNUR"[..], &version, &version, &[0; 19 + 17 + 32]].concat())
         .await
         .unwrap();
     let result = listener.accept().await.accept_stream::<Echo>().await;

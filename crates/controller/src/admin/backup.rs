@@ -9,12 +9,12 @@ use axum::http::StatusCode;
 use base64::prelude::{BASE64_STANDARD, Engine};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tenure_protocol::{CatalogId, NodeId, Role};
+use tenure_node::get_build;
+use tenure_protocol::{CatalogId, ClusterVersion, NodeId, Role};
 
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
 use super::{ApiError, ApiResult, JsonBody};
-use crate::catalog::stored::{self, FORMAT_VERSION};
-use crate::catalog::{Catalog, CatalogError, Command, RestoreStep};
+use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, stored};
 use crate::driver::{Controller, SurveyError};
 use crate::planner::{DamagedDatabase, Restoration, plan_restoration};
 
@@ -25,8 +25,9 @@ const DATABASES_PER_STEP: usize = 1024;
 const MAX_REPORTED_DAMAGE_COUNT: usize = 10;
 
 #[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
 pub(super) struct Backup {
-    format_version: u16,
+    format_version: ClusterVersion,
     database_count: usize,
     /// The CRC-32 of `catalog`.
     checksum: u32,
@@ -48,16 +49,17 @@ pub(super) struct RestoreBody {
 
 impl Backup {
     fn decode_catalog(&self) -> ApiResult<(Catalog, CatalogId)> {
-        if self.format_version > FORMAT_VERSION {
+        let newest = get_build().versions.newest;
+        if self.format_version > newest {
             return Err(ApiError::invalid(format!(
-                "the backup has format version {}, and this build reads versions 1 to {FORMAT_VERSION}",
+                "the backup has format version {}, and this build reads versions 1 to {newest}",
                 self.format_version
             )));
         }
         let decode = || {
             (crc32fast::hash(self.catalog.as_bytes()) == self.checksum).then_some(())?;
             let bytes = BASE64_STANDARD.decode(&self.catalog).ok()?;
-            let catalog: Catalog = stored::decode_value(&bytes).ok()?;
+            let catalog: Catalog = stored::decode_value(&bytes, newest).ok()?;
             catalog.get_id().map(|id| (catalog, id))
         };
         decode().ok_or_else(|| ApiError::invalid("the backup is corrupt"))
@@ -76,16 +78,17 @@ pub(super) async fn create_backup(
     State(controller): State<Arc<Controller>>,
 ) -> ApiResult<Json<Backup>> {
     require_leadership(&controller).await?;
-    let (bytes, database_count) = controller.read_catalog(|catalog| {
+    let (format_version, bytes, database_count) = controller.read_catalog(|catalog| {
         if catalog.is_restoring() {
             return Err(ApiError::from(CatalogError::Restoring));
         }
-        let bytes = stored::encode_value(catalog);
-        Ok((bytes, catalog.iter_by_name(None, |_| true).count()))
+        let version = catalog.get_version();
+        let bytes = stored::encode_value(catalog, version);
+        Ok((version, bytes, catalog.iter_by_name(None, |_| true).count()))
     })?;
     let catalog = BASE64_STANDARD.encode(bytes);
     Ok(Json(Backup {
-        format_version: FORMAT_VERSION,
+        format_version,
         database_count,
         checksum: crc32fast::hash(catalog.as_bytes()),
         catalog,
@@ -101,6 +104,13 @@ pub(super) async fn restore_backup(
     let (backup, backup_id) = body.backup.decode_catalog()?;
     if !controller.read_catalog(Catalog::is_empty) {
         return Err(CatalogError::NotEmpty.into());
+    }
+    let (actual, required) = (
+        controller.read_catalog(Catalog::get_version),
+        backup.get_version(),
+    );
+    if actual < required {
+        return Err(CatalogError::VersionRequired { actual, required }.into());
     }
     // Nothing reveals an acceptor that was added after the backup, and it may hold the newest commits.
     let mut acceptors = body.acceptors;
@@ -151,7 +161,7 @@ pub(super) async fn restore_backup(
     // Nobody learns this password. The retention is the longest, since the real one is unknown.
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
-    let (_, template) = build_new_database(&controller, template).await?;
+    let (_, template) = build_new_database(&controller, template, None).await?;
     let Restoration {
         databases,
         damaged_databases,

@@ -1,37 +1,94 @@
-//! Shows and changes the settings of the whole cluster.
+//! Shows and changes the settings and the version of the whole cluster.
 
 use std::sync::Arc;
 
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::SessionStatePolicy;
+use tenure_protocol::{ClusterVersion, Role, SessionStatePolicy};
 
-use super::{ApiResult, JsonBody};
-use crate::catalog::{Catalog, Command};
+use super::{ApiError, ApiResult, JsonBody};
+use crate::catalog::{Catalog, CatalogError, Command};
 use crate::driver::Controller;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
-pub(super) struct ClusterSettings {
+pub(super) struct UpdateBody {
     default_session_state: SessionStatePolicy,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct UpgradeBody {
+    version: Option<ClusterVersion>,
+}
+
+#[derive(Serialize)]
+pub(super) struct ClusterView {
+    default_session_state: SessionStatePolicy,
+    version: ClusterVersion,
+    /// The newest version that every node supports.
+    available_version: ClusterVersion,
 }
 
 pub(super) async fn get_cluster(
     State(controller): State<Arc<Controller>>,
-) -> ApiResult<Json<ClusterSettings>> {
+) -> ApiResult<Json<ClusterView>> {
     controller.confirm_leadership().await?;
-    let default_session_state = controller.read_catalog(Catalog::get_default_session_state);
-    Ok(Json(ClusterSettings {
-        default_session_state,
-    }))
+    Ok(controller.read_catalog(describe_cluster))
 }
 
 pub(super) async fn update_cluster(
     State(controller): State<Arc<Controller>>,
-    JsonBody(settings): JsonBody<ClusterSettings>,
-) -> ApiResult<Json<ClusterSettings>> {
-    let command = Command::SetDefaultSessionState(settings.default_session_state);
+    JsonBody(body): JsonBody<UpdateBody>,
+) -> ApiResult<Json<ClusterView>> {
+    let command = Command::SetDefaultSessionState(body.default_session_state);
     controller.propose_command(command).await?;
-    Ok(Json(settings))
+    Ok(controller.read_catalog(describe_cluster))
+}
+
+/// The default is the newest version of any node, so that a forgotten node causes an error.
+pub(super) async fn upgrade_cluster(
+    State(controller): State<Arc<Controller>>,
+    JsonBody(body): JsonBody<UpgradeBody>,
+) -> ApiResult<Json<ClusterView>> {
+    controller.confirm_leadership().await?;
+    let newest = controller.read_catalog(|catalog| iter_newest_versions(catalog).max());
+    let version = body.version.or(newest);
+    let version = version.ok_or_else(|| ApiError::unavailable("no node has registered"))?;
+    let nodes = list_unregistered_controllers(&controller);
+    if !nodes.is_empty() {
+        return Err(CatalogError::NodesNotUpgraded { version, nodes }.into());
+    }
+    controller
+        .propose_command(Command::RaiseVersion(version))
+        .await?;
+    Ok(controller.read_catalog(describe_cluster))
+}
+
+/// A member of Raft applies the log even if the catalog does not have its build.
+fn list_unregistered_controllers(controller: &Controller) -> Vec<String> {
+    let mut addresses = controller.replica.list_addresses();
+    controller.read_catalog(|catalog| {
+        for node in catalog.get_nodes().iter_role(Role::Controller) {
+            addresses.retain(|address| *address != node.registration.peer.address);
+        }
+    });
+    let describe_member = |address| format!("the controller at {address} (not registered)");
+    addresses.iter().map(describe_member).collect()
+}
+
+fn iter_newest_versions(catalog: &Catalog) -> impl Iterator<Item = ClusterVersion> {
+    (catalog.get_nodes().iter()).map(|node| node.registration.build.versions.newest)
+}
+
+fn describe_cluster(catalog: &Catalog) -> Json<ClusterView> {
+    let version = catalog.get_version();
+    Json(ClusterView {
+        default_session_state: catalog.get_default_session_state(),
+        version,
+        available_version: iter_newest_versions(catalog)
+            .min()
+            .map_or(version, |newest| newest.max(version)),
+    })
 }

@@ -24,7 +24,7 @@ use super::snapshots::{
     Position, build_response_error, call_any_page_server, call_live_page_server, call_page_server,
     resolve_position, retry_while_unavailable,
 };
-use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
+use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Command, HistoryCommand, NewDatabase};
 use crate::driver::{Controller, STORAGE_CALL_TIMEOUT};
 
@@ -34,9 +34,18 @@ const FLUSH_TIMEOUT: Duration = Duration::from_secs(8);
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct Ancestor {
-    name: String,
+    pub name: String,
     lsn: Option<Lsn>,
     timestamp_us: Option<u64>,
+}
+
+impl Ancestor {
+    pub fn get_position(&self) -> Position {
+        Position {
+            lsn: self.lsn,
+            timestamp_us: self.timestamp_us,
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -53,19 +62,15 @@ pub(super) struct PagesQuery {
 pub(super) async fn create_branch(
     controller: &Arc<Controller>,
     database: Box<NewDatabase>,
-    Ancestor {
-        name,
-        lsn,
-        timestamp_us,
-    }: Ancestor,
+    ancestor: DatabaseId,
+    position: Position,
 ) -> ApiResult<DatabaseId> {
-    let NamedDatabase(ancestor) = NamedDatabase::find(controller, &name).await?;
     let verifier = database.verifier.clone();
     // No state of the ancestor expires while the creation is pending, so this comes first.
     let id = begin_creation(controller, database, Some(ancestor)).await?;
     let write_branch = async {
         controller.extend_creation(id, STORAGE_CALL_TIMEOUT);
-        let lsn = resolve_position(controller, ancestor, Position { lsn, timestamp_us }).await?;
+        let lsn = resolve_position(controller, ancestor, position).await?;
         let request = PageServerRequest::CreateBranch {
             database: id,
             ancestor,
@@ -134,7 +139,7 @@ pub(super) async fn begin_import(
         return Err(ApiError::invalid("an import cannot have an ancestor"));
     }
     // The commit generates the password that is shown.
-    let (_, database) = build_new_database(&controller, body).await?;
+    let (_, database) = build_new_database(&controller, body, None).await?;
     let id = begin_creation(&controller, database, None).await?;
     Ok((StatusCode::CREATED, Json(ImportView { id })))
 }

@@ -28,8 +28,12 @@ pub(super) const RETENTION_RANGE_MS: RangeInclusive<u64> = 1000..=315_360_000_00
 const DEFAULT_RETENTION_MS: u64 = 86_400_000;
 const LIMIT_RANGE: RangeInclusive<u64> = 1..=1000;
 const DEFAULT_LIMIT: u64 = 100;
-const DEFAULT_IDLE_TIMEOUT_MS: u64 = 300_000;
-const DEFAULT_MAX_SESSIONS: u32 = 1000;
+const DEFAULT_SETTINGS: DatabaseSettings = DatabaseSettings {
+    idle_timeout_ms: 300_000,
+    session_state: SessionStatePolicy::Pin,
+    max_sessions: 1000,
+    concurrency_control: ConcurrencyControl::Hybrid,
+};
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -96,9 +100,19 @@ pub(super) async fn create_database(
     JsonBody(mut body): JsonBody<CreateBody>,
 ) -> ApiResult<(StatusCode, Json<DatabaseView>)> {
     let ancestor = body.ancestor.take();
-    let (password, database) = build_new_database(&controller, body).await?;
-    let id = match ancestor {
-        Some(ancestor) => create_branch(&controller, database, ancestor).await?,
+    let ancestor_entry = match &ancestor {
+        Some(Ancestor { name, .. }) => {
+            let NamedDatabase(id) = NamedDatabase::find(&controller, name).await?;
+            Some(controller.read_database(id, |_, database| database.clone())?)
+        }
+        None => None,
+    };
+    let (password, database) =
+        build_new_database(&controller, body, ancestor_entry.as_ref()).await?;
+    let id = match ancestor_entry.zip(ancestor) {
+        Some((entry, ancestor)) => {
+            create_branch(&controller, database, entry.id, ancestor.get_position()).await?
+        }
         None => {
             let (revision, _) = controller
                 .propose_command(Command::CreateDatabase(database))
@@ -110,29 +124,47 @@ pub(super) async fn create_database(
     Ok((StatusCode::CREATED, view))
 }
 
-/// Checks `body`, and returns the database that it describes with its password.
+/// Checks `body`, and returns the database that it describes with its password. A setting that
+/// `body` omits is that of `ancestor`, or else the default.
 pub(super) async fn build_new_database(
     controller: &Controller,
     body: CreateBody,
+    ancestor: Option<&Database>,
 ) -> ApiResult<(String, Box<NewDatabase>)> {
     check_name(&body.name)?;
     check_settings(body.idle_timeout_ms, body.max_sessions)?;
     check_range("retention_ms", body.retention_ms, RETENTION_RANGE_MS)?;
     let (password, verifier) = generate_password().await?;
-    let own_policy = body.session_state.and_then(PolicySetting::get_own_policy);
+    let defaults = ancestor.map_or(DEFAULT_SETTINGS, |ancestor| ancestor.settings);
+    let (size, is_autoscaled, retention_ms) = match ancestor {
+        Some(ancestor) => (
+            ancestor.size,
+            ancestor.is_autoscaled,
+            ancestor.history.retention_ms,
+        ),
+        None => (Size::Small, true, DEFAULT_RETENTION_MS),
+    };
+    let own_policy = match body.session_state {
+        Some(setting) => setting.get_own_policy(),
+        None => ancestor
+            .is_some_and(|ancestor| !ancestor.inherits_session_state)
+            .then_some(defaults.session_state),
+    };
     let database = Box::new(NewDatabase {
         name: body.name,
         verifier,
-        size: body.size.unwrap_or(Size::Small),
+        size: body.size.unwrap_or(size),
         settings: DatabaseSettings {
-            idle_timeout_ms: body.idle_timeout_ms.unwrap_or(DEFAULT_IDLE_TIMEOUT_MS),
+            idle_timeout_ms: body.idle_timeout_ms.unwrap_or(defaults.idle_timeout_ms),
             session_state: own_policy.unwrap_or_default(),
-            max_sessions: body.max_sessions.unwrap_or(DEFAULT_MAX_SESSIONS),
-            concurrency_control: body.concurrency_control.unwrap_or_default(),
+            max_sessions: body.max_sessions.unwrap_or(defaults.max_sessions),
+            concurrency_control: body
+                .concurrency_control
+                .unwrap_or(defaults.concurrency_control),
         },
         inherits_session_state: own_policy.is_none(),
-        is_autoscaled: body.autoscale.unwrap_or(true),
-        retention_ms: body.retention_ms.unwrap_or(DEFAULT_RETENTION_MS),
+        is_autoscaled: body.autoscale.unwrap_or(is_autoscaled),
+        retention_ms: body.retention_ms.unwrap_or(retention_ms),
         acceptor_count: controller.acceptors_per_database,
     });
     Ok((password, database))

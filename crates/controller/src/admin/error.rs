@@ -86,7 +86,14 @@ impl From<CatalogError> for ApiError {
             CatalogError::DatabaseExists(_) => (StatusCode::CONFLICT, "database_exists"),
             CatalogError::HandoffInProgress(_) => (StatusCode::CONFLICT, "handoff_in_progress"),
             CatalogError::NoHandoffTarget(_) => (StatusCode::CONFLICT, "no_eligible_node"),
+            CatalogError::NodesNotUpgraded { .. } => (StatusCode::CONFLICT, "nodes_not_upgraded"),
+            CatalogError::VersionRequired { .. } => {
+                (StatusCode::CONFLICT, "cluster_version_too_old")
+            }
             CatalogError::WrongRole { .. }
+            | CatalogError::UnsupportedVersion(_)
+            | CatalogError::VersionLowered { .. }
+            | CatalogError::Suspended
             | CatalogError::SizeMismatch { .. }
             | CatalogError::InvalidRegistration => return Self::invalid(error),
             CatalogError::TooFewNodes { .. }

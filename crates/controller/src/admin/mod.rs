@@ -22,6 +22,8 @@ mod snapshots;
 mod status;
 mod stop;
 mod store_usage;
+mod suspension;
+mod unknown_input;
 
 use std::sync::Arc;
 
@@ -66,6 +68,8 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
         )
         .route("/password", post(databases::rotate_password))
         .route("/stop", post(stop::stop_database))
+        .route("/suspend", post(suspension::suspend_database))
+        .route("/resume", post(suspension::resume_database))
         .route(
             "/handoffs",
             post(handoffs::request_handoff).get(handoffs::list_handoffs),
@@ -89,6 +93,7 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             "/v1/cluster",
             get(cluster::get_cluster).patch(cluster::update_cluster),
         )
+        .route("/v1/cluster/upgrade", post(cluster::upgrade_cluster))
         .route("/v1/store-usage", get(store_usage::list_store_usage))
         .route("/v1/imports", post(creation::begin_import))
         .route(
@@ -106,6 +111,7 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
             "/v1/nodes/{id}/drain",
             post(nodes::begin_drain).delete(nodes::end_drain),
         )
+        .route_layer(middleware::from_fn(unknown_input::refuse_unknown_input))
         .layer(DefaultBodyLimit::max(MAX_BODY_SIZE))
         .layer(middleware::map_response(error::convert_rejection))
         .with_state(Arc::clone(controller))
@@ -121,6 +127,7 @@ pub(crate) fn protect_api(api: Router, controller: &Arc<Controller>, token: &str
         .route("/v1/nodes/{id}/trust-disk", post(recovery::trust_disk))
         .route("/v1/catalog/backup", post(backup::create_backup))
         .route("/v1/catalog/restore", post(backup::restore_backup))
+        .route_layer(middleware::from_fn(unknown_input::refuse_unknown_input))
         .route_layer(DefaultBodyLimit::max(backup::MAX_BACKUP_SIZE))
         .route_layer(middleware::map_response(error::convert_rejection))
         .with_state(Arc::clone(controller));
@@ -168,6 +175,11 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for JsonBody<T> {
         let text = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body);
         let text = match text.trim_ascii() {
             b"" => b"{}",
+            // Serde would read an array as the fields in their order of declaration.
+            [b'[', ..] => {
+                let message = "invalid body: expected an object, found an array";
+                return Err(ApiError::invalid(message).into_response());
+            }
             text => text,
         };
         let mut deserializer = serde_json::Deserializer::from_slice(text);

@@ -37,7 +37,7 @@ pub(super) async fn list_nodes(
             nodes.push(json!({
                 "id": peer.id, "role": role, "address": peer.address, "is_leader": false,
                 "size": null, "failure_domain": null, "database_count": 0,
-                "max_writer_count": null, "session_count": null,
+                "max_writer_count": null, "session_count": null, "build": null, "versions": null,
             }));
             nodes.len() - 1
         });
@@ -143,6 +143,8 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         "database_count": count_databases(controller, node).await,
         "max_writer_count": node.registration.max_writer_count,
         "session_count": session_count,
+        "build": node.registration.build.name,
+        "versions": node.registration.build.versions,
         "notices": controller.read_failure_detector(|detector| detector.list_notices(node)),
     })
 }

@@ -31,6 +31,7 @@ pub(super) enum DatabaseState {
     Starting,
     Running,
     Stopping,
+    Suspended,
 }
 
 #[derive(Serialize)]
@@ -41,6 +42,7 @@ pub(super) struct DatabaseView {
     #[serde(skip_serializing_if = "Option::is_none")]
     pub password: Option<String>,
     state: DatabaseState,
+    is_suspended: bool,
     size: Size,
     node: Option<NodeId>,
     term: Term,
@@ -60,8 +62,11 @@ pub(super) struct DatabaseView {
 
 pub(super) fn get_state(catalog: &Catalog, database: &Database) -> DatabaseState {
     match database.get_assignment() {
+        None if database.is_suspended => DatabaseState::Suspended,
         None => DatabaseState::Stopped,
-        Some(assignment) if assignment.stop.is_some() => DatabaseState::Stopping,
+        Some(assignment) if assignment.stop.is_some() || database.is_suspended => {
+            DatabaseState::Stopping
+        }
         Some(_) => match catalog.get_nodes().get_usable_route(database) {
             Some(_) => DatabaseState::Running,
             None => DatabaseState::Starting,
@@ -124,7 +129,7 @@ pub(super) async fn describe_database(
     let mut view = controller.read_database(id, |catalog, database| {
         build_database_view(catalog, database, status.as_ref())
     })?;
-    if status.is_none() && view.state != DatabaseState::Stopped {
+    if status.is_none() && view.node.is_some() {
         // Between writers, the acceptors and gateways know better than a zero would.
         let (logs, gateways) = tokio::join!(
             fetch_log_statuses(controller, id),
@@ -157,6 +162,7 @@ fn build_database_view(
         uri: build_uri(catalog, &database.name, None),
         password: None,
         state: get_state(catalog, database),
+        is_suspended: database.is_suspended,
         size: database.size,
         node: assignment.map(|assignment| assignment.writer.location.node.id.clone()),
         term: assignment.map_or(database.newest_term, |assignment| assignment.grant.term),

@@ -2,8 +2,9 @@
 
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::{
-    ConcurrencyControl, DatabaseId, DatabaseSettings, Epoch, HandoffId, Lsn, NodeId, Revision,
-    Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant, WriterId,
+    Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, Epoch, HandoffId, Lsn,
+    NodeId, Revision, Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant,
+    UnsupportedVersion, WriterId,
 };
 
 use super::{Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, RestoreStep};
@@ -37,6 +38,14 @@ pub enum Command {
     History(DatabaseId, HistoryCommand),
     /// Applies to every database that has no policy of its own.
     SetDefaultSessionState(SessionStatePolicy),
+    /// A process has continued `incarnation` with another build. Ignored unless that is current.
+    SetBuild {
+        node: NodeId,
+        incarnation: Revision,
+        build: Build,
+    },
+    /// Requires every node, also one that is down, to support the version.
+    RaiseVersion(ClusterVersion),
 }
 
 /// Ignored unless `incarnation` is the node's current one.
@@ -122,6 +131,8 @@ pub enum DatabaseCommand {
     /// A majority of the next acceptors has adopted this seal, so they become the members.
     SwapSealedAcceptors(Seal),
     FinishCleanups(Vec<Cleanup>),
+    /// A suspended database does not wake. The planner closes its sessions and stops it.
+    SetSuspended(bool),
 }
 
 pub type Outcome = Result<Effect, CatalogError>;
@@ -185,6 +196,31 @@ pub enum CatalogError {
         required_count: usize,
         actual_count: usize,
     },
+    #[error(transparent)]
+    UnsupportedVersion(#[from] UnsupportedVersion),
+    #[error(
+        "cluster version {version} is not supported by {}. Upgrade each, or remove one that is gone \
+         with `tenure node remove`", nodes.join(", ")
+    )]
+    NodesNotUpgraded {
+        version: ClusterVersion,
+        nodes: Vec<String>,
+    },
+    #[error("the cluster has version {actual}, which cannot be lowered to {requested}")]
+    VersionLowered {
+        actual: ClusterVersion,
+        requested: ClusterVersion,
+    },
+    #[error(
+        "this needs cluster version {required}, and the cluster has version {actual}; upgrade every \
+         node, then run `tenure cluster upgrade`"
+    )]
+    VersionRequired {
+        actual: ClusterVersion,
+        required: ClusterVersion,
+    },
+    #[error("the database is suspended")]
+    Suspended,
     #[error("no compute node is up")]
     NoComputeNode,
     #[error("{0}")]

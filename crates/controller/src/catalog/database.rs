@@ -22,6 +22,7 @@ pub struct Database {
     /// Whether `settings.session_state` follows the cluster's default.
     pub inherits_session_state: bool,
     pub is_autoscaled: bool,
+    pub is_suspended: bool,
     /// The last revision that changed what a writer is configured with.
     pub config_revision: Revision,
     /// The highest term issued. It may be void, and then exceeds the writer's.

@@ -34,6 +34,7 @@ impl Editor<'_> {
             DatabaseCommand::SetVerifier(verifier) => self.database.verifier = verifier,
             DatabaseCommand::MarkDeleted(writer) => self.mark_deleted(writer)?,
             DatabaseCommand::Delete => self.delete_database()?,
+            DatabaseCommand::SetSuspended(is_suspended) => self.set_suspended(is_suspended),
             DatabaseCommand::Wake => self.wake_database()?,
             DatabaseCommand::MarkLost(writer) => self.mark_lost(writer)?,
             DatabaseCommand::FailOver(writer) => self.fail_over(writer)?,

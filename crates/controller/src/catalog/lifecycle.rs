@@ -1,4 +1,4 @@
-//! Wake, term renewal, failover and stop.
+//! Wake, term renewal, failover, stop and suspension.
 
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::{Lsn, Revision, Term, WriterId};
@@ -7,7 +7,20 @@ use super::editor::{EditResult, Editor};
 use super::{Assignment, CatalogError, Cleanup, Effect, Lifecycle, Outcome, Stop};
 
 impl Editor<'_> {
+    pub(super) fn set_suspended(&mut self, is_suspended: bool) {
+        self.database.is_suspended = is_suspended;
+        if let Ok(Assignment {
+            stop: Some(stop), ..
+        }) = self.get_assignment_mut()
+        {
+            stop.is_wake_requested &= !is_suspended;
+        }
+    }
+
     pub(super) fn wake_database(&mut self) -> EditResult {
+        if self.database.is_suspended {
+            return Err(CatalogError::Suspended);
+        }
         if let Lifecycle::Awake(assignment) = &mut self.database.lifecycle {
             if let Some(stop) = &mut assignment.stop {
                 stop.is_wake_requested = true;

@@ -20,13 +20,16 @@ mod placement;
 mod restoration;
 mod storage;
 pub mod stored;
+mod versions;
 
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::probe::LiveGateways;
-use tenure_protocol::{DatabaseId, NodeId, Revision, Role, SessionStatePolicy, StoreOwner};
+use tenure_protocol::{
+    ClusterVersion, DatabaseId, NodeId, Revision, Role, SessionStatePolicy, StoreOwner,
+};
 
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
@@ -52,6 +55,8 @@ pub struct Catalog {
     default_session_state: SessionStatePolicy,
     /// See [`StoreOwner::store_id`]. `None` until a page server has joined.
     store_id: Option<u64>,
+    /// `None` in a new catalog and in one of release 0.1.0. The next registration sets it.
+    version: Option<ClusterVersion>,
     nodes: Nodes,
     databases: BTreeMap<DatabaseId, Database>,
     /// Omits deleted databases, whose entries remain until their data is removed.
@@ -67,10 +72,7 @@ impl Catalog {
     pub fn apply(&mut self, revision: Revision, command: Command) -> Outcome {
         self.revision = revision;
         match command {
-            Command::Register(registration) => {
-                self.cluster_id.get_or_insert(registration.nonce);
-                self.nodes.register(revision, registration)
-            }
+            Command::Register(registration) => self.register_node(registration),
             Command::RemoveNode(node) => self.remove_node(&node),
             Command::SetHealth(changes) => {
                 self.nodes.set_health(changes);
@@ -97,7 +99,13 @@ impl Catalog {
                 Ok(Effect::Done)
             }
             Command::BindObjectStore(owner) => self.bind_object_store(owner),
+            Command::SetBuild {
+                node,
+                incarnation,
+                build,
+            } => self.set_build(&node, incarnation, build),
             _ if self.is_restoring() => Err(CatalogError::Restoring),
+            Command::RaiseVersion(version) => self.raise_version(version),
             Command::CreateDatabase(new_database) => self.create_database(*new_database),
             Command::Database(id, command) => {
                 let (database, effect) = self.edit_copy(revision, id, command)?;

@@ -43,6 +43,7 @@ pub struct RestoredDatabase {
     /// The acceptors that have the log, the most advanced first.
     pub holders: Vec<NodeId>,
     pub borrowed_objects: Vec<BorrowedObject>,
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -207,6 +208,7 @@ impl Catalog {
             database.acceptors.push(node.get_id().clone());
         }
         database.config_revision = self.revision;
+        database.is_suspended = restored.is_suspended;
         database.newest_term = self.revision.get_epoch().get_first_term();
         database.history.borrowed_objects = restored.borrowed_objects;
         database.history.changed_at = Some(self.revision);

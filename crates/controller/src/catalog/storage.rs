@@ -53,6 +53,7 @@ pub(super) fn place_database(
         settings: new_database.settings,
         inherits_session_state: new_database.inherits_session_state,
         is_autoscaled: new_database.is_autoscaled,
+        is_suspended: false,
         config_revision: revision,
         newest_term: Term::ZERO,
         acceptors,

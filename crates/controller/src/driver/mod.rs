@@ -11,11 +11,12 @@ mod reconciler;
 mod refusals;
 mod requests;
 mod scaling;
+mod state_machine;
 mod survey;
+mod versions;
 mod wakes;
 
 use std::convert::Infallible;
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -28,47 +29,22 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Options;
-use crate::catalog::stored::{self, Stored};
 use crate::catalog::{
-    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Nodes, Outcome, RestoreStep,
+    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Nodes, RestoreStep,
 };
 use crate::planner::FailureDetector;
-use crate::raft::{Payload, Replica, ReplicaError, StateMachine};
+use crate::raft::{Replica, ReplicaError};
 use crate::requests::{RequestError, Watchers};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
 use reconciler::WorkQueue;
+use state_machine::Proposal;
 pub(crate) use survey::SurveyError;
 
 /// A leader whose last acknowledged heartbeat is older than this may have been replaced.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
 /// The pause before the leader's own work is repeated after Raft has refused it.
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
-
-impl<T: Stored> Payload for T {
-    fn encode(&self) -> Vec<u8> {
-        stored::encode_value(self)
-    }
-
-    fn decode(bytes: &[u8]) -> io::Result<Self> {
-        stored::decode_value(bytes).map_err(|error| {
-            let message = format!("cannot decode the stored catalog: {error}");
-            io::Error::new(io::ErrorKind::InvalidData, message)
-        })
-    }
-}
-
-impl StateMachine for Catalog {
-    /// A command, and the Unix time of its proposal in microseconds.
-    type Command = (Command, u64);
-    type Outcome = (Revision, Outcome);
-
-    fn apply(&mut self, index: Revision, (command, time_us): Self::Command) -> Self::Outcome {
-        self.set_time(time_us);
-        let revision = self.get_revision().get_epoch().build_revision(index.0);
-        (revision, Self::apply(self, revision, command))
-    }
-}
 
 pub(crate) struct Controller {
     pub replica: Replica<Catalog>,
@@ -208,10 +184,17 @@ impl Controller {
         self: &Arc<Self>,
         command: Command,
     ) -> Result<(Revision, Effect), RequestError> {
+        let version = self.read_catalog(|catalog| {
+            (catalog.check_command_version(&command)).map(|()| catalog.get_version())
+        })?;
         let controller = Arc::clone(self);
         let task = tokio::spawn(async move {
-            let timed_command = (command.clone(), get_unix_time_us());
-            let result = controller.replica.propose(timed_command).await;
+            let proposal = Proposal {
+                command: command.clone(),
+                time_us: get_unix_time_us(),
+                version,
+            };
+            let result = controller.replica.propose(proposal).await;
             let result = result.map(|(_, applied)| applied);
             match &result {
                 Ok((revision, outcome)) => {
@@ -261,11 +244,13 @@ impl Controller {
             | Command::SetHealth(_)
             | Command::SetDefaultSessionState(_)
             | Command::SetLinkFaults(_)
+            | Command::RaiseVersion(_)
             | Command::SetDraining { .. } => {
                 self.work_queue.request_scan();
                 self.watchers.notify_all();
             }
-            Command::CreateDatabase(_) | Command::BindObjectStore(_) => {}
+            Command::CreateDatabase(_) | Command::BindObjectStore(_) | Command::SetBuild { .. } => {
+            }
         }
     }
 

@@ -28,6 +28,7 @@ impl Controller {
             Some(_) => {
                 if let ControllerRequest::Register(registration) = &request {
                     self.refusals.remove_refusal(&registration.peer.id);
+                    self.check_build(registration)?;
                 } else if let ControllerRequest::ReportRefusal(refusal) = request {
                     self.refusals.record_refusal(refusal);
                     return Ok(ControllerResponse::Done);

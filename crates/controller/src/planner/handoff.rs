@@ -139,6 +139,7 @@ impl Pass<'_> {
             return;
         }
         let requester = match (node.is_draining, has_link_fault) {
+            _ if self.database.is_suspended => return,
             (true, _) => HandoffRequester::Drain,
             (false, true) => HandoffRequester::LinkFault,
             (false, false) => return,

@@ -21,6 +21,7 @@ mod ownership;
 mod pass;
 mod restoration;
 mod stop;
+mod suspension;
 mod writer;
 
 use std::collections::BTreeMap;

@@ -19,6 +19,7 @@ pub(super) enum Timer {
     GatewayPoll(Revision),
     WakeDuringFlush(Revision),
     Retirement(WriterId),
+    LeaseRelease,
     CleanupBatch,
     TombstoneHedge,
 }
@@ -44,6 +45,7 @@ impl Pass<'_> {
     pub fn plan_database(&mut self) {
         if let Some(assignment) = self.database.get_assignment() {
             self.plan_assignment(assignment);
+            self.plan_suspension(assignment);
         }
         self.propose_command(DatabaseCommand::RepairStorage);
         self.plan_sealed_swap();

@@ -87,6 +87,7 @@ pub fn plan_restoration(backup: &Catalog, survey: &Survey, template: &NewDatabas
             Ok(log) => restoration.databases.push(RestoredDatabase {
                 id,
                 definition,
+                is_suspended: entry.is_some_and(|entry| entry.is_suspended),
                 log,
                 holders: logs.iter().map(|(node, _)| node.clone()).collect(),
                 borrowed_objects: (survey.get_index(id))

@@ -30,8 +30,10 @@ impl From<RequestError> for ControllerError {
             },
             RequestError::Catalog(CatalogError::UnknownDatabase) => Self::UnknownDatabase,
             RequestError::Catalog(CatalogError::Deposed) => Self::Deposed,
-            RequestError::WakeQueueFull => Self::WakeRefused(error.to_string()),
             RequestError::GatewayRevoked => Self::GatewayRevoked,
+            RequestError::WakeQueueFull | RequestError::Catalog(CatalogError::Suspended) => {
+                Self::WakeRefused(error.to_string())
+            }
             RequestError::Replica(ReplicaError::Unavailable)
             | RequestError::Timeout(_)
             | RequestError::Catalog(

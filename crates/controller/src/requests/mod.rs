@@ -175,6 +175,7 @@ async fn get_credentials(leader: &impl Leader, name: &str) -> Decision<Credentia
                 user: database.name.clone(),
                 verifier: database.verifier.clone(),
                 route: catalog.get_nodes().get_usable_route(database),
+                is_suspended: database.is_suspended,
             })
         })
     };

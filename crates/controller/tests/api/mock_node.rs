@@ -137,6 +137,10 @@ impl MockNode {
                 });
                 GatewayResponse::Sessions(session.into_iter().collect())
             }
+            GatewayRequest::TerminateAllSessions(_) => {
+                state.session = None;
+                GatewayResponse::Done
+            }
             GatewayRequest::TerminateSession(_, id) => {
                 match state.session.take_if(|open| *open == id) {
                     Some(_) => GatewayResponse::Done,

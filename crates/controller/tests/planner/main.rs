@@ -15,3 +15,5 @@ mod random_schedules;
 mod restoration;
 mod script;
 mod storage;
+mod suspension;
+mod versions;

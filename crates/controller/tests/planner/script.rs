@@ -62,6 +62,7 @@ pub fn build_registration(name: &str, nonce: u64) -> Registration {
         sql_address: None,
         nonce,
         replaced_incarnation: Revision(u64::MAX),
+        build: tenure_protocol::Build::default(),
     }
 }
 
@@ -193,8 +194,9 @@ impl Script {
 
     /// The new leader starts from a snapshot, and remembers no call.
     pub fn change_leader(&mut self) {
-        let snapshot = stored::encode_value(&self.catalog);
-        let restored: Catalog = stored::decode_value(&snapshot).unwrap();
+        let version = self.catalog.get_version();
+        let snapshot = stored::encode_value(&self.catalog, version);
+        let restored: Catalog = stored::decode_value(&snapshot, version).unwrap();
         assert_eq!(restored, self.catalog);
         self.catalog = restored;
         self.planner = Planner::new(self.id);

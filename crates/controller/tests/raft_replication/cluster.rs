@@ -21,20 +21,32 @@ pub struct CommandList(pub Vec<(Revision, String)>);
 
 impl Payload for CommandList {
     fn encode(&self) -> Vec<u8> {
-        self.0.encode()
+        postcard::to_vec(&self.0).unwrap()
     }
 
     fn decode(bytes: &[u8]) -> std::io::Result<Self> {
-        Payload::decode(bytes).map(Self)
+        Ok(Self(postcard::from_bytes_exact(bytes).unwrap()))
+    }
+}
+
+pub struct Text(pub String);
+
+impl Payload for Text {
+    fn encode(&self) -> Vec<u8> {
+        self.0.clone().into()
+    }
+
+    fn decode(bytes: &[u8]) -> std::io::Result<Self> {
+        std::io::read_to_string(bytes).map(Self)
     }
 }
 
 impl StateMachine for CommandList {
-    type Command = String;
+    type Command = Text;
     /// The command's index in the list.
     type Outcome = usize;
 
-    fn apply(&mut self, revision: Revision, command: String) -> usize {
+    fn apply(&mut self, revision: Revision, Text(command): Text) -> usize {
         self.0.push((revision, command));
         self.0.len() - 1
     }
@@ -206,7 +218,7 @@ impl Cluster {
                 let leader = leader.clone();
                 tokio::spawn(async move {
                     let command = format!("{attempt}-{number:064}");
-                    let (revision, index) = leader.propose(command.clone()).await.ok()?;
+                    let (revision, index) = leader.propose(Text(command.clone())).await.ok()?;
                     let entry = (revision, command);
                     assert_eq!(leader.read(|list| list.0[index].clone()).1, entry);
                     Some(entry)

@@ -6,7 +6,7 @@ mod storage;
 use std::fs;
 use std::time::Duration;
 
-use cluster::{Cluster, copy_directory, wait_until};
+use cluster::{Cluster, Text, copy_directory, wait_until};
 use tenure_controller::raft::ReplicaError;
 use tokio::time::timeout;
 
@@ -35,7 +35,7 @@ async fn follower_names_the_leader_and_replaces_it() {
     assert_eq!(
         cluster
             .get_replica(follower)
-            .propose("refused".into())
+            .propose(Text("refused".into()))
             .await,
         Err(expected.clone())
     );
@@ -45,7 +45,7 @@ async fn follower_names_the_leader_and_replaces_it() {
     );
     let oversized = cluster
         .get_replica(leader)
-        .propose("x".repeat(9 << 20))
+        .propose(Text("x".repeat(9 << 20)))
         .await;
     assert!(matches!(
         oversized,
@@ -67,7 +67,10 @@ async fn leader_without_a_majority_confirms_nothing() {
     cluster.stop_replica(first).await;
     cluster.stop_replica(second).await;
     let stop_time = std::time::Instant::now();
-    let (read, write) = tokio::join!(replica.confirm_leadership(), replica.propose("x".into()));
+    let (read, write) = tokio::join!(
+        replica.confirm_leadership(),
+        replica.propose(Text("x".into()))
+    );
     assert_eq!(read, Err(ReplicaError::Unavailable));
     assert!(write.is_err());
     assert!(replica.get_quorum_confirmation_time().unwrap() < stop_time);
@@ -108,7 +111,9 @@ async fn all_members_restart_with_uneven_logs() {
     let [leader, first, second] = cluster.wait_for_leader().await;
     cluster.stop_replica(first).await;
     cluster.stop_replica(second).await;
-    let proposal = cluster.get_replica(leader).propose("unreplicated".into());
+    let proposal = cluster
+        .get_replica(leader)
+        .propose(Text("unreplicated".into()));
     assert!(timeout(Duration::from_millis(300), proposal).await.is_err());
     cluster.stop_all().await;
     cluster.start_all().await;

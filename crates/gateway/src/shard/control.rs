@@ -39,6 +39,14 @@ impl Shard {
                 });
                 response
             }
+            GatewayRequest::TerminateAllSessions(database) => {
+                let message = "terminating connection because the database was suspended";
+                let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
+                self.update_router(*database, |router, now| {
+                    router.terminate_all_sessions(&error, now)
+                });
+                GatewayResponse::Done
+            }
             GatewayRequest::CancelStatement(key) => {
                 let target = self.state.borrow().cancel_keys.get(key).copied();
                 let Some((database, session)) = target else {

@@ -98,6 +98,13 @@ async fn admit_client(
     }
     let credentials = credentials?;
     backend::write_authentication(&mut client.output, Authentication::Ok, "");
+    if credentials.is_suspended {
+        let message = format!("database {:?} is suspended", startup.database);
+        return Err(Interrupt::create_error(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            message,
+        ));
+    }
     let parameters = Parameters::new(&startup.user, &startup.settings)?;
 
     let lease_timeout = deadline.saturating_duration_since(Instant::now());

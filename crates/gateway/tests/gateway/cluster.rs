@@ -179,6 +179,7 @@ impl Catalog {
             ControllerRequest::GetCredentials { database_name, .. } => match database_name.as_str()
             {
                 "shop" | "blog" => Ok(ControllerResponse::Credentials(Credentials {
+                    is_suspended: false,
                     database: DATABASE,
                     verifier: create_verifier(&format!("password of {database_name}")),
                     user: database_name,

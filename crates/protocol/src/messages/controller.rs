@@ -10,8 +10,9 @@ use super::acceptor_control::CatalogLog;
 use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus};
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{
-    CatalogId, DatabaseId, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term,
+    Build, CatalogId, DatabaseId, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term,
     TermGrant, WriterId,
 };
 
@@ -40,6 +41,7 @@ pub struct Registration {
     /// The newest incarnation that this registration may replace. The process has learned it from
     /// the catalog, so a dead predecessor's late registration cannot replace a live process.
     pub replaced_incarnation: Revision,
+    pub build: Build,
 }
 
 /// Why a running node stays out of the catalog.
@@ -167,6 +169,9 @@ pub struct Credentials {
     pub verifier: ScramVerifier,
     /// Set if the database is running, which saves the gateway a [`ControllerRequest::GetRoute`].
     pub route: Option<Route>,
+    /// The gateway tells this only to a client that has authenticated.
+    #[serde(with = "FieldSince::<3>")]
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -225,7 +230,7 @@ pub enum ControllerError {
     /// Nothing has been decided. Repeat the request.
     #[error("{0}")]
     Unavailable(String),
-    /// The database stays stopped for lack of capacity. Refuse the clients that wait for it.
+    /// The database is suspended, or lacks the capacity to start. Refuse the clients that wait for it.
     #[error("{0}")]
     WakeRefused(String),
     #[error("the database does not exist")]

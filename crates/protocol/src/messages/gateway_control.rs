@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::session::PinReason;
 use crate::service::define_service;
+use crate::version::VariantSince;
 use crate::{DatabaseId, Route, SessionId};
 
 define_service! {
@@ -22,6 +23,9 @@ pub enum GatewayRequest {
     TerminateSession(DatabaseId, SessionId),
     /// From the gateway that received the client's request.
     CancelStatement(CancelKey),
+    /// Closes every session of a suspended database with `57P01`.
+    #[serde(with = "VariantSince::<3>")]
+    TerminateAllSessions(DatabaseId),
 }
 
 /// The process id and secret of `BackendKeyData`, which a `CancelRequest` repeats.

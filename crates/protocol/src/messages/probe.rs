@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::links::{LinkPlan, LinkStatus};
 use crate::service::define_service;
-use crate::{NodeId, Revision};
+use crate::{Build, NodeId, Revision};
 
 define_service! {
     ProbeService: Probe, Probe => ProbeResponse
@@ -74,4 +74,6 @@ pub struct ProbeResponse {
     pub abnormal_links: Vec<(NodeId, LinkStatus)>,
     /// How late the answering thread's timers have recently fired.
     pub scheduling_delay: Duration,
+    /// A gateway can replace its process without registering again.
+    pub build: Build,
 }

@@ -68,5 +68,6 @@ pub fn build_registration(id: NodeId, role: Role, nonce: u64) -> Registration {
         sql_address: None,
         nonce,
         replaced_incarnation: Revision::ZERO,
+        build: tenure_protocol::Build::default(),
     }
 }

@@ -6,20 +6,30 @@ use std::num::NonZeroU32;
 use std::time::Duration;
 
 use smol_str::SmolStr;
-use tenure_protocol::{DatabaseId, Epoch, HandoffId, Lsn, NodeId, Revision, Term, WriterId};
-
-use super::FORMAT_VERSION;
+use tenure_protocol::{
+    ClusterVersion, DatabaseId, Epoch, HandoffId, Lsn, NodeId, Revision, Term, WriterId,
+};
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
-    #[error("it has format version {0}, and this build reads versions 1 to {FORMAT_VERSION}")]
-    UnknownVersion(u16),
+    #[error(
+        "it has format version {actual}, and this build reads versions 1 to {newest}; install a newer build"
+    )]
+    UnknownVersion { actual: u16, newest: ClusterVersion },
     #[error("{type_name} has no variant with the tag {tag}")]
     UnknownVariant { type_name: &'static str, tag: u32 },
     #[error("{0} bytes follow the value")]
     TrailingBytes(usize),
     #[error(transparent)]
     Malformed(#[from] postcard::DeserializerError<postcard::UnexpectedEnd, Infallible>),
+}
+
+pub struct Encoder {
+    /// The format version to write.
+    pub version: u16,
+    /// The newest version that added one of the variants in `output`.
+    pub(super) required_version: u16,
+    pub(super) output: Vec<u8>,
 }
 
 pub struct Decoder<'a> {
@@ -30,8 +40,8 @@ pub struct Decoder<'a> {
 
 /// A type that has a stored form.
 pub trait Stored: Sized {
-    /// Appends the value in the layout of [`FORMAT_VERSION`].
-    fn encode(&self, output: &mut Vec<u8>);
+    /// Appends the value in the layout of [`Encoder::version`].
+    fn encode(&self, encoder: &mut Encoder);
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError>;
 }
@@ -39,8 +49,8 @@ pub trait Stored: Sized {
 macro_rules! store_primitives {
     ($($type:ty),*) => {$(
         impl Stored for $type {
-            fn encode(&self, output: &mut Vec<u8>) {
-                postcard::to_extend(self, output).expect("a primitive has a postcard encoding");
+            fn encode(&self, encoder: &mut Encoder) {
+                postcard::to_extend(self, &mut encoder.output).expect("a primitive has a postcard encoding");
             }
 
             fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -52,13 +62,22 @@ macro_rules! store_primitives {
     )*};
 }
 
-store_primitives!(bool, u16, u32, u64, usize, NonZeroU32, Duration);
+store_primitives!(
+    bool,
+    u16,
+    u32,
+    u64,
+    usize,
+    NonZeroU32,
+    Duration,
+    ClusterVersion
+);
 store_primitives!(String, SmolStr, NodeId, [u8; 16], [u8; 32]);
 store_primitives!(DatabaseId, Epoch, HandoffId, Lsn, Revision, Term, WriterId);
 
 impl<T: Stored> Stored for Box<T> {
-    fn encode(&self, output: &mut Vec<u8>) {
-        T::encode(self, output);
+    fn encode(&self, encoder: &mut Encoder) {
+        T::encode(self, encoder);
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -67,9 +86,9 @@ impl<T: Stored> Stored for Box<T> {
 }
 
 impl<T: Stored> Stored for Option<T> {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.is_some().encode(output);
-        self.iter().for_each(|value| value.encode(output));
+    fn encode(&self, encoder: &mut Encoder) {
+        self.is_some().encode(encoder);
+        self.iter().for_each(|value| value.encode(encoder));
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -79,9 +98,9 @@ impl<T: Stored> Stored for Option<T> {
 }
 
 impl<A: Stored, B: Stored> Stored for (A, B) {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.0.encode(output);
-        self.1.encode(output);
+    fn encode(&self, encoder: &mut Encoder) {
+        self.0.encode(encoder);
+        self.1.encode(encoder);
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -90,9 +109,9 @@ impl<A: Stored, B: Stored> Stored for (A, B) {
 }
 
 impl<T: Stored> Stored for Vec<T> {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.len().encode(output);
-        self.iter().for_each(|item| item.encode(output));
+    fn encode(&self, encoder: &mut Encoder) {
+        self.len().encode(encoder);
+        self.iter().for_each(|item| item.encode(encoder));
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -101,9 +120,9 @@ impl<T: Stored> Stored for Vec<T> {
 }
 
 impl<T: Stored + Ord> Stored for BTreeSet<T> {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.len().encode(output);
-        self.iter().for_each(|item| item.encode(output));
+    fn encode(&self, encoder: &mut Encoder) {
+        self.len().encode(encoder);
+        self.iter().for_each(|item| item.encode(encoder));
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -112,11 +131,11 @@ impl<T: Stored + Ord> Stored for BTreeSet<T> {
 }
 
 impl<K: Stored + Ord, V: Stored> Stored for BTreeMap<K, V> {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.len().encode(output);
+    fn encode(&self, encoder: &mut Encoder) {
+        self.len().encode(encoder);
         for (key, value) in self {
-            key.encode(output);
-            value.encode(output);
+            key.encode(encoder);
+            value.encode(encoder);
         }
     }
 
@@ -147,12 +166,23 @@ macro_rules! decode_field {
     };
 }
 
+macro_rules! encode_field {
+    ($encoder:ident, $value:expr) => {
+        Stored::encode($value, $encoder)
+    };
+    ($encoder:ident, $value:expr, $version:literal) => {
+        if $encoder.version >= $version {
+            Stored::encode($value, $encoder)
+        }
+    };
+}
+
 /// Stores each struct as its fields, in the listed order.
 macro_rules! store_structs {
     ($($type:ident { $($field:ident $(since $version:literal $(= $default:expr)?)?),* $(,)? })*) => {$(
         impl Stored for $type {
-            fn encode(&self, output: &mut Vec<u8>) {
-                $(Stored::encode(&self.$field, output);)*
+            fn encode(&self, encoder: &mut Encoder) {
+                $(encode_field!(encoder, &self.$field $(, $version)?);)*
             }
 
             fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
@@ -166,7 +196,7 @@ macro_rules! store_structs {
 /// Stores each enum as the variant's tag, then its fields in the listed order.
 macro_rules! store_enums {
     ($($type:ident {$(
-        $tag:literal => $variant:ident
+        $tag:literal $(since $variant_version:literal)? => $variant:ident
             $(($($item:ident),*))?
             $({ $($field:ident $(since $version:literal $(= $default:expr)?)?),* $(,)? })?
     ),* $(,)?})*) => {
@@ -176,14 +206,15 @@ macro_rules! store_enums {
             &[$($((stringify!($type), stringify!($variant))),*),*];
 
         $(impl Stored for $type {
-            fn encode(&self, output: &mut Vec<u8>) {
+            fn encode(&self, encoder: &mut Encoder) {
                 match self {$(
                     Self::$variant $(($($item),*))? $({ $($field),* })? => {
                         #[cfg(test)]
                         super::tests::record_variant(stringify!($type), stringify!($variant));
-                        u32::encode(&$tag, output);
-                        $($(Stored::encode($item, output);)*)?
-                        $($(Stored::encode($field, output);)*)?
+                        $(encoder.required_version = encoder.required_version.max($variant_version);)?
+                        u32::encode(&$tag, encoder);
+                        $($(Stored::encode($item, encoder);)*)?
+                        $($(encode_field!(encoder, $field $(, $version)?);)*)?
                     }
                 )*}
             }
@@ -191,7 +222,7 @@ macro_rules! store_enums {
             #[deny(unreachable_patterns)]
             fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {
                 match u32::decode(decoder)? {
-                    $($tag => Ok(Self::$variant
+                    $($tag $(if decoder.version >= $variant_version)? => Ok(Self::$variant
                         $(($(decode_field!(decoder, $item)),*))?
                         $({$(
                             $field: decode_field!(decoder, $field $(since $version $(= $default)?)?)
@@ -204,4 +235,4 @@ macro_rules! store_enums {
     };
 }
 
-pub(super) use {decode_field, store_enums, store_structs};
+pub(super) use {decode_field, encode_field, store_enums, store_structs};

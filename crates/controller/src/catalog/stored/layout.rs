@@ -5,11 +5,13 @@ use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterR
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
 use tenure_protocol::{
-    CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role, Seal,
-    SessionStatePolicy, Size, StoreOwner, TermGrant, WriterLocation,
+    Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role,
+    Seal, SessionStatePolicy, Size, StoreOwner, TermGrant, VersionRange, WriterLocation,
 };
 
-use super::codec::{DecodeError, Decoder, Stored, decode_field, store_enums, store_structs};
+use super::codec::{
+    DecodeError, Decoder, Encoder, Stored, decode_field, encode_field, store_enums, store_structs,
+};
 use crate::catalog::*;
 
 store_enums! {
@@ -26,6 +28,8 @@ store_enums! {
         9 => BindObjectStore(owner),
         20 => SetDefaultSessionState(policy),
         21 => SetLinkFaults(changes),
+        22 => SetBuild { node, incarnation, build },
+        23 => RaiseVersion(version),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -48,6 +52,7 @@ store_enums! {
         17 => SwapSealedAcceptors(seal),
         18 => FinishCleanups(cleanups),
         19 => MarkDeleted(writer),
+        20 since 3 => SetSuspended(is_suspended),
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -96,7 +101,7 @@ store_enums! {
 store_structs! {
     Catalog {
         revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
-        restored_databases, default_session_state since 2, store_id since 2,
+        restored_databases, default_session_state since 2, store_id since 2, version since 2,
     }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }
@@ -108,8 +113,10 @@ store_structs! {
     }
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,
-        replaced_incarnation,
+        replaced_incarnation, build since 2 = VERSION_1_BUILD,
     }
+    Build { name, versions }
+    VersionRange { oldest, newest }
     Peer { id, address }
     HealthChange { node, incarnation, health }
 
@@ -117,6 +124,7 @@ store_structs! {
         id, name, verifier, size, settings, is_autoscaled, config_revision, newest_term, acceptors,
         next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
         cleanups, inherits_session_state since 2 = has_initial_policy(settings),
+        is_suspended since 3,
     }
     NewDatabase {
         name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count,
@@ -151,8 +159,13 @@ store_structs! {
     BorrowedObject { owner, nonce }
     CollectionReport { borrowed_objects, is_complete }
     Creation { database, ancestor }
-    RestoredDatabase { id, definition, log, holders, borrowed_objects }
+    RestoredDatabase { id, definition, log, holders, borrowed_objects, is_suspended since 3 }
 }
+
+pub(super) const VERSION_1_BUILD: Build = Build {
+    name: smol_str::SmolStr::new_static("0.1.0"),
+    versions: VersionRange::new(1, 1),
+};
 
 /// Version 1 does not record whether `pin` was chosen, so such a database follows the default.
 fn has_initial_policy(settings: DatabaseSettings) -> bool {
@@ -160,8 +173,8 @@ fn has_initial_policy(settings: DatabaseSettings) -> bool {
 }
 
 impl Stored for Nodes {
-    fn encode(&self, output: &mut Vec<u8>) {
-        self.0.encode(output);
+    fn encode(&self, encoder: &mut Encoder) {
+        self.0.encode(encoder);
     }
 
     fn decode(decoder: &mut Decoder) -> Result<Self, DecodeError> {

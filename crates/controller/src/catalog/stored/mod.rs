@@ -2,19 +2,19 @@
 //!
 //! It is independent of the wire encoding. [`layout`] lists the fields and variant tags of every
 //! stored type, and does not compile until it covers a change to one of them. Each encoded value
-//! starts with its format version, so a log may mix versions, and decoding migrates it.
+//! starts with its format version, so a log may mix versions, and decoding migrates it. The format
+//! version is the cluster version, so a new build writes what the previous one reads until that rises.
 //!
 //! | Change | In `layout.rs` |
 //! | --- | --- |
-//! | A variant | Give it the next unused tag |
-//! | A field | Write `name since VERSION`. Older values get `Default`, or the `= expression` that follows |
+//! | A variant | Write `TAG since VERSION`, with the next unused tag |
+//! | A field | Write `name since VERSION`. Older versions omit it, and read `Default`, or the `= expression` that follows |
 //! | Any other | Implement [`Stored`] by hand, and branch on [`Decoder::version`] |
 //!
-//! Then add a value to `samples.rs`, and run `UPDATE_GOLDEN=1 cargo test --lib catalog::stored`.
-//! The first change after a release raises [`FORMAT_VERSION`].
+//! Then add a value to `samples.rs`, and follow "Changing a message or the catalog" in `CONTRIBUTING.md`.
 //!
 //! A restart applies the log again, so a released command must keep its effect, including the
-//! nodes that it chooses. A different effect needs a new variant, or a new field that selects it.
+//! nodes that it chooses. A different effect must depend on the cluster version.
 
 mod codec;
 mod layout;
@@ -23,29 +23,47 @@ mod samples;
 #[cfg(test)]
 mod tests;
 
-pub use codec::{DecodeError, Decoder, Stored};
+use tenure_protocol::ClusterVersion;
 
-/// The version that this build writes. It reads every earlier one.
-pub const FORMAT_VERSION: u16 = 2;
+pub use codec::{DecodeError, Decoder, Encoder, Stored};
 
 /// Precedes the version. A value of version 1 has neither and starts with a varint, which is never
 /// this overlong encoding of zero.
 const VERSION_PREFIX: &[u8] = &[0x80, 0x00];
 
-pub fn encode_value(value: &impl Stored) -> Vec<u8> {
-    let mut output = VERSION_PREFIX.to_vec();
-    FORMAT_VERSION.encode(&mut output);
-    value.encode(&mut output);
-    output
+/// Omits the fields that `version` lacks. The result decodes only if `version` is at least the
+/// [required one](get_required_version).
+pub fn encode_value(value: &impl Stored, version: ClusterVersion) -> Vec<u8> {
+    run_encoder(value, version).output
 }
 
-pub fn decode_value<T: Stored>(bytes: &[u8]) -> Result<T, DecodeError> {
+/// Returns the oldest version that has every variant in `value`.
+pub fn get_required_version(value: &impl Stored) -> ClusterVersion {
+    ClusterVersion(run_encoder(value, ClusterVersion::NEWEST).required_version)
+}
+
+fn run_encoder(value: &impl Stored, version: ClusterVersion) -> Encoder {
+    let mut encoder = Encoder {
+        version: version.0,
+        required_version: 1,
+        output: VERSION_PREFIX.to_vec(),
+    };
+    version.encode(&mut encoder);
+    value.encode(&mut encoder);
+    encoder
+}
+
+/// Decodes a value of any version up to `newest`.
+pub fn decode_value<T: Stored>(bytes: &[u8], newest: ClusterVersion) -> Result<T, DecodeError> {
     let (version, input) = match bytes.strip_prefix(VERSION_PREFIX) {
         Some(rest) => postcard::take_from_bytes(rest)?,
         None => (1, bytes),
     };
-    if !(1..=FORMAT_VERSION).contains(&version) {
-        return Err(DecodeError::UnknownVersion(version));
+    if !(1..=newest.0).contains(&version) {
+        return Err(DecodeError::UnknownVersion {
+            actual: version,
+            newest,
+        });
     }
     let mut decoder = Decoder { version, input };
     let value = T::decode(&mut decoder)?;

@@ -11,6 +11,7 @@ use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
 use tenure_protocol::*;
 
+use super::layout::VERSION_1_BUILD;
 use crate::catalog::*;
 
 #[rustfmt::skip]
@@ -27,6 +28,11 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
+        ("set_build", Command::SetBuild {
+            node: "g1".into(), incarnation: Revision(306),
+            build: Build { name: "0.2.0".into(), versions: VersionRange::new(2, 3) },
+        }),
+        ("raise_version", Command::RaiseVersion(ClusterVersion(3))),
         ("remove_node", Command::RemoveNode("n2".into())),
         ("create_database", Command::CreateDatabase(build_definition().into())),
 
@@ -60,6 +66,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_verifier", edit(Edit::SetVerifier(VERIFIER))),
         ("delete", edit(Edit::Delete)),
         ("mark_deleted", edit(Edit::MarkDeleted(Some(candidate)))),
+        ("set_suspended", edit(Edit::SetSuspended(true))),
         ("wake", edit(Edit::Wake)),
         ("mark_lost", edit(Edit::MarkLost(WriterId(10)))),
         ("fail_over", edit(Edit::FailOver(WriterId(11)))),
@@ -102,7 +109,20 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
     vec![
         ("empty_catalog", Catalog::default()),
         ("catalog", build_catalog()),
+        ("suspended_catalog", build_suspended_catalog()),
     ]
+}
+
+fn build_suspended_catalog() -> Catalog {
+    let mut database = build_database(90, Lifecycle::Stopped { lsn: Lsn(91) });
+    let mut restored = list_restored_databases().remove(0);
+    (database.is_suspended, restored.is_suspended) = (true, true);
+    Catalog {
+        version: Some(ClusterVersion(3)),
+        databases: [(database.id, database)].into(),
+        restored_databases: Some(vec![restored]),
+        ..Catalog::default()
+    }
 }
 
 const VERIFIER: ScramVerifier = ScramVerifier {
@@ -159,6 +179,7 @@ fn build_catalog() -> Catalog {
         time_us: 1_700_000_000_000_036,
         cluster_id: Some(37),
         default_session_state: SessionStatePolicy::Pin,
+        version: None,
         store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),
@@ -187,6 +208,7 @@ fn build_registration(role: Role) -> Registration {
         sql_address: Some("sql:6430".into()),
         nonce: 42,
         replaced_incarnation: Revision(43),
+        build: VERSION_1_BUILD,
     }
 }
 
@@ -267,6 +289,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         settings: build_settings(ConcurrencyControl::Optimistic),
         inherits_session_state: true,
         is_autoscaled: true,
+        is_suspended: false,
         config_revision: Revision(54),
         newest_term: Term(55),
         acceptors: vec!["a1".into(), "a2".into()],
@@ -386,6 +409,7 @@ fn list_restored_databases() -> Vec<RestoredDatabase> {
         definition: build_definition(),
         log,
         holders: vec!["a1".into()],
+        is_suspended: false,
         borrowed_objects: vec![BORROWED_OBJECT],
     };
     vec![

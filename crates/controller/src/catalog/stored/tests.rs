@@ -1,16 +1,17 @@
-//! Compares the layouts with `golden/version-N.txt`, which has a name and a base64 value on each
+//! Compares the layouts with `golden/catalog-N.txt`, which has a name and a base64 value on each
 //! line. The build of each released version wrote its file, so never edit one.
 
 use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::fs;
-use std::path::PathBuf;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use tenure_golden::{assert_golden, get_golden_path};
 
 use super::*;
 use crate::catalog::{Catalog, Command};
 
+const NEWEST: ClusterVersion = ClusterVersion::NEWEST;
 const PROPOSAL_TIME_US: u64 = 1_700_000_000_000_000;
 
 thread_local! {
@@ -28,17 +29,17 @@ enum Sample {
 }
 
 impl Sample {
-    fn encode(&self) -> Vec<u8> {
+    fn encode(&self, version: ClusterVersion) -> Vec<u8> {
         match self {
-            Self::LogEntry(entry) => encode_value(entry),
-            Self::Snapshot(catalog) => encode_value(catalog),
+            Self::LogEntry(entry) => encode_value(entry, version),
+            Self::Snapshot(catalog) => encode_value(catalog, version),
         }
     }
 
     fn decode_same_type(&self, bytes: &[u8]) -> Result<Self, DecodeError> {
         match self {
-            Self::LogEntry(_) => decode_value(bytes).map(Self::LogEntry),
-            Self::Snapshot(_) => decode_value(bytes).map(Self::Snapshot),
+            Self::LogEntry(_) => decode_value(bytes, NEWEST).map(Self::LogEntry),
+            Self::Snapshot(_) => decode_value(bytes, NEWEST).map(Self::Snapshot),
         }
     }
 }
@@ -51,15 +52,10 @@ fn iter_samples() -> impl Iterator<Item = (&'static str, Sample)> {
         .chain(catalogs.map(|(name, catalog)| (name, Sample::Snapshot(catalog))))
 }
 
-fn get_golden_path(version: u16) -> PathBuf {
-    let path = format!("src/catalog/stored/golden/version-{version}.txt");
-    PathBuf::from(env!("CARGO_MANIFEST_DIR")).join(path)
-}
-
 #[test]
-fn golden_bytes_of_every_older_version_decode_to_the_samples() {
-    for version in 1..FORMAT_VERSION {
-        let golden = fs::read_to_string(get_golden_path(version)).unwrap();
+fn golden_bytes_of_every_released_version_decode_to_the_samples() {
+    for version in (1..=ClusterVersion::LAST_RELEASED.0).map(ClusterVersion) {
+        let golden = fs::read_to_string(get_golden_path("catalog", version)).unwrap();
         assert!(!golden.is_empty());
         for line in golden.lines() {
             let (name, encoded) = line.split_once(' ').unwrap();
@@ -71,27 +67,27 @@ fn golden_bytes_of_every_older_version_decode_to_the_samples() {
 }
 
 #[test]
-fn samples_round_trip_through_the_golden_bytes_of_this_version() {
-    let mut actual = String::new();
-    for (name, sample) in iter_samples() {
-        let bytes = sample.encode();
-        assert_eq!(sample.decode_same_type(&bytes).expect(name), sample);
-        actual += &format!("{name} {}\n", BASE64_STANDARD.encode(bytes));
-    }
-    let path = get_golden_path(FORMAT_VERSION);
-    if std::env::var_os("UPDATE_GOLDEN").is_some() {
-        fs::write(&path, &actual).unwrap();
-    }
-    assert!(
-        actual == fs::read_to_string(path).unwrap(),
-        "the stored form has changed: raise FORMAT_VERSION if version {FORMAT_VERSION} is \
-         released, then run this test with UPDATE_GOLDEN=1"
-    );
+fn samples_encode_to_the_golden_bytes_of_every_supported_version() {
+    assert_golden("catalog", |version| {
+        let mut lines = String::new();
+        for (name, sample) in iter_samples() {
+            let bytes = sample.encode(version);
+            let is_in_version = sample.decode_same_type(&bytes).ok() == Some(sample);
+            assert!(
+                is_in_version || version < NEWEST,
+                "{name} does not round-trip"
+            );
+            if is_in_version {
+                lines += &format!("{name} {}\n", BASE64_STANDARD.encode(bytes));
+            }
+        }
+        lines
+    });
 }
 
 #[test]
 fn samples_have_every_stored_variant() {
-    iter_samples().for_each(|(_, sample)| drop(sample.encode()));
+    iter_samples().for_each(|(_, sample)| drop(sample.encode(NEWEST)));
     let encoded = ENCODED_VARIANTS.take();
     let mut missing = layout::VARIANTS.to_vec();
     missing.retain(|variant| !encoded.contains(variant));
@@ -101,7 +97,7 @@ fn samples_have_every_stored_variant() {
 #[test]
 fn truncated_and_extended_values_are_refused() {
     for (name, sample) in iter_samples() {
-        let mut bytes = sample.encode();
+        let mut bytes = sample.encode(NEWEST);
         for length in 0..bytes.len() {
             assert!(sample.decode_same_type(&bytes[..length]).is_err(), "{name}");
         }
@@ -113,11 +109,11 @@ fn truncated_and_extended_values_are_refused() {
 
 #[test]
 fn a_newer_version_and_an_unknown_tag_are_refused() {
-    let mut bytes = encode_value(&Command::SetHealth(Vec::new()));
+    let mut bytes = encode_value(&Command::SetHealth(Vec::new()), NEWEST);
     bytes[VERSION_PREFIX.len() + 1] = 127;
-    let error = decode_value::<Command>(&bytes).unwrap_err();
+    let error = decode_value::<Command>(&bytes, NEWEST).unwrap_err();
     assert_eq!(error.to_string(), "Command has no variant with the tag 127");
     bytes[VERSION_PREFIX.len()] += 1;
-    let result = decode_value::<Command>(&bytes);
-    assert!(matches!(result, Err(DecodeError::UnknownVersion(_))));
+    let result = decode_value::<Command>(&bytes, NEWEST);
+    assert!(matches!(result, Err(DecodeError::UnknownVersion { .. })));
 }

@@ -193,7 +193,17 @@ impl FailureDetector {
             return Some(Command::SetHealth(health_changes));
         }
         let link_changes = self.links.list_changes(nodes);
-        (!link_changes.is_empty()).then_some(Command::SetLinkFaults(link_changes))
+        if !link_changes.is_empty() {
+            return Some(Command::SetLinkFaults(link_changes));
+        }
+        nodes.iter().find_map(|node| {
+            let build = &self.get_response(node)?.build;
+            (*build != node.registration.build).then(|| Command::SetBuild {
+                node: node.get_id().clone(),
+                incarnation: node.incarnation,
+                build: build.clone(),
+            })
+        })
     }
 
     /// Returns the paths on which the leader should call nodes instead of the direct one.

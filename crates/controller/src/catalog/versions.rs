@@ -1,0 +1,81 @@
+//! The cluster version, and the builds that decide whether it can rise.
+//!
+//! Raft orders registrations and raises. So either a raise sees a node's old build and fails, or that
+//! build's registration sees the new version and fails.
+
+use tenure_protocol::messages::controller::Registration;
+use tenure_protocol::{Build, ClusterVersion, NodeId, Revision};
+
+use super::{Catalog, CatalogError, Command, Effect, NodeEntry, Outcome, stored};
+
+impl Catalog {
+    pub fn get_version(&self) -> ClusterVersion {
+        self.version.unwrap_or(ClusterVersion::FIRST_NEGOTIATED)
+    }
+
+    /// Returns false while the next registration would choose the version.
+    pub fn has_version(&self) -> bool {
+        self.version.is_some()
+    }
+
+    /// Fails if `command` must not be proposed, because another controller may be unable to apply it.
+    pub fn check_command_version(&self, command: &Command) -> Result<(), CatalogError> {
+        let (actual, required) = (self.get_version(), stored::get_required_version(command));
+        (required <= actual)
+            .then_some(())
+            .ok_or(CatalogError::VersionRequired { actual, required })
+    }
+
+    pub(super) fn register_node(&mut self, registration: Registration) -> Outcome {
+        let versions = registration.build.versions;
+        if let Some(version) = self.version {
+            versions.check_version(version)?;
+        }
+        self.cluster_id.get_or_insert(registration.nonce);
+        let effect = self.nodes.register(self.revision, registration)?;
+        if versions.newest >= ClusterVersion::FIRST_NEGOTIATED {
+            self.version.get_or_insert(versions.newest);
+        }
+        Ok(effect)
+    }
+
+    pub(super) fn set_build(
+        &mut self,
+        id: &NodeId,
+        incarnation: Revision,
+        build: Build,
+    ) -> Outcome {
+        let node = self.nodes.get_mut(id)?;
+        if node.incarnation == incarnation {
+            node.registration.build = build;
+        }
+        Ok(Effect::Done)
+    }
+
+    pub(super) fn raise_version(&mut self, version: ClusterVersion) -> Outcome {
+        let actual = self.get_version();
+        if version < actual {
+            return Err(CatalogError::VersionLowered {
+                actual,
+                requested: version,
+            });
+        }
+        let is_unsupported =
+            |node: &&NodeEntry| !node.registration.build.versions.contains(version);
+        let nodes = Vec::from_iter(self.nodes.iter().filter(is_unsupported).map(describe_build));
+        if !nodes.is_empty() {
+            return Err(CatalogError::NodesNotUpgraded { version, nodes });
+        }
+        self.version = Some(version);
+        Ok(Effect::Done)
+    }
+}
+
+fn describe_build(node: &NodeEntry) -> String {
+    let state = if node.is_up() { "" } else { ", down" };
+    format!(
+        "{} ({}{state})",
+        node.get_id(),
+        node.registration.build.versions
+    )
+}

@@ -1,0 +1,61 @@
+//! Makes the catalog Raft's state machine. Entries and snapshots are stored in the cluster version.
+
+use std::io;
+
+use tenure_node::get_build;
+use tenure_protocol::{ClusterVersion, Revision};
+
+use crate::catalog::stored::{self, Stored};
+use crate::catalog::{Catalog, Command, Outcome};
+use crate::raft::{Payload, StateMachine};
+
+pub struct Proposal {
+    pub command: Command,
+    /// The Unix time of the proposal.
+    pub time_us: u64,
+    /// The format to encode in. Applying a command does not depend on it.
+    pub version: ClusterVersion,
+}
+
+fn decode_stored<T: Stored>(bytes: &[u8]) -> io::Result<T> {
+    stored::decode_value(bytes, get_build().versions.newest).map_err(|error| {
+        let message = format!("cannot decode the stored catalog: {error}");
+        io::Error::new(io::ErrorKind::InvalidData, message)
+    })
+}
+
+impl Payload for Proposal {
+    fn encode(&self) -> Vec<u8> {
+        stored::encode_value(&(self.command.clone(), self.time_us), self.version)
+    }
+
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        let (command, time_us) = decode_stored(bytes)?;
+        Ok(Self {
+            command,
+            time_us,
+            version: ClusterVersion::NEWEST,
+        })
+    }
+}
+
+impl Payload for Catalog {
+    fn encode(&self) -> Vec<u8> {
+        stored::encode_value(self, self.get_version())
+    }
+
+    fn decode(bytes: &[u8]) -> io::Result<Self> {
+        decode_stored(bytes)
+    }
+}
+
+impl StateMachine for Catalog {
+    type Command = Proposal;
+    type Outcome = (Revision, Outcome);
+
+    fn apply(&mut self, index: Revision, proposal: Proposal) -> Self::Outcome {
+        self.set_time(proposal.time_us);
+        let revision = self.get_revision().get_epoch().build_revision(index.0);
+        (revision, Self::apply(self, revision, proposal.command))
+    }
+}

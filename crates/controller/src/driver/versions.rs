@@ -1,0 +1,47 @@
+//! Passes the catalog's version to this controller's connections, from which it spreads to all nodes.
+
+use tenure_node::get_build;
+use tenure_protocol::UnsupportedVersion;
+use tenure_protocol::messages::controller::{Refusal, Registration};
+
+use super::Controller;
+use crate::catalog::Catalog;
+use crate::requests::RequestError;
+
+impl Controller {
+    /// Returns once the catalog is too new for this build.
+    pub async fn follow_cluster_version(&self) -> UnsupportedVersion {
+        let mut revisions = self.replica.watch_revision();
+        loop {
+            let version = self.read_catalog(Catalog::get_version);
+            // An older version may be one that the replay of the log passes through.
+            if let Err(error @ UnsupportedVersion::BuildTooOld(..)) =
+                get_build().versions.check_version(version)
+            {
+                return error;
+            }
+            self.node.get_secret().raise_cluster_version(version);
+            // The wait fails only without a sender, which the replica holds.
+            let _ = revisions.changed().await;
+        }
+    }
+
+    /// Shows the operator a build that the catalog is about to refuse. Also keeps a newer build than
+    /// the leader's from choosing the version of a new cluster.
+    pub(super) fn check_build(&self, registration: &Registration) -> Result<(), RequestError> {
+        let versions = registration.build.versions;
+        if !self.read_catalog(Catalog::has_version) {
+            return (versions.newest <= get_build().versions.newest)
+                .then_some(())
+                .ok_or(RequestError::Timeout("the leader's registration"));
+        }
+        if let Err(error) = versions.check_version(self.read_catalog(Catalog::get_version)) {
+            self.refusals.record_refusal(Refusal {
+                peer: registration.peer.clone(),
+                role: registration.role,
+                reason: error.to_string(),
+            });
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,100 @@
+//! When the cluster version rises, and which builds may register.
+
+use tenure_controller::catalog::{
+    Catalog, CatalogError, Command, DatabaseCommand, Health, HealthChange, Outcome, stored,
+};
+use tenure_controller::raft::Payload;
+use tenure_protocol::{ClusterVersion, DatabaseId, UnsupportedVersion, VersionRange};
+
+use crate::script::{Script, build_create_command, build_registration};
+
+const OLD: VersionRange = VersionRange::new(2, 2);
+const NEW: VersionRange = VersionRange::new(2, 3);
+
+fn apply_command(catalog: &mut Catalog, command: Command) -> Outcome {
+    catalog.apply(catalog.get_revision().next(), command)
+}
+
+fn register_node(catalog: &mut Catalog, name: &str, versions: VersionRange) -> Outcome {
+    let mut registration = build_registration(name, catalog.get_revision().0);
+    registration.build.versions = versions;
+    apply_command(catalog, Command::Register(registration))
+}
+
+fn raise_version(catalog: &mut Catalog, version: u16) -> Outcome {
+    apply_command(catalog, Command::RaiseVersion(ClusterVersion(version)))
+}
+
+/// Returns a catalog of version 2 in which only `gateway-1` has the old build.
+fn create_mixed_catalog() -> Catalog {
+    let mut catalog = Catalog::default();
+    register_node(&mut catalog, "gateway-1", OLD).unwrap();
+    for name in ["acceptor-1", "acceptor-2", "acceptor-3", "pages-1"] {
+        register_node(&mut catalog, name, NEW).unwrap();
+    }
+    apply_command(&mut catalog, build_create_command("main")).unwrap();
+    catalog
+}
+
+#[test]
+fn a_new_cluster_starts_at_the_newest_version() {
+    assert_eq!(
+        Script::create_stopped().catalog.get_version(),
+        ClusterVersion::NEWEST
+    );
+}
+
+#[test]
+fn an_old_node_that_is_down_prevents_the_raise_until_it_is_removed() {
+    let catalog = &mut create_mixed_catalog();
+    let change = HealthChange {
+        node: "gateway-1".into(),
+        incarnation: catalog.get_nodes()[&"gateway-1".into()].incarnation,
+        health: Health::Expired,
+    };
+    apply_command(catalog, Command::SetHealth(vec![change])).unwrap();
+    let message = raise_version(catalog, 3).unwrap_err().to_string();
+    assert!(
+        message.contains("by gateway-1 (version 2, down)."),
+        "{message}"
+    );
+
+    apply_command(catalog, Command::RemoveNode("gateway-1".into())).unwrap();
+    raise_version(catalog, 3).unwrap();
+    let expected = UnsupportedVersion::BuildTooOld(OLD, ClusterVersion(3));
+    assert_eq!(
+        register_node(catalog, "gateway-1", OLD),
+        Err(expected.into())
+    );
+    assert!(matches!(
+        raise_version(catalog, 2),
+        Err(CatalogError::VersionLowered { .. })
+    ));
+}
+
+#[test]
+fn a_rollback_that_precedes_the_raise_prevents_it() {
+    let catalog = &mut create_mixed_catalog();
+    register_node(catalog, "gateway-1", NEW).unwrap();
+    register_node(catalog, "pages-1", OLD).unwrap();
+    assert!(matches!(
+        raise_version(catalog, 3),
+        Err(CatalogError::NodesNotUpgraded { .. })
+    ));
+    assert_eq!(catalog.get_version(), ClusterVersion(2));
+}
+
+#[test]
+fn the_old_build_can_read_every_snapshot_and_command_until_the_raise() {
+    let catalog = &mut create_mixed_catalog();
+    register_node(catalog, "gateway-1", NEW).unwrap();
+    let decode_as_old =
+        |catalog: &Catalog| stored::decode_value::<Catalog>(&catalog.encode(), OLD.newest);
+    let command = Command::Database(DatabaseId(1), DatabaseCommand::SetSuspended(true));
+    assert_eq!(decode_as_old(catalog).unwrap(), *catalog);
+    assert!(catalog.check_command_version(&command).is_err());
+
+    raise_version(catalog, 3).unwrap();
+    assert!(decode_as_old(catalog).is_err());
+    assert_eq!(catalog.check_command_version(&command), Ok(()));
+}
