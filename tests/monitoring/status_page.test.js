@@ -117,3 +117,72 @@ test("a name with markup stays text", async (context) => {
   await page.getByLabel("Search by name").fill(MARKUP);
   await page.getByText("No database matches.").waitFor();
 });
+
+test("a token that no header can carry is a wrong token", async (context) => {
+  const page = await openPage(context);
+  await logIn(page, "токен");
+  await page.getByRole("alert").getByText("not this cluster's admin token").waitFor();
+  assert.ok(await page.getByLabel("Admin token").isVisible());
+});
+
+test("the longest name hides no column, and its handoffs open on screen", async (context) => {
+  const name = "a".padEnd(63, "w");
+  const headers = { Authorization: `Bearer ${manifest.admin_token}` };
+  await fetch(`${manifest.admin_urls[0]}/v1/databases`, { method: "POST", headers, body: JSON.stringify({ name }) });
+  const page = await openPage(context);
+  await page.setViewportSize({ width: 1100, height: 300 });
+  await logIn(page);
+  await page.getByLabel("Search by name").fill("a");
+  await page.getByRole("link", { name }).click();
+  await page.getByText("None yet.").waitFor();
+  const { y, height } = await page.locator("#details-title").boundingBox();
+  assert.ok(y >= 0 && y + height <= 300, `the title is at y = ${y}`);
+  assert.equal(await page.locator("main > section").evaluate((panel) => panel.scrollWidth - panel.clientWidth), 0);
+});
+
+test("a redraw of a row keeps its link and the selection", async (context) => {
+  const database = await Database.create();
+  const page = await openPage(context);
+  await logIn(page);
+  await page.getByLabel("Search by name").fill(database.name);
+  await waitForTexts(page, "#databases a", [database.name]);
+  const link = await page.getByRole("link", { name: database.name }).elementHandle();
+  await link.evaluate((element) => getSelection().selectAllChildren(element));
+  const client = new Client({ connectionString: database.uri });
+  await client.connect();
+  context.after(() => client.end());
+  await page.locator("#databases .running").waitFor();
+  const actual = await link.evaluate((element) => [element.isConnected, getSelection().toString()]);
+  assert.deepEqual(actual, [true, database.name]);
+});
+
+/** Pauses `nodes` until `context`'s test ends. */
+function pauseNodes(context, nodes) {
+  for (const { pid } of nodes) process.kill(pid, "SIGSTOP");
+  context.after(() => nodes.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
+}
+
+test("a handoff that a failover ended is not shown as completed", async (context) => {
+  const database = await Database.create();
+  const client = new Client({ connectionString: database.uri }).on("error", () => {});
+  await client.connect();
+  context.after(() => client.end());
+  await client.query("PREPARE pin AS SELECT 1");
+  const { from_node } = await database.runCommand("move", "--no-wait");
+  const page = await openPage(context, `#${database.name}`);
+  await logIn(page);
+  await page.locator("article .postponed").waitFor();
+  pauseNodes(context, manifest.nodes.filter((node) => node.id === from_node));
+  await waitForTexts(page, "article .state", ["failover"]);
+  await page.getByText("writer was lost").waitFor();
+});
+
+test("nothing stays green without a majority of controllers", async (context) => {
+  const page = await openPage(context);
+  await logIn(page);
+  const getColor = () => page.locator("#nodes .up").first().evaluate((element) => getComputedStyle(element).color);
+  const green = await getColor();
+  pauseNodes(context, manifest.nodes.filter((node) => node.role === "controller").slice(0, 2));
+  await page.locator("#summary").getByText("State unknown").waitFor();
+  assert.notEqual(await getColor(), green);
+});

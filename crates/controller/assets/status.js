@@ -10,6 +10,7 @@ const getElement = (id) => document.getElementById(id);
 /** The cursors of the pages from the second to the current one. */
 let cursors = [];
 let nextCursor;
+let shownName;
 let refreshCount = 0;
 let refreshTimer;
 
@@ -20,6 +21,7 @@ function createElement(tag, properties, ...children) {
 }
 
 const createState = (state) => createElement("span", { className: `state ${state}` }, state);
+const createHandoffState = ({ state, error }) => createState(state === "completed" && error ? "failover" : state);
 const createNote = (text) => text && createElement("p", { className: "muted" }, text);
 const createCell = (content) => createElement("td", {}, content);
 const createNumberCell = (value) => createElement("td", { className: "number" }, value?.toLocaleString());
@@ -31,27 +33,32 @@ function formatDuration(milliseconds) {
   return `${Math.round(milliseconds / 60_000)} min`;
 }
 
-/** Keeps the children that have not changed, and with them the user's focus and selection. */
-function updateChildren(id, children) {
-  const parent = getElement(id);
+/** Changes only the nodes that differ, so that a click in progress, the focus and a selection survive. */
+function patchChildren(parent, children) {
   children.forEach((child, index) => {
-    const current = parent.children[index];
+    const current = parent.childNodes[index];
     if (!current) parent.append(child);
-    else if (!current.isEqualNode(child)) current.replaceWith(child);
+    else if (current.cloneNode().isEqualNode(child.cloneNode())) patchChildren(current, [...child.childNodes]);
+    else current.replaceWith(child);
   });
-  while (parent.children.length > children.length) parent.lastChild.remove();
+  while (parent.childNodes.length > children.length) parent.lastChild.remove();
+}
+
+const updateChildren = (id, children) => patchChildren(getElement(id), children);
+
+function rejectToken() {
+  sessionStorage.removeItem("token");
+  throw new Error("That is not this cluster's admin token.");
 }
 
 async function fetchJson(path) {
+  if (/[^ -~]/.test(sessionStorage.token)) rejectToken();
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
   const response = await fetch(`v1/${path}`, { headers, signal }).catch(() => {
     throw new Error("This controller does not answer, so the page may be out of date.");
   });
-  if (response.status === 401) {
-    sessionStorage.removeItem("token");
-    throw new Error("That is not this cluster's admin token.");
-  }
+  if (response.status === 401) rejectToken();
   const body = await response.json();
   if (!response.ok) throw new Error(body.error.message);
   return body;
@@ -65,7 +72,7 @@ function drawDatabases({ databases, next_cursor }, selectedName) {
       createCell(createElement("a", { href: `#${database.name}` }, database.name)),
       ...[createState(database.state), database.size, database.node].map(createCell),
       ...[database.term, database.commit_lsn, database.session_count].map(createNumberCell),
-      createCell(database.handoff && createState(database.handoff.state)),
+      createCell(database.handoff && createHandoffState(database.handoff)),
     ),
   );
   updateChildren("databases", rows);
@@ -145,7 +152,7 @@ function createHandoff(handoff, sessions) {
   return createElement(
     "article",
     {},
-    createElement("div", { className: "toolbar" }, createElement("b", {}, move), createState(handoff.state)),
+    createElement("div", { className: "toolbar" }, createElement("b", {}, move), createHandoffState(handoff)),
     createNote(`Handoff ${handoff.id} · ${handoff.requested_by} · ${time}`),
     handoff.phases.length ? createTimeline(handoff.phases) : null,
     handoff.blocked_by.length ? createBlockerList(handoff.blocked_by, sessions) : null,
@@ -202,8 +209,12 @@ async function refresh() {
   const [databases, nodes, handoffs] = results.map((result) => result.value);
   if (databases) drawDatabases(databases, name);
   if (nodes) drawNodes(nodes);
+  else getElement("summary").textContent = "State unknown: no leading controller answers";
+  document.body.classList.toggle("outdated", !nodes);
   if (handoffs) drawHandoffs(handoffs, name);
   getElement("details").hidden = !handoffs;
+  if (handoffs && name !== shownName) getElement("details-title").scrollIntoView({ block: "center" });
+  shownName = handoffs && name;
   refreshTimer = setTimeout(refresh, REFRESH_INTERVAL_MS);
 }
 

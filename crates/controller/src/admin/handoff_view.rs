@@ -105,10 +105,12 @@ pub(super) fn build_handoff_view(
         phases: phases.map(list_phases).unwrap_or_default(),
         thaw_count: thawed.map_or(0, |phases| phases.thaw_count),
         freeze_ms: freeze.map(convert_to_milliseconds),
-        error: handoff
-            .failure
-            .clone()
-            .filter(|_| handoff.state == HandoffState::Failed),
+        error: handoff.failure.clone().filter(|_| {
+            matches!(
+                handoff.state,
+                HandoffState::Failed | HandoffState::Completed
+            )
+        }),
     }
 }
 

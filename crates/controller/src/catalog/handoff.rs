@@ -122,6 +122,10 @@ impl Editor<'_> {
             let handoff = self.get_active_handoff_mut()?;
             handoff.to_nodes.push(writer_node.get_id().clone());
             self.end_handoff(HandoffState::Completed);
+            if let Some(handoff) = self.database.handoffs.last_mut() {
+                handoff.failure =
+                    Some("the writer was lost, and a failover moved the database".to_owned());
+            }
         } else if let Some(node) = target.filter(|_| has_attempt_left) {
             let instance = node.place_instance(self.get_new_writer_id());
             let handoff = self.get_active_handoff_mut()?;
