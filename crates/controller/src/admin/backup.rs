@@ -15,7 +15,7 @@ use tenure_protocol::{CatalogId, ClusterVersion, NodeId, Role};
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Catalog, CatalogError, Command, RestoreStep, stored};
-use crate::driver::{Controller, SurveyError};
+use crate::driver::{Controller, InventoryError};
 use crate::planner::{DamagedDatabase, Restoration, plan_restoration};
 
 /// Enough for several hundred thousand databases.
@@ -156,8 +156,8 @@ pub(super) async fn restore_backup(
         apply_step(step).await?;
     }
 
-    let survey = controller.survey_cluster(epoch, &acceptors, &page_server);
-    let (survey, fenced_acceptors) = survey.await?;
+    let inventory = controller.collect_inventory(epoch, &acceptors, &page_server);
+    let (inventory, fenced_acceptors) = inventory.await?;
     // Nobody learns this password. The retention is the longest, since the real one is unknown.
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
@@ -165,9 +165,9 @@ pub(super) async fn restore_backup(
     let Restoration {
         databases,
         damaged_databases,
-    } = plan_restoration(&backup, &survey, &template);
+    } = plan_restoration(&backup, &inventory, &template);
     report_damage(&damaged_databases, body.skip_damaged)?;
-    (controller.fence_object_store(&page_server, &survey, &databases)).await?;
+    (controller.fence_object_store(&page_server, &inventory, &databases)).await?;
     controller.wait_for_registration(&page_server.id).await?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
@@ -217,8 +217,8 @@ fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()>
     ))
 }
 
-impl From<SurveyError> for ApiError {
-    fn from(error: SurveyError) -> Self {
+impl From<InventoryError> for ApiError {
+    fn from(error: InventoryError) -> Self {
         Self::unavailable(error)
     }
 }

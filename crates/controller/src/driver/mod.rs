@@ -6,13 +6,13 @@
 mod clients;
 mod collector;
 mod gauges;
+mod inventory;
 mod monitor;
 mod reconciler;
 mod refusals;
 mod requests;
 mod scaling;
 mod state_machine;
-mod survey;
 mod versions;
 mod wakes;
 
@@ -37,9 +37,9 @@ use crate::raft::{Replica, ReplicaError};
 use crate::requests::{RequestError, Watchers};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
+pub(crate) use inventory::InventoryError;
 use reconciler::WorkQueue;
 use state_machine::Proposal;
-pub(crate) use survey::SurveyError;
 
 /// A leader whose last acknowledged heartbeat is older than this may have been replaced.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);

@@ -36,7 +36,7 @@ pub use failure_detector::{
     FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget, grade_round_trip,
 };
 pub use ownership::{StoreMismatch, StoreProblem, check_backup_store, check_store};
-pub use restoration::{Damage, DamagedDatabase, Restoration, Survey, plan_restoration};
+pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
 
 use crate::catalog::{Catalog, Database, DatabaseCommand};
 use calls::CallTable;

@@ -16,7 +16,7 @@ use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision};
 use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
 
 #[derive(Clone, Debug, Default)]
-pub struct Survey {
+pub struct Inventory {
     /// What each fenced acceptor has of each log.
     pub logs: BTreeMap<DatabaseId, Vec<(NodeId, FencedLog)>>,
     /// Read after the acceptors were fenced, so it covers everything that they have trimmed.
@@ -24,7 +24,7 @@ pub struct Survey {
     pub tombstones: BTreeSet<DatabaseId>,
 }
 
-impl Survey {
+impl Inventory {
     pub fn get_index(&self, id: DatabaseId) -> Option<&StoredIndex> {
         match self.stored_databases.get(&id)? {
             StoredDatabase::Indexed(index) => Some(index),
@@ -68,19 +68,23 @@ pub enum Damage {
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
 /// the id. The deleted databases come last, once the pins on their objects are known.
-pub fn plan_restoration(backup: &Catalog, survey: &Survey, template: &NewDatabase) -> Restoration {
+pub fn plan_restoration(
+    backup: &Catalog,
+    inventory: &Inventory,
+    template: &NewDatabase,
+) -> Restoration {
     let mut restoration = Restoration::default();
-    for id in list_databases(backup, survey) {
+    for id in list_databases(backup, inventory) {
         let entry = backup.get_entry(id);
         let definition = build_definition(id, entry, template);
-        let mut logs = Vec::from_iter(survey.logs.get(&id).into_iter().flatten());
+        let mut logs = Vec::from_iter(inventory.logs.get(&id).into_iter().flatten());
         logs.retain(|(_, log)| log.position != LogPosition::default());
         logs.sort_by_key(|(_, log)| Reverse(log.position));
-        let result = match evaluate_deletion(id, entry, survey) {
+        let result = match evaluate_deletion(id, entry, inventory) {
             Some(log) => Ok(log),
             None => {
                 let newest_log = logs.first().map(|(_, log)| log);
-                evaluate_log(entry, newest_log, survey.stored_databases.get(&id))
+                evaluate_log(entry, newest_log, inventory.stored_databases.get(&id))
             }
         };
         match result {
@@ -90,7 +94,7 @@ pub fn plan_restoration(backup: &Catalog, survey: &Survey, template: &NewDatabas
                 is_suspended: entry.is_some_and(|entry| entry.is_suspended),
                 log,
                 holders: logs.iter().map(|(node, _)| node.clone()).collect(),
-                borrowed_objects: (survey.get_index(id))
+                borrowed_objects: (inventory.get_index(id))
                     .filter(|_| log != RestoredLog::Deleted)
                     .map_or_else(Vec::new, |index| index.borrowed_objects.clone()),
             }),
@@ -106,14 +110,15 @@ pub fn plan_restoration(backup: &Catalog, survey: &Survey, template: &NewDatabas
 }
 
 /// Returns the databases that need an entry. The objects of any other are left as they are.
-fn list_databases(backup: &Catalog, survey: &Survey) -> BTreeSet<DatabaseId> {
+fn list_databases(backup: &Catalog, inventory: &Inventory) -> BTreeSet<DatabaseId> {
     let has_records = |id: &&DatabaseId| {
-        let mut logs = survey.logs[*id].iter();
-        !survey.tombstones.contains(id) && logs.any(|(_, log)| log.position.lsn > Lsn::ZERO)
+        let mut logs = inventory.logs[*id].iter();
+        !inventory.tombstones.contains(id) && logs.any(|(_, log)| log.position.lsn > Lsn::ZERO)
     };
     // An interrupted import leaves objects, but neither an index nor a tombstone.
     let is_database = |id: &&DatabaseId| {
-        survey.stored_databases[*id] != StoredDatabase::NoIndex || survey.tombstones.contains(id)
+        inventory.stored_databases[*id] != StoredDatabase::NoIndex
+            || inventory.tombstones.contains(id)
     };
     // The backup's own catalog issued these ids, and drops an entry only at the end of its deletion.
     let revision = backup.get_revision();
@@ -121,8 +126,8 @@ fn list_databases(backup: &Catalog, survey: &Survey) -> BTreeSet<DatabaseId> {
     let is_unknown_to_backup = |id: &&DatabaseId| {
         !known_revisions.contains(&Revision(id.0)) || backup.get_creation(**id).is_some()
     };
-    (survey.logs.keys().filter(has_records))
-        .chain(survey.stored_databases.keys().filter(is_database))
+    (inventory.logs.keys().filter(has_records))
+        .chain(inventory.stored_databases.keys().filter(is_database))
         .filter(is_unknown_to_backup)
         .chain(backup.iter_entries().map(|entry| &entry.id))
         .copied()
@@ -132,12 +137,12 @@ fn list_databases(backup: &Catalog, survey: &Survey) -> BTreeSet<DatabaseId> {
 fn evaluate_deletion(
     id: DatabaseId,
     entry: Option<&Database>,
-    survey: &Survey,
+    inventory: &Inventory,
 ) -> Option<RestoredLog> {
     match entry.filter(|entry| entry.lifecycle == Lifecycle::Deleted) {
         Some(entry) if !entry.is_in_grace_period() => Some(RestoredLog::Deleted),
         Some(_) => Some(RestoredLog::MarkedDeleted),
-        None => (survey.tombstones.contains(&id)).then_some(RestoredLog::MarkedDeleted),
+        None => (inventory.tombstones.contains(&id)).then_some(RestoredLog::MarkedDeleted),
     }
 }
 

@@ -1,9 +1,9 @@
-//! What a restore concludes from a survey, and the catalog that results.
+//! What a restore concludes from an inventory, and the catalog that results.
 
 use tenure_controller::catalog::{
     Catalog, CatalogError, Command, DatabaseCommand, RestoreStep, RestoredDatabase, RestoredLog,
 };
-use tenure_controller::planner::{Damage, Restoration, Survey, plan_restoration};
+use tenure_controller::planner::{Damage, Inventory, Restoration, plan_restoration};
 use tenure_protocol::messages::acceptor_control::FencedLog;
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
@@ -33,7 +33,7 @@ fn plan_database(
         };
         (node.into(), log)
     };
-    let survey = Survey {
+    let inventory = Inventory {
         logs: [(backup.id, logs.iter().zip(NODES).map(build_log).collect())].into(),
         stored_databases: stored_lsn
             .map(|lsn| (backup.id, build_stored(lsn)))
@@ -41,7 +41,7 @@ fn plan_database(
             .collect(),
         tombstones: [].into(),
     };
-    let mut restoration = plan_survey(&backup.catalog, &survey);
+    let mut restoration = plan_inventory(&backup.catalog, &inventory);
     (restoration.databases.pop()).ok_or_else(|| restoration.damaged_databases.remove(0).damage)
 }
 
@@ -54,11 +54,11 @@ fn build_stored(lsn: u64) -> StoredDatabase {
     })
 }
 
-fn plan_survey(backup: &Catalog, survey: &Survey) -> Restoration {
+fn plan_inventory(backup: &Catalog, inventory: &Inventory) -> Restoration {
     let Command::CreateDatabase(template) = build_create_command("recovered") else {
         unreachable!("the command creates a database");
     };
-    plan_restoration(backup, survey, &template)
+    plan_restoration(backup, inventory, &template)
 }
 
 fn apply_command(catalog: &mut Catalog, command: Command) -> Result<(), CatalogError> {
@@ -124,12 +124,12 @@ fn only_a_tombstone_or_the_backup_shows_a_deletion() {
     use RestoredLog::{Deleted, MarkedDeleted, Uploaded};
     let mut backup = Script::create_stopped();
     let (id, later_id) = (backup.id, DatabaseId(1000));
-    let mut survey = Survey {
+    let mut inventory = Inventory {
         stored_databases: [id, later_id].map(|id| (id, build_stored(9))).into(),
-        ..Survey::default()
+        ..Inventory::default()
     };
-    let list_logs = |backup: &Script, survey: &Survey| {
-        let restoration = plan_survey(&backup.catalog, survey);
+    let list_logs = |backup: &Script, inventory: &Inventory| {
+        let restoration = plan_inventory(&backup.catalog, inventory);
         assert_eq!(restoration.damaged_databases, []);
         Vec::from_iter(
             restoration
@@ -139,24 +139,27 @@ fn only_a_tombstone_or_the_backup_shows_a_deletion() {
         )
     };
     let later = (later_id, Uploaded(Lsn(9)));
-    assert_eq!(list_logs(&backup, &survey), [(id, Uploaded(Lsn(9))), later]);
-    survey.tombstones = [id, later_id, DatabaseId(1001)].into();
     assert_eq!(
-        list_logs(&backup, &survey),
+        list_logs(&backup, &inventory),
+        [(id, Uploaded(Lsn(9))), later]
+    );
+    inventory.tombstones = [id, later_id, DatabaseId(1001)].into();
+    assert_eq!(
+        list_logs(&backup, &inventory),
         [(id, MarkedDeleted), (later_id, MarkedDeleted)]
     );
 
-    survey.tombstones.clear();
+    inventory.tombstones.clear();
     backup
         .edit_database(DatabaseCommand::MarkDeleted(None))
         .unwrap();
-    assert_eq!(list_logs(&backup, &survey), [(id, MarkedDeleted), later]);
+    assert_eq!(list_logs(&backup, &inventory), [(id, MarkedDeleted), later]);
     backup.acknowledge_all();
     backup.edit_database(DatabaseCommand::Delete).unwrap();
-    assert_eq!(list_logs(&backup, &survey), [later, (id, Deleted)]);
+    assert_eq!(list_logs(&backup, &inventory), [later, (id, Deleted)]);
     // Objects that outlived their entry are neither restored nor deleted.
     backup.acknowledge_all();
-    assert_eq!(list_logs(&backup, &survey), [later]);
+    assert_eq!(list_logs(&backup, &inventory), [later]);
 }
 
 #[test]

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 
 use super::Controller;
 use crate::catalog::{Catalog, NodeEntry, RestoredDatabase};
-use crate::planner::{Survey, check_backup_store};
+use crate::planner::{Inventory, check_backup_store};
 
 const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
@@ -25,7 +25,7 @@ const STORE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_CONCURRENT_CALL_COUNT: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
-pub(crate) enum SurveyError {
+pub(crate) enum InventoryError {
     #[error("no page server answers, and a restore needs the object store")]
     NoPageServer,
     #[error("no page server has the backup's object store. {}", .0.join(". "))]
@@ -63,7 +63,7 @@ impl Controller {
         &self,
         cluster_id: u64,
         nodes: &[NodeEntry],
-    ) -> Result<(), SurveyError> {
+    ) -> Result<(), InventoryError> {
         let own_id = self.read_catalog(Catalog::get_id);
         let check_controller = async |peer: Peer| {
             let call = (None, ControllerRequest::GetCatalogId);
@@ -71,7 +71,7 @@ impl Controller {
                 Ok(Ok(ControllerResponse::CatalogId(id)))
                     if id.cluster_id == cluster_id && Some(id) != own_id =>
                 {
-                    Err(SurveyError::ClusterRunning(peer.address.into()))
+                    Err(InventoryError::ClusterRunning(peer.address.into()))
                 }
                 _ => Ok(()),
             }
@@ -87,7 +87,7 @@ impl Controller {
         backup: &Catalog,
         backup_id: CatalogId,
         nodes: &[NodeEntry],
-    ) -> Result<FoundStore, SurveyError> {
+    ) -> Result<FoundStore, InventoryError> {
         let describe_store = async |peer: Peer| {
             let request = PageServerRequest::DescribeStore;
             let result = match self.call_page_server(&peer, &request, NODE_TIMEOUT).await {
@@ -134,8 +134,8 @@ impl Controller {
                     });
                 }
                 None if Instant::now() < deadline => sleep(STORE_SEARCH_INTERVAL).await,
-                None if problems.is_empty() => return Err(SurveyError::NoPageServer),
-                None => return Err(SurveyError::NoObjectStore(problems)),
+                None if problems.is_empty() => return Err(InventoryError::NoPageServer),
+                None => return Err(InventoryError::NoObjectStore(problems)),
             }
         }
     }
@@ -147,7 +147,7 @@ impl Controller {
         store: &FoundStore,
         backup_id: CatalogId,
         nodes: &[NodeEntry],
-    ) -> Result<StoreOwner, SurveyError> {
+    ) -> Result<StoreOwner, InventoryError> {
         let probe_node = async |peer: Peer| self.send_probe(&peer).await?.incarnation;
         let probes = Vec::from_iter(nodes.iter().map(NodeEntry::get_peer).map(probe_node));
         let incarnations = join_all(probes).await.into_iter().flatten();
@@ -169,11 +169,11 @@ impl Controller {
     }
 
     /// A node that has registered has accepted the restored catalog as its own.
-    pub async fn wait_for_registration(&self, node: &NodeId) -> Result<(), SurveyError> {
+    pub async fn wait_for_registration(&self, node: &NodeId) -> Result<(), InventoryError> {
         let deadline = Instant::now() + NODE_TIMEOUT;
         while !self.read_catalog(|catalog| catalog.has_registered_in_epoch(node)) {
             if Instant::now() >= deadline {
-                return Err(SurveyError::Unregistered(node.clone()));
+                return Err(InventoryError::Unregistered(node.clone()));
             }
             sleep(RETRY_DELAY).await;
         }
@@ -182,20 +182,22 @@ impl Controller {
 
     /// Fences every acceptor that registers, which must include `required_acceptors`, and then reads
     /// the object store. Returns the fenced acceptors too.
-    pub async fn survey_cluster(
+    pub async fn collect_inventory(
         &self,
         epoch: Epoch,
         required_acceptors: &[NodeId],
         page_server: &Peer,
-    ) -> Result<(Survey, Vec<NodeId>), SurveyError> {
+    ) -> Result<(Inventory, Vec<NodeId>), InventoryError> {
         let deadline = Instant::now() + NODE_TIMEOUT;
         let fence_required = async |id: NodeId| loop {
             if self.wait_for_registration(&id).await.is_err() {
-                return Err(SurveyError::SilentAcceptor(id));
+                return Err(InventoryError::SilentAcceptor(id));
             }
             match self.fence_acceptor(&id, epoch).await {
                 Some(logs) => return Ok((id, logs)),
-                None if Instant::now() >= deadline => return Err(SurveyError::SilentAcceptor(id)),
+                None if Instant::now() >= deadline => {
+                    return Err(InventoryError::SilentAcceptor(id));
+                }
                 None => sleep(RETRY_DELAY).await,
             }
         };
@@ -214,13 +216,13 @@ impl Controller {
         let fences = Vec::from_iter(other_acceptors.into_iter().map(fence_other));
         responses.extend(join_all(fences).await.into_iter().flatten());
 
-        let (mut survey, mut fenced_acceptors) = (Survey::default(), Vec::new());
+        let (mut inventory, mut fenced_acceptors) = (Inventory::default(), Vec::new());
         for (id, logs) in responses {
             for log in logs {
                 if log.promised_term > epoch.get_first_term() {
-                    return Err(SurveyError::LaterEpoch(id));
+                    return Err(InventoryError::LaterEpoch(id));
                 }
-                survey
+                inventory
                     .logs
                     .entry(log.database)
                     .or_default()
@@ -229,8 +231,8 @@ impl Controller {
             fenced_acceptors.push(id);
         }
         self.recover_bundles(page_server).await?;
-        self.read_object_store(page_server, &mut survey).await?;
-        Ok((survey, fenced_acceptors))
+        self.read_object_store(page_server, &mut inventory).await?;
+        Ok((inventory, fenced_acceptors))
     }
 
     async fn send_probe(&self, peer: &Peer) -> Option<ProbeResponse> {
@@ -261,7 +263,7 @@ impl Controller {
     }
 
     /// Makes the indexes reach every record that the store has.
-    async fn recover_bundles(&self, peer: &Peer) -> Result<(), SurveyError> {
+    async fn recover_bundles(&self, peer: &Peer) -> Result<(), InventoryError> {
         let extract_names = |response| match response {
             PageServerResponse::BundleNames(names) => Some(names),
             _ => None,
@@ -274,7 +276,11 @@ impl Controller {
         Ok(())
     }
 
-    async fn read_object_store(&self, peer: &Peer, survey: &mut Survey) -> Result<(), SurveyError> {
+    async fn read_object_store(
+        &self,
+        peer: &Peer,
+        inventory: &mut Inventory,
+    ) -> Result<(), InventoryError> {
         let list_ids = |request| {
             self.query_store(peer, request, |response| match response {
                 PageServerResponse::StoredIds(ids) => Some(ids),
@@ -288,31 +294,31 @@ impl Controller {
                 _ => None,
             })
         };
-        survey.stored_databases =
+        inventory.stored_databases =
             stream::iter(list_ids(PageServerRequest::ListStoredDatabases).await?)
                 .map(describe_database)
                 .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
                 .try_collect()
                 .await?;
         // Listed last, since a tombstone precedes the deletion of objects.
-        (survey.tombstones).extend(list_ids(PageServerRequest::ListTombstones).await?);
+        (inventory.tombstones).extend(list_ids(PageServerRequest::ListTombstones).await?);
         Ok(())
     }
 
-    /// Keeps the late uploads of earlier epochs from replacing the indexes that `survey` found.
+    /// Keeps the late uploads of earlier epochs from replacing the indexes that `inventory` found.
     pub async fn fence_object_store(
         &self,
         page_server: &Peer,
-        survey: &Survey,
+        inventory: &Inventory,
         databases: &[RestoredDatabase],
-    ) -> Result<(), SurveyError> {
+    ) -> Result<(), InventoryError> {
         let live = databases
             .iter()
             .filter(|database| !database.log.is_deleted());
         let requests =
             Vec::from_iter(live.map(|database| PageServerRequest::FenceStoredDatabase {
                 database: database.id,
-                version: survey.get_index(database.id).map(|index| index.version),
+                version: inventory.get_index(database.id).map(|index| index.version),
             }));
         stream::iter(requests)
             .map(|request| self.query_store(page_server, request, |_| Some(())))
@@ -326,7 +332,7 @@ impl Controller {
         peer: &Peer,
         request: PageServerRequest,
         extract_result: impl FnOnce(PageServerResponse) -> Option<T>,
-    ) -> Result<T, SurveyError> {
+    ) -> Result<T, InventoryError> {
         let reason = match self.call_page_server(peer, &request, CALL_TIMEOUT).await {
             Ok(Ok(response)) => match extract_result(response) {
                 Some(result) => return Ok(result),
@@ -336,7 +342,7 @@ impl Controller {
             Err(error) => error.to_string(),
         };
         let node = peer.id.clone();
-        Err(SurveyError::ObjectStore { node, reason })
+        Err(InventoryError::ObjectStore { node, reason })
     }
 }
 
