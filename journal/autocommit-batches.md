@@ -67,4 +67,4 @@ without each of these rules:
 - A deferred violation, an indirect change, a locked row, a locked table or a large result ends the batch.
 - A failed write rolls back the others.
 - The write lock is free.
-- No locking clause, key with orphans, changed result type, row limit or temp object joins a batch.
+- No locking clause, key with orphans, rowid sequence, changed result type, row limit or temp object joins a batch.

@@ -20,10 +20,11 @@ const ROUND_COUNT: usize = 500;
 const SCHEMA: &str = "\
     CREATE TABLE item(id INTEGER PRIMARY KEY, value INTEGER CHECK (value < 1000), padding TEXT);;\
     CREATE TABLE event(id INTEGER PRIMARY KEY, value INTEGER);;\
+    CREATE TABLE deletion(item INTEGER);;\
     CREATE TABLE parent(id INTEGER PRIMARY KEY);;\
     CREATE TABLE child(parent INTEGER REFERENCES parent DEFERRABLE INITIALLY DEFERRED);;\
     CREATE VIRTUAL TABLE document USING fts5(body);;\
-    CREATE TRIGGER log_delete AFTER DELETE ON item BEGIN INSERT INTO event(value) VALUES (old.id); END;;\
+    CREATE TRIGGER log_delete AFTER DELETE ON item BEGIN INSERT INTO deletion VALUES (old.id); END;;\
     INSERT INTO item SELECT i, 0, hex(zeroblob(450)) FROM generate_series(0, 60) AS s(i)";
 const READ: &str = "SELECT value FROM item WHERE id = $1";
 const WRITE: &str = "UPDATE item SET value = (value * 3 + 1) % 1000 WHERE id = $1 RETURNING value";
