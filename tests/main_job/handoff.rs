@@ -83,6 +83,7 @@ async fn session_state_postpones_a_handoff_until_its_session_closes() {
             "prepared_statement",
         ),
         ("PRAGMA recursive_triggers = ON", "SELECT 7", "pragma"),
+        ("SELECT pg_advisory_lock(1)", "SELECT 7", "advisory_lock"),
         (
             "BEGIN; CREATE TEMP TABLE scratch (n INTEGER); INSERT INTO scratch VALUES (7)",
             "SELECT n FROM scratch",
@@ -123,7 +124,7 @@ async fn session_state_postpones_a_handoff_until_its_session_closes() {
         cluster.wait_for_handoff_state(&path, "completed").await;
         assert_ne!(cluster.get_writer_node("shop").await, node);
     }
-    assert_eq!(count_items(&other).await, 8);
+    assert_eq!(count_items(&other).await, 10);
 }
 
 #[tokio::test]

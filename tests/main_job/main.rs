@@ -3,6 +3,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod advisory_locks;
 mod clients;
 mod failover;
 mod handoff;

@@ -163,6 +163,10 @@ impl Storage for WriterStorage {
         (self.writer).update(|machine, _| machine.append_record(record));
     }
 
+    fn confirm_sessions(&self) -> bool {
+        (self.writer).update(|machine, now| machine.confirm_sessions(now))
+    }
+
     /// Holds back the next write while the acceptors or the page servers are behind.
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()> {
         if !self.has_log_capacity() {

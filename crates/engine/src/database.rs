@@ -168,7 +168,7 @@ impl Database {
         self.interrupt_session(session, Interrupt::Abort);
     }
 
-    /// Aborts the session's transaction and drops its temp objects.
+    /// Aborts the session's transaction and drops its temp objects and advisory locks.
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
         self.shared.tickets.borrow_mut().take_saved_ticket(session);
@@ -180,7 +180,10 @@ impl Database {
         match sessions.get_mut(&id) {
             Some(SessionSlot::Running(task)) => task.interrupt(interrupt),
             Some(SessionSlot::Idle(session)) if interrupt >= Interrupt::Abort => {
-                session.end_transaction(&self.shared, id);
+                match interrupt {
+                    Interrupt::Close => session.release_locks(&self.shared, id),
+                    _ => session.end_transaction(&self.shared, id),
+                }
                 if interrupt == Interrupt::Close || !session.has_state() {
                     sessions.remove(&id);
                 }

@@ -36,7 +36,7 @@ pub enum BlockReason {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mobility {
     block_reason: Option<BlockReason>,
-    /// Temp objects and cursors move only at the freeze, and not after a late read.
+    /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
     is_tied_to_connection: bool,
     /// An interrupted write would end the transaction.
     lacks_log: bool,
@@ -85,6 +85,7 @@ impl Session {
                 _ => None,
             },
             is_tied_to_connection: self.temp_objects.is_some()
+                || !self.advisory_locks.is_empty()
                 || transaction.is_some_and(|it| it.needs_rebuild_after_move()),
             lacks_log: transaction.is_some_and(|transaction| transaction.log.is_none()),
         }

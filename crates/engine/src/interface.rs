@@ -26,6 +26,12 @@ pub trait Storage {
 
     /// Polled by the holder of the write lock before it starts writing.
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()>;
+
+    /// Returns whether every gateway has closed the sessions whose advisory locks a lost writer held.
+    /// Otherwise it starts to find out.
+    fn confirm_sessions(&self) -> bool {
+        true
+    }
 }
 
 /// Receives the parts of a large result.

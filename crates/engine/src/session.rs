@@ -1,4 +1,4 @@
-//! What a session has on the writer: a transaction, temp objects, or a request in progress.
+//! What a session has on the writer: a transaction, temp objects, advisory locks or a running request.
 //!
 //! A session with none of these has no entry in the [`SessionTable`]. A request takes the
 //! [`Session`] out of the table while it runs, and leaves its task there to be interrupted.
@@ -11,7 +11,7 @@ use tenure_protocol::statement::StateId;
 
 use crate::connection::Connection;
 use crate::database::Shared;
-use crate::locks::WriteGuard;
+use crate::locks::{AdvisoryLocks, LockScope, WriteGuard};
 use crate::task::Task;
 use crate::transaction::{Transaction, Workspace};
 
@@ -30,6 +30,7 @@ pub struct Session {
     pub write_guard: Option<WriteGuard>,
     /// Names the committed contents of the connection's temp database.
     pub temp_objects: Option<StateId>,
+    pub advisory_locks: AdvisoryLocks,
 }
 
 impl SessionSlot {
@@ -43,7 +44,15 @@ impl SessionSlot {
 
 impl Session {
     pub fn has_state(&self) -> bool {
-        self.transaction.is_some() || self.temp_objects.is_some()
+        self.transaction.is_some() || self.temp_objects.is_some() || !self.advisory_locks.is_empty()
+    }
+
+    /// Also drops the transaction.
+    pub fn discard_temp_objects(&mut self) {
+        *self = Self {
+            advisory_locks: std::mem::take(&mut self.advisory_locks),
+            ..Self::default()
+        };
     }
 
     pub fn has_uncommitted_temp_writes(&self) -> bool {
@@ -58,7 +67,17 @@ impl Session {
     /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
     pub fn end_transaction(&mut self, shared: &Shared, id: SessionId) {
         self.roll_back(shared);
+        if !self.advisory_locks.is_empty() {
+            (self.advisory_locks)
+                .release_scopes(shared.get_locks(), id, |it| it > LockScope::Session);
+        }
         shared.release_all_locks(id);
+    }
+
+    /// Ends the transaction, and also releases the session-level advisory locks.
+    pub fn release_locks(&mut self, shared: &Shared, id: SessionId) {
+        std::mem::take(&mut self.advisory_locks).release_scopes(shared.get_locks(), id, |_| true);
+        self.end_transaction(shared, id);
     }
 
     /// Like [`Self::end_transaction`], but keeps all locks except the write lock.

@@ -80,6 +80,8 @@ pub struct SessionState {
     pub step_count: u32,
     /// The session's temp objects. A writer that does not have them refuses with `57P02`.
     pub temp_objects: Option<StateId>,
+    /// The session-level advisory locks. A writer that does not have them refuses likewise.
+    pub advisory_locks: Option<StateId>,
     pub pragmas: PragmaSet,
     /// The gateway sets it for each request.
     pub time_zone: TimeZoneId,

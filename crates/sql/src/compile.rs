@@ -66,7 +66,18 @@ pub(crate) fn compile_stored_query(
     schema: Schema<'_>,
 ) -> Result<CompiledQuery, SqlError> {
     let mut resolver = Resolver::new(schema, stored_in, source.len());
+    resolver.foldable_branch_types = stored_in.is_none().then(Default::default);
     let query = resolver.resolve_result_query(&*parse_query(source)?)?;
+    // PostgreSQL takes the type modifiers of a new table from its plan.
+    for branch_type in resolver.foldable_branch_types.iter().flatten() {
+        if branch_type.get_modifier() >= 0
+            && query.list_types().contains(&branch_type.without_modifier())
+        {
+            let feature = "CREATE TABLE AS with a CASE or coalesce that a constant may decide";
+            let hint = format!("Cast its result to {branch_type}, or create the table first.");
+            return Err(create_unsupported_error(feature, &hint));
+        }
+    }
     for data_type in query.list_types() {
         if let Type::Catalog(_) | Type::Array(Type::Catalog(_)) = data_type {
             let feature = format!("a column of type {data_type}");

@@ -7,6 +7,7 @@
 //!
 //! Nothing here does I/O or links SQLite.
 
+mod advisory;
 mod catalog;
 mod classify;
 mod codec;
@@ -41,6 +42,7 @@ mod tree;
 mod types;
 mod value;
 
+pub use advisory::{AdvisoryAction, AdvisoryCall};
 pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
     is_schema_statement,

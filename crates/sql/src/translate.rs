@@ -7,6 +7,7 @@
 use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::advisory::AdvisoryCall;
 use crate::catalog::adapt_client_query;
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
@@ -21,7 +22,7 @@ use crate::split::split_statements;
 use crate::table_scan::RowAccess;
 use crate::template::Literals;
 use crate::tree::Statement;
-use crate::types::Type;
+use crate::types::{Type, VOID, oid};
 
 const DATA_COMMANDS: &[&str] = &[
     "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "VALUES", "TABLE", "REPLACE", "(",
@@ -58,6 +59,9 @@ pub struct Translation {
     /// The statement locks rows, as `SELECT ... FOR UPDATE` does.
     pub needs_write_lock: bool,
     pub row_access: RowAccess,
+    pub advisory_call: Option<AdvisoryCall>,
+    /// The statement is DDL, even if it turns out to change nothing.
+    pub is_definition: bool,
     pub parameter_source: ParameterSource,
     /// For a template, the length of the text before each literal.
     pub(crate) gap_lengths: Vec<usize>,
@@ -113,6 +117,8 @@ pub fn translate(
         return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     }
     let mut cursor = Cursor::new(&sql);
+    let is_definition =
+        (cursor.peek()).is_some_and(|it| it.is_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"]));
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command) if command.is_any(DATA_COMMANDS) => {
@@ -142,6 +148,7 @@ pub fn translate(
         statements,
         parameter_types: declared_types.to_vec(),
         result_shape,
+        is_definition,
         ..Translation::default()
     })
 }
@@ -205,7 +212,11 @@ fn translate_data_statement(
     };
     let columns = columns.into_iter().map(|column| Column {
         name: column.name,
-        type_oid: find_static_oid(column.data_type),
+        type_oid: match resolver.advisory_call {
+            Some(call) if call.returns_boolean() => oid::BOOL,
+            Some(_) => VOID,
+            None => find_static_oid(column.data_type),
+        },
         type_modifier: column.data_type.get_modifier(),
     });
     Ok(Translation {
@@ -220,6 +231,7 @@ fn translate_data_statement(
         clock_literal: resolver.clock_literal,
         needs_write_lock: !resolver.row_access.locking_clauses.is_empty(),
         row_access: resolver.row_access,
+        advisory_call: resolver.advisory_call,
         result_shape: ResultShape::Resolved(columns.collect()),
         ..Translation::default()
     })

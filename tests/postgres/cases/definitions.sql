@@ -50,3 +50,38 @@ INSERT INTO t VALUES (7, 3);
 CREATE TABLE t AS SELECT 'ab '::bpchar AS a, 'b'::char(3) AS b, 'c'::varchar(4) AS c, 1::numeric(5, 2) AS d, '07:08'::time(3) AS e;
 SELECT *, nullif(d, 0), coalesce(c, c), coalesce(c, 'x'), lag(d) OVER (), (SELECT max(d) FROM t), c::varchar FROM t;
 SELECT c, d FROM t UNION SELECT c, d::numeric(6, 2) FROM t;
+
+CREATE TABLE points (code text PRIMARY KEY, a varchar(3), b varchar(3));
+-- refused
+CREATE TABLE c (code char(3) REFERENCES points);
+-- refused
+CREATE TABLE c (value points);
+CREATE TABLE IF NOT EXISTS points AS SELECT 1;
+-- refused
+CREATE TABLE c AS SELECT coalesce(NULL, a, b) FROM points;
+-- refused
+CREATE TABLE c AS SELECT CASE WHEN 1 < 2 THEN a END FROM points;
+CREATE TABLE c AS SELECT coalesce(a, 'none'), CASE WHEN code > 'a' THEN b END FROM points;
+SELECT * FROM c;
+BEGIN READ ONLY;
+CREATE TEMP TABLE scratch (n int);
+ROLLBACK;
+BEGIN READ ONLY;
+DROP TABLE IF EXISTS missing;
+ROLLBACK;
+
+-- A check that depends on the session also applies to an update of other columns.
+CREATE TABLE t (id int PRIMARY KEY, at timestamptz CHECK (extract(hour FROM at) = 12));
+INSERT INTO t VALUES (1, '2024-05-06 12:00Z');
+ALTER TABLE t ADD n int;
+ALTER TABLE t RENAME n TO m;
+UPDATE t SET m = 1;
+SET TIME ZONE 'Asia/Tokyo';
+UPDATE t SET m = 2;
+INSERT INTO t VALUES (1) ON CONFLICT (id) DO UPDATE SET m = 3;
+SET TIME ZONE 'UTC';
+ALTER TABLE t DROP m;
+ALTER TABLE t ADD CONSTRAINT positive CHECK (id > 0) NOT VALID;
+SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 't'::regclass;
+ALTER TABLE t VALIDATE CONSTRAINT positive;
+SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 't'::regclass;

@@ -204,15 +204,17 @@ impl Generator {
             self.create_identifier("v"),
             self.create_list(4, Self::choose_type),
         );
-        let mut query = self.create_select(&types, &[], 1);
-        // PostgreSQL takes a new table's type modifiers from the plan. `OFFSET` hides its constant folding.
-        if kind.ends_with("TABLE") && (query.contains("CASE") || query.contains("coalesce")) {
-            query = format!("SELECT * FROM ({query} OFFSET 0) q");
-        }
-        self.add_command(format!(
+        let query = self.create_select(&types, &[], 1);
+        let sql = format!(
             "CREATE {kind} {name} AS {query} ORDER BY {} LIMIT 20",
             ["1", "2", "3", "4"][..types.len()].join(", ")
-        ));
+        );
+        // Tenure refuses a table whose type modifiers could depend on constant folding.
+        if kind.ends_with("TABLE") && (query.contains("CASE") || query.contains("coalesce")) {
+            self.add_statement(Expectation::SameOrRefused, |_| sql);
+            return self.add_command(format!("SELECT * FROM {name}"));
+        }
+        self.add_command(sql);
         self.views.push(Relation {
             name,
             columns: list_output_columns(&types),

@@ -151,6 +151,18 @@ impl Writer {
             || (self.handoff.as_mut()).is_some_and(|it| it.is_pinned(&self.sessions, policy))
     }
 
+    /// Returns whether every gateway has stated its sessions, and otherwise asks for them when due.
+    pub fn confirm_sessions(&mut self, now: Timestamp) -> bool {
+        if !self.sessions.are_complete
+            && self.get_stable_term().is_some()
+            && self.sessions.poll_census(now)
+        {
+            self.actions
+                .push_back(Action::CallController(WriterRequest::ListSessions));
+        }
+        self.sessions.are_complete
+    }
+
     fn needs_census(&self) -> bool {
         !self.sessions.are_complete && self.get_policy() == SessionStatePolicy::Pin
     }
@@ -308,9 +320,8 @@ impl Writer {
 
     fn advance_wait(&mut self, now: Timestamp) {
         let stable_term = self.get_stable_term();
-        if stable_term.is_some() && self.needs_census() && self.sessions.poll_census(now) {
-            self.actions
-                .push_back(Action::CallController(WriterRequest::ListSessions));
+        if self.needs_census() {
+            self.confirm_sessions(now);
         }
         let is_ready = self
             .handoff

@@ -59,11 +59,12 @@ impl Session {
         }
     }
 
-    /// Adopts what the gateway states. That may have crossed the reply to a PRAGMA, so only the
-    /// result of a later request clears that pin.
+    /// Adopts what the gateway states. That may have crossed the reply to a PRAGMA or an advisory lock
+    /// function, so only the result of a later request clears those pins.
     pub fn update_pins(&mut self, pins: Pins) {
         self.pins = Pins {
             has_pragma: self.pins.has_pragma || pins.has_pragma,
+            has_advisory_lock: self.pins.has_advisory_lock || pins.has_advisory_lock,
             ..pins
         };
     }

@@ -116,9 +116,12 @@ impl Plan {
         !self.is_read_only && self.effects.writes_rows && !self.effects.changes_schema
     }
 
-    /// Returns whether it has neither a locking clause nor foreign keys that the engine must check.
+    /// Returns whether it is no DDL, takes no explicit lock, and has no foreign key that the engine must check.
     pub fn is_plain_statement(&self) -> bool {
-        !self.translation.needs_write_lock && matches!(self.key_enforcement, KeyEnforcement::None)
+        !self.translation.needs_write_lock
+            && self.translation.advisory_call.is_none()
+            && !self.translation.is_definition
+            && matches!(self.key_enforcement, KeyEnforcement::None)
     }
 
     /// SQLite computes the result of many PRAGMAs when it compiles them.

@@ -207,6 +207,15 @@ impl RunningPlan {
         Ok(Progress::Done)
     }
 
+    /// Runs a query whose one value is an integer or NULL.
+    pub fn read_integer(mut self) -> Result<Option<i64>, SqlError> {
+        self.read_sample()?;
+        Ok(match self.sample.front().map(Vec::as_slice) {
+            Some(&[Value::Integer(integer)]) => Some(integer),
+            _ => None,
+        })
+    }
+
     pub fn get_columns(&self) -> Rc<[Column]> {
         self.columns.clone()
     }

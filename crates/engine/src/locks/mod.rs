@@ -1,9 +1,10 @@
 //! The locks of one database.
 //!
-//! Only validation and the [`WriteLock`] make transactions serializable. Every lock in the
-//! [`LockTable`] is advisory: it turns a likely failure of validation into a wait. So a lock may cover
-//! too much or too little, and a deadlock can end with one side ignoring the other's lock.
+//! Only validation and the [`WriteLock`] make transactions serializable. A lock on data in the
+//! [`LockTable`] only turns a likely failure of validation into a wait. So it may cover too much or too
+//! little, and a deadlock can end with one side ignoring it. A client's advisory lock is never ignored.
 
+mod advisory;
 mod deadlock;
 mod expiry;
 mod holders;
@@ -15,6 +16,7 @@ mod target;
 mod ticket;
 mod write_lock;
 
+pub use advisory::{AdvisoryKey, AdvisoryLock, AdvisoryLocks, LockScope};
 pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
 pub use key::Key;
 pub use predictions::{Fingerprint, Predictions, ReadContext};

@@ -1,4 +1,4 @@
-//! The advisory locks of all sessions, by target and by session.
+//! The locks of all sessions, by target and by session.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -215,14 +215,40 @@ impl LockTable {
         });
     }
 
-    /// `session` must not be waiting.
+    /// Leaves `session` with the lock in exactly `mode`, in which no other holder may conflict with it.
+    pub(super) fn replace_lock(
+        &self,
+        session: SessionId,
+        target: &LockTarget,
+        mode: Option<LockMode>,
+    ) {
+        let mut state = self.0.borrow_mut();
+        let remove_entries = |lock: &mut Lock| lock.holders.remove_entries(session, |_| true);
+        if let Some(mode) = mode {
+            state.add_holder(session, target, false, |lock| {
+                remove_entries(lock);
+                lock.add_holder(session, mode, false);
+                true
+            });
+            return state.update_lock(target, |_| {});
+        }
+        if let Some(owner) = state.owners.get_mut(&session) {
+            owner.held_targets.retain(|held| held != target);
+        }
+        state.update_lock(target, remove_entries);
+    }
+
+    /// Leaves only the advisory locks. `session` must not be waiting.
     pub fn release_all_locks(&self, session: SessionId) {
         let mut state = self.0.borrow_mut();
         let owner = state.owners.remove(&session);
-        for target in owner.iter().flat_map(|owner| &owner.held_targets) {
-            state.update_lock(target, |lock| {
-                lock.holders.remove_entries(session, |_| true)
-            });
+        for target in owner.into_iter().flat_map(|owner| owner.held_targets) {
+            match target {
+                LockTarget::Advisory(_) => state.get_owner(session).held_targets.push(target),
+                _ => state.update_lock(&target, |lock| {
+                    lock.holders.remove_entries(session, |_| true)
+                }),
+            }
         }
     }
 

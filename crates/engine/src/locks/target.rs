@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::Key;
+use super::{AdvisoryKey, Key};
 
 /// The hash of a table's name, in any letter case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +39,8 @@ pub enum LockTarget {
     /// The rows that are inserted into the table.
     Inserts(TableKey),
     Table(TableKey),
+    /// It covers no data, and the session's [`AdvisoryLocks`](super::AdvisoryLocks) release it.
+    Advisory(AdvisoryKey),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -75,7 +77,7 @@ pub enum LockPurpose {
     Commit,
     /// Rows that the transaction has written and shows to its client.
     OwnWrite,
-    /// `FOR UPDATE` or `FOR SHARE`, which fails.
+    /// `FOR UPDATE`, `FOR SHARE` or an advisory lock, which fails.
     LockingClause,
 }
 
@@ -118,7 +120,7 @@ impl LockRequest {
 impl LockTarget {
     pub fn get_table(&self) -> Option<TableKey> {
         match self {
-            Self::Schema => None,
+            Self::Schema | Self::Advisory(_) => None,
             Self::Row(row) => Some(row.table),
             Self::Range(table, _) | Self::Inserts(table) | Self::Table(table) => Some(*table),
         }
@@ -139,6 +141,7 @@ impl LockTarget {
         self.get_table() == Some(write.row.table)
             && match self {
                 Self::Schema | Self::Table(_) => true,
+                Self::Advisory(_) => false,
                 Self::Row(row) => *row == write.row,
                 Self::Inserts(_) => write.is_insert,
                 Self::Range(_, filters) => write.passes_filters(filters),

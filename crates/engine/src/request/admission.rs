@@ -64,6 +64,17 @@ pub(super) enum Readiness {
 }
 
 impl Lookahead<'_> {
+    fn may_take_advisory_lock(self) -> bool {
+        const NAME_PART: &[u8] = b"advisory";
+        let has_name = |sql: &[u8]| {
+            sql.windows(NAME_PART.len())
+                .any(|it| it.eq_ignore_ascii_case(NAME_PART))
+        };
+        (self.steps.iter())
+            .take_while(|step| !matches!(step, Step::Commit))
+            .any(|step| matches!(step, Step::Execute(execution) if has_name(&execution.sql)))
+    }
+
     fn has_schema_statement(self) -> bool {
         let is_schema_step = |step: &Step| match step {
             Step::Execute(execution) => {
@@ -169,6 +180,7 @@ impl RunningRequest<'_> {
         let needs_locks = plan.needs_write_lock || plan.is_script();
         let can_lock_rows = match self.get_transaction()?.phase {
             Phase::Exclusive => return Ok(Readiness::Ready),
+            Phase::ReadOnly if plan.translation.is_definition => false,
             Phase::ReadOnly | Phase::Reading if !needs_locks => return Ok(Readiness::Ready),
             Phase::Locking if is_replayable(plan) => return Ok(Readiness::Ready),
             Phase::Reading => is_replayable(plan) && self.can_start_locking(step, lookahead)?,
@@ -193,6 +205,7 @@ impl RunningRequest<'_> {
     /// statements share one SQLite transaction.
     fn is_uncontended_batch(&self, lookahead: Lookahead<'_>) -> bool {
         lookahead.has_commit
+            && !lookahead.may_take_advisory_lock()
             && !(self.shared.get_locks()).is_requested(&LockTarget::Schema, LockMode::Shared)
     }
 

@@ -123,6 +123,7 @@ fn find_execution<'a>(
     };
     (request.state.transaction.is_none()
         && request.state.temp_objects.is_none()
+        && request.state.advisory_locks.is_none()
         && execution.row_limit.is_none()
         && measure_step(step) <= MAX_DATA_SIZE
         && !shared.sessions.borrow().contains_key(&session))

@@ -5,6 +5,7 @@
 //! holds no stack. To follow one step of a transaction, start in `transaction`.
 
 mod admission;
+mod advisory;
 mod autocommit;
 mod batch;
 mod commit;
@@ -166,13 +167,21 @@ impl<'a> RunningRequest<'a> {
         let transaction = self.session.transaction.as_ref();
         let is_expected_transaction = transaction.map(|it| (it.id, it.step_count))
             == state.transaction.map(|id| (id, state.step_count));
+        let has_expected_locks = state.advisory_locks == self.session.advisory_locks.id;
+        if !has_expected_locks {
+            self.session.release_locks(self.shared, self.id);
+            if state.advisory_locks.is_some() {
+                let message = "the writer that held this session's advisory locks was lost";
+                return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
+            }
+        }
         if state.temp_objects != self.session.temp_objects {
-            self.session = Session::default();
+            self.session.discard_temp_objects();
             if state.temp_objects.is_some() {
                 let message = "the writer that held this session's temp objects was lost";
                 return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
             }
-        } else if is_expected_transaction {
+        } else if is_expected_transaction && has_expected_locks {
             return Ok(());
         }
         self.end_transaction();
@@ -279,6 +288,9 @@ impl<'a> RunningRequest<'a> {
     }
 
     fn finish_step(&mut self, step: &Step, result: Result<(), SqlError>) -> Result<(), SqlError> {
+        if result.is_ok() && !self.session.advisory_locks.is_empty() {
+            self.update_advisory_scopes(step);
+        }
         match &mut self.session.transaction {
             Some(transaction) if !matches!(step, Step::Commit | Step::Rollback) => {
                 transaction.step_count = transaction.step_count.wrapping_add(1);
@@ -377,6 +389,7 @@ impl<'a> RunningRequest<'a> {
             transaction: transaction.map(|transaction| transaction.id),
             step_count: transaction.map_or(0, |transaction| transaction.step_count),
             temp_objects: self.session.temp_objects,
+            advisory_locks: self.session.advisory_locks.id,
             ..self.task.state.get()
         };
         let can_skip_gate = transaction.is_some_and(|transaction| transaction.has_locks())
@@ -398,7 +411,9 @@ impl<'a> RunningRequest<'a> {
 impl Drop for RunningRequest<'_> {
     fn drop(&mut self) {
         let interrupt = self.task.get_interrupt();
-        if !self.is_finished || interrupt >= Some(Interrupt::Abort) {
+        if interrupt == Some(Interrupt::Close) {
+            self.session.release_locks(self.shared, self.id);
+        } else if !self.is_finished || interrupt >= Some(Interrupt::Abort) {
             self.session.end_transaction(self.shared, self.id);
         }
         let mut sessions = self.shared.sessions.borrow_mut();

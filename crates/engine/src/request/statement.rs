@@ -6,7 +6,7 @@ use tenure_protocol::statement::{
     Column, Description, Execution, Output, SessionState, TransactionMode, TypeOid,
 };
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::ParameterSource;
+use tenure_sql::{CommandTag, ParameterSource};
 
 use super::RunningRequest;
 use super::autocommit::check_table_locks;
@@ -54,9 +54,18 @@ impl RunningRequest<'_> {
                 None => (self.prepare_plan(&execution.sql, &execution.parameter_types)).await?,
             };
             plan.check_execution(execution)?;
+            if let Some(call) = plan.translation.advisory_call {
+                return Box::pin(self.run_advisory_call(call, plan, execution)).await;
+            }
             let can_write = self.session.write_guard.is_some() || self.writes_privately();
             let result = if (plan.needs_write_lock || plan.is_script()) && !can_write {
                 None
+            } else if plan.translation.is_definition && plan.translation.statements.is_empty() {
+                let cursor = Cursor::Buffered {
+                    rows: Default::default(),
+                    change_count: Some(CommandTag::SKIPPED_ROW_COUNT),
+                };
+                Some((cursor, Rc::default()))
             } else if let Some(assignment) = plan.effects.assignment {
                 Some((
                     Box::pin(self.assign_pragma(assignment)).await?,
@@ -324,7 +333,7 @@ impl RunningRequest<'_> {
 
     pub(super) async fn discard_temp_objects(&mut self) -> Result<(), SqlError> {
         if self.session.transaction.is_none() {
-            self.session = Default::default();
+            self.session.discard_temp_objects();
         } else if self.session.temp_objects.is_some() || self.session.has_uncommitted_temp_writes()
         {
             self.buffer_cursors().await?;

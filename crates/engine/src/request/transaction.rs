@@ -146,6 +146,11 @@ impl RunningRequest<'_> {
         let (mut admission, mut miss_count) = (self.create_admission(), 0);
         loop {
             self.admit_step(step, lookahead, &mut admission).await?;
+            if (self.prepared_plan.as_ref())
+                .is_some_and(|it| it.translation.advisory_call.is_some())
+            {
+                return self.run_step(step, sink).await;
+            }
             let defers_misses = miss_count < MAX_DEFERRED_MISS_COUNT && self.is_cheap_to_undo();
             self.task.set_miss_deferral(defers_misses);
             let attempt = self.run_attempt(step, &mut admission, sink).await;

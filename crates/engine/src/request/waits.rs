@@ -84,7 +84,7 @@ impl RunningRequest<'_> {
         *(self.ticket).get_or_insert_with(|| self.shared.tickets.borrow_mut().create_ticket())
     }
 
-    async fn wait_within_lock_timeout<T>(
+    pub(super) async fn wait_within_lock_timeout<T>(
         &mut self,
         acquisition: impl Future<Output = T>,
     ) -> Result<T, SqlError> {

@@ -85,8 +85,13 @@ impl TransactionExporter {
     pub fn export_final(&mut self) -> Bytes {
         let shared = self.database.shared.clone();
         let (sessions, locks) = (shared.sessions.borrow(), shared.get_locks());
-        let mut transactions = Vec::new();
+        let (mut transactions, mut advisory_locks) = (Vec::new(), Vec::new());
         for (&session, slot) in sessions.iter() {
+            if let SessionSlot::Idle(state) = slot
+                && !state.advisory_locks.is_empty()
+            {
+                advisory_locks.push((session, state.advisory_locks.clone()));
+            }
             if let Some(transaction) = slot.get_idle_transaction()
                 && !shared.late_readers.borrow().contains(&session)
             {
@@ -104,6 +109,7 @@ impl TransactionExporter {
             head: shared.store.get_head(),
             recent_writes: self.take_recent_writes(),
             transactions,
+            advisory_locks,
             tickets: shared.tickets.borrow().clone(),
             rowid_sequences: shared.rowid_sequences.clone(),
             predictions: shared.predictions.borrow().clone(),

@@ -3,12 +3,13 @@
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
+use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
 
 use super::image::TransactionImage;
 use super::{AheadBatch, AheadPart, FinalPart, LatePart, decode};
 use crate::pages::{ReadSet, Snapshot, Version};
-use crate::session::{Session, SessionSlot};
+use crate::session::{Session, SessionSlot, SessionTable};
 use crate::transaction::{LoggedStep, Phase};
 use crate::{Database, EngineError};
 
@@ -55,6 +56,12 @@ impl Database {
                 .remove(&image.id);
             let staged = staged.unwrap_or_default();
             self.install_image(image, part.head, staged.steps)?;
+        }
+        for (id, locks) in part.advisory_locks {
+            let mut sessions = shared.sessions.borrow_mut();
+            let session = get_idle_session(&mut sessions, id)?;
+            locks.install_locks(shared.get_locks(), id);
+            session.advisory_locks = locks;
         }
         shared.tickets.replace(part.tickets);
         shared
@@ -123,10 +130,7 @@ impl Database {
         let locks = std::mem::take(&mut image.locks);
         let transaction = image.into_transaction(shared, exporter_head, staged_steps)?;
         let mut sessions = shared.sessions.borrow_mut();
-        let slot = (sessions.entry(id)).or_insert_with(|| SessionSlot::Idle(Session::default()));
-        let SessionSlot::Idle(session) = slot else {
-            return Err(create_error("has a request in progress"));
-        };
+        let session = get_idle_session(&mut sessions, id)?;
         session.end_transaction(shared, id);
         if transaction.phase == Phase::Exclusive {
             let guard = shared.write_lock.try_acquire(id);
@@ -136,5 +140,18 @@ impl Database {
         shared.get_locks().import_locks(id, locks, was_deadlocked);
         session.transaction = Some(Box::new(transaction));
         Ok(())
+    }
+}
+
+fn get_idle_session(
+    sessions: &mut SessionTable,
+    id: SessionId,
+) -> Result<&mut Session, EngineError> {
+    match (sessions.entry(id)).or_insert_with(|| SessionSlot::Idle(Session::default())) {
+        SessionSlot::Idle(session) => Ok(session),
+        SessionSlot::Running(_) => {
+            let message = format!("session {id} has a request in progress");
+            Err(EngineError::InvalidTransfer(message))
+        }
     }
 }

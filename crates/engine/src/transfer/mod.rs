@@ -12,6 +12,7 @@ mod temp_objects;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
 
 pub use self::export::TransactionExporter;
@@ -19,7 +20,7 @@ use self::image::{LogSuffix, TransactionImage};
 pub(crate) use self::import::StagedTransactions;
 pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 use crate::EngineError;
-use crate::locks::{Predictions, Tickets};
+use crate::locks::{AdvisoryLocks, Predictions, Tickets};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
 use crate::rowids::RowidSequences;
 
@@ -48,6 +49,7 @@ struct FinalPart<'a> {
     recent_writes: Option<LastWrittenLsns>,
     /// In the order of their first locks.
     transactions: Vec<TransactionImage<'a>>,
+    advisory_locks: Vec<(SessionId, AdvisoryLocks)>,
     tickets: Tickets,
     rowid_sequences: RowidSequences,
     predictions: Predictions,

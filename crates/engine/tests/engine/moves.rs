@@ -19,12 +19,12 @@ const ENDLESS_QUERY: &str =
     "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i FROM s) SELECT count(*) FROM s";
 
 /// Its cache is empty.
-fn open_candidate(fixture: &Fixture) -> Database {
+pub fn open_candidate(fixture: &Fixture) -> Database {
     Fixture::open(fixture.storage.clone(), DatabaseConfig::default()).database
 }
 
 /// Freezes the clients' writer, and points them at its successor.
-fn hand_off<const COUNT: usize>(fixture: &Fixture, clients: [&mut Client; COUNT]) -> Database {
+pub fn hand_off<const COUNT: usize>(fixture: &Fixture, clients: [&mut Client; COUNT]) -> Database {
     let (writer, successor) = (clients[0].database.clone(), open_candidate(fixture));
     assert_eq!(writer.try_freeze(), Ok(Vec::new()));
     (successor.install_transactions(&writer.create_exporter().export_final())).unwrap();

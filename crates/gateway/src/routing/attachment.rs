@@ -52,7 +52,7 @@ impl Router {
             self.fail_unresolved_requests();
             self.limit_superseded_requests(now);
             if lost_writer.is_some() && lost_writer == previous_writer {
-                self.terminate_sessions_with_temp_objects(now);
+                self.terminate_sessions_with_lost_state(now);
             }
         }
         self.attach(now);
@@ -220,12 +220,12 @@ impl Router {
         self.handle_timeout(now);
     }
 
-    fn terminate_sessions_with_temp_objects(&mut self, now: Duration) {
+    fn terminate_sessions_with_lost_state(&mut self, now: Duration) {
         let error = SqlError::new(
             SqlState::CRASH_SHUTDOWN,
-            "the writer that held this session's temp objects was lost",
+            "the writer that held this session's temp objects or advisory locks was lost",
         );
-        for id in self.find_sessions(|session| session.pins.has_temp_object) {
+        for id in self.find_sessions(|it| it.pins.has_temp_object || it.pins.has_advisory_lock) {
             self.terminate_session(id, error.clone(), now);
         }
     }

@@ -60,6 +60,7 @@ pub(super) enum Stage {
 impl Session {
     fn adopt_state(&mut self, reply: &Reply) {
         self.pins.has_temp_object = reply.state.temp_objects.is_some();
+        self.pins.has_advisory_lock = reply.state.advisory_locks.is_some();
         self.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
         self.transaction = TransactionVersion::from_state(&reply.state);
     }

@@ -1,7 +1,9 @@
 //! The statements about a session's own state: parameters, prepared statements and portals.
 
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{Column, Description, PragmaSet, SessionState, Step, TypeOid};
+use tenure_protocol::statement::{
+    Column, Description, Execution, PragmaSet, SessionState, Step, TypeOid,
+};
 use tenure_sql::{CommandTag, Statement, TransactionOptions, classify_statement, oid};
 
 use super::Session;
@@ -188,12 +190,17 @@ impl Session {
         let previous_state = self.state;
         self.state = SessionState {
             temp_objects: previous_state.temp_objects,
+            advisory_locks: previous_state.advisory_locks,
             ..Default::default()
         };
         self.statements.clear_named();
         self.parameters.reset_all();
         self.parameters.commit_changes();
         self.drop_portals();
+        if previous_state.advisory_locks.is_some() {
+            let execution = Execution::new("SELECT pg_advisory_unlock_all()".into());
+            self.push_step(Step::Execute(execution), StepOutput::Discard);
+        }
         // The request also tells the writer that no PRAGMA pins the session any more.
         if previous_state.temp_objects.is_some() || previous_state.pragmas != PragmaSet::default() {
             self.push_step(Step::DiscardTempObjects, StepOutput::Discard);

@@ -36,6 +36,7 @@ pub struct Pins {
     pub has_temp_object: bool,
     pub has_prepared_statement: bool,
     pub has_pragma: bool,
+    pub has_advisory_lock: bool,
 }
 
 /// Why a session postpones a handoff.
@@ -47,6 +48,7 @@ pub enum PinReason {
     Pragma,
     /// A transaction or a running statement that cannot move.
     OpenTransaction,
+    AdvisoryLock,
 }
 
 impl Pins {
@@ -55,6 +57,7 @@ impl Pins {
             (self.has_temp_object, PinReason::TempObject),
             (self.has_prepared_statement, PinReason::PreparedStatement),
             (self.has_pragma, PinReason::Pragma),
+            (self.has_advisory_lock, PinReason::AdvisoryLock),
         ]
         .into_iter()
         .filter_map(|(is_set, reason)| is_set.then_some(reason))

@@ -116,8 +116,9 @@ pub(crate) fn describe_constraints(
     let constraints = table.constraints.iter().filter_map(|constraint| {
         let mut description = match &constraint.kind {
             ConstraintKind::Key(_) => return None,
-            ConstraintKind::Check(condition) => {
-                json!({ "kind": "c", "definition": format!("CHECK ({})", condition.get_display_text()) })
+            ConstraintKind::Check { condition, is_validated } => {
+                let suffix = if *is_validated { "" } else { " NOT VALID" };
+                json!({ "kind": "c", "is_validated": is_validated, "definition": format!("CHECK ({}){suffix}", condition.get_display_text()) })
             }
             ConstraintKind::Foreign(key) => {
                 let [columns, parent_columns] = [&key.columns, &key.parent_columns].map(|names| match names.is_empty() {

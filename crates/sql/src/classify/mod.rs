@@ -125,9 +125,15 @@ impl CommandTag {
     pub const PRAGMA: Self = Self("PRAGMA");
     pub const VACUUM: Self = Self("VACUUM");
 
+    /// The row count of DDL that had nothing to do.
+    pub const SKIPPED_ROW_COUNT: u64 = u64::MAX;
+
     /// Returns the whole tag, which includes `row_count` for the commands that report one.
     pub fn with_row_count(self, row_count: u64) -> impl fmt::Display {
         fmt::from_fn(move |formatter| match self {
+            Self::SELECT if row_count == Self::SKIPPED_ROW_COUNT => {
+                formatter.write_str("CREATE TABLE AS")
+            }
             Self::INSERT => write!(formatter, "INSERT 0 {row_count}"),
             Self::SELECT | Self::UPDATE | Self::DELETE | Self::COPY | Self::FETCH | Self::MOVE => {
                 write!(formatter, "{} {row_count}", self.0)

@@ -104,7 +104,10 @@ impl<'a> Script<'a> {
                 let (sql, source) = ("1".to_owned(), None);
                 table.constraints.push(Constraint {
                     name: RELOAD_CONSTRAINT_NAME.to_owned(),
-                    kind: ConstraintKind::Check(Expression { sql, source }),
+                    kind: ConstraintKind::Check {
+                        condition: Expression { sql, source },
+                        is_validated: true,
+                    },
                 });
             }
             self.edit_definition(

@@ -8,6 +8,7 @@ mod arithmetic;
 mod casts;
 mod clauses;
 mod datetime;
+mod hash;
 mod interval;
 mod json;
 mod jsonb;
@@ -135,6 +136,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_upper", 1, strict!(text::convert_to_upper_case)),
     define_deterministic("pg_substring", 2, strict!(text::take_substring)),
     define_deterministic("pg_substring", 3, strict!(text::take_substring)),
+    define_deterministic("pg_hashtext", 1, strict!(hash::hash_text)),
     define_deterministic("pg_replace", 3, strict!(text::replace_all)),
     define_deterministic("pg_split_part", 3, strict!(text::split_part)),
     define_deterministic("pg_quote_literal", 1, strict!(|arguments, _| Ok(text::quote_literal(&arguments[0]).into()))),

@@ -70,7 +70,7 @@ impl TypedTable {
                 .constraints
                 .iter()
                 .filter_map(|constraint| match &constraint.kind {
-                    ConstraintKind::Check(condition) if condition.source.is_some() => {
+                    ConstraintKind::Check { condition, .. } if condition.source.is_some() => {
                         let query =
                             format!("SELECT {label} FROM {table} WHERE NOT ({})", condition.sql);
                         Some((&*constraint.name, query))

@@ -11,6 +11,7 @@ use super::coercion::{check_comparable, list_types};
 use super::expressions::{ARRAY_HINT, refuse_expression};
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
+use crate::advisory::AdvisoryCall;
 use crate::catalog;
 use crate::errors::create_syntax_error;
 use crate::execute::ARGUMENT_FUNCTION;
@@ -132,6 +133,11 @@ impl Resolver<'_> {
                 vec![key],
                 function.result_type,
             ));
+        }
+        if let Some(call) = AdvisoryCall::from_name(name, arguments.len()) {
+            return self.resolve_advisory_call(name, call, arguments);
+        } else if name == "coalesce" {
+            self.record_foldable_branches(&arguments, &arguments);
         }
         match (name, &arguments[..]) {
             (ARGUMENT_FUNCTION, [_]) => {

@@ -255,6 +255,7 @@ impl Resolver<'_> {
         if let Some(default) = default {
             results[0] = self.resolve_expression(default)?;
         }
+        self.record_foldable_branches(&conditions, &results);
         let (mut results, data_type) = self.unify_types("CASE", results)?;
         let mut operands = Vec::new();
         if let Some(subject) = subject {
@@ -275,6 +276,31 @@ impl Resolver<'_> {
             operands,
             data_type,
         ))
+    }
+
+    /// Records the types of `branches` if one of `conditions` may be constant, which needs a constant
+    /// part that is a boolean or can be NULL.
+    pub(super) fn record_foldable_branches(
+        &mut self,
+        conditions: &[Expression],
+        branches: &[Expression],
+    ) {
+        let Some(types) = &mut self.foldable_branch_types else {
+            return;
+        };
+        let is_constant = |part: &Expression| !part.contains(|it| it.as_column().is_some());
+        let decides_result = |part: &Expression| match part.as_constant() {
+            Some(value) => *value == Value::Null || part.data_type == Type::Bool,
+            None => {
+                !part.operands.is_empty()
+                    && part.operands.iter().all(|it| it.as_constant().is_some())
+            }
+        };
+        if conditions.first().is_some_and(is_constant)
+            || conditions.iter().any(|it| it.contains(decides_result))
+        {
+            types.extend(branches.iter().map(|branch| branch.data_type));
+        }
     }
 
     fn resolve_exists(&mut self, query: &ast::Query, is_negated: bool) -> Result<Expression> {

@@ -4,6 +4,7 @@
 //! failed, so it never changes the meaning of a statement that PostgreSQL accepts. Any syntax that is
 //! not handled here is refused.
 
+mod advisory;
 mod assignments;
 mod calls;
 mod cascades;
@@ -40,6 +41,7 @@ use tenure_protocol::{SqlError, SqlState};
 use self::common_tables::CommonTableEntry;
 pub(crate) use self::from::create_relation_error;
 use self::scope::{Clause, Scope};
+use crate::advisory::AdvisoryCall;
 use crate::datetime::ClockLiteral;
 use crate::errors::create_unsupported_error;
 use crate::generate::Generator;
@@ -83,6 +85,11 @@ pub(crate) struct Resolver<'a> {
     /// The type that each string literal of a definition took from its context.
     pub literal_types: Vec<Type>,
     pub row_access: RowAccess,
+    pub advisory_call: Option<AdvisoryCall>,
+    allows_advisory_call: bool,
+    /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
+    /// or `coalesce`.
+    pub foldable_branch_types: Option<HashSet<Type>>,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
     sources: Vec<Source>,
@@ -109,6 +116,9 @@ impl<'a> Resolver<'a> {
             clock_literal: None,
             literal_types: Vec::new(),
             row_access: RowAccess::default(),
+            advisory_call: None,
+            allows_advisory_call: false,
+            foldable_branch_types: None,
             read_relations: Vec::new(),
             sources: Vec::new(),
             qualifiers: HashSet::new(),
@@ -133,6 +143,7 @@ impl<'a> Resolver<'a> {
                 | ast::SetExpr::Update(statement)
                 | ast::SetExpr::Delete(statement) => (query.with.as_ref(), statement),
                 _ => {
+                    self.allow_advisory_call(query);
                     let query = self.resolve_result_query(query)?;
                     return Ok(Statement::Query(self.add_relation_names(query)?.into()));
                 }

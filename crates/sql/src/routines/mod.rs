@@ -24,7 +24,8 @@ use self::comparisons::IndexRange;
 use self::operators::OPERATORS;
 use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;
-use self::refusals::{create_function_error, create_operator_error};
+pub(crate) use self::refusals::create_function_error;
+use self::refusals::create_operator_error;
 use self::sqlite_functions::SQLITE_FUNCTIONS;
 use crate::types::Type;
 

@@ -70,6 +70,7 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("position", &[BYTEA, BYTEA], INT4, "instr({*})"),
     define_native("left right", &[TEXT, INT4], TEXT),
     define("split_part", &[TEXT, TEXT, INT4], TEXT, "pg_split_part({*})"),
+    define("hashtext", &[TEXT], INT4, "pg_hashtext({0})"),
     define_native("starts_with", &[TEXT, TEXT], BOOL),
     define_native("concat", &[Printed, Printed], TEXT).variadic(),
     define_native("concat_ws", &[TEXT, Printed, Printed], TEXT).variadic(),
@@ -148,7 +149,7 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("lag lead", &[Common, INT4], Common, "{name}({0}, pg_window_offset({1}))").window(),
     define("lag lead", &[Common, INT4, Common], Common, "{name}({0}, pg_window_offset({1}), {2})").window(),
 
-    define_native("version pg_advisory_unlock_all", &[], TEXT),
+    define_native("version", &[], TEXT),
     define_native("current_schema", &[], NAME),
     define_native("pg_is_in_recovery", &[], BOOL),
     define_native("pg_table_is_visible pg_type_is_visible", &[OID], BOOL),

@@ -34,7 +34,6 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("encode decode", "Use hex or unhex."),
     ("set_config", "Use SET."),
     ("current_setting", "Use SHOW."),
-    ("pg_*advisory_*", "Start the transaction with BEGIN IMMEDIATE to take the write lock."),
 ];
 
 /// Returns `function name(type, ...)` or `operator type symbol type`.
@@ -49,7 +48,7 @@ pub(super) fn describe_call(name: &str, arguments: &[Type]) -> String {
     format!("operator {}", words.join(" "))
 }
 
-pub(super) fn create_function_error(name: &str, arguments: &[Type]) -> SqlError {
+pub(crate) fn create_function_error(name: &str, arguments: &[Type]) -> SqlError {
     let call = describe_call(name, arguments);
     let has_name = |names: &str| names.split(' ').any(|known| matches_pattern(known, name));
     match FUNCTION_HINTS.iter().find(|(names, _)| has_name(names)) {

@@ -96,7 +96,7 @@ pub fn invalidate_foreign_keys(sql: &str) -> Option<String> {
 }
 
 fn render_validated_reference() -> String {
-    format!("{} REFERENCES", Marker::for_foreign_key(true))
+    format!("{} REFERENCES", Marker::for_constraint(true))
 }
 
 fn build_check(

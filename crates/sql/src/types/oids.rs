@@ -67,6 +67,8 @@ define_types! {
 
 /// PostgreSQL's `unknown`, which some drivers declare in place of [`TypeOid::UNSPECIFIED`].
 pub(crate) const UNKNOWN: TypeOid = TypeOid(705);
+/// The result of a function that returns nothing. Its one value is empty.
+pub(crate) const VOID: TypeOid = TypeOid(2278);
 
 pub(crate) fn iter_type_infos() -> impl Iterator<Item = &'static TypeInfo> {
     TYPES
@@ -115,7 +117,10 @@ pub(crate) fn get_type_name(type_oid: TypeOid) -> String {
 
 /// Returns the size that a `RowDescription` reports: -1 for a type of variable length.
 pub fn get_type_size(type_oid: TypeOid) -> i16 {
-    find_type_info(type_oid).map_or(-1, |info| info.size)
+    match type_oid {
+        VOID => 4,
+        _ => find_type_info(type_oid).map_or(-1, |info| info.size),
+    }
 }
 
 /// Returns the type in which SQLite stores and computes values of `type_oid`.

@@ -70,7 +70,7 @@ fn answers_psql() {
 #[test]
 fn answers_drivers() {
     let cases = [
-        ("SELECT substr(pg_catalog.version(), 1, 13), pg_advisory_unlock_all()", "PostgreSQL 15|NULL"),
+        ("SELECT substr(pg_catalog.version(), 1, 13)", "PostgreSQL 15"),
         (
             "select b.oid, b.typarray from pg_catalog.pg_type a left join pg_catalog.pg_type b on b.oid = a.typelem
              where a.typcategory = 'A' group by b.oid, b.typarray order by b.oid limit 2",

@@ -218,10 +218,10 @@ impl TableEditor<'_, '_> {
                     self.resolve_foreign_key(key, &self.build_relation())?;
                 }
                 self.validate_constraint(&constraint);
-                if let ConstraintKind::Foreign(key) =
-                    &mut self.current.table.constraints[index].kind
-                {
-                    key.is_validated = Some(true);
+                match &mut self.current.table.constraints[index].kind {
+                    ConstraintKind::Foreign(key) => key.is_validated = Some(true),
+                    ConstraintKind::Check { is_validated, .. } => *is_validated = true,
+                    ConstraintKind::Key(_) => {}
                 }
             }
         }

@@ -5,8 +5,9 @@ use tenure_protocol::{SqlError, SqlState};
 use super::TableEditor;
 use crate::ddl::expressions::{translate_immutable_source, translate_source};
 use crate::ddl::names::check_column_name;
+use crate::errors::create_unsupported_error;
 use crate::quoting::quote_name;
-use crate::schema::definition::{ColumnDefinition, Expression, Identity};
+use crate::schema::definition::{ColumnDefinition, Expression, Identity, TypeName};
 use crate::types::Type;
 
 impl TableEditor<'_, '_> {
@@ -14,6 +15,7 @@ impl TableEditor<'_, '_> {
         let first_index = self.current.table.columns.len();
         for column in columns {
             self.check_new_column_name(&column.name)?;
+            self.refuse_row_type(&column.type_name)?;
             if column.collation.is_some()
                 && !(column.data_type.is_string() || column.data_type == Type::Any)
             {
@@ -41,6 +43,20 @@ impl TableEditor<'_, '_> {
             }
         }
         Ok(())
+    }
+
+    /// In PostgreSQL the name of a relation is also the type of its rows.
+    pub(super) fn refuse_row_type(&self, type_name: &TypeName) -> Result<(), SqlError> {
+        match type_name.find_custom_name() {
+            Some(name) if self.script.schema.find_relation(None, &name)?.is_some() => {
+                let feature = format!("a column with the row type of \"{}\"", name.text);
+                Err(create_unsupported_error(
+                    &feature,
+                    "Use a foreign key, or jsonb.",
+                ))
+            }
+            _ => Ok(()),
+        }
     }
 
     pub(super) fn check_new_column_name(&self, name: &str) -> Result<(), SqlError> {

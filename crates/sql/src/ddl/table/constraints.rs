@@ -25,7 +25,7 @@ impl TableEditor<'_, '_> {
         // A foreign key may reference a key of its own table.
         constraints.sort_by_key(|constraint| match &constraint.kind {
             ConstraintKind::Key(key) if key.kind == KeyKind::Primary => 0,
-            ConstraintKind::Key(_) | ConstraintKind::Check(_) => 1,
+            ConstraintKind::Key(_) | ConstraintKind::Check { .. } => 1,
             ConstraintKind::Foreign(_) => 2,
         });
         self.check_constraint_count(constraints.len())?;
@@ -51,7 +51,11 @@ impl TableEditor<'_, '_> {
         self.check_constraint_count(1)?;
         match &mut constraint.kind {
             ConstraintKind::Key(key) => self.resolve_key(key)?,
-            ConstraintKind::Check(condition) => {
+            ConstraintKind::Check {
+                condition,
+                is_validated,
+            } => {
+                *is_validated = checks_rows;
                 let relation = self.build_relation();
                 translate_source(
                     condition,
@@ -112,7 +116,7 @@ impl TableEditor<'_, '_> {
     pub(super) fn validate_constraint(&mut self, constraint: &Constraint) {
         let (violation, state) = match &constraint.kind {
             ConstraintKind::Key(_) => return,
-            ConstraintKind::Check(condition) => (
+            ConstraintKind::Check { condition, .. } => (
                 format!("NOT ({})", condition.sql),
                 SqlState::CHECK_VIOLATION,
             ),

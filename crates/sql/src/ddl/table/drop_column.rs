@@ -51,7 +51,9 @@ impl TableEditor<'_, '_> {
             });
         })?;
         self.current.table.columns[index].identity = None;
+        self.current.table.dropped_column = table.has_recheck().then(|| name.clone());
         self.write_changes()?;
+        self.current.table.dropped_column = None;
         self.current.table.columns.remove(index);
         self.stored = Some(self.current.clone());
         let statement = format!(

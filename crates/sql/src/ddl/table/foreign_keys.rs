@@ -226,6 +226,10 @@ fn check_key_types(
         ("CASCADE", target @ (Type::Text | Type::Varchar(_)), source @ Type::Char(_)) => {
             Some(format!("ON UPDATE CASCADE from {source} to {target}"))
         }
+        // The comparison would include the child's padding.
+        (_, child @ Type::Char(_), parent @ (Type::Text | Type::Varchar(_))) => {
+            Some(format!("a foreign key from {child} to {parent}"))
+        }
         // The comparison would depend on the time zone.
         (_, Type::Timestamp(_), Type::Timestamptz(_))
         | (_, Type::Timestamptz(_), Type::Timestamp(_))

@@ -67,6 +67,7 @@ impl TableEditor<'_, '_> {
             let message = format!("type \"{}\" does not exist", change.type_name);
             return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
         }
+        self.refuse_row_type(&change.type_name)?;
         let data_type = change.type_name.resolve_type()?;
         let column = &mut self.current.table.columns[index];
         self.needs_rebuild |= change.using.is_some()
@@ -163,7 +164,7 @@ impl TableEditor<'_, '_> {
         }
         self.current.indexes = indexes;
         for constraint in &mut self.current.table.constraints {
-            if let ConstraintKind::Check(condition) = &mut constraint.kind
+            if let ConstraintKind::Check { condition, .. } = &mut constraint.kind
                 && is_dependent(&condition.sql)
             {
                 translate_source(

@@ -107,7 +107,7 @@ pub(super) static LEGACY_FUNCTIONS: &[Function] = &[
         })
     }),
     define_deterministic("current_schema", 0, |_, _| Ok("public".into())),
-    // There are no advisory locks, but connection pools release them.
+    // Only a legacy view or trigger can call this one.
     define_deterministic("pg_advisory_unlock_all", 0, |_, _| Ok(Value::Null)),
     define_deterministic("pg_is_in_recovery", 0, |_, _| Ok(false.into())),
     define_deterministic("pg_table_is_visible", 1, |_, _| Ok(true.into())),

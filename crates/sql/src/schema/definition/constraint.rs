@@ -26,7 +26,11 @@ pub(crate) struct Constraint {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) enum ConstraintKind {
     Key(Key),
-    Check(Expression),
+    Check {
+        condition: Expression,
+        /// False after `NOT VALID`, although the rows were checked.
+        is_validated: bool,
+    },
     Foreign(ForeignKey),
 }
 
@@ -130,12 +134,20 @@ impl fmt::Display for Constraint {
                 },
                 key.conflict_clause
             ),
-            ConstraintKind::Check(condition) => write!(formatter, "CHECK ({condition})"),
+            ConstraintKind::Check {
+                condition,
+                is_validated,
+            } => {
+                if !is_validated {
+                    write!(formatter, "{} ", Marker::for_constraint(false))?;
+                }
+                write!(formatter, "CHECK ({condition})")
+            }
             ConstraintKind::Foreign(key) => {
                 let (columns, parent) = (join_names(&key.columns), quote_name(&key.parent));
                 write!(formatter, "FOREIGN KEY ({columns}) ")?;
                 if let Some(is_validated) = key.is_validated {
-                    write!(formatter, "{} ", Marker::for_foreign_key(is_validated))?;
+                    write!(formatter, "{} ", Marker::for_constraint(is_validated))?;
                 }
                 write!(formatter, "REFERENCES {parent}")?;
                 if !key.parent_columns.is_empty() {
@@ -206,6 +218,7 @@ impl Parser<'_> {
         &mut self,
         column: Option<&mut ColumnDefinition>,
     ) -> Result<Option<ConstraintKind>, SqlError> {
+        let is_validated = self.peek_marker().and_then(|it| it.is_validated) != Some(false);
         Ok(Some(if self.accept("PRIMARY KEY") {
             ConstraintKind::Key(self.take_key(KeyKind::Primary, column)?)
         } else if self.accept("UNIQUE") {
@@ -214,7 +227,10 @@ impl Parser<'_> {
             let condition = self.take_parenthesized_expression()?;
             self.take_conflict_clause()?;
             self.accept("NO INHERIT");
-            ConstraintKind::Check(condition)
+            ConstraintKind::Check {
+                condition,
+                is_validated,
+            }
         } else if column.is_none() && self.accept("FOREIGN KEY") {
             let columns = self.take_parenthesized_list(Self::take_name)?;
             ConstraintKind::Foreign(self.take_reference(columns)?)

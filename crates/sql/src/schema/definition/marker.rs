@@ -33,7 +33,7 @@ pub(crate) struct Marker {
     /// After a view's name: the PostgreSQL types of its columns.
     #[serde(rename = "types", skip_serializing_if = "Option::is_none")]
     pub type_names: Option<Vec<String>>,
-    /// Before `REFERENCES`: see [`super::ForeignKey::is_validated`].
+    /// Before `REFERENCES` or `CHECK`: see [`super::ForeignKey::is_validated`].
     #[serde(rename = "validated", skip_serializing_if = "Option::is_none")]
     pub is_validated: Option<bool>,
     /// Before an expression or a query: what the client wrote.
@@ -42,7 +42,7 @@ pub(crate) struct Marker {
 }
 
 impl Marker {
-    pub fn for_foreign_key(is_validated: bool) -> Self {
+    pub fn for_constraint(is_validated: bool) -> Self {
         Self {
             is_validated: Some(is_validated),
             ..Self::default()

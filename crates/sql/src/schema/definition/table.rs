@@ -9,9 +9,13 @@ use super::{
     KeyKind, Marker, Parser, generate_names, join_items, join_names,
 };
 use crate::errors::create_unsupported_error;
+use crate::functions::FUNCTIONS;
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
+
+/// Starts the name of a generated copy of a check.
+const RECHECK_PREFIX: &str = "tenure_recheck ";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct TableDefinition {
@@ -24,6 +28,8 @@ pub(crate) struct TableDefinition {
     pub constraints: Vec<Constraint>,
     pub has_rowid: bool,
     pub is_strict: bool,
+    /// The column that SQLite is about to drop, which no generated check may name.
+    pub dropped_column: Option<String>,
 }
 
 impl TableDefinition {
@@ -36,6 +42,7 @@ impl TableDefinition {
             constraints: Vec::new(),
             has_rowid: true,
             is_strict: false,
+            dropped_column: None,
         }
     }
 
@@ -51,6 +58,7 @@ impl TableDefinition {
         table.is_legacy = marker.is_none();
         table.ignores_case = marker.is_none_or(|marker| marker.ignores_case);
         parser.take_table_body(&mut table)?;
+        (table.constraints).retain(|constraint| !constraint.name.starts_with(RECHECK_PREFIX));
         if let Some(index) = table.find_rowid_column()
             && table.columns[index].is_legacy
         {
@@ -135,7 +143,7 @@ impl TableDefinition {
     pub fn list_constraint_columns(&self, kind: &ConstraintKind) -> Vec<usize> {
         match kind {
             ConstraintKind::Key(key) => self.list_referenced_columns(&join_items(&key.columns)),
-            ConstraintKind::Check(condition) => self.list_referenced_columns(&condition.sql),
+            ConstraintKind::Check { condition, .. } => self.list_referenced_columns(&condition.sql),
             ConstraintKind::Foreign(key) => self.list_referenced_columns(&join_names(&key.columns)),
         }
     }
@@ -148,8 +156,8 @@ impl TableDefinition {
         let (label, indexes) = match kind {
             ConstraintKind::Key(key) if key.kind == KeyKind::Primary => ("pkey", &[][..]),
             ConstraintKind::Key(_) => ("key", &indexes[..]),
-            ConstraintKind::Check(_) if indexes.len() == 1 => ("check", &indexes[..]),
-            ConstraintKind::Check(_) => ("check", &[][..]),
+            ConstraintKind::Check { .. } if indexes.len() == 1 => ("check", &indexes[..]),
+            ConstraintKind::Check { .. } => ("check", &[][..]),
             ConstraintKind::Foreign(_) => ("fkey", &indexes[..]),
         };
         let names = indexes
@@ -162,7 +170,7 @@ impl TableDefinition {
     pub fn iter_expressions_mut(&mut self) -> impl Iterator<Item = &mut Expression> {
         let checks =
             (self.constraints.iter_mut()).filter_map(|constraint| match &mut constraint.kind {
-                ConstraintKind::Check(condition) => Some(condition),
+                ConstraintKind::Check { condition, .. } => Some(condition),
                 _ => None,
             });
         checks.chain(
@@ -172,10 +180,42 @@ impl TableDefinition {
         )
     }
 
+    pub fn has_recheck(&self) -> bool {
+        (self.constraints.iter()).any(|constraint| self.render_recheck(constraint).is_some())
+    }
+
+    /// SQLite skips a check when an `UPDATE` changes none of its columns. So one that depends on the
+    /// clock or the session gets a copy that names every column.
+    fn render_recheck(&self, constraint: &Constraint) -> Option<String> {
+        let ConstraintKind::Check { condition, .. } = &constraint.kind else {
+            return None;
+        };
+        let is_volatile = |name: &str| {
+            FUNCTIONS
+                .iter()
+                .any(|it| !it.is_deterministic && it.name == name)
+        };
+        let mut tokens = Lexer::for_stored(&condition.sql);
+        let names = self.columns.iter().map(|column| &column.name);
+        (condition.source.is_some() && tokens.any(|token| is_volatile(token.text))).then(|| {
+            format!(
+                "CONSTRAINT {} CHECK (CASE WHEN 1 THEN {} ELSE 0 IN ({}) END)",
+                quote_name(&format!("{RECHECK_PREFIX}{}", constraint.name)),
+                condition.sql,
+                super::join_names(names.filter(|name| Some(*name) != self.dropped_column.as_ref())),
+            )
+        })
+    }
+
     /// `qualifier` is empty, or a schema's name and a dot.
     pub fn render_statement(&self, qualifier: &str) -> String {
         let columns = self.columns.iter().map(ToString::to_string);
         let items = columns.chain(self.constraints.iter().map(ToString::to_string));
+        let items = items.chain(
+            self.constraints
+                .iter()
+                .filter_map(|it| self.render_recheck(it)),
+        );
         let marker = Marker {
             ignores_case: self.ignores_case,
             ..Marker::default()

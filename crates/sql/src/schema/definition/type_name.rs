@@ -6,9 +6,10 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{Parser, join_items};
 use crate::errors::{abbreviate_text, create_unsupported_error};
+use crate::identifier::Identifier;
 use crate::lexer::{Kind, Token};
 use crate::quoting::unquote_text;
-use crate::types::Type;
+use crate::types::{Type, find_type};
 
 /// The keywords that end a column's type or its default.
 pub(super) const COLUMN_CLAUSE_KEYWORDS: [&str; 12] = [
@@ -106,6 +107,12 @@ impl TypeName {
             }
             result => result,
         }
+    }
+
+    /// Returns the first word, unless that names one of PostgreSQL's types.
+    pub fn find_custom_name(&self) -> Option<Identifier> {
+        let name = Parser::for_client(self.words.first()?).take_name().ok()?;
+        (find_type(&name).is_none() && !name.contains("serial")).then_some(name)
     }
 
     pub fn resolve_legacy_type(&self) -> Type {

@@ -1,0 +1,49 @@
+//! The advisory lock functions. The engine performs them, after SQLite has computed the key.
+
+/// The whole select list of a statement. SQLite's statement returns the key as one integer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AdvisoryCall {
+    pub action: AdvisoryAction,
+    pub is_shared: bool,
+    /// The key was given as two integers. It never equals one that was given as a `bigint`.
+    pub is_pair: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum AdvisoryAction {
+    Lock { waits: bool, is_transactional: bool },
+    Unlock,
+    UnlockAll,
+}
+
+impl AdvisoryCall {
+    pub(crate) fn from_name(name: &str, argument_count: usize) -> Option<Self> {
+        let base_name = name.strip_suffix("_shared");
+        let lock = |waits, is_transactional| AdvisoryAction::Lock {
+            waits,
+            is_transactional,
+        };
+        let action = match base_name.unwrap_or(name) {
+            "pg_advisory_lock" => lock(true, false),
+            "pg_advisory_xact_lock" => lock(true, true),
+            "pg_try_advisory_lock" => lock(false, false),
+            "pg_try_advisory_xact_lock" => lock(false, true),
+            "pg_advisory_unlock" => AdvisoryAction::Unlock,
+            "pg_advisory_unlock_all" if base_name.is_none() => AdvisoryAction::UnlockAll,
+            _ => return None,
+        };
+        Some(Self {
+            action,
+            is_shared: base_name.is_some(),
+            is_pair: argument_count == 2,
+        })
+    }
+
+    /// The other functions return `void`.
+    pub fn returns_boolean(self) -> bool {
+        matches!(
+            self.action,
+            AdvisoryAction::Lock { waits: false, .. } | AdvisoryAction::Unlock
+        )
+    }
+}

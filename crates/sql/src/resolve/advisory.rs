@@ -1,0 +1,63 @@
+//! The statements that call an advisory lock function. Their form runs the call exactly once.
+
+use sqlparser::ast::{self, Expr, SelectItem};
+
+use super::coercion::list_types;
+use super::names::fold_builtin_name;
+use super::{Resolver, Result, refuse};
+use crate::advisory::{AdvisoryAction, AdvisoryCall};
+use crate::routines::{CastContext, create_function_error, find_cast};
+use crate::tree::{Expression, ExpressionKind};
+use crate::types::Type;
+
+impl Resolver<'_> {
+    /// Allows one call, if that is all that `query` does.
+    pub(super) fn allow_advisory_call(&mut self, query: &ast::Query) {
+        self.allows_advisory_call = matches!(&*query.body, ast::SetExpr::Select(select)
+            if select.from.is_empty()
+                && select.selection.is_none()
+                && select.having.is_none()
+                && query.with.is_none()
+                && query.limit_clause.is_none()
+                && matches!(&select.projection[..], [item] if is_advisory_call(item)));
+    }
+
+    /// Returns the key.
+    pub(super) fn resolve_advisory_call(
+        &mut self,
+        name: &str,
+        call: AdvisoryCall,
+        arguments: Vec<Expression>,
+    ) -> Result<Expression> {
+        if !std::mem::take(&mut self.allows_advisory_call)
+            || arguments.iter().any(Expression::has_subquery)
+        {
+            let hint = "Make the call the only column of a SELECT without a table or a subquery.";
+            return refuse(&format!("{name} in this statement"), hint);
+        }
+        let (data_type, syntax): (_, &[&str]) = match call.action {
+            AdvisoryAction::UnlockAll => (Type::Int8, &["0"]),
+            _ if call.is_pair => (Type::Int4, &["((", " << 32) | (", " & 4294967295))"]),
+            _ => (Type::Int8, &["(", ")"]),
+        };
+        let types = list_types(&arguments);
+        let converts =
+            |source: &Type| find_cast(*source, data_type, CastContext::Implicit).is_some();
+        if types.len() + 1 != syntax.len() || !types.iter().all(converts) {
+            return Err(create_function_error(name, &types));
+        }
+        self.advisory_call = Some(call);
+        let kind = ExpressionKind::Syntax(syntax);
+        Ok(Expression::new(
+            kind,
+            self.coerce_each(arguments, data_type)?,
+            Type::Int8,
+        ))
+    }
+}
+
+fn is_advisory_call(item: &SelectItem) -> bool {
+    matches!(item, SelectItem::UnnamedExpr(Expr::Function(call))
+        | SelectItem::ExprWithAlias { expr: Expr::Function(call), .. }
+        if AdvisoryCall::from_name(&fold_builtin_name(&call.name), 0).is_some())
+}
