@@ -39,7 +39,7 @@ enum Command {
     Demo(demo::Options),
     /// Create, inspect, resize and delete databases
     Db(admin::Invocation<admin::DatabaseCommand>),
-    /// List, drain and remove nodes
+    /// List, drain, replace and remove nodes
     Node(admin::Invocation<admin::NodeCommand>),
     /// Show and change the settings and the version of the whole cluster
     Cluster(admin::Invocation<admin::ClusterCommand>),

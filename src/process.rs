@@ -3,11 +3,8 @@
 use std::io::IsTerminal;
 
 use rustix::process::{Pid, Resource, Rlimit, getppid, getrlimit, setrlimit};
+pub use tenure_node::SUPERVISOR_PID_VARIABLE;
 use tracing_subscriber::EnvFilter;
-
-/// Holds the pid of the `tenure up` or test that started this process. It is not a flag, because a
-/// node's argv must also work when a user runs it.
-pub const SUPERVISOR_PID_VARIABLE: &str = "TENURE_SUPERVISOR_PID";
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
 pub enum LogFormat {

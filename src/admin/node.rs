@@ -43,6 +43,14 @@ Examples:
         #[arg(long, conflicts_with = "cancel")]
         migrate_sessions: bool,
     },
+    /// Replace a gateway's process with a new one, without closing a session
+    #[command(after_help = "\
+The gateway runs its command line again, which loads the installed binary and certificate.
+If the new process cannot start, the old one serves on.")]
+    Replace {
+        /// The gateway's id, as `tenure node list` shows it
+        id: String,
+    },
     /// Forget a node that is down for good and has no database left
     Remove {
         /// The node's id, as `tenure node list` shows it
@@ -89,6 +97,16 @@ pub async fn run_node_command(invocation: Invocation<NodeCommand>) -> anyhow::Re
                         format_value(Some(notice))
                     );
                 }
+            }
+            output.print_result(&response, &text)
+        }
+        NodeCommand::Replace { id } => {
+            let response = client.post(&["nodes", &id, "replace"], &json!({})).await?;
+            let mut text = format!("{id} now runs as process {}.", response["pid"]);
+            let remaining_count = &response["remaining_session_count"];
+            if *remaining_count != 0 {
+                text +=
+                    &format!(" Sessions that follow when their statement ends: {remaining_count}");
             }
             output.print_result(&response, &text)
         }
@@ -145,7 +163,7 @@ async fn wait_until_empty(client: &AdminClient, output: Output, id: &str) -> any
         let (field, progress) = match get_text(&node, "role")? {
             "gateway" => (
                 "session_count",
-                "Sessions left, which must close by themselves",
+                "Sessions left, which the gateway closes after its --drain-timeout-seconds",
             ),
             "compute" => (
                 "database_count",
@@ -154,7 +172,8 @@ async fn wait_until_empty(client: &AdminClient, output: Output, id: &str) -> any
             _ => ("database_count", "Databases left, which need a spare node"),
         };
         // A gateway's count is null while it is down, and until a new leader has heard from it.
-        if node[field] == 0 || (node[field].is_null() && node["state"] == "down") {
+        let is_empty = node[field] == 0 && node["is_accepting_sessions"] != true;
+        if is_empty || (node[field].is_null() && node["state"] == "down") {
             return Ok(node);
         }
         let progress = format!("{progress}: {}", format_value(node.get(field)));

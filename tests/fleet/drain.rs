@@ -59,7 +59,11 @@ async fn page_server_drains_without_a_client_error() {
 
 #[tokio::test]
 async fn gateway_refuses_new_sessions_and_keeps_its_own() {
-    let cluster = TestCluster::start(&["--gateways", "2"]).await;
+    let environment = [
+        ("TENURE_DRAIN_DELAY_SECONDS", "0"),
+        ("TENURE_DRAIN_TIMEOUT_SECONDS", "3600"),
+    ];
+    let cluster = TestCluster::start_with_environment(&["--gateways", "2"], &environment).await;
     let database = cluster.create_database("shop", json!({})).await;
     let client = cluster.connect(&database).await;
     cluster

@@ -1,50 +1,11 @@
 use std::process::Output;
-use std::sync::Arc;
 
-use rcgen::{CertifiedKey, KeyPair};
 use serde_json::json;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::process::Command;
-use tokio_postgres::{Client, NoTls};
-use tokio_rustls::TlsConnector;
-use tokio_rustls::rustls::{ClientConfig, RootCertStore, crypto};
 
-use crate::support::{TestCluster, TestDatabase, get_sqlstate, query_integer, wait_until};
+use crate::support::{TestCertificate, TestCluster, get_sqlstate, query_integer, wait_until};
 use crate::{restart_with_flags, set_flags, start_cluster};
-
-const SSL_REQUEST: [u8; 8] = [0, 0, 0, 8, 4, 210, 22, 47];
-
-/// A self-signed certificate for 127.0.0.1.
-struct TestCertificate {
-    certified: CertifiedKey<KeyPair>,
-    path: String,
-    key_path: String,
-}
-
-impl TestCertificate {
-    fn create(cluster: &TestCluster, name: &str) -> Self {
-        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
-        let write_file = |extension: &str, pem: String| {
-            let path = cluster.get_data_path().join(format!("{name}.{extension}"));
-            // As an editor on Windows saves it.
-            std::fs::write(&path, format!("\u{feff}{}", pem.replace('\n', "\r\n"))).unwrap();
-            path.display().to_string()
-        };
-        Self {
-            path: write_file("crt", certified.cert.pem()),
-            key_path: write_file("key", certified.signing_key.serialize_pem()),
-            certified,
-        }
-    }
-
-    fn get_flags(&self) -> [(&str, &str); 2] {
-        [
-            ("--tls-certificate", &self.path),
-            ("--tls-key", &self.key_path),
-        ]
-    }
-}
 
 fn convert_to_wildcard(address: &str) -> String {
     format!("0.0.0.0:{}", address.rsplit_once(':').unwrap().1)
@@ -57,31 +18,6 @@ fn get_stderr(output: &Output) -> String {
 async fn wait_for_listener(address: &str) {
     let is_listening = async || TcpStream::connect(address).await.is_ok();
     wait_until(&format!("{address} is open"), is_listening).await;
-}
-
-async fn connect_over_tls(
-    cluster: &TestCluster,
-    database: &TestDatabase,
-    certificate: &TestCertificate,
-) -> Client {
-    let mut roots = RootCertStore::empty();
-    roots.add(certificate.certified.cert.der().clone()).unwrap();
-    let config = ClientConfig::builder_with_provider(crypto::aws_lc_rs::default_provider().into())
-        .with_safe_default_protocol_versions()
-        .unwrap()
-        .with_root_certificates(roots)
-        .with_no_client_auth();
-    let socket = TcpStream::connect(&cluster.manifest.gateways[0]).await;
-    let mut socket = socket.unwrap();
-    socket.write_all(&SSL_REQUEST).await.unwrap();
-    assert_eq!(socket.read_u8().await.unwrap(), b'S');
-    let connector = TlsConnector::from(Arc::new(config));
-    let stream = connector.connect("127.0.0.1".try_into().unwrap(), socket);
-    let config = cluster.get_connection_config(database, 0);
-    let connection = config.connect_raw(stream.await.unwrap(), NoTls).await;
-    let (client, connection) = connection.unwrap();
-    tokio::spawn(connection);
-    client
 }
 
 #[tokio::test]
@@ -99,7 +35,7 @@ async fn gateway_beyond_loopback_serves_only_tls() {
     let plaintext_result = cluster.try_connect(&database, 0).await;
     assert_eq!(get_sqlstate(&plaintext_result), Some("28000"));
 
-    let session = connect_over_tls(&cluster, &database, &certificate).await;
+    let session = cluster.connect_over_tls(&database, &certificate).await;
     let value = "x".repeat(3_000_000);
     let row = session.query_one("SELECT $1::text", &[&value]).await;
     assert!(row.unwrap().get::<_, &str>(0) == value);

@@ -10,7 +10,7 @@ fn convert_pid(pid: u32) -> Pid {
     Pid::from_raw(pid.try_into().unwrap()).unwrap()
 }
 
-pub(super) fn send_signal(pid: u32, signal: Signal) {
+pub fn send_signal(pid: u32, signal: Signal) {
     kill_process(convert_pid(pid), signal).unwrap_or_else(|error| panic!("pid {pid}: {error}"));
 }
 

@@ -18,6 +18,7 @@ mod external_clients;
 mod faults;
 mod ports;
 mod sql;
+mod tls;
 mod writers;
 
 use std::time::Duration;
@@ -27,9 +28,10 @@ use tenure_bench::{Load, LoadResult};
 pub use self::admin::{AdminResponse, TestDatabase};
 pub use self::cluster::{Manifest, NodeManifest, TENURE, TestCluster};
 pub use self::external_clients::{run_client, run_command};
-pub use self::faults::is_process_alive;
+pub use self::faults::{is_process_alive, send_signal};
 pub use self::ports::PortRange;
 pub use self::sql::{get_sqlstate, query_integer};
+pub use self::tls::TestCertificate;
 
 /// Generous, because only a failing test waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);

@@ -7,13 +7,17 @@
 //! Each connection belongs to one shard, a thread that shares nothing with the others. There it
 //! passes through `startup` and then runs as a `session`, which turns protocol messages into
 //! requests. The shard's [`routing::Router`] for the database decides where and when they go.
+//! A `replacement` moves all of it to a new process.
 
 mod cancel;
 mod drain;
 #[doc(hidden)]
 pub mod fuzz;
 mod limits;
+mod listeners;
 mod options;
+mod process;
+mod replacement;
 pub mod routing;
 mod server;
 mod session;
@@ -22,5 +26,6 @@ mod startup;
 mod tls;
 mod wire;
 
-pub use options::{Error, Options};
+pub use options::{DrainOptions, Error, Options};
+pub use replacement::ReplacementError;
 pub use server::{Gateway, run};

@@ -51,6 +51,19 @@ impl Limits {
         (previous_count < self.max_connection_count + self.max_refused_count).then_some(slot)
     }
 
+    /// Counts a connection that the gateway's previous process has admitted.
+    pub fn adopt_connection(self: &Arc<Self>) -> ConnectionSlot {
+        self.connection_count.fetch_add(1, Relaxed);
+        ConnectionSlot {
+            limits: Arc::clone(self),
+            is_admitted: true,
+        }
+    }
+
+    pub fn get_connection_count(&self) -> usize {
+        self.connection_count.load(Relaxed)
+    }
+
     /// Returns an empty charge, for memory that a session keeps.
     pub fn create_charge(self: &Arc<Self>) -> MemoryCharge {
         MemoryCharge {

@@ -1,8 +1,12 @@
-//! The gateway's command line, and the errors that stop it from starting.
+//! The gateway's command line, and the errors that end its process.
 
 use std::io;
+use std::net::SocketAddr;
 
 use tenure_node::{MemoryOptions, NodeError, NodeOptions, TlsError, TlsOptions};
+
+use crate::ReplacementError;
+use crate::process::MAX_SHARD_COUNT;
 
 #[derive(Clone, Debug, clap::Args)]
 pub struct Options {
@@ -15,7 +19,7 @@ pub struct Options {
     #[arg(long, value_name = "HOST:PORT")]
     pub sql_advertise: Option<String>,
     /// The number of threads that serve sessions
-    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=1024))]
+    #[arg(long, default_value_t = 2, value_parser = clap::value_parser!(u16).range(1..=i64::from(MAX_SHARD_COUNT)))]
     pub threads: u16,
     /// The most client connections. The limit on open files can lower it
     #[arg(long, value_name = "N", default_value_t = 100_000)]
@@ -24,6 +28,46 @@ pub struct Options {
     pub memory: MemoryOptions,
     #[command(flatten)]
     pub tls: TlsOptions,
+    #[command(flatten)]
+    pub drain: DrainOptions,
+    /// Inherit the listeners and sessions of the gateway process on standard input
+    #[arg(long = "successor", hide = true)]
+    pub is_successor: bool,
+}
+
+#[derive(Clone, Debug, Default, clap::Args)]
+pub struct DrainOptions {
+    /// How long a draining gateway fails /ready before it refuses new sessions
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "TENURE_DRAIN_DELAY_SECONDS",
+        default_value_t = 10
+    )]
+    pub drain_delay_seconds: u32,
+    /// How long it then lets sessions end by themselves, before it closes them between transactions
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "TENURE_DRAIN_TIMEOUT_SECONDS",
+        default_value_t = 30
+    )]
+    pub drain_timeout_seconds: u32,
+    /// How long transactions may go on after that, or after SIGTERM
+    #[arg(
+        long,
+        value_name = "SECONDS",
+        env = "TENURE_SHUTDOWN_TIMEOUT_SECONDS",
+        default_value_t = 20
+    )]
+    pub shutdown_timeout_seconds: u32,
+}
+
+impl Options {
+    /// Returns whether clients at `address` must use TLS.
+    pub(crate) fn check_sql_listener(&self, address: SocketAddr) -> Result<bool, TlsError> {
+        self.tls.check_listener("--sql-listen", address)
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -36,4 +80,12 @@ pub enum Error {
     Tls(#[from] TlsError),
     #[error("a shard thread has ended")]
     ShardEnded,
+    #[error("cannot replace the gateway's process: {0}")]
+    Replacement(#[from] ReplacementError),
+    #[error("the process that replaced this one has exited")]
+    SuccessorEnded,
+    #[error("the gateway's main process has exited")]
+    MainProcessEnded,
+    #[error("cannot set up the process: {0}")]
+    Io(#[from] io::Error),
 }

@@ -28,7 +28,7 @@ pub use failures::FailureTracker;
 pub use memory::MemoryOptions;
 pub use node::{LoadSource, Node, NodeListener, NodeState};
 pub use operator::{Notice, OperatorChannel};
-pub use options::{NodeError, NodeOptions, NodeTls};
+pub use options::{NodeError, NodeOptions, NodeTls, SUPERVISOR_PID_VARIABLE};
 pub use shard::{build_runtime, defer_next_poll, spawn_shard};
 pub use sockets::{NodeSockets, register_listener};
 pub use text_file::{SecretFileError, read_secret_file, read_text_file};

@@ -8,6 +8,10 @@ use tenure_rpc::{CallerId, ClusterSecret, TlsPolicy};
 
 use crate::{SecretFileError, get_build, read_secret_file};
 
+/// Holds the pid of the `tenure up` or test that started this process. It is not a flag, because a
+/// node's argv must also work when a user runs it.
+pub const SUPERVISOR_PID_VARIABLE: &str = "TENURE_SUPERVISOR_PID";
+
 #[derive(Clone, Debug, clap::Args)]
 pub struct NodeOptions {
     /// This node's name, unique in the cluster and the same at every start

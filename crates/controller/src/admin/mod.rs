@@ -106,6 +106,7 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
         )
         .route("/v1/imports/{id}/commit", post(creation::commit_import))
         .route("/v1/nodes", get(nodes::list_nodes))
+        .route("/v1/nodes/{id}/replace", post(nodes::replace_process))
         .route("/v1/nodes/{id}", delete(nodes::remove_node))
         .route(
             "/v1/nodes/{id}/drain",

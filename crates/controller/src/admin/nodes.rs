@@ -1,6 +1,7 @@
-//! Lists, drains and removes nodes.
+//! Lists, drains, replaces and removes nodes.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::{Path, State};
@@ -10,14 +11,19 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::controller::Refusal;
+use tenure_protocol::messages::gateway_control::{
+    GatewayControlService, GatewayRequest, GatewayResponse,
+};
 use tenure_protocol::messages::probe::NodeLoad;
 use tenure_protocol::{NodeId, Role, SessionStatePolicy};
 use tenure_rpc::Endpoint;
 
 use super::status::STATUS_TIMEOUT;
-use super::{ApiResult, JsonBody};
-use crate::catalog::{Command, NodeEntry};
+use super::{ApiError, ApiResult, JsonBody};
+use crate::catalog::{CatalogError, Command, NodeEntry};
 use crate::driver::Controller;
+
+const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(35);
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,7 +43,8 @@ pub(super) async fn list_nodes(
             nodes.push(json!({
                 "id": peer.id, "role": role, "address": peer.address, "is_leader": false,
                 "size": null, "failure_domain": null, "database_count": 0,
-                "max_writer_count": null, "session_count": null, "build": null, "versions": null,
+                "max_writer_count": null, "session_count": null, "is_accepting_sessions": null,
+                "build": null, "versions": null,
             }));
             nodes.len() - 1
         });
@@ -71,6 +78,42 @@ pub(super) async fn remove_node(
 ) -> ApiResult<StatusCode> {
     controller.propose_command(Command::RemoveNode(id)).await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+pub(super) async fn replace_process(
+    State(controller): State<Arc<Controller>>,
+    Path(id): Path<NodeId>,
+) -> ApiResult<Json<Value>> {
+    let node = controller.read_catalog(|catalog| catalog.get_nodes().get(&id).cloned());
+    let node = node.ok_or_else(|| CatalogError::UnknownNode(id.clone()))?;
+    if node.registration.role != Role::Gateway {
+        return Err(ApiError::invalid(format!(
+            "{id} is not a gateway; restart it instead"
+        )));
+    }
+    let client = controller.create_client::<GatewayControlService>(&node.get_peer());
+    let message = match client
+        .call(&GatewayRequest::ReplaceProcess, REPLACEMENT_TIMEOUT)
+        .await
+    {
+        Ok(GatewayResponse::Replaced(Ok(replacement))) => {
+            return Ok(Json(json!({
+                "id": id,
+                "pid": replacement.pid,
+                "remaining_session_count": replacement.remaining_session_count,
+            })));
+        }
+        Ok(GatewayResponse::Replaced(Err(reason))) => {
+            format!("{id} keeps its old process: {reason}")
+        }
+        Ok(response) => format!("{id} answered {response:?}"),
+        Err(error) => format!("{id} did not answer: {error}"),
+    };
+    Err(ApiError::new(
+        StatusCode::CONFLICT,
+        "replacement_failed",
+        message,
+    ))
 }
 
 async fn set_draining(
@@ -122,10 +165,14 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
     } else {
         "up"
     };
-    let session_count = match controller.read_failure_detector(|detector| detector.get_load(node)) {
-        Some(NodeLoad::Gateway { session_count }) if node.is_up() => Some(session_count),
-        _ => None,
-    };
+    let (session_count, is_accepting_sessions) =
+        match controller.read_failure_detector(|detector| detector.get_load(node)) {
+            Some(NodeLoad::Gateway {
+                session_count,
+                is_accepting,
+            }) if node.is_up() => (Some(session_count), Some(is_accepting)),
+            _ => (None, None),
+        };
     let leader_address = controller
         .replica
         .watch_leadership()
@@ -143,6 +190,7 @@ async fn describe_node(controller: &Controller, node: &NodeEntry) -> Value {
         "database_count": count_databases(controller, node).await,
         "max_writer_count": node.registration.max_writer_count,
         "session_count": session_count,
+        "is_accepting_sessions": is_accepting_sessions,
         "build": node.registration.build.name,
         "versions": node.registration.build.versions,
         "notices": controller.read_failure_detector(|detector| detector.list_notices(node)),

@@ -14,7 +14,7 @@ use tenure_protocol::messages::page_server::{
 };
 use tenure_protocol::messages::probe::{ProbeService, TrustDiskService};
 use tenure_protocol::{Peer, Service};
-use tenure_rpc::{ClientPool, ClusterSecret, Endpoint, RpcError};
+use tenure_rpc::{Client, ClientPool, ClusterSecret, Endpoint, RpcError};
 
 use super::Controller;
 use crate::catalog::Catalog;
@@ -86,6 +86,12 @@ impl NodeClients {
 }
 
 impl Controller {
+    /// Returns a client with a connection of its own, which reaches the node's newest process.
+    pub fn create_client<S: Service>(&self, peer: &Peer) -> Client<S> {
+        let path = NetworkPath::choose(&self.clients.relayed_paths.lock(), &peer.address);
+        Client::with_relay(peer.into(), path.relay, self.node.get_secret().clone())
+    }
+
     pub async fn call_page_server(
         &self,
         peer: &Peer,

@@ -124,7 +124,9 @@ impl MockNode {
                     .extend(routes.into_iter().map(|(_, route)| route));
                 GatewayResponse::Done
             }
-            GatewayRequest::CancelStatement(_) => GatewayResponse::UnknownSession,
+            GatewayRequest::CancelStatement(_) | GatewayRequest::ReplaceProcess => {
+                GatewayResponse::UnknownSession
+            }
             GatewayRequest::CountSessions(_) => {
                 GatewayResponse::SessionCount(state.session.is_some().into())
             }

@@ -91,6 +91,23 @@ impl Router {
         }
     }
 
+    /// Adds a session whose lease the gateway's previous process holds. Its next request takes that over.
+    pub fn adopt_session(
+        &mut self,
+        id: SessionId,
+        pins: Pins,
+        transaction: Option<TransactionVersion>,
+    ) {
+        let session = Session {
+            has_lease: true,
+            pins,
+            transaction,
+            request_id: RequestId(0),
+            command: None,
+        };
+        self.sessions.insert(id, session);
+    }
+
     /// Submits the request of a session that has its lease and no other command. `may_commit` says
     /// whether running it can change the database durably.
     pub fn submit_request(

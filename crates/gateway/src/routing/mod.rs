@@ -27,7 +27,7 @@ use std::time::Duration;
 
 use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder, Pins, WriterMessage};
 use tenure_protocol::statement::{Output, Reply};
-use tenure_protocol::{SessionId, SqlError, Term, WriterId, WriterLocation};
+use tenure_protocol::{Route, SessionId, SqlError, Term, WriterId, WriterLocation};
 use tenure_rpc::Endpoint;
 
 use self::attachment::Attachment;
@@ -148,6 +148,14 @@ impl Router {
         self.sessions
             .iter()
             .map(|(id, session)| (*id, session.pins))
+    }
+
+    pub fn get_pins(&self, id: SessionId) -> Pins {
+        self.sessions.get(&id).map(|it| it.pins).unwrap_or_default()
+    }
+
+    pub fn get_route(&self) -> Option<&Route> {
+        Some(&self.attachment.as_ref()?.route)
     }
 
     fn send_message(&mut self, recipient: Recipient, message: GatewayMessage) {

@@ -75,7 +75,7 @@ impl Session {
         }
     }
 
-    fn submit_request(&mut self) {
+    pub(super) fn submit_request(&mut self) {
         let request = Request {
             state: SessionState {
                 time_zone: self.parameters.get_time_zone(),

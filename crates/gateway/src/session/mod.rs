@@ -10,12 +10,16 @@ mod copy;
 mod cursors;
 mod exchange;
 mod extended;
+mod image;
 mod local;
 mod parameters;
 mod portals;
 mod prepared;
 mod statements;
 mod transaction;
+mod transfer;
+
+use std::task::{Context, Poll};
 
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
@@ -62,6 +66,8 @@ pub(crate) struct Session {
     is_running_script: bool,
     /// Set by an error in an extended-protocol message.
     is_skipping_to_sync: bool,
+    /// Whether the client has sent a message since the last `ReadyForQuery`.
+    is_awaiting_sync: bool,
 }
 
 impl Session {
@@ -87,27 +93,59 @@ impl Session {
             cursor_count: 0,
             is_running_script: false,
             is_skipping_to_sync: false,
+            is_awaiting_sync: false,
         }
     }
 
     pub async fn run(mut self: Box<Self>) {
-        let mut outcome = self.report_ready().await;
+        let outcome = self.report_ready().await;
+        self.serve(outcome).await;
+    }
+
+    /// Serves the client until `outcome` or a later one is an error, or the session has moved.
+    async fn serve(mut self: Box<Self>, mut outcome: Outcome) {
         let reason = loop {
-            match outcome {
-                Ok(()) => outcome = self.serve_next_messages().await,
-                Err(reason) => break reason,
+            if let Err(reason) = outcome {
+                break reason;
             }
+            outcome = match self.wait_for_message().await {
+                Ok(Some(message)) => self.serve_messages(message).await,
+                Ok(None) => match Box::pin(self.export()).await {
+                    Some(session) => {
+                        self = session;
+                        Ok(())
+                    }
+                    None => return,
+                },
+                Err(reason) => Err(reason),
+            };
         };
         // The lease is released first, however slowly the client takes its error.
         drop(self.handle);
         Box::pin(self.client.close(reason)).await;
     }
 
-    /// Waits for a message, and processes it with those that arrived together with it, up to a `Sync`.
-    async fn serve_next_messages(&mut self) -> Outcome {
-        let first_message = self.read_message().await?;
+    /// Returns the next message, or `None` if the session should first move to another process.
+    async fn wait_for_message(&mut self) -> Outcome<Option<Message>> {
+        let poll_message = |context: &mut Context<'_>| {
+            if self.batch.responses.is_empty() {
+                if self.handle.take_export_request() {
+                    return Poll::Ready(Ok(None));
+                }
+                if self.transaction == Transaction::Idle && !self.is_awaiting_sync {
+                    self.handle.check_not_closing()?;
+                }
+            }
+            self.client.poll_message(context).map_ok(Some)
+        };
+        self.handle.guard_io(poll_message).await
+    }
+
+    /// Processes `first_message` with those that arrived together with it, up to a `Sync`.
+    async fn serve_messages(&mut self, first_message: Message) -> Outcome {
         // This future is large and seldom waits, so all sessions reuse one block that stays in the CPU's cache.
         let is_at_sync_point = Box::pin(self.plan_messages(first_message)).await?;
+        self.is_awaiting_sync = !is_at_sync_point;
         if is_at_sync_point {
             if !self.is_skipping_to_sync
                 && let Err(interrupt) = self.run_batch().await

@@ -3,6 +3,7 @@
 use std::rc::Rc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TimeZoneId};
@@ -29,13 +30,13 @@ pub(super) struct Portal {
 }
 
 /// The values of a statement's parameters.
-#[derive(Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 pub(super) struct Arguments {
     pub formats: Vec<Format>,
     pub values: Vec<Option<Bytes>>,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Progress {
     Bound,
     /// A `Describe` waits to be answered from the output of the `Execute` that follows it.
@@ -74,7 +75,7 @@ impl Portal {
         matches!(self.progress, Progress::Started(_))
     }
 
-    fn get_size(&self) -> usize {
+    pub fn get_size(&self) -> usize {
         self.statement.get_size() + measure_values(&self.arguments.values)
     }
 }

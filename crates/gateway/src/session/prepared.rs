@@ -7,12 +7,13 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::statement::{
     Column, Description, Execution, TimeZoneId, TypeOid, checksum_names,
 };
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::EngineStatement;
+use tenure_sql::{EngineStatement, Statement, classify_statement};
 
 use crate::limits::{Limits, MemoryCharge};
 use crate::wire::{Interrupt, Outcome};
@@ -24,7 +25,7 @@ const TYPICAL_DESCRIPTION_SIZE: usize = 1024;
 
 /// What the value of a date or time literal depends on. PostgreSQL fixes that value when it
 /// prepares the statement.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct LiteralContext {
     pub time_zone: TimeZoneId,
     pub transaction_number: u32,
@@ -45,6 +46,48 @@ pub(super) struct Prepared {
     pub are_parameters_described: Cell<bool>,
     description_charge: OnceCell<MemoryCharge>,
     name_checksum: OnceCell<u32>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct PreparedImage {
+    sql: String,
+    /// `None` for a statement that the session runs itself.
+    can_write: Option<bool>,
+    declared_types: Vec<TypeOid>,
+    context: LiteralContext,
+    prepare_time_s: u32,
+    description: Option<Description>,
+    are_parameters_described: bool,
+}
+
+impl PreparedImage {
+    pub fn restore(self, limits: &Arc<Limits>) -> Result<Rc<Prepared>, SqlError> {
+        let classify = |can_write| match classify_statement(&self.sql)? {
+            Statement::Engine(statement) => Ok(EngineStatement {
+                can_write,
+                ..statement
+            }),
+            _ => Err(SqlError::new(
+                SqlState::INTERNAL_ERROR,
+                "this build runs a prepared statement in the session, not in the engine",
+            )),
+        };
+        let statement = Prepared {
+            engine_statement: self.can_write.map(classify).transpose()?,
+            sql: self.sql.into(),
+            declared_types: self.declared_types,
+            context: self.context,
+            prepare_time_s: self.prepare_time_s,
+            description: OnceCell::new(),
+            are_parameters_described: Cell::new(self.are_parameters_described),
+            description_charge: OnceCell::new(),
+            name_checksum: OnceCell::new(),
+        };
+        if let Some(description) = self.description {
+            statement.store_description(description, limits)?;
+        }
+        Ok(Rc::new(statement))
+    }
 }
 
 impl Prepared {
@@ -71,6 +114,18 @@ impl Prepared {
         })
     }
 
+    pub fn create_image(&self) -> PreparedImage {
+        PreparedImage {
+            sql: String::from_utf8_lossy(&self.sql).into_owned(),
+            can_write: self.engine_statement.map(|it| it.can_write),
+            declared_types: self.declared_types.clone(),
+            context: self.context,
+            prepare_time_s: self.prepare_time_s,
+            description: self.description.get().cloned(),
+            are_parameters_described: self.are_parameters_described.get(),
+        }
+    }
+
     /// Adds what lets the writer refuse an `execution` whose column names or literals have changed.
     pub fn guard_execution(&self, execution: Execution, context: LiteralContext) -> Execution {
         let is_later_transaction = self.context.transaction_number != context.transaction_number;
@@ -84,11 +139,20 @@ impl Prepared {
 
     /// Keeps an earlier description. Even a short statement can have a large one.
     pub fn set_description(&self, description: Description, limits: &Arc<Limits>) -> Outcome {
+        self.store_description(description, limits)
+            .map_err(Interrupt::Fatal)
+    }
+
+    fn store_description(
+        &self,
+        description: Description,
+        limits: &Arc<Limits>,
+    ) -> Result<(), SqlError> {
         self.description.get_or_init(|| description);
         let size = self.get_description_size();
         if size > TYPICAL_DESCRIPTION_SIZE && self.description_charge.get().is_none() {
             let mut charge = limits.create_charge();
-            charge.resize(size).map_err(Interrupt::Fatal)?;
+            charge.resize(size)?;
             self.description_charge.get_or_init(|| charge);
         }
         Ok(())
@@ -164,6 +228,16 @@ impl PreparedStatements {
 
     fn get_total_size(&self) -> usize {
         self.named_size + self.unnamed.as_deref().map_or(0, Prepared::get_size)
+    }
+
+    /// Charges for statements that [`Self::replace`] has added.
+    pub fn update_charge(&mut self) -> Result<(), SqlError> {
+        self.charge.resize_beyond_allowance(self.get_total_size())
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &Rc<Prepared>)> {
+        let named = self.named.iter().map(|(name, it)| (name.as_str(), it));
+        named.chain(self.unnamed.iter().map(|it| ("", it)))
     }
 
     pub fn has_named(&self) -> bool {

@@ -5,6 +5,7 @@
 
 use std::mem::take;
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{CommandTag, Statement, TransactionOptions};
@@ -15,7 +16,7 @@ use super::prepared::LiteralContext;
 use crate::wire::backend::TransactionStatus;
 use crate::wire::{Interrupt, Outcome};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(super) enum Transaction {
     Idle,
     /// The batch has the first statement since the last `Sync`, and no `Begin` before it yet.

@@ -55,21 +55,40 @@ impl Shard {
                 self.update_router(database, |router, now| router.cancel_request(session, now));
                 GatewayResponse::Done
             }
+            GatewayRequest::ReplaceProcess => unreachable!("the main thread answers it"),
+        }
+    }
+
+    pub(super) fn terminate_all_sessions(self: &Rc<Self>, error: &SqlError) {
+        let databases: Vec<_> = self.state.borrow().databases.keys().copied().collect();
+        for database in databases {
+            self.update_router(database, |router, now| {
+                router.terminate_all_sessions(error, now)
+            });
+        }
+    }
+
+    pub(super) fn set_closing(&self, is_closing: bool) {
+        self.is_closing.set(is_closing);
+        if is_closing {
+            self.state
+                .borrow()
+                .sessions
+                .values()
+                .for_each(|entry| entry.wake_session());
         }
     }
 
     /// Closes all sessions and drops the routers, which belong to the previous lease holder.
     pub(super) fn set_incarnation(self: &Rc<Self>, incarnation: Option<Revision>) {
+        if *self.incarnation.borrow() == incarnation {
+            return;
+        }
         let error = SqlError::new(
             SqlState::CRASH_SHUTDOWN,
             "the controller revoked this gateway's leases after losing contact with it",
         );
-        let databases: Vec<_> = self.state.borrow().databases.keys().copied().collect();
-        for database in databases {
-            self.update_router(database, |router, now| {
-                router.terminate_all_sessions(&error, now);
-            });
-        }
+        self.terminate_all_sessions(&error);
         let mut state = self.state.borrow_mut();
         state.databases.clear();
         state.writers.clear();

@@ -4,21 +4,25 @@ use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
 use std::future::poll_fn;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::messages::controller::Credentials;
 use tenure_protocol::messages::gateway_control::CancelKey;
-use tenure_protocol::messages::session::LeaseHolder;
-use tenure_protocol::statement::{Output, Request};
-use tenure_protocol::{DatabaseId, SessionId, SqlError, SqlState};
+use tenure_protocol::messages::session::{LeaseHolder, Pins, TransactionVersion};
+use tenure_protocol::statement::{Output, Request, SessionState};
+use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
 
 use super::{Database, Shard};
-use crate::drain::CountedSession;
+use crate::drain::{CountedSession, create_shutdown_error};
 use crate::limits::{ALLOWANCE_SIZE, Limits};
+use crate::replacement::{self, ReplacementError};
 use crate::routing::{Delivery, Router};
 use crate::wire::{Client, Interrupt, Outcome};
 
@@ -37,6 +41,7 @@ pub(super) struct SessionEntry {
     mailbox: RefCell<VecDeque<Delivery>>,
     waker: Cell<Option<Waker>>,
     may_commit: Cell<bool>,
+    is_export_requested: Cell<bool>,
 }
 
 impl SessionEntry {
@@ -54,6 +59,15 @@ impl SessionEntry {
             delivery = Delivery::Terminated(error);
         }
         mailbox.push_back(delivery);
+        self.wake_session();
+    }
+
+    pub fn request_export(&self) {
+        self.is_export_requested.set(true);
+        self.wake_session();
+    }
+
+    pub fn wake_session(&self) {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
@@ -73,6 +87,17 @@ fn charge_rows(outputs: &mut [Output], limits: &Arc<Limits>) -> Result<(), SqlEr
         }
     }
     Ok(())
+}
+
+/// What another process's shard needs to take over a [`SessionHandle`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HandleImage {
+    database: DatabaseId,
+    id: SessionId,
+    cancel_key: CancelKey,
+    client_address: SocketAddr,
+    pins: Pins,
+    route: Option<Route>,
 }
 
 /// Dropping it releases the session's lease.
@@ -97,23 +122,65 @@ impl SessionHandle {
         counted: CountedSession,
     ) -> Option<Self> {
         let gateway = (*shard.incarnation.borrow())?;
-        let handle = Self {
-            shard: shard.clone(),
+        let image = HandleImage {
             database: credentials.database,
             id: SessionId { gateway, sequence },
             cancel_key: generate_cancel_key(sequence),
+            client_address,
+            pins: Pins::default(),
+            route: credentials.route,
+        };
+        let handle = Self::register(shard, &image, counted);
+        shard.update_router(handle.database, |router, now| {
+            if let Some(route) = image.route {
+                router.handle_route(route, now);
+            }
+            router.open_session(handle.id, timeout, now);
+        });
+        Some(handle)
+    }
+
+    pub fn adopt(
+        shard: &Rc<Shard>,
+        image: HandleImage,
+        state: &SessionState,
+        counted: CountedSession,
+    ) -> Result<Self, ReplacementError> {
+        if *shard.incarnation.borrow() != Some(image.id.gateway) {
+            return Err(ReplacementError::Refused(
+                "the session's incarnation is revoked".into(),
+            ));
+        }
+        let handle = Self::register(shard, &image, counted);
+        shard.update_router(handle.database, |router, now| {
+            router.adopt_session(image.id, image.pins, TransactionVersion::from_state(state));
+            if let Some(route) = image.route {
+                router.handle_route(route, now);
+            }
+        });
+        Ok(handle)
+    }
+
+    /// Enters the session in the shard's tables, and gives its database a router.
+    fn register(shard: &Rc<Shard>, image: &HandleImage, counted: CountedSession) -> Self {
+        let handle = Self {
+            shard: shard.clone(),
+            database: image.database,
+            id: image.id,
+            cancel_key: image.cancel_key,
             _counted: counted,
             entry: Rc::new(SessionEntry {
-                client_address,
+                client_address: image.client_address,
                 application_name: RefCell::default(),
                 mailbox: RefCell::new(VecDeque::with_capacity(1)),
                 waker: Cell::new(None),
                 may_commit: Cell::new(false),
+                is_export_requested: Cell::new(shard.successor.borrow().is_some()),
             }),
         };
         let holder = LeaseHolder {
-            gateway,
-            shard: shard.index.into(),
+            gateway: image.id.gateway,
+            shard: shard.number,
         };
         let mut state = shard.state.borrow_mut();
         state.sessions.insert(handle.id, handle.entry.clone());
@@ -125,13 +192,52 @@ impl SessionHandle {
         });
         drop(state);
         metrics::gauge!(SESSION_GAUGE).increment(1);
-        shard.update_router(handle.database, |router, now| {
-            if let Some(route) = credentials.route {
-                router.handle_route(route, now);
-            }
-            router.open_session(handle.id, timeout, now);
-        });
-        Some(handle)
+        handle
+    }
+
+    pub fn create_image(&self) -> HandleImage {
+        let state = self.shard.state.borrow();
+        let router = state.databases.get(&self.database).map(|it| &it.router);
+        HandleImage {
+            database: self.database,
+            id: self.id,
+            cancel_key: self.cancel_key,
+            client_address: self.entry.client_address,
+            pins: router.map(|it| it.get_pins(self.id)).unwrap_or_default(),
+            route: router.and_then(Router::get_route).cloned(),
+        }
+    }
+
+    /// Returns whether the session should move to the successor now. A terminated one closes here.
+    pub fn take_export_request(&self) -> bool {
+        self.entry.is_export_requested.take() && self.entry.mailbox.borrow().is_empty()
+    }
+
+    pub async fn send_to_successor(
+        &self,
+        image: Bytes,
+        socket: OwnedFd,
+    ) -> Result<(), ReplacementError> {
+        let successor = self.shard.successor.borrow().clone();
+        let successor = successor.ok_or(ReplacementError::Closed)?;
+        self.shard.transit_count.send_modify(|count| *count += 1);
+        let response = successor.call(&replacement::Request::AdoptSession(image), vec![socket]);
+        let result = response.await;
+        self.shard.transit_count.send_modify(|count| *count -= 1);
+        result.map(drop)
+    }
+
+    /// Keeps the shard's thread until `relay` has ended.
+    pub fn spawn_relay(&self, relay: impl Future<Output = ()> + 'static) {
+        self.shard.relays.borrow_mut().spawn_local(relay);
+    }
+
+    /// Fails if a session that is between transactions must close.
+    pub fn check_not_closing(&self) -> Outcome {
+        match self.shard.is_closing.get() {
+            true => Err(Interrupt::Fatal(create_shutdown_error(&self.shard.node))),
+            false => Ok(()),
+        }
     }
 
     pub fn get_limits(&self) -> &Arc<Limits> {
@@ -165,14 +271,23 @@ impl SessionHandle {
 
     /// Returns the next delivery, unless `client` disconnects first.
     pub async fn wait_for_delivery(&self, client: &mut Client) -> Outcome<Delivery> {
-        poll_fn(|context| {
-            if let Some(delivery) = self.entry.mailbox.borrow_mut().pop_front() {
-                return Poll::Ready(Ok(delivery));
-            }
-            self.register_waker(context);
-            client.poll_disconnect(context).map(Err)
+        poll_fn(|context| match self.poll_delivery(context) {
+            Poll::Ready(delivery) => Poll::Ready(Ok(delivery)),
+            Poll::Pending => client.poll_disconnect(context).map(Err),
         })
         .await
+    }
+
+    pub async fn receive_delivery(&self) -> Delivery {
+        poll_fn(|context| self.poll_delivery(context)).await
+    }
+
+    fn poll_delivery(&self, context: &Context<'_>) -> Poll<Delivery> {
+        if let Some(delivery) = self.entry.mailbox.borrow_mut().pop_front() {
+            return Poll::Ready(delivery);
+        }
+        self.register_waker(context);
+        Poll::Pending
     }
 
     /// Runs an operation on the client's socket. If it has to wait, the session's termination ends

@@ -5,16 +5,19 @@
 //! reply the session's mailbox, with no channel or task in between.
 
 mod control;
+mod export;
 mod handle;
 mod link;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
+use std::os::fd::OwnedFd;
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use tenure_node::{ATTEMPT_TIMEOUT, ControllerClient, Node};
 use tenure_protocol::messages::controller::{
@@ -22,17 +25,19 @@ use tenure_protocol::messages::controller::{
 };
 use tenure_protocol::messages::gateway_control::{CancelKey, GatewayRequest, GatewayResponse};
 use tenure_protocol::messages::session::GatewayMessage;
-use tenure_protocol::{DatabaseId, Revision, SessionId, Term, WriterId};
+use tenure_protocol::{DatabaseId, Revision, SessionId, SqlError, Term, WriterId};
 use tenure_rpc::Endpoint;
 use tokio::sync::{Notify, mpsc, oneshot, watch};
-use tokio::task::spawn_local;
+use tokio::task::{JoinSet, spawn_local};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use self::handle::SessionEntry;
-pub(crate) use self::handle::SessionHandle;
+pub(crate) use self::handle::{HandleImage, SessionHandle};
 use self::link::Link;
 use crate::limits::{ConnectionSlot, Limits};
+use crate::replacement::{Channel, Responder};
 use crate::routing::{Action, Router};
+use crate::session::Session;
 use crate::startup::{self, StartupConfig};
 
 /// Leaves time to pass over one unresponsive controller.
@@ -45,13 +50,26 @@ pub(crate) enum ShardCommand {
         address: SocketAddr,
         sequence: u64,
     },
+    /// Continues a session of the gateway's previous process.
+    Adopt {
+        image: Bytes,
+        socket: OwnedFd,
+        slot: ConnectionSlot,
+        responder: Responder,
+    },
+    /// Starts or stops moving the sessions to the gateway's next process.
+    SetSuccessor(Option<Channel>),
+    /// Sets whether a session closes as soon as it is between transactions.
+    SetClosing(bool),
+    TerminateSessions(SqlError),
     /// Closes the sessions of the previous incarnation.
     SetIncarnation(Option<Revision>),
     Control(Arc<GatewayRequest>, oneshot::Sender<GatewayResponse>),
 }
 
 pub(crate) struct Shard {
-    index: u16,
+    /// Unique among the shards of all processes of the incarnation.
+    number: u32,
     pub node: Node,
     limits: Arc<Limits>,
     pub controller: ControllerClient,
@@ -59,6 +77,11 @@ pub(crate) struct Shard {
     started_at: Instant,
     deadline_advanced: Notify,
     state: RefCell<State>,
+    is_closing: Cell<bool>,
+    successor: RefCell<Option<Channel>>,
+    /// The sessions that the successor has yet to confirm.
+    transit_count: watch::Sender<usize>,
+    relays: RefCell<JoinSet<()>>,
 }
 
 #[derive(Default)]
@@ -80,15 +103,15 @@ struct Database {
     deadline: Option<Duration>,
 }
 
-/// Runs a shard on the current thread until `commands` closes.
+/// Runs a shard on the current thread until `commands` has closed and its relays have ended.
 pub(crate) async fn run_shard(
-    index: u16,
+    number: u32,
     node: Node,
     config: Arc<StartupConfig>,
     mut commands: mpsc::Receiver<ShardCommand>,
 ) {
     let shard = Rc::new(Shard {
-        index,
+        number,
         controller: node.create_controller_client(),
         node,
         limits: config.limits.clone(),
@@ -96,6 +119,10 @@ pub(crate) async fn run_shard(
         started_at: Instant::now(),
         deadline_advanced: Notify::new(),
         state: RefCell::default(),
+        is_closing: Cell::new(false),
+        successor: RefCell::default(),
+        transit_count: watch::Sender::default(),
+        relays: RefCell::default(),
     });
     spawn_local(shard.clone().run_timeouts());
     while let Some(command) = commands.recv().await {
@@ -114,12 +141,33 @@ pub(crate) async fn run_shard(
                 }
                 Err(error) => tracing::warn!(%error, "cannot register a client's socket"),
             },
+            ShardCommand::Adopt {
+                image,
+                socket,
+                slot,
+                responder,
+            } => {
+                let counted = config.session_counter.count_session();
+                spawn_local(Session::adopt(
+                    shard.clone(),
+                    image,
+                    socket,
+                    slot,
+                    counted,
+                    responder,
+                ));
+            }
+            ShardCommand::SetSuccessor(successor) => shard.set_successor(successor),
+            ShardCommand::SetClosing(is_closing) => shard.set_closing(is_closing),
+            ShardCommand::TerminateSessions(error) => shard.terminate_all_sessions(&error),
             ShardCommand::SetIncarnation(incarnation) => shard.set_incarnation(incarnation),
             ShardCommand::Control(request, response) => {
                 let _ = response.send(shard.answer_request(&request));
             }
         }
     }
+    shard.set_incarnation(None);
+    shard.relays.take().join_all().await;
 }
 
 impl Shard {

@@ -6,15 +6,17 @@
 use std::cell::RefCell;
 use std::future::poll_fn;
 use std::io;
+use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
-use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tenure_protocol::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::{TcpStream, UnixStream};
 
 use super::frontend::Message;
+use super::socket::{CLOSE_TIMEOUT, Socket, relay_stream};
 use super::{Interrupt, Outcome, backend};
 use crate::limits::{ALLOWANCE_SIZE, ConnectionSlot, MemoryCharge};
 use crate::tls::Tls;
@@ -26,16 +28,10 @@ const HEADER_SIZE: usize = 5;
 const READ_SIZE: usize = 64 << 10;
 /// A buffer that grew past this size is freed once it is empty.
 const MAX_RETAINED_CAPACITY: usize = 1 << 10;
-/// How long a client has to accept its fatal error.
-const CLOSE_TIMEOUT: Duration = Duration::from_secs(2);
 
 thread_local! {
     static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; READ_SIZE].into());
 }
-
-pub(crate) trait Socket: AsyncRead + AsyncWrite + Send + Unpin {}
-
-impl<T: AsyncRead + AsyncWrite + Send + Unpin> Socket for T {}
 
 pub(crate) struct Client {
     socket: Box<dyn Socket>,
@@ -68,6 +64,38 @@ impl Client {
         self.input.clear();
         self.socket = Box::new(tls.run_handshake(plaintext).await?);
         Ok(())
+    }
+
+    /// Returns the descriptor through which another process reaches the client. For a TLS connection
+    /// that is one end of a new socket pair, and the other end is for [`Self::relay_to`].
+    pub fn export_socket(&self) -> io::Result<(OwnedFd, Option<UnixStream>)> {
+        if let Some(descriptor) = self.socket.get_descriptor() {
+            return Ok((descriptor.try_clone_to_owned()?, None));
+        }
+        let (exported, relay_socket) = UnixStream::pair()?;
+        Ok((exported.into_std()?.into(), Some(relay_socket)))
+    }
+
+    pub fn import_socket(descriptor: OwnedFd, slot: ConnectionSlot) -> io::Result<Self> {
+        Ok(
+            match socket2::SockRef::from(&descriptor).local_addr()?.is_unix() {
+                true => Self::new(UnixStream::from_std(descriptor.into())?, slot),
+                false => Self::new(TcpStream::from_std(descriptor.into())?, slot),
+            },
+        )
+    }
+
+    pub fn relay_to(self, session: UnixStream) -> impl Future<Output = ()> + use<> {
+        relay_stream(self.socket, session)
+    }
+
+    pub fn get_unwritten_output(&self) -> &[u8] {
+        &self.output[self.written_size..]
+    }
+
+    pub fn restore_buffers(&mut self, input: &[u8], output: &[u8]) {
+        (self.input, self.output) = (input.into(), output.into());
+        self.has_input_grown = input.len() > MAX_RETAINED_CAPACITY;
     }
 
     /// Appends what the socket has to `input`.

@@ -3,6 +3,7 @@
 pub(crate) mod backend;
 mod client;
 pub(crate) mod frontend;
+mod socket;
 
 pub(crate) use client::Client;
 use tenure_protocol::{SqlError, SqlState};

@@ -75,6 +75,8 @@ impl Cluster {
             max_connections: 10_000,
             memory: Default::default(),
             tls: Default::default(),
+            drain: Default::default(),
+            is_successor: false,
         };
         configure(&mut options);
         let gateway = Gateway::bind(&options).await?;

@@ -23,6 +23,8 @@ pub enum GatewayRequest {
     TerminateSession(DatabaseId, SessionId),
     /// From the gateway that received the client's request.
     CancelStatement(CancelKey),
+    /// Starts a new process, and passes it the listeners and sessions.
+    ReplaceProcess,
     /// Closes every session of a suspended database with `57P01`.
     #[serde(with = "VariantSince::<3>")]
     TerminateAllSessions(DatabaseId),
@@ -46,4 +48,13 @@ pub enum GatewayResponse {
     Sessions(Vec<SessionInfo>),
     UnknownSession,
     Done,
+    /// After an error, the old process serves on.
+    Replaced(Result<Replacement, String>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Replacement {
+    pub pid: u32,
+    /// The sessions that the old process still has. Each follows when its statement ends.
+    pub remaining_session_count: u32,
 }

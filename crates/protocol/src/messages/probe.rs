@@ -55,6 +55,8 @@ pub struct Probe {
 pub enum NodeLoad {
     Gateway {
         session_count: u32,
+        /// False once a drain refuses new sessions.
+        is_accepting: bool,
     },
     PageServer {
         /// The number of further reads that it could serve without a long queue.

@@ -9,6 +9,7 @@ mod definitions;
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::statement::{IntervalStyle, Step, TimeZoneId, Timeouts};
 use tenure_protocol::{SqlError, SqlState};
@@ -21,6 +22,7 @@ use self::definitions::{
 pub(super) use self::definitions::{
     DEFAULT_READ_ONLY, READ_ONLY, format_boolean, get_canonical_name, iter_names, parse_boolean,
 };
+use super::image::SharedValues;
 use crate::wire::backend;
 
 const MAX_PARAMETER_COUNT: usize = 256;
@@ -28,7 +30,7 @@ const MAX_PARAMETER_COUNT: usize = 256;
 const MAX_SNAPSHOT_COUNT: usize = 1000;
 
 /// The values that differ from their defaults, by canonical name.
-#[derive(Clone, Default)]
+#[derive(Clone, Default, Serialize, Deserialize)]
 struct Values {
     session: BTreeMap<SmolStr, SmolStr>,
     /// Overrides `session` until the transaction ends.
@@ -57,6 +59,39 @@ pub(crate) struct Parameters {
     is_read_only_by_default: bool,
 }
 
+/// [`Parameters`] with indexes into `values`.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ParametersImage {
+    values: Vec<Values>,
+    initial: usize,
+    current: usize,
+    reported: Option<usize>,
+    snapshots: Vec<(Option<String>, usize)>,
+}
+
+impl ParametersImage {
+    /// Returns `None` if an index is out of range.
+    pub fn restore(self) -> Option<Parameters> {
+        let values: Vec<_> = self.values.into_iter().map(Rc::new).collect();
+        let get_values = |index: usize| values.get(index).cloned();
+        let snapshots = self.snapshots.into_iter();
+        let mut parameters = Parameters {
+            initial: get_values(self.initial)?,
+            current: get_values(self.current)?,
+            reported: self.reported.and_then(get_values),
+            snapshots: snapshots
+                .map(|(name, index)| Some((name, get_values(index)?)))
+                .collect::<Option<_>>()?,
+            timeouts: Timeouts::default(),
+            time_zone: TimeZoneId::default(),
+            interval_style: Default::default(),
+            is_read_only_by_default: false,
+        };
+        parameters.update_derived_values();
+        Some(parameters)
+    }
+}
+
 impl Parameters {
     pub fn new(user: &str, settings: &[(String, String)]) -> Result<Self, SqlError> {
         let mut values = Values::default();
@@ -80,6 +115,19 @@ impl Parameters {
         parameters.initial = parameters.current.clone();
         parameters.update_derived_values();
         Ok(parameters)
+    }
+
+    pub(super) fn create_image(&self) -> ParametersImage {
+        let mut shared = SharedValues::new();
+        ParametersImage {
+            initial: shared.insert(&self.initial),
+            current: shared.insert(&self.current),
+            reported: self.reported.as_ref().map(|values| shared.insert(values)),
+            snapshots: (self.snapshots.iter())
+                .map(|(name, values)| (name.clone(), shared.insert(values)))
+                .collect(),
+            values: shared.values.into_iter().cloned().collect(),
+        }
     }
 
     pub(super) fn get_timeouts(&self) -> Timeouts {

@@ -1,0 +1,212 @@
+//! A session's state in the form that another process can restore.
+//!
+//! The functions here name every field, so a new one does not compile until it is transferred too.
+//! `replacement::messages` has the rules for changing an image.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
+use tenure_protocol::statement::{CursorId, Format, SessionState, TimeZoneId};
+
+use super::Session;
+use super::batch::Batch;
+use super::parameters::ParametersImage;
+use super::portals::{Arguments, Portal, Progress};
+use super::prepared::{PreparedImage, PreparedStatements};
+use super::transaction::Transaction;
+use crate::drain::CountedSession;
+use crate::replacement::ReplacementError;
+use crate::shard::{HandleImage, SessionHandle, Shard};
+use crate::wire::Client;
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct SessionImage {
+    input: Bytes,
+    output: Bytes,
+    handle: HandleImage,
+    parameters: ParametersImage,
+    state: SessionState,
+    transaction: Transaction,
+    transaction_number: u32,
+    is_transaction_read_only: bool,
+    has_write: bool,
+    /// Also those that only a portal refers to.
+    statements: Vec<PreparedImage>,
+    statement_indexes: Vec<(SmolStr, usize)>,
+    is_unnamed_statement_unchecked: bool,
+    portals: Vec<PortalImage>,
+    portal_savepoints: Vec<String>,
+    open_cursors: Vec<CursorId>,
+    cursor_count: u32,
+    is_skipping_to_sync: bool,
+    is_awaiting_sync: bool,
+}
+
+#[derive(Serialize, Deserialize)]
+struct PortalImage {
+    name: SmolStr,
+    statement_index: usize,
+    result_formats: Vec<Format>,
+    arguments: Arguments,
+    progress: Progress,
+    time_zone: TimeZoneId,
+    next_savepoint_index: Option<usize>,
+}
+
+/// Numbers shared values, so that an image has each once and its restoration shares them again.
+pub(super) struct SharedValues<'a, T> {
+    indexes: FxHashMap<*const T, usize>,
+    pub values: Vec<&'a T>,
+}
+
+impl<'a, T> SharedValues<'a, T> {
+    pub fn new() -> Self {
+        Self {
+            indexes: FxHashMap::default(),
+            values: Vec::new(),
+        }
+    }
+
+    pub fn insert(&mut self, value: &'a Rc<T>) -> usize {
+        *self.indexes.entry(Rc::as_ptr(value)).or_insert_with(|| {
+            self.values.push(value);
+            self.values.len() - 1
+        })
+    }
+}
+
+impl Session {
+    /// The batch must be empty.
+    pub(super) fn create_image(&self) -> SessionImage {
+        let Self {
+            client,
+            handle,
+            parameters,
+            state,
+            batch: _,
+            transaction,
+            transaction_number,
+            is_transaction_read_only,
+            has_write,
+            statements,
+            is_prepared_pin_reported: _,
+            is_unnamed_statement_unchecked,
+            portals,
+            portal_savepoints,
+            portal_charge: _,
+            open_cursors,
+            cursor_count,
+            is_running_script: _,
+            is_skipping_to_sync,
+            is_awaiting_sync,
+        } = self;
+        let mut shared = SharedValues::new();
+        let statement_indexes = (statements.iter())
+            .map(|(name, statement)| (name.into(), shared.insert(statement)))
+            .collect();
+        let portals = portals.iter().map(|(name, portal)| {
+            let Portal {
+                statement,
+                result_formats,
+                arguments,
+                progress,
+                time_zone,
+                next_savepoint_index,
+            } = portal;
+            PortalImage {
+                name: name.clone(),
+                statement_index: shared.insert(statement),
+                result_formats: result_formats.clone(),
+                arguments: arguments.clone(),
+                progress: *progress,
+                time_zone: *time_zone,
+                next_savepoint_index: *next_savepoint_index,
+            }
+        });
+        SessionImage {
+            input: Bytes::copy_from_slice(&client.input),
+            output: Bytes::copy_from_slice(client.get_unwritten_output()),
+            handle: handle.create_image(),
+            parameters: parameters.create_image(),
+            state: *state,
+            transaction: *transaction,
+            transaction_number: *transaction_number,
+            is_transaction_read_only: *is_transaction_read_only,
+            has_write: *has_write,
+            portals: portals.collect(),
+            statements: shared.values.iter().map(|it| it.create_image()).collect(),
+            statement_indexes,
+            is_unnamed_statement_unchecked: *is_unnamed_statement_unchecked,
+            portal_savepoints: portal_savepoints.clone(),
+            open_cursors: open_cursors.clone(),
+            cursor_count: *cursor_count,
+            is_skipping_to_sync: *is_skipping_to_sync,
+            is_awaiting_sync: *is_awaiting_sync,
+        }
+    }
+}
+
+impl SessionImage {
+    pub fn restore(
+        self,
+        shard: &Rc<Shard>,
+        mut client: Client,
+        counted: CountedSession,
+    ) -> Result<Session, ReplacementError> {
+        let create_index_error = || ReplacementError::Malformed("an index is out of range".into());
+        let limits = client.slot.limits.clone();
+        let shared = self.statements.into_iter().map(|it| it.restore(&limits));
+        let shared = shared.collect::<Result<Vec<_>, _>>()?;
+        let get_statement =
+            |index: usize| shared.get(index).cloned().ok_or_else(create_index_error);
+        let mut statements = PreparedStatements::new(limits.create_charge());
+        for (name, index) in self.statement_indexes {
+            statements.replace(name, Some(get_statement(index)?));
+        }
+        statements.update_charge()?;
+        let mut portals = FxHashMap::default();
+        for image in self.portals {
+            let portal = Portal {
+                statement: get_statement(image.statement_index)?,
+                result_formats: image.result_formats,
+                arguments: image.arguments,
+                progress: image.progress,
+                time_zone: image.time_zone,
+                next_savepoint_index: image.next_savepoint_index,
+            };
+            portals.insert(image.name, portal);
+        }
+        let mut portal_charge = limits.create_charge();
+        portal_charge.resize_beyond_allowance(portals.values().map(Portal::get_size).sum())?;
+        let parameters = self.parameters.restore().ok_or_else(create_index_error)?;
+        client.restore_buffers(&self.input, &self.output);
+        // Nothing may fail after this, because dropping the handle would end the lease.
+        let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted)?;
+        handle.set_application_name(parameters.get_application_name());
+        Ok(Session {
+            client,
+            handle,
+            parameters,
+            state: self.state,
+            batch: Batch::default(),
+            transaction: self.transaction,
+            transaction_number: self.transaction_number,
+            is_transaction_read_only: self.is_transaction_read_only,
+            has_write: self.has_write,
+            is_prepared_pin_reported: statements.has_named(),
+            statements,
+            is_unnamed_statement_unchecked: self.is_unnamed_statement_unchecked,
+            portals,
+            portal_savepoints: self.portal_savepoints,
+            portal_charge,
+            open_cursors: self.open_cursors,
+            cursor_count: self.cursor_count,
+            is_running_script: false,
+            is_skipping_to_sync: self.is_skipping_to_sync,
+            is_awaiting_sync: self.is_awaiting_sync,
+        })
+    }
+}

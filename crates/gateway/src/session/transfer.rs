@@ -1,0 +1,79 @@
+//! Moves a session to the gateway's next process, between two messages.
+
+use std::os::fd::OwnedFd;
+use std::rc::Rc;
+
+use bytes::Bytes;
+
+use super::Session;
+use super::image::SessionImage;
+use crate::drain::CountedSession;
+use crate::limits::ConnectionSlot;
+use crate::replacement::{ReplacementError, Responder, Response, decode, encode};
+use crate::routing::Delivery;
+use crate::shard::Shard;
+use crate::wire::{Client, Interrupt, Outcome};
+
+impl Session {
+    /// Returns the session if it stays with this process.
+    pub(super) async fn export(self: Box<Self>) -> Option<Box<Self>> {
+        let send = async {
+            let (descriptor, relay_socket) = self.client.export_socket()?;
+            let image = encode(&self.create_image());
+            self.handle.send_to_successor(image, descriptor).await?;
+            Ok(relay_socket)
+        };
+        match send.await {
+            Ok(Some(relay_socket)) => self.handle.spawn_relay(self.client.relay_to(relay_socket)),
+            // After a response that cannot be decoded, the successor may be using the socket.
+            Ok(None) | Err(ReplacementError::Malformed(_)) => {}
+            Err(ReplacementError::Closed) => return Some(self),
+            Err(error) => {
+                tracing::warn!(%error, "a session cannot move, and stays with this process");
+                return Some(self);
+            }
+        }
+        None
+    }
+
+    /// Continues a session of the predecessor, which may serve it again until it has the response.
+    /// So the socket is not used before then.
+    pub async fn adopt(
+        shard: Rc<Shard>,
+        image: Bytes,
+        socket: OwnedFd,
+        slot: ConnectionSlot,
+        counted: CountedSession,
+        responder: Responder,
+    ) {
+        let restore = || -> Result<_, ReplacementError> {
+            let image: SessionImage = decode(&image)?;
+            image.restore(&shard, Client::import_socket(socket, slot)?, counted)
+        };
+        let mut session = match restore() {
+            Ok(session) => Box::new(session),
+            Err(error) => return responder.refuse(error).await,
+        };
+        let outcome = session.take_lease().await;
+        tenure_node::wait_at_failpoint("gateway-adopt-session").await;
+        responder.respond(&Response::Done).await;
+        // A separate task does not keep the memory of this one.
+        tokio::task::spawn_local(session.serve(outcome));
+    }
+
+    /// Any request moves the lease to the shard that sends it, so this sends an empty one. After an
+    /// error that is not fatal the state stays as it was, and the client's next request gets that error.
+    async fn take_lease(&mut self) -> Outcome {
+        self.submit_request();
+        match self.handle.receive_delivery().await {
+            Delivery::Reply(reply) => match reply.error {
+                None => self.state = reply.state,
+                Some(error) if error.state.is_fatal() => return Err(error.into()),
+                Some(_) => {}
+            },
+            Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
+            Delivery::Failed(_) | Delivery::Opened | Delivery::Partial(_) => {}
+        }
+        Ok(())
+    }
+}

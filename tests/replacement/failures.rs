@@ -1,0 +1,120 @@
+//! Successors that fail, and the main process that stands for them.
+
+use std::os::unix::fs::symlink;
+
+use rustix::process::Signal;
+
+use crate::support::{TENURE, TestCluster, query_integer, send_signal, wait_until};
+use crate::{
+    CLUSTER_ARGUMENTS, GATEWAY, create_shop, replace_gateway, restart_gateway, try_replace_gateway,
+    wait_for_exit,
+};
+
+#[tokio::test]
+async fn old_process_serves_on_if_the_new_one_cannot_start() {
+    let cluster = TestCluster::start(CLUSTER_ARGUMENTS).await;
+    let program = cluster.get_data_path().join("tenure");
+    symlink(TENURE, &program).unwrap();
+    restart_gateway(&cluster, |argv| argv[0] = program.display().to_string()).await;
+    let database = create_shop(&cluster).await;
+    let client = cluster.connect(&database).await;
+    client
+        .batch_execute("CREATE TEMP TABLE notes AS SELECT 7 AS n")
+        .await
+        .unwrap();
+    let expect_failure = async |expected: &str| {
+        let error = try_replace_gateway(&cluster).await.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+        cluster.connect(&database).await;
+    };
+
+    let secret_path = cluster.get_data_path().join("cluster-secret");
+    let secret = std::fs::read(&secret_path).unwrap();
+    std::fs::remove_file(&secret_path).unwrap();
+    expect_failure("--secret-file").await;
+    std::fs::write(&secret_path, "another cluster's secret, of a valid length").unwrap();
+    expect_failure("cannot reach a controller").await;
+    std::fs::write(&secret_path, secret).unwrap();
+
+    std::fs::remove_file(&program).unwrap();
+    expect_failure("cannot run").await;
+    symlink("/usr/bin/false", &program).unwrap();
+    expect_failure("exit status: 1").await;
+    std::fs::remove_file(&program).unwrap();
+    symlink(TENURE, &program).unwrap();
+    replace_gateway(&cluster).await;
+    assert_eq!(
+        query_integer(&client, "SELECT n FROM notes").await.unwrap(),
+        7
+    );
+
+    let output = cluster.run_cli(&["node", "replace", "acceptor-1"]).await;
+    assert!(String::from_utf8_lossy(&output.stderr).contains("is not a gateway"));
+}
+
+/// The failpoint is after the successor has taken the session's lease, and before it confirms that.
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn old_process_resumes_an_unconfirmed_session_if_the_new_one_dies_or_hangs() {
+    let (cluster, database) = crate::start_shop().await;
+    let client = cluster.connect(&database).await;
+    client
+        .batch_execute("CREATE TEMP TABLE notes AS SELECT 7 AS n")
+        .await
+        .unwrap();
+    let failpoint = cluster.get_data_path().join("gateway-adopt-session");
+    for signal in [Signal::KILL, Signal::STOP] {
+        crate::wait_for_session_count(&cluster, 1).await;
+        std::fs::write(&failpoint, "").unwrap();
+        let inject_fault = async {
+            let is_reached = async || failpoint.with_extension("reached").exists();
+            wait_until("the successor has the lease", is_reached).await;
+            let pid = cluster.get_node(GATEWAY).pid;
+            let children = std::fs::read_to_string(format!("/proc/{pid}/task/{pid}/children"));
+            send_signal(children.unwrap().trim().parse().unwrap(), signal);
+        };
+        // The operator gets an error only if the fault comes within a second.
+        let _ = tokio::join!(try_replace_gateway(&cluster), inject_fault);
+        assert_eq!(
+            query_integer(&client, "SELECT n FROM notes").await.unwrap(),
+            7
+        );
+        cluster.connect(&database).await;
+        std::fs::remove_file(failpoint.with_extension("reached")).unwrap();
+    }
+    replace_gateway(&cluster).await;
+    assert_eq!(
+        query_integer(&client, "SELECT n FROM notes").await.unwrap(),
+        7
+    );
+}
+
+#[tokio::test]
+async fn supervisor_restarts_a_replaced_gateway_when_either_process_dies() {
+    let mut cluster = TestCluster::start(&["--controllers", "1", "--compute", "small=1"]).await;
+    let database = create_shop(&cluster).await;
+    for is_main_process_killed in [true, false] {
+        let main_pid = cluster.get_node(GATEWAY).pid;
+        let middle = replace_gateway(&cluster).await;
+        let pid = replace_gateway(&cluster).await.pid;
+        wait_for_exit(middle.pid).await;
+        send_signal(
+            if is_main_process_killed {
+                main_pid
+            } else {
+                pid
+            },
+            Signal::KILL,
+        );
+        wait_for_exit(main_pid).await;
+        wait_for_exit(pid).await;
+        wait_until("the gateway has restarted", async || {
+            cluster.get_node(GATEWAY).pid != main_pid
+                && cluster.try_connect(&database, 0).await.is_ok()
+        })
+        .await;
+    }
+    let pid = replace_gateway(&cluster).await.pid;
+    cluster.stop(Signal::TERM).await;
+    wait_for_exit(pid).await;
+}
