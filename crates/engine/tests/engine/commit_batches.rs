@@ -203,3 +203,30 @@ async fn commit_with_another_step_count_leaves_its_batch() {
         .expect_error("COMMIT", SqlState::SERIALIZATION_FAILURE)
         .await;
 }
+
+#[tokio::test]
+async fn batch_repeats_the_times_random_values_and_ids_that_the_client_saw() {
+    let fixture = Fixture::create("CREATE TABLE note(id INTEGER PRIMARY KEY, body TEXT)").await;
+    let mut clients: [Client; 3] = fixture.connect();
+    let sql =
+        "BEGIN;;INSERT INTO note(body) VALUES (hex(randomblob(4)) || strftime('%f')) RETURNING *";
+    let mut shown_rows = Vec::new();
+    // A batch may also end because its thread was preempted.
+    for _ in 0..200 {
+        for client in &mut clients {
+            shown_rows.extend(client.query(sql).await);
+        }
+        tokio::time::sleep(Duration::from_millis(2)).await;
+        clients[2].query("COMMIT").await;
+        if commit_in_batch(&mut clients[..2]).len() == 2 {
+            return assert_eq!(
+                clients[2].query("SELECT * FROM note ORDER BY id").await,
+                shown_rows
+            );
+        }
+        for client in &mut clients {
+            client.query("COMMIT").await;
+        }
+    }
+    panic!("no batch committed both transactions");
+}

@@ -234,3 +234,24 @@ async fn pages_that_a_transaction_frees_are_unchanged_for_others() {
         }
     }
 }
+
+/// SQLite does not journal a free page that it reuses, so a rollback leaves that buffer changed.
+#[tokio::test]
+async fn rolled_back_reuse_of_free_pages_is_invisible_to_an_older_snapshot() {
+    let insert = |value| {
+        format!(
+            "INSERT INTO t SELECT n, {value}, hex(zeroblob(99)) FROM generate_series(1, 200) g(n)"
+        )
+    };
+    let fixture = Fixture::create("CREATE TABLE t(id INTEGER PRIMARY KEY, a INT, b TEXT)").await;
+    let [mut writer, mut reader] = fixture.connect();
+    writer.query(&insert(1)).await;
+    assert_eq!(
+        reader.query("BEGIN READ ONLY;;SELECT sum(a) FROM t").await,
+        ["200"]
+    );
+    for sql in ["DELETE FROM t", "BEGIN IMMEDIATE", &insert(2), "ROLLBACK"] {
+        writer.query(sql).await;
+    }
+    assert_eq!(reader.query("SELECT sum(a) FROM t").await, ["200"]);
+}
