@@ -28,3 +28,16 @@ Each pair favours the stacks, but the ranges overlap. The gateway did not change
 / 31.1 against 25.8 / 26.1 / 31.6), and `commit_cost` varied too much on that machine to tell.
 
 A thread frees its stacks when it exits. [The application load](application-load.md) later raised each to 128 KiB, or 3.6 MiB for a thread.
+
+## With interactive transactions
+
+One binary, with both clusters running at the same time on a busy 32-core virtual machine. Cells are µs of compute CPU for each
+commit at saturation, in one run of 6 s. Identical clusters differed by up to 5%.
+
+| | Off | On |
+| --- | --- | --- |
+| order | 229 | 182 |
+| tpcb | 332 | 271 |
+| `application` at `--zipf 0.7` | 523 | 447 |
+
+So the stacks stay.

@@ -73,7 +73,7 @@ holds the lock for under 10 ms, over 2-3 round trips.
 - A read that has waited for a lock still runs at its old snapshot first.
 - Each waiter wakes every 25 ms to check predicted locks. One timer for each lock would do.
 - A lock holder's requests have no priority, and each statement that its session first prepares is a round trip to the writer.
-- Each statement of a transaction starts with an empty SQLite page cache.
+- Each statement of a transaction starts with an empty SQLite page cache. [A later entry](transaction-cpu.md) follows that up.
 
 ## On an idle machine
 
