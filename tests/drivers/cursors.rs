@@ -69,3 +69,19 @@ async fn cursor_does_not_see_a_write_that_precedes_its_first_fetch() {
         .unwrap();
     assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 3);
 }
+
+#[tokio::test]
+async fn held_cursors_share_one_size_limit() {
+    let (cluster, database) = start_shop().await;
+    let [first, second] = ["a", "b"].map(|name| {
+        format!("DECLARE {name} CURSOR WITH HOLD FOR SELECT zeroblob(500000) FROM generate_series(1, 40)")
+    });
+    let script = [
+        (&*first, ""),
+        (&second, "54000"),
+        ("MOVE b", "34000"),
+        ("CLOSE a", ""),
+        (&second, ""),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}

@@ -8,7 +8,7 @@ use postgres_protocol::IsNull;
 use postgres_protocol::authentication::sasl::{ChannelBinding, SCRAM_SHA_256, ScramSha256};
 use postgres_protocol::message::frontend;
 
-use crate::support::TIMEOUT;
+use crate::support::{TIMEOUT, TestDatabase};
 
 #[derive(Clone)]
 pub struct Address {
@@ -16,6 +16,17 @@ pub struct Address {
     pub database: String,
     pub user: String,
     pub password: String,
+}
+
+impl Address {
+    pub fn new(socket: String, database: TestDatabase) -> Self {
+        Self {
+            socket,
+            database: database.name,
+            user: database.user,
+            password: database.password,
+        }
+    }
 }
 
 pub type Row = Vec<Option<Bytes>>;

@@ -11,7 +11,6 @@ mod generator;
 mod migrations;
 mod pair;
 mod report;
-mod server;
 mod statement;
 #[path = "../support/mod.rs"]
 mod support;
@@ -20,13 +19,12 @@ mod verdict;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use client::{Address, Client};
+use client::Address;
 use generator::{generate_script, list_overload_scripts};
 use pair::{DatabasePair, Mutation, SessionPair};
 use report::Report;
-use server::PostgresServer;
 use statement::{PROTOCOLS, parse_script};
-use support::TestCluster;
+use support::{PostgresServer, TestCluster};
 use verdict::Verdict;
 
 const DEFAULT_SEED_COUNT: u64 = 100;
@@ -41,21 +39,13 @@ async fn run_jobs<Job>(
     let mut databases = Vec::new();
     let worker_count = read_variable("TENURE_WORKER_COUNT", DEFAULT_WORKER_COUNT);
     for name in (0..worker_count).map(|index| format!("worker{index}")) {
-        let mut administrator = Client::connect(&server.get_address("postgres"));
-        administrator
-            .run_query(&format!("CREATE DATABASE {name}"))
-            .unwrap();
+        let (socket, reference) = server.create_database(&name).await;
         let database = cluster
             .create_database(&name, serde_json::json!({ "autoscale": false }))
             .await;
         databases.push(DatabasePair {
-            reference: server.get_address(&name),
-            tenure: Address {
-                socket: cluster.manifest.gateways[0].clone(),
-                database: name,
-                user: database.user,
-                password: database.password,
-            },
+            reference: Address::new(socket, reference),
+            tenure: Address::new(cluster.manifest.gateways[0].clone(), database),
         });
     }
     let jobs = Mutex::new(jobs);

@@ -97,7 +97,8 @@ impl fmt::Display for Statement {
 }
 
 /// Parses statements that end with a semicolon at the end of a line. Each may follow these comments:
-/// `-- parameters: JSON array`, `-- types: JSON array`, `-- data: JSON string`, `-- refused`.
+/// `-- parameters: JSON array`, `-- types: JSON array`, `-- data: JSON string`, `-- refused`,
+/// `-- may be refused`.
 pub fn parse_script(script: &str) -> Vec<Statement> {
     let (mut statements, mut statement) = (Vec::new(), Statement::default());
     for line in script.lines() {
@@ -124,6 +125,7 @@ pub fn parse_script(script: &str) -> Vec<Statement> {
                     .copy_data
                     .extend(text.encode_utf16().flat_map(u16::to_le_bytes));
             }
+            ("-- may be refused", _) => statement.expectation = Expectation::SameOrRefused,
             ("-- refused", _) => statement.expectation = Expectation::Refused,
             _ if line.starts_with("--") || line.is_empty() => {}
             _ if let Some(last_line) = line.strip_suffix(';') => {

@@ -43,6 +43,17 @@ impl TestCluster {
         command
     }
 
+    /// Returns a shell command that finds the installed packages and their programs.
+    pub fn create_shell_command(&self, script: &str) -> Command {
+        let mut command = self.create_suite_command("sh");
+        let script = format!(r#"PATH="$0/venv/bin:$NODE_PATH/.bin:$PATH"; {script}"#);
+        command
+            .args(["-ec", &script, INSTALL_DIRECTORY])
+            .env("NODE_PATH", format!("{INSTALL_DIRECTORY}/node_modules"))
+            .env("PYTHONDONTWRITEBYTECODE", "1");
+        command
+    }
+
     pub async fn run_python_suite(&self, path: &str) {
         let mut command =
             self.create_suite_command(&format!("{INSTALL_DIRECTORY}/venv/bin/python"));

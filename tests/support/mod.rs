@@ -17,6 +17,7 @@ mod cluster;
 mod external_clients;
 mod faults;
 mod ports;
+mod postgres_server;
 mod sql;
 mod tls;
 mod writers;
@@ -30,6 +31,7 @@ pub use self::cluster::{Manifest, NodeManifest, TENURE, TestCluster};
 pub use self::external_clients::{run_client, run_command};
 pub use self::faults::{is_process_alive, send_signal};
 pub use self::ports::PortRange;
+pub use self::postgres_server::PostgresServer;
 pub use self::sql::{get_sqlstate, query_integer};
 pub use self::tls::TestCertificate;
 

@@ -19,6 +19,7 @@ pub struct WriterHandle {
     pub database: DatabaseId,
     /// The acceptors that the state machine has asked to be connected to.
     pub acceptors: RefCell<Vec<Peer>>,
+    database_name: String,
     machine: RefCell<Writer>,
     engine: RefCell<Engine>,
     scheduler: Rc<Scheduler>,
@@ -37,6 +38,7 @@ impl WriterHandle {
         Self {
             id: spec.location.id,
             database: spec.database,
+            database_name: spec.database_name.clone(),
             acceptors: RefCell::default(),
             machine: RefCell::new(Writer::new(spec)),
             engine: RefCell::new(Engine::Unopened),
@@ -97,7 +99,9 @@ impl WriterHandle {
         open: impl FnOnce() -> Result<Database, EngineError>,
     ) -> Result<(), EngineError> {
         if matches!(*self.engine.borrow(), Engine::Unopened) {
-            self.engine.replace(Engine::Open(open()?));
+            let engine = open()?;
+            engine.set_name(&self.database_name);
+            self.engine.replace(Engine::Open(engine));
         }
         Ok(())
     }

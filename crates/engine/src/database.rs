@@ -224,6 +224,14 @@ impl Database {
         self.shared.concurrency_control.set(mode);
     }
 
+    /// Sets what `current_database()` returns.
+    pub fn set_name(&self, name: &str) {
+        self.shared
+            .task_context
+            .database_name
+            .replace(name.to_owned());
+    }
+
     /// Returns the LSN of the last local commit.
     pub fn get_head_lsn(&self) -> Lsn {
         self.shared.store.get_head().lsn

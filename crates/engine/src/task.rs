@@ -50,6 +50,7 @@ pub struct TaskContext {
     pub sqlite_account: Rc<SqliteAccount>,
     pub temp_space: Rc<TempSpace>,
     pub max_value_size_bytes: usize,
+    pub database_name: RefCell<String>,
 }
 
 impl TaskContext {
@@ -60,6 +61,7 @@ impl TaskContext {
             limits.max_memory_bytes,
         ));
         Self {
+            database_name: RefCell::default(),
             locks: LockTable::default(),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),

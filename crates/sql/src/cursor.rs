@@ -90,6 +90,17 @@ impl<'a> Cursor<'a> {
         is_match
     }
 
+    /// Consumes the name of a built-in function and its opening parenthesis, if they come next.
+    pub fn accept_call(&mut self, function_name: &str) -> bool {
+        let mut lookahead = self.clone();
+        lookahead.accept("pg_catalog .");
+        let is_match = lookahead.accept(function_name) && lookahead.accept("(");
+        if is_match {
+            *self = lookahead;
+        }
+        is_match
+    }
+
     pub fn is_at_phrase(&self, phrase: &str) -> bool {
         self.clone().accept(phrase)
     }

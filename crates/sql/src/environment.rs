@@ -25,6 +25,10 @@ pub trait Environment {
         IntervalStyle::default()
     }
 
+    fn get_database_name(&self) -> String {
+        String::new()
+    }
+
     fn fill_random(&self, bytes: &mut [u8]);
 
     /// Lets other work run, and fails if the statement is interrupted. A `cost` of 1 is about that of

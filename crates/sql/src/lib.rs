@@ -34,6 +34,7 @@ mod quoting;
 mod resolve;
 pub mod routines;
 pub mod schema;
+mod set_value;
 mod split;
 mod table_scan;
 mod template;

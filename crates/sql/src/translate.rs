@@ -17,7 +17,8 @@ use crate::errors::create_unsupported_error;
 use crate::parse::parse_data_statement;
 use crate::pragma::find_pragma_column_type;
 use crate::resolve::{ParameterCast, Resolver};
-use crate::schema::Schema;
+use crate::schema::{ConstraintMode, Schema};
+use crate::set_value::{SET_VALUE_FUNCTION, translate_set_value};
 use crate::split::split_statements;
 use crate::table_scan::RowAccess;
 use crate::template::Literals;
@@ -69,6 +70,8 @@ pub struct Translation {
     pub(crate) parameter_casts: Vec<ParameterCast>,
     pub(crate) has_local_time_literal: bool,
     pub clock_literal: Option<ClockLiteral>,
+    /// The statement is `SET CONSTRAINTS`, and has nothing for SQLite to run.
+    pub constraint_mode: Option<ConstraintMode>,
     pub(crate) copy_target: Option<Box<CopyTarget>>,
     pub(crate) result_shape: ResultShape,
 }
@@ -121,6 +124,11 @@ pub fn translate(
         (cursor.peek()).is_some_and(|it| it.is_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"]));
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
+        Some(command)
+            if command.matches_text("SELECT") && cursor.accept_call(SET_VALUE_FUNCTION) =>
+        {
+            return translate_set_value(&sql, declared_types, schema);
+        }
         Some(command) if command.is_any(DATA_COMMANDS) => {
             return translate_data_statement(&sql, declared_types, schema);
         }
@@ -138,6 +146,13 @@ pub fn translate(
                     },
                     copy_target,
                     ..translation
+                });
+            }
+            b"set" => {
+                return Ok(Translation {
+                    constraint_mode: Some(ConstraintMode::parse(&sql, schema)?),
+                    needs_write_lock: true,
+                    ..Translation::default()
                 });
             }
             b"pragma" => (vec![sql.to_string()], ResultShape::Pragma),
@@ -189,7 +204,7 @@ fn translate_explain(
     })
 }
 
-fn translate_data_statement(
+pub(crate) fn translate_data_statement(
     sql: &str,
     declared_types: &[TypeOid],
     schema: Schema<'_>,

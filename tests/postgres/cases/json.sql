@@ -49,3 +49,18 @@ SELECT jsonb_set('{"a": 1}', '{a,NULL}', '1');
 SELECT jsonb_set('1', '{a}', '1');
 SELECT '{}'::jsonb - 0;
 SELECT '1'::jsonb - 'a';
+
+-- Nested LATERAL subqueries build a document for each row.
+CREATE TABLE a (id int PRIMARY KEY, name char(3));
+CREATE TABLE b (id int, a_id int, price numeric(5, 2), x float8, data bytea, at timestamptz);
+INSERT INTO a VALUES (1, '"'), (2, NULL);
+INSERT INTO b VALUES (1, 1, 10, 0.30000000000000004, '\x00ff', '2024-05-06 07:08:09.5Z'), (2, 1, 9, '-Infinity', NULL, '-infinity');
+SELECT a.id, l.* FROM a LEFT JOIN LATERAL (SELECT json_agg(json_build_array(price, x, data, at, p.document) ORDER BY price), count(*) FROM (SELECT * FROM b WHERE a_id = a.id LIMIT 5) b LEFT JOIN LATERAL (SELECT json_build_object('name', name, 1, true) AS document FROM a WHERE id = a_id) p ON true) l ON true;
+SELECT * FROM a LEFT JOIN LATERAL (SELECT * FROM b WHERE a_id = a.id) l ON l.price > 1 ORDER BY price;
+SELECT * FROM a, LATERAL (VALUES (id), (id * 10)) v (n), LATERAL (SELECT n + id) s;
+SELECT array_agg(x ORDER BY id), array_agg(data ORDER BY id DESC), array_agg('[' || id || ']') FILTER (WHERE id = 1), json_build_array(), json_build_object() FROM b;
+SELECT json_agg(price) OVER (ORDER BY id ROWS CURRENT ROW) FROM b;
+SELECT json_build_object('a');
+SELECT json_build_object(NULL, 1);
+-- refused
+SELECT json_agg(DISTINCT id) FROM b;

@@ -13,6 +13,7 @@ const TEMPLATES: &str = "
     substring(@ FROM @); position(@ IN @); replace(@, 'a', 'b'); quote_literal(@); concat('a', @)
     extract(day FROM @); date_part('day', @); @ AT TIME ZONE 'UTC'; jsonb_array_length(@)
     date_trunc('day', @); @ ? @
+    quote_ident(@); json_build_array(@); json_build_object(coalesce(@), 1); json_agg(@); array_agg(@)
     count(@); sum(@); avg(@); min(@); bool_or(@); string_agg(@, @); lag(@) OVER (); lag(@, 1, @) OVER ()";
 
 /// Returns one script for each template.

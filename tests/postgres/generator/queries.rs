@@ -214,6 +214,14 @@ impl Generator {
             let left = columns.iter().rfind(is_same_type).cloned();
             columns.extend(item_columns);
             sql += &match left {
+                Some(left) if self.draw_percent(15) => {
+                    let join = self.choose(&["JOIN", "LEFT JOIN"]);
+                    let alias = right.name.split('.').next().unwrap();
+                    format!(
+                        " {join} LATERAL (SELECT * FROM {item} WHERE {} = {}) {alias} ON true",
+                        left.name, right.name
+                    )
+                }
                 // PostgreSQL needs an equality for a full join.
                 Some(left) if self.draw_percent(80) => {
                     let join = self.choose(&[

@@ -291,6 +291,7 @@ impl Cluster {
         };
         let spec = WriterSpec {
             database: DatabaseId(1),
+            database_name: String::new(),
             location: build_location(self.hosts.len()),
             node_incarnation: Revision::ZERO,
             config: WriterConfig {

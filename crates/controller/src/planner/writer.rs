@@ -62,6 +62,7 @@ impl Pass<'_> {
     pub(super) fn start_instance(&mut self, instance: &Instance, start: WriterStart) -> bool {
         let request = ComputeRequest::Start(Box::new(WriterSpec {
             database: self.database.id,
+            database_name: self.database.name.to_string(),
             location: instance.location.clone(),
             node_incarnation: instance.node_incarnation,
             config: self.nodes.resolve_config(self.database),

@@ -2,14 +2,15 @@
 //! unreliable.
 //!
 //! There the engine discards that count after each statement, and looks up every key value that the
-//! statement changed. A database whose keys are all validated runs none of this.
+//! statement changed. A database whose keys are all validated runs none of this, except after `SET
+//! CONSTRAINTS`, since SQLite cannot change when one key is checked.
 
 use std::cell::OnceCell;
 use std::sync::Arc;
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::ParameterSource;
-use tenure_sql::schema::{KeyCheck, KeyEnd, Schema, invalidate_foreign_keys};
+use tenure_sql::schema::{ConstraintMode, KeyCheck, KeyEnd, Schema, invalidate_foreign_keys};
 
 use super::{Connection, Plan, Progress};
 use crate::locks::TableKey;
@@ -32,6 +33,8 @@ pub enum KeyEnforcement {
 #[derive(Default)]
 pub(super) struct KeyCache {
     checks: OnceCell<Vec<Arc<KeyCheck>>>,
+    /// Unlike `checks`, also if every key is validated.
+    all_checks: OnceCell<Vec<Arc<KeyCheck>>>,
     has_validated_key: OnceCell<bool>,
 }
 
@@ -39,19 +42,32 @@ pub(super) struct KeyCache {
 #[derive(Default)]
 pub struct PendingViolations {
     changes: Vec<ChangedKeys>,
-    /// The length of `changes` at each savepoint. A missing one is zero.
-    savepoint_lengths: Vec<usize>,
+    /// The transaction's `SET CONSTRAINTS` statements.
+    modes: Vec<ConstraintMode>,
+    /// The lengths of `changes` and `modes` at each savepoint. Missing ones are zero.
+    savepoint_lengths: Vec<(usize, usize)>,
 }
 
 impl PendingViolations {
     pub fn create_savepoint(&mut self, index: usize) {
-        self.savepoint_lengths.resize(index, 0);
-        self.savepoint_lengths.push(self.changes.len());
+        self.savepoint_lengths.resize(index, (0, 0));
+        self.savepoint_lengths
+            .push((self.changes.len(), self.modes.len()));
     }
 
     pub fn roll_back_to(&mut self, index: usize) {
-        let length = self.savepoint_lengths.get(index);
-        self.changes.truncate(length.copied().unwrap_or(0));
+        let (change_count, mode_count) = self
+            .savepoint_lengths
+            .get(index)
+            .copied()
+            .unwrap_or_default();
+        self.changes.truncate(change_count);
+        self.modes.truncate(mode_count);
+    }
+
+    fn is_deferred(&self, check: &KeyCheck) -> bool {
+        let mode = self.modes.iter().rfind(|mode| mode.applies_to(check));
+        mode.map_or(check.is_deferred, |mode| mode.is_deferred)
     }
 
     pub fn is_empty(&self) -> bool {
@@ -62,6 +78,13 @@ impl PendingViolations {
 impl Plan {
     pub fn invalidates_foreign_keys(&self) -> bool {
         matches!(self.key_enforcement, KeyEnforcement::Invalidation)
+    }
+
+    fn select_lookups(&self, checks: &[Arc<KeyCheck>]) -> Option<KeyEnforcement> {
+        let checks = (checks.iter())
+            .filter(|check| self.writes_to(&check.child) || self.writes_to(&check.parent));
+        let checks = Vec::from_iter(checks.cloned());
+        (!checks.is_empty()).then_some(KeyEnforcement::Lookup(checks))
     }
 
     fn writes_to(&self, end: &KeyEnd) -> bool {
@@ -89,10 +112,7 @@ impl Connection {
             (sql.starts_with("ALTER") || sql.starts_with("DROP"))
                 .then_some(KeyEnforcement::SchemaChange)
         } else {
-            let checks = (self.list_key_checks()?.iter())
-                .filter(|check| plan.writes_to(&check.child) || plan.writes_to(&check.parent));
-            let checks = Vec::from_iter(checks.cloned());
-            (!checks.is_empty()).then_some(KeyEnforcement::Lookup(checks))
+            plan.select_lookups(self.list_key_checks()?)
         };
         Ok(enforcement.unwrap_or_default())
     }
@@ -108,7 +128,13 @@ impl Connection {
         let write = |connection: &Self| {
             write(connection).inspect_err(|error| allow_partial_commit(task, plan, error))
         };
-        match &plan.key_enforcement {
+        let has_modes = !self.pending_violations.modes.is_empty() && !self.handle.is_autocommit();
+        let lookups =
+            match has_modes && plan.is_row_change() && are_foreign_keys_enabled(self.pragmas) {
+                true => plan.select_lookups(self.list_all_key_checks()?),
+                false => None,
+            };
+        match lookups.as_ref().unwrap_or(&plan.key_enforcement) {
             KeyEnforcement::None => write(self),
             KeyEnforcement::SchemaChange => self.check_schema_change().and_then(|()| write(self)),
             KeyEnforcement::Invalidation => self
@@ -124,6 +150,13 @@ impl Connection {
                 let defers_count = defers_all
                     || !(checks.iter())
                         .any(|it| it.has_restrict_action && plan.writes_to(&it.parent));
+                // A plan that was compiled without deferral can fail at once. This expires it.
+                if (checks.iter())
+                    .any(|it| !it.is_deferred && self.pending_violations.is_deferred(it))
+                {
+                    self.handle
+                        .execute_trusted("PRAGMA defer_foreign_keys = ON")?;
+                }
                 self.run_atomically(|connection| {
                     let handle = &connection.handle;
                     let result = (handle.set_foreign_key_deferral(defers_count))
@@ -134,7 +167,9 @@ impl Connection {
                             connection.handle.set_foreign_key_deferral(true)?;
                         }
                         changes.into_iter().try_for_each(|keys| {
-                            let is_deferred = can_defer && (defers_all || keys.check.is_deferred);
+                            let is_deferred = can_defer
+                                && (defers_all
+                                    || connection.pending_violations.is_deferred(&keys.check));
                             connection.check_changed_keys(keys, is_deferred)
                         })
                     };
@@ -142,6 +177,31 @@ impl Connection {
                 })
             }
         }
+    }
+
+    /// Runs `SET CONSTRAINTS` in SQLite's open transaction.
+    pub fn set_constraint_mode(&mut self, mode: &ConstraintMode) -> Result<(), SqlError> {
+        // Lookups discard SQLite's count, which does not tell which keys are violated.
+        if self.handle.has_deferred_violations() {
+            let mut checks = self.list_all_key_checks()?.iter();
+            if !(checks.clone()).any(|it| mode.applies_to(it) && it.is_deferred != mode.is_deferred)
+            {
+                return Ok(());
+            } else if !mode.is_deferred && checks.all(|it| mode.applies_to(it) || !it.is_deferred) {
+                let message = "FOREIGN KEY constraint failed";
+                return Err(SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message));
+            }
+            let message = "this SET CONSTRAINTS is not supported while a deferred key is violated";
+            return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+                .with_hint("Send it before the transaction's writes."));
+        }
+        for keys in &self.pending_violations.changes {
+            if !mode.is_deferred && mode.applies_to(&keys.check) && keys.has_orphan(&self.handle)? {
+                return Err(create_violation_error(&keys.check));
+            }
+        }
+        self.pending_violations.modes.push(mode.clone());
+        Ok(())
     }
 
     /// Fails if a deferred key is still violated. SQLite's `COMMIT` does not know of those.
@@ -215,7 +275,13 @@ impl Connection {
     }
 
     fn list_key_checks(&self) -> Result<&Vec<Arc<KeyCheck>>, SqlError> {
-        self.load_once(&self.relations.keys.checks, |it| it.list_key_checks())
+        self.load_once(&self.relations.keys.checks, |it| it.list_key_checks(true))
+    }
+
+    fn list_all_key_checks(&self) -> Result<&Vec<Arc<KeyCheck>>, SqlError> {
+        self.load_once(&self.relations.keys.all_checks, |it| {
+            it.list_key_checks(false)
+        })
     }
 
     fn load_once<'a, T>(

@@ -6,6 +6,7 @@ use tenure_protocol::statement::{
     Column, Description, Execution, Output, SessionState, TransactionMode, TypeOid,
 };
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::schema::ConstraintMode;
 use tenure_sql::{CommandTag, ParameterSource};
 
 use super::RunningRequest;
@@ -66,6 +67,8 @@ impl RunningRequest<'_> {
                     change_count: Some(CommandTag::SKIPPED_ROW_COUNT),
                 };
                 Some((cursor, Rc::default()))
+            } else if let Some(mode) = &plan.translation.constraint_mode {
+                (Box::pin(self.set_constraint_mode(mode)).await?).map(|it| (it, Rc::default()))
             } else if let Some(assignment) = plan.effects.assignment {
                 Some((
                     Box::pin(self.assign_pragma(assignment)).await?,
@@ -302,6 +305,22 @@ impl RunningRequest<'_> {
             self.commit_transaction().await?;
         }
         Ok(cursor)
+    }
+
+    /// Returns `None` if the session lacks the write lock. The mode is a part of SQLite's transaction,
+    /// which only the holder of that lock keeps open.
+    async fn set_constraint_mode(
+        &mut self,
+        mode: &ConstraintMode,
+    ) -> Result<Option<Cursor>, SqlError> {
+        if self.session.write_guard.is_none() {
+            return Ok(None);
+        } else if self.session.transaction.is_some() {
+            let set_mode =
+                |connection: &mut Connection, _: &Task| connection.set_constraint_mode(mode);
+            self.run_in_transaction(Effect::Write, set_mode).await?;
+        }
+        Ok(Some(Cursor::create_empty()))
     }
 
     async fn assign_pragma(&mut self, assignment: PragmaAssignment) -> Result<Cursor, SqlError> {

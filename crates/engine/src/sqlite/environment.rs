@@ -33,6 +33,10 @@ impl Environment for SystemEnvironment {
             .unwrap_or_default()
     }
 
+    fn get_database_name(&self) -> String {
+        with_current_task(|task| task.context.database_name.borrow().clone()).unwrap_or_default()
+    }
+
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {
         record_work(cost)
     }

@@ -176,3 +176,17 @@ async fn or_fail_keeps_the_earlier_rows_unless_one_is_an_orphan() {
         );
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn set_constraints_checks_only_new_orphans() {
+    #[rustfmt::skip]
+    let cases = [
+        ("BEGIN;; SET CONSTRAINTS ALL DEFERRED;; DELETE FROM t WHERE id <> 2;; COMMIT", VIOLATION),
+        ("BEGIN;; SET CONSTRAINTS ALL DEFERRED;; DELETE FROM t WHERE id <> 2;; SET CONSTRAINTS ALL IMMEDIATE", VIOLATION),
+        ("BEGIN;; SET CONSTRAINTS ALL IMMEDIATE;; DELETE FROM t WHERE id = 1", VIOLATION),
+        ("BEGIN;; SET CONSTRAINTS ALL DEFERRED;; DELETE FROM t WHERE id = 1;; INSERT INTO t (id) VALUES (1);; SET CONSTRAINTS ALL IMMEDIATE;; COMMIT", None),
+    ];
+    for clause in ["DEFERRABLE", "DEFERRABLE INITIALLY DEFERRED"] {
+        check_scripts(&list_setups(clause), &cases).await;
+    }
+}

@@ -1,5 +1,6 @@
 //! The steps of the next request, and the responses that the client is owed, in order.
 
+use std::cell::RefCell;
 use std::collections::VecDeque;
 use std::rc::Rc;
 
@@ -9,6 +10,7 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Format, RowLimit, Step};
 use tenure_sql::{CommandTag, CopyEncoder};
 
+use super::held_cursors::HeldRows;
 use super::prepared::Prepared;
 use crate::wire::backend::Signal;
 
@@ -65,6 +67,7 @@ pub(super) enum StepOutput {
         row_limit: Option<RowLimit>,
     },
     Copy(Box<CopyOutput>),
+    Hold(Rc<RefCell<HeldRows>>),
 }
 
 pub(super) struct CopyOutput {

@@ -40,16 +40,20 @@ impl Session {
     pub(super) async fn declare_cursor(
         &mut self,
         name: &str,
+        is_held: bool,
         sql: &str,
         parameter_types: Vec<TypeOid>,
         arguments: Arguments,
     ) -> Outcome {
         self.check_not_failed()?;
-        if !self.is_running_script {
+        if !self.is_running_script && !is_held {
             self.check_in_block("DECLARE CURSOR")?;
         }
-        let portal = Portal::new(self.describe_query(sql, parameter_types).await?, arguments);
+        let mut portal = Portal::new(self.describe_query(sql, parameter_types).await?, arguments);
         self.check_named_portal(name, &portal)?;
+        if is_held {
+            self.hold_rows(&mut portal).await?;
+        }
         self.portals.insert(name.into(), portal);
         (self.batch).push_response(Response::Complete(CommandTag("DECLARE CURSOR")));
         Ok(())

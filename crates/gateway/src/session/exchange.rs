@@ -221,7 +221,14 @@ impl Session {
                 backend::write_command_complete(buffer, CommandTag::COPY.with_row_count(row_count));
             }
             (StepOutput::Copy(_), Output::Suspended) => return Err(create_mismatch_error()),
-            (StepOutput::Discard | StepOutput::QueryCommit | StepOutput::Description(_), _) => {}
+            (StepOutput::Hold(held), Output::Rows(rows)) => held.borrow_mut().append_rows(&rows),
+            (
+                StepOutput::Discard
+                | StepOutput::QueryCommit
+                | StepOutput::Hold(_)
+                | StepOutput::Description(_),
+                _,
+            ) => {}
         }
         Ok(())
     }

@@ -188,7 +188,9 @@ impl Session {
         self.check_unnamed_statement();
         let time_zone = self.parameters.get_time_zone();
         let portal = self.get_portal(name)?;
-        if let Progress::Started(cursor) = portal.progress {
+        if portal.held_rows.is_some() {
+            return Box::pin(self.send_held_rows(name, row_count, tag)).await;
+        } else if let Progress::Started(cursor) = portal.progress {
             if cursor.is_some() && portal.time_zone != time_zone {
                 self.check_not_failed()?;
                 let message = "fetching from a cursor after TimeZone has changed is not supported";
@@ -224,9 +226,10 @@ impl Session {
         };
         let Some(mut engine_statement) = statement.engine_statement else {
             return match classify_statement(decode_sql(&statement.sql)?)? {
-                Statement::Declare { name, sql } => {
+                Statement::Declare { name, is_held, sql } => {
                     let parameter_types = statement.get_execution_types();
-                    Box::pin(self.declare_cursor(&name, sql, parameter_types, arguments)).await
+                    Box::pin(self.declare_cursor(&name, is_held, sql, parameter_types, arguments))
+                        .await
                 }
                 classified => {
                     self.run_statement(classified, &statement.sql, options)

@@ -13,6 +13,7 @@ use tenure_protocol::statement::{CursorId, Format, SessionState, TimeZoneId};
 
 use super::Session;
 use super::batch::Batch;
+use super::held_cursors::HeldRows;
 use super::parameters::ParametersImage;
 use super::portals::{Arguments, Portal, Progress};
 use super::prepared::{PreparedImage, PreparedStatements};
@@ -52,6 +53,7 @@ struct PortalImage {
     result_formats: Vec<Format>,
     arguments: Arguments,
     progress: Progress,
+    held_rows: Option<Vec<u8>>,
     time_zone: TimeZoneId,
     next_savepoint_index: Option<usize>,
 }
@@ -113,6 +115,7 @@ impl Session {
                 result_formats,
                 arguments,
                 progress,
+                held_rows,
                 time_zone,
                 next_savepoint_index,
             } = portal;
@@ -122,6 +125,7 @@ impl Session {
                 result_formats: result_formats.clone(),
                 arguments: arguments.clone(),
                 progress: *progress,
+                held_rows: held_rows.as_ref().map(|it| it.borrow().copy_rows()),
                 time_zone: *time_zone,
                 next_savepoint_index: *next_savepoint_index,
             }
@@ -174,6 +178,10 @@ impl SessionImage {
                 result_formats: image.result_formats,
                 arguments: image.arguments,
                 progress: image.progress,
+                held_rows: (image
+                    .held_rows
+                    .map(|rows| HeldRows::restore(&rows, limits.create_charge())))
+                .transpose()?,
                 time_zone: image.time_zone,
                 next_savepoint_index: image.next_savepoint_index,
             };

@@ -64,6 +64,15 @@ impl Session {
                 self.set_parameter(&name, value.as_deref(), is_local)?;
                 "SET"
             }
+            Statement::SetConfig {
+                ref name,
+                ref value,
+                is_local,
+            } => {
+                self.set_parameter(name, Some(value), is_local)?;
+                self.show_parameters(&statement, &options)?;
+                "SELECT 1"
+            }
             Statement::SetTransaction(options) => {
                 self.set_transaction_options(options)?;
                 "SET"
@@ -143,7 +152,9 @@ impl Session {
             _ => self.parameters.get_value(name),
         };
         let rows = match statement {
-            Statement::Show(name) => vec![vec![get_value(name)?]],
+            Statement::Show(name) | Statement::SetConfig { name, .. } => {
+                vec![vec![get_value(name)?]]
+            }
             _ => parameters::iter_names()
                 .map(|name| Ok(vec![name, get_value(name)?, ""]))
                 .collect::<Outcome<_>>()?,
@@ -196,6 +207,7 @@ impl Session {
         self.statements.clear_named();
         self.parameters.reset_all();
         self.parameters.commit_changes();
+        self.portals.clear();
         self.drop_portals();
         if previous_state.advisory_locks.is_some() {
             let execution = Execution::new("SELECT pg_advisory_unlock_all()".into());
@@ -215,10 +227,11 @@ impl Session {
     }
 }
 
-/// Returns no columns for a statement other than `SHOW`.
+/// Returns no columns for a statement other than `SHOW` and `set_config`.
 fn list_show_columns(statement: &Statement) -> Vec<Column> {
     let names = match statement {
         Statement::Show(name) => vec![parameters::get_canonical_name(name)],
+        Statement::SetConfig { .. } => vec!["set_config"],
         Statement::ShowAll => vec!["name", "setting", "description"],
         _ => Vec::new(),
     };

@@ -10,6 +10,7 @@ mod copy;
 mod cursors;
 mod exchange;
 mod extended;
+mod held_cursors;
 mod image;
 mod local;
 mod parameters;

@@ -1,5 +1,6 @@
 //! A session's portals: their state, their limits and their removal.
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::Bytes;
@@ -11,6 +12,7 @@ use tenure_sql::CommandTag;
 
 use super::Session;
 use super::batch::{StepOutput, measure_values};
+use super::held_cursors::HeldRows;
 use super::prepared::{LiteralContext, Prepared};
 use crate::wire::{Interrupt, Outcome};
 
@@ -23,6 +25,8 @@ pub(super) struct Portal {
     pub result_formats: Vec<Format>,
     pub arguments: Arguments,
     pub progress: Progress,
+    /// Only a cursor `WITH HOLD` has these. It belongs to no transaction.
+    pub held_rows: Option<Rc<RefCell<HeldRows>>>,
     /// The time zone in which it was started. The writer may have computed its rows in advance.
     pub time_zone: TimeZoneId,
     /// The index in `Session::portal_savepoints` of the first savepoint that is newer than the portal.
@@ -66,6 +70,7 @@ impl Portal {
             result_formats: Vec::new(),
             arguments,
             progress: Progress::Bound,
+            held_rows: None,
             time_zone: TimeZoneId::default(),
             next_savepoint_index: None,
         }
@@ -123,9 +128,10 @@ impl Session {
 
     /// Forgets the portals of a transaction that has ended, as the writer does its cursors.
     pub(super) fn drop_portals(&mut self) {
-        self.portals.clear();
+        self.portals.retain(|_, portal| portal.held_rows.is_some());
         self.portal_savepoints.clear();
-        self.portal_charge.shrink_to(0);
+        self.portal_charge
+            .shrink_to(self.portals.values().map(Portal::get_size).sum());
         self.open_cursors.clear();
     }
 
@@ -160,9 +166,10 @@ impl Session {
                 let count = find_index(name).map_or(0, |index| index + 1);
                 savepoints.truncate(count);
                 let is_newer = |_: &SmolStr, portal: &mut Portal| {
-                    portal
-                        .next_savepoint_index
-                        .is_none_or(|index| index >= count)
+                    portal.held_rows.is_none()
+                        && portal
+                            .next_savepoint_index
+                            .is_none_or(|index| index >= count)
                 };
                 self.close_matching_portals(is_newer);
             }

@@ -120,9 +120,9 @@ impl Session {
             Statement::Execute { name, arguments } => {
                 return self.execute_prepared(&name, &arguments, options);
             }
-            Statement::Declare { name, sql } => {
+            Statement::Declare { name, is_held, sql } => {
                 return self
-                    .declare_cursor(&name, sql, Vec::new(), Arguments::default())
+                    .declare_cursor(&name, is_held, sql, Vec::new(), Arguments::default())
                     .await;
             }
             Statement::Fetch(fetch) => return self.fetch_from_cursor(fetch, options).await,

@@ -48,6 +48,7 @@ pub struct WriterConfig {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct WriterSpec {
     pub database: DatabaseId,
+    pub database_name: String,
     pub location: WriterLocation,
     /// The incarnation of the compute node that the controller assigned.
     pub node_incarnation: Revision,

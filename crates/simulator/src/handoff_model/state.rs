@@ -282,6 +282,7 @@ impl State {
         let host = Host {
             writer: Writer::new(WriterSpec {
                 database: database.id,
+                database_name: String::new(),
                 location: instance.location.clone(),
                 node_incarnation: instance.node_incarnation,
                 config: self.catalog.0.get_nodes().resolve_config(database),

@@ -83,10 +83,6 @@ const ADAPTATIONS: &[(&str, Adaptation)] = &[
         "SELECT pg_type.oid, typname FROM pg_catalog.pg_type LEFT JOIN (select ns.oid as nspoid,",
         Adaptation::ReplaceRange("LEFT", "= typnamespace", ", (SELECT 1 AS r) sp"),
     ),
-    (
-        "SELECT n.nspname = ANY(current_schemas(true)), n.nspname, t.typname",
-        Adaptation::ReplaceRange("n.nspname = ANY", "(true))", "true"),
-    ),
     // pgJDBC's getPrimaryKeys, getImportedKeys and getExportedKeys, getIndexInfo and getSchemas.
     (
         "SELECT result.TABLE_CAT, result.TABLE_SCHEM, result.TABLE_NAME, result.COLUMN_NAME,",
@@ -148,16 +144,7 @@ const ADAPTATIONS: &[(&str, Adaptation)] = &[
             "nspname <> 'pg_temp'",
         ),
     ),
-    // SQLAlchemy's reflection of columns, keys, indexes and table options.
-    (
-        "SELECT pg_catalog.pg_attribute.attname AS name, pg_catalog.format_type(",
-        Adaptation::ReplaceRange(
-            "CASE WHEN (pg_catalog.pg_attribute.attidentity !=",
-            "END AS collation",
-            "CASE WHEN attidentity <> '' THEN json_object('always', json('false'), 'start', 1, 'increment', 1) \
-             END AS identity_options, NULL AS collation",
-        ),
-    ),
+    // SQLAlchemy's reflection of keys, indexes and table options.
     (
         "SELECT attr.conrelid, array_agg(",
         Adaptation::Sequence(&[
@@ -230,6 +217,22 @@ const ADAPTATIONS: &[(&str, Adaptation)] = &[
              JOIN pg_tenure_foreign_keys f ON f.oid = con.oid AND f.position = 1 \
              JOIN pg_class c1 ON c1.oid = con.conrelid JOIN pg_class c2 ON c2.oid = con.confrelid",
         ),
+    ),
+    // ActiveRecord's list of types, and a table's primary key.
+    (
+        "SELECT t.oid, t.typname, t.typelem, t.typdelim, t.typinput, r.rngsubtype,",
+        Adaptation::ReplaceRange("t.typinput = 'array_in(", "::regprocedure", "false"),
+    ),
+    (
+        "SELECT a.attname FROM (SELECT indrelid, indkey, generate_subscripts(indkey, 1) idx",
+        Adaptation::Sequence(&[
+            Adaptation::ReplaceRange(
+                "indkey,",
+                "FROM pg_index",
+                "k.attnum, k.position AS idx FROM pg_index JOIN pg_tenure_index_keys k USING (indexrelid)",
+            ),
+            replace_text("i.indkey[i.idx]", "i.attnum"),
+        ]),
     ),
     // asyncpg, the first time that it meets an array type. It turns JIT off around its query.
     (

@@ -11,10 +11,13 @@ use crate::environment::Environment;
 use crate::functions::FunctionResult;
 use crate::lexer::Lexer;
 use crate::quoting::quote_string;
+use crate::routines::{CastContext, convert_literal};
 use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, KeyOperand,
-    TableDefinition, ViewDefinition, format_name, join_items,
+    PROVISIONAL_KEY_NAME, TableDefinition, ViewDefinition, format_name, join_items,
 };
+use crate::schema::{format_stored_name, join_table_schema};
+use crate::types::Type;
 use crate::value::Value;
 
 /// Parsing a byte costs about as much as scanning this many.
@@ -69,28 +72,30 @@ pub(crate) fn describe_relation(
             "is_generated": column.generated.is_some(),
         })
     });
-    let has_sequence = |index: &usize| {
-        table.columns[*index]
-            .identity
-            .is_some_and(|it| it != Identity::Rowid)
-    };
-    let sequences = rowid_index
-        .filter(has_sequence)
-        .map(|index| (get_sequence_name(&table, &table.columns[index]), index + 1));
+    let sequence = table.find_sequence().map(|(index, sequence)| {
+        let column = &table.columns[index];
+        json!({
+            "name": sequence.name,
+            "start": sequence.get_start(),
+            "maximum": column.get_max_id(),
+            "column_number": index + 1,
+            "column_name": column.name,
+            "is_identity": matches!(column.identity, Some(Identity::Always | Identity::ByDefault)),
+        })
+    });
     Ok(
-        json!({ "columns": Json::from_iter(columns), "sequences": Json::from_iter(sequences) })
+        json!({ "columns": Json::from_iter(columns), "sequence": sequence })
             .to_string()
             .into(),
     )
 }
 
-fn get_sequence_name(table: &TableDefinition, column: &ColumnDefinition) -> String {
-    format!("{}_{}_seq", table.name, column.name)
-}
-
 fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Option<String> {
     if column.identity == Some(Identity::Serial) {
-        let sequence = format_name(&get_sequence_name(table, column));
+        let sequence = format_stored_name(&join_table_schema(
+            &table.name,
+            &column.sequence.as_ref()?.name,
+        ));
         return Some(format!("nextval({}::regclass)", quote_string(&sequence)));
     }
     let text = column
@@ -98,10 +103,26 @@ fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Optio
         .as_ref()
         .or(column.generated.as_ref())?
         .get_display_text();
-    Some(match Lexer::new(text).all(|token| token.is_string()) {
-        true => format!("{text}::{}", column.data_type.without_modifier()),
-        false => text.to_owned(),
-    })
+    if !Lexer::new(text).all(|token| token.is_string()) {
+        return Some(text.to_owned());
+    }
+    // PostgreSQL omits the quotes and the cast if the constant has its type without them.
+    let data_type = column.data_type.without_modifier();
+    Some(
+        match (
+            data_type,
+            convert_literal(text.trim_matches('\''), data_type, CastContext::Implicit),
+        ) {
+            (Type::Bool, Ok(Some(Value::Integer(flag)))) => (flag != 0).to_string(),
+            (Type::Int4, Ok(Some(Value::Integer(number @ 0..)))) => number.to_string(),
+            (Type::NUMERIC, Ok(Some(Value::Text(number))))
+                if number.contains('.') && !number.starts_with('-') =>
+            {
+                number.into()
+            }
+            _ => format!("{text}::{data_type}"),
+        },
+    )
 }
 
 /// Describes the checks and the foreign keys of a table.
@@ -125,7 +146,7 @@ pub(crate) fn describe_constraints(
                     true => String::new(),
                     false => format!("({})", join_items(names.iter().map(|name| format_name(name)))),
                 });
-                let (parent, mut clauses) = (format_name(&key.parent), key.render_clauses());
+                let (parent, mut clauses) = (format_stored_name(&key.parent), key.render_clauses());
                 clauses.extend((key.is_validated == Some(false)).then_some(" NOT VALID"));
                 json!({
                     "kind": "f",
@@ -164,7 +185,10 @@ pub(crate) fn describe_indexes(
         true => table.list_constraint_indexes(),
         false => Vec::from_iter(IndexDefinition::parse_stored(sql)),
     };
-    let descriptions = indexes.iter().map(|index| describe_index(index, &table));
+    let descriptions = indexes
+        .iter()
+        .filter(|index| index.name != PROVISIONAL_KEY_NAME)
+        .map(|index| describe_index(index, &table));
     Ok(Json::from_iter(descriptions).to_string().into())
 }
 
@@ -201,7 +225,7 @@ fn describe_index(index: &IndexDefinition, table: &TableDefinition) -> Json {
             "CREATE {}INDEX {} ON {} USING btree ({keys}){}",
             if index.is_unique { "UNIQUE " } else { "" },
             format_name(&index.name),
-            format_name(&table.name),
+            format_stored_name(&table.name),
             predicate.map_or_else(String::new, |predicate| format!(" WHERE {predicate}"))
         ),
     })

@@ -28,11 +28,12 @@ pub(crate) const OWNER_NAME: &str = "tenure";
 /// The functions that read the catalog, each with its result type, its relation and its key. The relation
 /// has the columns `tenure_key` and `tenure_value`, which cannot hide a column of the calling query.
 #[rustfmt::skip]
-const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 8] = [
+const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 9] = [
     ("pg_get_constraintdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_indexdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_triggerdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_viewdef", Type::Text, "tenure_definitions", "$1"),
+    ("pg_get_serial_sequence", Type::Text, "tenure_serial_columns", "$1"),
     ("to_regclass", Type::REGCLASS, "tenure_references", "tenure_fold_name($1)"),
     ("regclass", Type::REGCLASS, "tenure_references", "tenure_fold_name($1)"),
     ("regclassout", Type::Text, "tenure_names", "$1"),

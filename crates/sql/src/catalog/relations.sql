@@ -1,21 +1,36 @@
 -- The emulated catalog: common table expressions in SQLite's dialect, each after its dependencies.
 -- One that clients can read lists its columns with their PostgreSQL types.
 --
--- An object's OID is its rowid in sqlite_schema plus 16384, plus 2^19 in the temp schema. What has no
--- row there adds a multiple of 2^20 to its table's OID: 1 for its sequence, 3n + 2 for the index of the
--- nth key, and 3n + 4 for the nth check or foreign key. A key's constraint adds 2^20 to its index's OID.
+-- An object's OID is twice its rowid in sqlite_schema plus 16384, plus 2^19 in the temp schema and 1 in a
+-- schema that is not on the search path. What has no row there adds a multiple of 2^20 to its table's OID:
+-- 1 for its sequence, 3n + 2 for the index of the nth key, and 3n + 4 for the nth check or foreign key.
+-- A key's constraint adds 2^20 to its index's OID.
+
+tenure_schemas AS (
+  SELECT 2 * rowid + 16384 AS oid, name AS prefix, substr(name, 1, length(name) - 3) AS name
+  FROM main.sqlite_schema WHERE type = 'view' AND name GLOB '*"."'
+);
 
 tenure_objects AS (
-  SELECT rowid + 16384 + (1 << 19) AS oid, 2201 AS namespace, 'temp' AS schema_name, type, name,
+  SELECT 2 * rowid + 16384 + (1 << 19) AS oid, 2201 AS namespace, 'temp' AS schema_name, type, name,
     lower(tbl_name) AS table_key, sql
   FROM temp.sqlite_schema WHERE name NOT GLOB 'sqlite_*'
   UNION ALL
-  SELECT rowid + 16384, 2200, 'main', type, name, lower(tbl_name), sql
-  FROM main.sqlite_schema WHERE name NOT GLOB 'sqlite_*'
+  SELECT 2 * o.rowid + 16384 + (s.oid IS NOT NULL), ifnull(s.oid, 2200), 'main',
+    iif(type = 'view' AND instr(sql, '/*tenure {"placeholder"'), 'sequence', type),
+    iif(type = 'trigger', o.name, substr(o.name, ifnull(length(prefix), 0) + 1)), lower(tbl_name), sql
+  FROM main.sqlite_schema o LEFT JOIN tenure_schemas s ON instr(tbl_name, prefix) = 1
+  WHERE o.name NOT GLOB 'sqlite_*' AND o.name IS NOT prefix
+);
+
+pg_namespace(oid oid, nspname name, nspowner oid, nspacl aclitem[]) AS (
+  VALUES (11, 'pg_catalog', 10, NULL), (2200, 'public', 10, NULL), (2201, 'pg_temp', 10, NULL)
+  UNION ALL
+  SELECT oid, name, 10, NULL FROM tenure_schemas
 );
 
 tenure_descriptions AS (
-  SELECT oid, namespace, schema_name, name, tenure_describe_relation(sql) ->> 'columns' AS columns
+  SELECT oid, namespace, schema_name, name, table_key, tenure_describe_relation(sql) ->> 'columns' AS columns
   FROM tenure_objects WHERE type IN ('table', 'view')
 );
 
@@ -27,7 +42,7 @@ tenure_columns AS (
   FROM tenure_descriptions t, json_each(t.columns) c
   UNION ALL
   SELECT t.oid, t.name, t.namespace, c.cid + 1, c.name, tenure_column_type(c.type), -1, false, NULL, '', false
-  FROM tenure_descriptions t, pragma_table_info(t.name, t.schema_name) c WHERE t.columns IS NULL
+  FROM tenure_descriptions t, pragma_table_info(t.table_key, t.schema_name) c WHERE t.columns IS NULL
 );
 
 tenure_indexes AS (
@@ -40,12 +55,12 @@ tenure_indexes AS (
 
 tenure_constraints AS (
   SELECT oid + (1 << 20) AS oid, name, kind, table_oid, table_name, namespace, oid AS index_oid,
-    NULL AS parent_key, description,
+    NULL AS schema_name, NULL AS parent_key, description,
     (SELECT json_group_array(k.value ->> 0) FROM json_each(description, '$.keys') k) AS numbers
   FROM tenure_indexes WHERE kind IS NOT NULL
   UNION ALL
   SELECT t.oid + ((3 * c.key + 4) << 20), c.value ->> 'name', c.value ->> 'kind', t.oid, t.name,
-    t.namespace, 0, lower(c.value ->> 'parent'), c.value, c.value ->> 'numbers'
+    t.namespace, 0, t.schema_name, lower(c.value ->> 'parent'), c.value, c.value ->> 'numbers'
   FROM tenure_objects t CROSS JOIN json_each(tenure_describe_constraints(t.sql)) c WHERE t.type = 'table'
 );
 
@@ -65,20 +80,19 @@ pg_tenure_foreign_keys(
     coalesce(c.description -> 'parent_columns' ->> f.key, i.description -> 'keys' -> f.key ->> 1),
     c.description ->> 'on_update', c.description ->> 'on_delete'
   FROM tenure_constraints c CROSS JOIN json_each(c.description, '$.columns') f
-    LEFT JOIN tenure_objects p ON (p.type, p.namespace, p.table_key) = ('table', c.namespace, c.parent_key)
+    LEFT JOIN tenure_objects p ON (p.type, p.schema_name, p.table_key) = ('table', c.schema_name, c.parent_key)
     LEFT JOIN tenure_indexes i ON i.table_oid = p.oid AND i.kind = 'p'
 );
 
--- The sequence that PostgreSQL would have for a serial or identity column. No statement can name it.
 tenure_sequences AS (
-  SELECT oid + (1 << 20) AS oid, oid AS table_oid, namespace, s.key AS name, s.value AS column_number
-  FROM tenure_objects CROSS JOIN json_each(tenure_describe_relation(sql), '$.sequences') s
-  WHERE tenure_objects.type = 'table' AND instr(sql, 'AUTOINCREMENT')
+  SELECT oid + (1 << 20) AS oid, oid AS table_oid, namespace, s.value ->> 'name' AS name, s.value AS description
+  FROM tenure_objects o CROSS JOIN json_each(tenure_describe_relation(sql)) s
+  WHERE o.type = 'table' AND instr(sql, '"sequence":') AND s.key = 'sequence' AND s.type = 'object'
 );
 
 tenure_relations AS (
-  SELECT oid, name, namespace, iif(type = 'table', 'r', 'v') AS kind
-  FROM tenure_objects WHERE type IN ('table', 'view')
+  SELECT oid, name, namespace, CASE type WHEN 'table' THEN 'r' WHEN 'view' THEN 'v' ELSE 'S' END AS kind
+  FROM tenure_objects WHERE type IN ('table', 'view', 'sequence')
   UNION ALL
   SELECT oid, name, namespace, 'i' FROM tenure_indexes
   UNION ALL
@@ -86,8 +100,8 @@ tenure_relations AS (
 );
 
 tenure_names AS (
-  SELECT oid AS tenure_key, iif(name GLOB '*[^a-z0-9_]*', printf('"%w"', name), name) AS tenure_value
-  FROM tenure_relations
+  SELECT r.oid AS tenure_key, concat_ws('.', pg_quote_ident(s.name), pg_quote_ident(r.name)) AS tenure_value
+  FROM tenure_relations r LEFT JOIN tenure_schemas s ON s.oid = r.namespace
   UNION ALL
   VALUES (1259, 'pg_class')
 );
@@ -95,12 +109,20 @@ tenure_names AS (
 -- Each result of tenure_fold_name that denotes a relation, temp relations first.
 tenure_references AS (
   SELECT s.value || '.' || n.value AS tenure_key, r.oid AS tenure_value
-  FROM tenure_relations r, json_each(iif(namespace = 2200, '["", "public"]', '["", "pg_temp"]')) s,
+  FROM tenure_relations r JOIN pg_namespace p ON p.oid = r.namespace,
+    json_each(json_array(iif(r.oid % 2 = 0, '', NULL), nspname)) s,
     json_each(json_array(r.oid, r.name, iif(
       r.oid IN (SELECT oid FROM tenure_objects WHERE NOT instr(sql, '/*tenure ')
         OR instr(sql, '/*tenure ') = instr(sql, '/*tenure {"ignores_case"')), lower(r.name), NULL))) n
   UNION ALL
   VALUES ('.pg_class', 1259), ('pg_catalog.pg_class', 1259)
+);
+
+tenure_serial_columns AS (
+  SELECT json_array(r.tenure_key, description ->> 'column_name') AS tenure_key,
+    pg_quote_ident(nspname) || '.' || pg_quote_ident(s.name) AS tenure_value
+  FROM tenure_references r CROSS JOIN tenure_sequences s ON s.table_oid = r.tenure_value
+    CROSS JOIN pg_namespace n ON n.oid = s.namespace
 );
 
 tenure_definitions AS (
@@ -117,10 +139,6 @@ tenure_definitions AS (
       FROM pg_tenure_foreign_keys f WHERE f.oid = c.oid), '')
     || ifnull(description ->> 'clauses', '')
   FROM tenure_constraints c
-);
-
-pg_namespace(oid oid, nspname name, nspowner oid, nspacl aclitem[]) AS (
-  VALUES (11, 'pg_catalog', 10, NULL), (2200, 'public', 10, NULL), (2201, 'pg_temp', 10, NULL)
 );
 
 pg_am(oid oid, amname name) AS (VALUES (2, 'heap'), (403, 'btree'));
@@ -146,9 +164,12 @@ pg_class(
 pg_type(
   oid oid, typname name, typlen int2, typcategory "char", typelem oid, typarray oid, typnamespace oid,
   typtype "char", typdelim "char", typbasetype oid, typrelid oid, typcollation oid, typtypmod int4,
-  typnotnull bool, typdefault text
+  typnotnull bool, typdefault text, typinput regproc
 ) AS (
-  SELECT *, 11, 'b', ',', 0, 0, 0, -1, false, NULL
+  SELECT *, 11, 'b', ',', 0, 0, 0, -1, false, NULL, CASE
+      WHEN name GLOB '_*' THEN 'array_in'
+      WHEN name IN ('date', 'interval', 'numeric', 'uuid') OR name GLOB 'time*' OR name GLOB '[jp]*' THEN name || '_in'
+      ELSE name || 'in' END
   FROM (
     SELECT oid, name, size, CASE
         WHEN name = 'bool' THEN 'B'
@@ -208,7 +229,7 @@ pg_constraint(
     description ->> 'is_deferrable' IS 1, description ->> 'is_deferred' IS 1,
     description ->> 'is_validated' IS NOT 0, 0
   FROM tenure_constraints c
-    LEFT JOIN tenure_objects p ON (p.type, p.namespace, p.table_key) = ('table', c.namespace, c.parent_key)
+    LEFT JOIN tenure_objects p ON (p.type, p.schema_name, p.table_key) = ('table', c.schema_name, c.parent_key)
 );
 
 -- Not in PostgreSQL: the columns of each constraint and index, as arrays.
@@ -230,10 +251,19 @@ pg_trigger(oid oid, tgname name, tgrelid oid, tgenabled "char", tgisinternal boo
 );
 
 pg_depend(classid oid, objid oid, refclassid oid, refobjid oid, refobjsubid int4, deptype "char") AS (
-  SELECT 1259, oid, 1259, table_oid, column_number, 'a' FROM tenure_sequences
+  SELECT 1259, oid, 1259, table_oid, description ->> 'column_number', iif(description ->> 'is_identity', 'i', 'a')
+  FROM tenure_sequences
 );
 
-pg_collation(oid oid, collname name) AS (SELECT 0, '' WHERE false);
+pg_sequence(
+  seqrelid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool
+) AS (
+  SELECT oid, description ->> 'start', 1, description ->> 'maximum', 1, 1, false FROM tenure_sequences
+);
+
+pg_range(rngtypid oid, rngsubtype oid) AS (SELECT 0, 0 WHERE false);
+
+pg_collation(oid oid, collname name, collnamespace oid) AS (SELECT 0, '', 0 WHERE false);
 
 pg_opclass(oid oid, opcname name, opcdefault bool) AS (SELECT 0, '', true WHERE false);
 
@@ -286,19 +316,19 @@ information_schema_key_column_usage(
   WHERE c.kind <> 'c'
 );
 
-information_schema_tables(table_schema name, table_name name, table_type varchar) AS (
-  SELECT n.nspname, o.name,
+information_schema_tables(table_catalog name, table_schema name, table_name name, table_type varchar) AS (
+  SELECT current_database(), n.nspname, o.name,
     CASE WHEN o.type = 'view' THEN 'VIEW' WHEN o.namespace = 2200 THEN 'BASE TABLE' ELSE 'LOCAL TEMPORARY' END
   FROM tenure_objects o JOIN pg_namespace n ON n.oid = o.namespace WHERE o.type IN ('table', 'view')
 );
 
 information_schema_columns(
-  table_schema name, table_name name, column_name name, ordinal_position int4, column_default varchar,
+  table_catalog name, table_schema name, table_name name, column_name name, ordinal_position int4, column_default varchar,
   is_nullable varchar, data_type varchar, udt_name name, character_maximum_length int4,
   numeric_precision int4, numeric_scale int4, datetime_precision int4, is_identity varchar,
   is_generated varchar
 ) AS (
-  SELECT n.nspname, c.table_name, c.name, c.number, iif(c.is_generated, NULL, c.default_sql),
+  SELECT current_database(), n.nspname, c.table_name, c.name, c.number, iif(c.is_generated, NULL, c.default_sql),
     iif(c.is_not_null, 'NO', 'YES'), format_type(c.type_oid), t.name,
     CASE WHEN t.name IN ('varchar', 'bpchar') AND modifier >= 0 THEN modifier - 4 END,
     CASE WHEN t.name GLOB 'int?' THEN 8 * t.size WHEN t.name GLOB 'float?' THEN iif(t.size = 4, 24, 53)

@@ -19,20 +19,17 @@ pub(super) fn parse_declare<'a>(cursor: &mut Cursor<'a>) -> Result<Statement<'a>
         return Err(create_scroll_error());
     }
     cursor.expect("CURSOR")?;
-    if cursor.accept("WITH HOLD") {
-        let hint = "Fetch inside the transaction, or copy the rows to a temp table.";
-        return Err(create_unsupported_error("a cursor WITH HOLD", hint));
-    }
-    cursor.accept("WITHOUT HOLD");
+    let is_held = !cursor.accept("WITHOUT HOLD") && cursor.accept("WITH HOLD");
     cursor.expect("FOR")?;
     let mut query = cursor.clone();
     let command = query.take_if(|_| true)?;
     let statement = engine::classify_command(command, &mut query)?;
-    if statement.is_none_or(|statement| statement.tag != CommandTag::SELECT) {
+    if statement.is_none_or(|statement| statement.tag != CommandTag::SELECT || statement.can_write)
+    {
         return Err(create_syntax_error(Some(command.text)));
     }
     let sql = cursor.take_until(&[])?;
-    Ok(Statement::Declare { name, sql })
+    Ok(Statement::Declare { name, is_held, sql })
 }
 
 pub(super) fn parse_fetch<'a>(

@@ -6,6 +6,7 @@ use super::{CommandTag, EngineStatement};
 use crate::cursor::Cursor;
 use crate::errors::{create_syntax_error, create_unsupported_error};
 use crate::lexer::Token;
+use crate::set_value::SET_VALUE_FUNCTION;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
 const COMMANDS: [(&str, CommandTag, bool); 14] = [
@@ -25,7 +26,7 @@ const COMMANDS: [(&str, CommandTag, bool); 14] = [
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
 ];
 
-const SCHEMA_COMMANDS: [&str; 10] = [
+const SCHEMA_COMMANDS: [&str; 16] = [
     "CREATE TABLE",
     "CREATE INDEX",
     "CREATE VIEW",
@@ -36,6 +37,12 @@ const SCHEMA_COMMANDS: [&str; 10] = [
     "DROP TRIGGER",
     "ALTER TABLE",
     "ALTER INDEX",
+    "CREATE SCHEMA",
+    "ALTER SCHEMA",
+    "DROP SCHEMA",
+    "CREATE SEQUENCE",
+    "ALTER SEQUENCE",
+    "DROP SEQUENCE",
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
@@ -66,8 +73,13 @@ pub(super) fn classify_command(
     command: Token<'_>,
     cursor: &mut Cursor<'_>,
 ) -> Result<Option<EngineStatement>, SqlError> {
-    if let Some(statement) = find_command(command) {
+    if let Some(mut statement) = find_command(command) {
+        statement.can_write = statement.can_write || cursor.accept_call(SET_VALUE_FUNCTION);
         return Ok(Some(statement));
+    }
+    if command.matches_text("SET") && cursor.is_at("CONSTRAINTS") {
+        let (tag, can_write) = (CommandTag("SET CONSTRAINTS"), false);
+        return Ok(Some(EngineStatement { tag, can_write }));
     }
     if command.matches_text("WITH") {
         return classify_with(cursor).map(Some);
@@ -164,7 +176,7 @@ fn find_table_creation_tag(cursor: &mut Cursor<'_>) -> CommandTag {
     CommandTag::SELECT
 }
 
-const POSTGRESQL_OBJECTS: [&str; 23] = [
+const POSTGRESQL_OBJECTS: [&str; 21] = [
     "AGGREGATE",
     "CAST",
     "COLLATION",
@@ -179,8 +191,6 @@ const POSTGRESQL_OBJECTS: [&str; 23] = [
     "PUBLICATION",
     "ROLE",
     "RULE",
-    "SCHEMA",
-    "SEQUENCE",
     "SUBSCRIPTION",
     "SYSTEM",
     "TABLESPACE",

@@ -39,6 +39,12 @@ pub enum Statement<'a> {
         value: Option<String>,
         is_local: bool,
     },
+    /// `SELECT set_config(...)`, which also returns the new value.
+    SetConfig {
+        name: String,
+        value: String,
+        is_local: bool,
+    },
     SetTransaction(TransactionOptions),
     SetSessionCharacteristics(TransactionOptions),
     Show(String),
@@ -61,6 +67,8 @@ pub enum Statement<'a> {
     DiscardTemp,
     Declare {
         name: String,
+        /// `WITH HOLD`.
+        is_held: bool,
         sql: &'a str,
     },
     Fetch(Fetch),
@@ -154,6 +162,11 @@ pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
     let Some(command) = cursor.advance() else {
         return Ok(Statement::Empty);
     };
+    if command.matches_text("SELECT")
+        && let Some(statement) = session::parse_set_config(cursor.clone())
+    {
+        return Ok(statement);
+    }
     if let Some(statement) = engine::classify_command(command, &mut cursor)? {
         return Ok(Statement::Engine(statement));
     }

@@ -138,12 +138,6 @@ fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
             parse_transaction_options(cursor),
         ));
     }
-    if cursor.accept("CONSTRAINTS") {
-        return Err(create_unsupported_error(
-            "SET CONSTRAINTS",
-            "Use PRAGMA defer_foreign_keys = ON.",
-        ));
-    }
     if cursor.accept("SESSION AUTHORIZATION DEFAULT") {
         return Ok(Statement::NoOp(CommandTag("SET")));
     }
@@ -166,10 +160,46 @@ fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     }
     let value = if cursor.accept("DEFAULT") || (has_phrase && cursor.accept("LOCAL")) {
         None
+    } else if name == "timezone" && cursor.accept("INTERVAL") {
+        Some(parse_zone_interval(cursor)?)
     } else {
         Some(cursor.take_list(Cursor::take_option_value)?.join(", "))
     };
     Ok(Statement::Set {
+        name,
+        value,
+        is_local,
+    })
+}
+
+/// Parses `'+05:30' HOUR TO MINUTE`, and returns its number of hours.
+fn parse_zone_interval(cursor: &mut Cursor<'_>) -> Result<String, SqlError> {
+    let text = cursor.take_option_value()?;
+    cursor.accept("HOUR TO MINUTE");
+    let hour_count = text.split_once(':').and_then(|(hours, minutes)| {
+        let minutes = minutes.parse::<u8>().ok().filter(|minutes| *minutes < 60)?;
+        let count = f64::from(hours.parse::<i8>().ok()?).abs() + f64::from(minutes) / 60.0;
+        Some(if text.starts_with('-') { -count } else { count })
+    });
+    hour_count.map(|count| count.to_string()).ok_or_else(|| {
+        create_unsupported_error("this interval as a time zone", "Write it as in '+05:30'.")
+    })
+}
+
+/// Parses what follows `SELECT`, if that is only a call of `set_config` on literals.
+pub(super) fn parse_set_config<'a>(mut cursor: Cursor<'a>) -> Option<Statement<'a>> {
+    cursor.accept_call("set_config").then_some(())?;
+    let mut take_string = || {
+        cursor.peek().filter(Token::is_string)?;
+        cursor
+            .take_option_value()
+            .ok()
+            .filter(|_| cursor.accept(","))
+    };
+    let (name, value) = (take_string()?.to_ascii_lowercase(), take_string()?);
+    let is_local = cursor.accept("true )");
+    let is_complete = (is_local || cursor.accept("false )")) && cursor.peek().is_none();
+    is_complete.then_some(Statement::SetConfig {
         name,
         value,
         is_local,

@@ -16,7 +16,7 @@ pub(super) fn format_text<'a>(
     data_type: CatalogType,
 ) -> Result<Cow<'a, str>, SqlError> {
     Ok(match data_type {
-        CatalogType::Char | CatalogType::Int2Vector => format_value(value),
+        CatalogType::Char | CatalogType::Int2Vector | CatalogType::RegProc => format_value(value),
         CatalogType::RegClass => split_relation(value)?.1.into(),
         CatalogType::RegType => match TypeOid(value.get_integer()? as u32) {
             TypeOid::UNSPECIFIED => "-".into(),
@@ -48,7 +48,9 @@ pub(super) fn write_binary(
         }
         CatalogType::RegClass => output.put_u32(split_relation(value)?.0),
         CatalogType::RegType => output.put_u32(value.get_integer()? as u32),
-        CatalogType::NodeTree | CatalogType::AclItem => return Err(create_output_error(data_type)),
+        CatalogType::RegProc | CatalogType::NodeTree | CatalogType::AclItem => {
+            return Err(create_output_error(data_type));
+        }
     }
     Ok(())
 }

@@ -8,7 +8,7 @@ use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::schema::{Generation, Namespace, Schema};
+use crate::schema::{Generation, Schema};
 
 /// Returns an `INSERT` of one row and its target for `COPY FROM`, and a query for `COPY TO`, in the
 /// client's dialect.
@@ -69,8 +69,7 @@ fn parse_path(table: &str) -> Result<Vec<Identifier>, SqlError> {
 /// Returns the quoted names of the columns that are neither computed nor hidden.
 fn list_stored_columns(table: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
     let path = parse_path(table)?;
-    let namespace = Namespace::from_name(&path[0]).filter(|_| path.len() > 1);
-    let relation = schema.find_relation(namespace, &path[path.len() - 1])?;
+    let relation = schema.find_relation_by_path(&path)?;
     let relation = relation.ok_or_else(|| crate::resolve::create_relation_error(&path))?;
     let columns = (relation.columns.iter())
         .filter(|it| !it.is_hidden && it.generation != Generation::Computed);

@@ -14,7 +14,6 @@ use super::index::drop_indexes;
 use super::names::{find_object, qualify_name};
 use super::script::Script;
 use crate::errors::create_unsupported_error;
-use crate::quoting::quote_string;
 use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 
@@ -150,10 +149,12 @@ pub(super) fn truncate_tables(
             .iter()
             .try_for_each(|trigger| script.restore_trigger(trigger))?;
         let definition = TableDefinition::parse_stored(&table.sql)?;
-        if restarts_identity && definition.is_some_and(|table| table.is_autoincrement()) {
-            let sequences = qualify_name(table.namespace, "sqlite_sequence");
-            let name = quote_string(&table.name);
-            script.add_statement(format!("DELETE FROM {sequences} WHERE name = {name}"))?;
+        if let Some(definition) = definition.filter(|it| restarts_identity && it.is_autoincrement())
+        {
+            let start = definition
+                .find_sequence()
+                .map_or(1, |(_, it)| it.get_start());
+            script.restart_sequence(table, start)?;
         }
     }
     (original_definitions.into_iter())
@@ -198,7 +199,7 @@ fn list_outside_references(
 }
 
 /// Removes every foreign key to `parents`, and returns the definitions that had one.
-fn remove_references(
+pub(super) fn remove_references(
     script: &mut Script<'_>,
     parents: &[StoredObject],
 ) -> Result<Vec<(Namespace, Vec<TableDefinition>)>, SqlError> {

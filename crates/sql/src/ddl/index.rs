@@ -7,8 +7,9 @@ use super::drop::find_objects;
 use super::names::{NewName, find_key_table, find_object};
 use super::script::Script;
 use super::table::TableEditor;
+use crate::identifier::Identifier;
 use crate::schema::definition::{IndexDefinition, Parser, QualifiedName};
-use crate::schema::{ObjectKind, StoredObject};
+use crate::schema::{ObjectKind, StoredObject, join_table_schema, split_stored_name};
 
 pub(super) fn create_index(
     parser: &mut Parser<'_>,
@@ -29,13 +30,14 @@ pub(super) fn create_index(
     let mut editor = TableEditor::open_by_name(script, &table_name)?;
     if let Some(new_name) = &mut new_name {
         new_name.namespace = Some(editor.get_namespace());
+        new_name.name.text = join_table_schema(&table_name.name, &new_name.name);
         if !new_name.check_available(schema)? {
             return Ok(());
         }
     }
     let name = new_name.map(|new_name| new_name.name).unwrap_or_default();
     editor.add_index(IndexDefinition {
-        name: name.text,
+        name: split_stored_name(&name).1.to_owned(),
         ignores_case: name.ignores_case,
         is_unique,
         ..body
@@ -59,7 +61,11 @@ pub(super) fn rename_index(
         return Ok(());
     };
     let mut editor = TableEditor::open_by_name(script, &get_table_name(&object))?;
-    editor.rename_constraint_or_index(&name.name, new_name)?;
+    let own_name = Identifier {
+        text: split_stored_name(&name.name).1.to_owned(),
+        ..name.name
+    };
+    editor.rename_constraint_or_index(&own_name, new_name)?;
     editor.finish()
 }
 

@@ -10,15 +10,20 @@ mod expressions;
 mod index;
 mod maintenance;
 mod names;
+mod schemas;
 mod script;
+mod sequence;
 mod table;
 mod trigger;
 mod view;
 
 use tenure_protocol::SqlError;
 
+pub(crate) use self::names::find_object;
 use self::script::Script;
 pub use self::script::is_schema_edit;
+pub(crate) use self::script::render_error;
+pub(crate) use self::sequence::create_sequence_error;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
@@ -30,6 +35,11 @@ const COMMANDS: [&str; 7] = [
 pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
     let (parser, mut script) = (&mut Parser::for_client(sql), Script::new(schema));
     match parser.take_phrase(&COMMANDS)? {
+        "CREATE" if parser.accept("SCHEMA") => schemas::create_schema(parser, &mut script),
+        "ALTER" if parser.accept("SCHEMA") => schemas::alter_schema(parser, &script),
+        "DROP" if parser.accept("SCHEMA") => schemas::drop_schemas(parser, &mut script),
+        "ALTER" if parser.accept("SEQUENCE") => sequence::alter_sequence(parser, &mut script),
+        "DROP" if parser.accept("SEQUENCE") => sequence::drop_sequences(parser, &mut script),
         "CREATE" => create_object(parser, &mut script),
         "ALTER" if parser.accept("INDEX") => index::rename_index(parser, &mut script),
         "ALTER" => table::alter_table(parser, &mut script),
@@ -54,6 +64,7 @@ fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(),
         "VIRTUAL TABLE",
         "VIEW",
         "TRIGGER",
+        "SEQUENCE",
         "INDEX",
         "UNIQUE INDEX",
     ])? {
@@ -61,6 +72,7 @@ fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(),
         "VIRTUAL TABLE" => table::create_virtual_table(parser, script, is_temp),
         "VIEW" => view::create_view(parser, script, is_temp, is_replacement),
         "TRIGGER" => trigger::create_trigger(parser, script, is_temp),
+        "SEQUENCE" => sequence::create_sequence(parser, script, is_temp),
         object => index::create_index(parser, script, object == "UNIQUE INDEX"),
     }
 }

@@ -9,7 +9,8 @@ use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::definition::{Parser, QualifiedName, TableDefinition};
 use crate::schema::{
-    Namespace, ObjectKind, Relation, Schema, StoredObject, matches_name, truncate_name,
+    Namespace, ObjectKind, Relation, Schema, StoredObject, matches_name, split_stored_name,
+    truncate_name,
 };
 
 /// The name that a `CREATE` statement gives a table, view or trigger.
@@ -50,10 +51,11 @@ impl NewName {
     /// Returns `false` if the name is taken and the statement has `IF NOT EXISTS`.
     pub fn check_available(&self, schema: Schema<'_>) -> Result<bool, SqlError> {
         let (namespace, name) = (self.get_namespace(), &self.name);
+        schema.check_schema_exists(split_stored_name(name).0)?;
         let objects =
             schema.list_objects("name = ?1 COLLATE NOCASE AND type <> 'trigger'", &[name])?;
         match objects.iter().find(|object| object.namespace == namespace) {
-            None if find_key_table(schema, Some(namespace), name)?.is_none() => Ok(true),
+            None if !has_key_or_sequence(schema, namespace, name)? => Ok(true),
             Some(object) if !object.matches_name(name) => {
                 Err(create_case_error(name, &object.name))
             }
@@ -74,7 +76,7 @@ pub(super) fn qualify_name(namespace: Namespace, name: &str) -> String {
     get_qualifier(namespace) + &quote_name(name)
 }
 
-/// Tables, views, indexes and keys share one set of names in each schema.
+/// Tables, views, indexes, keys and sequences share one set of names in each schema.
 pub(super) fn is_name_taken(
     schema: Schema<'_>,
     namespace: Namespace,
@@ -82,7 +84,27 @@ pub(super) fn is_name_taken(
 ) -> Result<bool, SqlError> {
     let objects = schema.list_objects("name = ?1 COLLATE NOCASE", &[name])?;
     Ok(objects.iter().any(|object| object.namespace == namespace)
-        || find_key_table(schema, Some(namespace), name)?.is_some())
+        || has_key_or_sequence(schema, namespace, name)?)
+}
+
+fn has_key_or_sequence(
+    schema: Schema<'_>,
+    namespace: Namespace,
+    name: &str,
+) -> Result<bool, SqlError> {
+    let name = QualifiedName {
+        namespace: Some(namespace),
+        name: name.to_owned().into(),
+    };
+    Ok(
+        find_key_table(schema, name.namespace, &name.name)?.is_some()
+            || schema.find_sequence(&name)?.is_some(),
+    )
+}
+
+/// Consumes `OWNER TO role` if it comes next. The database's one user stands for every role.
+pub(super) fn skip_owner(parser: &mut Parser<'_>) -> Result<bool, SqlError> {
+    Ok(parser.accept("OWNER TO") && parser.take_name().map(|_| true)?)
 }
 
 /// Returns the table whose definition has a primary key or a unique constraint called `name`.
@@ -91,11 +113,13 @@ pub(super) fn find_key_table(
     namespace: Option<Namespace>,
     name: &str,
 ) -> Result<Option<StoredObject>, SqlError> {
+    let (schema_name, name) = split_stored_name(name);
     for object in schema.list_objects(
         "type = 'table' AND instr(sql, ?1)",
         &[&format!("CONSTRAINT {} ", quote_name(name))],
     )? {
         if namespace.is_none_or(|namespace| namespace == object.namespace)
+            && split_stored_name(&object.name).0 == schema_name
             && let Some(table) = TableDefinition::parse_stored(&object.sql)?
             && table
                 .list_constraint_indexes()
@@ -109,7 +133,7 @@ pub(super) fn find_key_table(
 }
 
 /// Finds the object of `kind` that `name` denotes. If `is_optional` is false, it must exist.
-pub(super) fn find_object(
+pub(crate) fn find_object(
     schema: Schema<'_>,
     kind: ObjectKind,
     name: &QualifiedName,
@@ -128,6 +152,7 @@ pub(super) fn find_object(
     match object {
         Some(object) if object.kind != kind => Err(create_kind_error(&object.name, kind)),
         None if !is_optional => {
+            schema.check_schema_exists(split_stored_name(&name.name).0)?;
             let state = match kind {
                 ObjectKind::Table | ObjectKind::View => SqlState::UNDEFINED_TABLE,
                 ObjectKind::Index | ObjectKind::Trigger => SqlState::UNDEFINED_OBJECT,

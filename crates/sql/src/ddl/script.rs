@@ -7,7 +7,9 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::names::qualify_name;
 use crate::quoting::quote_string;
-use crate::schema::definition::{Constraint, ConstraintKind, Expression, TableDefinition};
+use crate::schema::definition::{
+    Constraint, ConstraintKind, Expression, Marker, Placeholder, TableDefinition,
+};
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 use crate::value::Value;
 
@@ -131,6 +133,40 @@ impl<'a> Script<'a> {
         })
     }
 
+    pub fn create_placeholder(
+        &mut self,
+        name: &str,
+        placeholder: Placeholder,
+    ) -> Result<(), SqlError> {
+        let value = match placeholder {
+            Placeholder::Schema => "NULL".to_owned(),
+            Placeholder::Sequence(_) => render_error(
+                SqlState::FEATURE_NOT_SUPPORTED,
+                "reading a sequence is not supported",
+            ),
+        };
+        let marker = Marker {
+            placeholder: Some(placeholder),
+            ..Marker::default()
+        };
+        let name = qualify_name(Namespace::Main, name);
+        self.add_statement(format!(
+            "CREATE VIEW {name} {marker} AS SELECT NULL WHERE {value}"
+        ))
+    }
+
+    pub fn restart_sequence(&mut self, table: &StoredObject, next_id: i64) -> Result<(), SqlError> {
+        let sequences = qualify_name(table.namespace, "sqlite_sequence");
+        let name = quote_string(&table.name);
+        self.add_statement(format!("DELETE FROM {sequences} WHERE name = {name}"))?;
+        match next_id - 1 {
+            0 => Ok(()),
+            last_id => self.add_statement(format!(
+                "INSERT INTO {sequences} VALUES ({name}, {last_id})"
+            )),
+        }
+    }
+
     pub fn is_pragma_enabled(&self, name: &str) -> Result<bool, SqlError> {
         let rows = (self.schema).query_rows(&format!("SELECT * FROM pragma_{name}()"), &[])?;
         Ok(rows != [[Value::Integer(0)]])
@@ -138,6 +174,6 @@ impl<'a> Script<'a> {
 }
 
 /// Returns the SQLite expression that fails with this error.
-pub(super) fn render_error(state: SqlState, message: &str) -> String {
+pub(crate) fn render_error(state: SqlState, message: &str) -> String {
     format!("pg_raise('{state}', {})", quote_string(message))
 }

@@ -64,6 +64,7 @@ pub static AGGREGATES: &[Aggregate] = &[
     define_aggregate("pg_sum_float8", 1, || Box::new(FloatSum::default())),
     define_aggregate("pg_avg_float8", 1, || Box::new(FloatSum { is_average: true, ..FloatSum::default() })),
     define_aggregate("pg_string_agg", 2, || Box::new(Concatenation::default())),
+    define_aggregate("pg_json_agg", 1, || Box::new(JsonArray::default())),
     define_aggregate("pg_single", 1, || Box::new(SingleRow::default())),
 ];
 
@@ -263,6 +264,40 @@ impl Accumulator for Concatenation {
 
     fn get_size(&self) -> usize {
         self.bytes.capacity() + self.sizes.capacity() * size_of::<[u32; 2]>()
+    }
+}
+
+/// Each row's argument is JSON.
+#[derive(Default)]
+struct JsonArray(Concatenation);
+
+impl Accumulator for JsonArray {
+    fn add_row(
+        &mut self,
+        arguments: &[Value<'_>],
+        environment: &dyn Environment,
+    ) -> Result<(), SqlError> {
+        self.0
+            .add_row(&[arguments[0].clone(), ", ".into()], environment)
+    }
+
+    fn remove_row(
+        &mut self,
+        arguments: &[Value<'_>],
+        environment: &dyn Environment,
+    ) -> Result<(), SqlError> {
+        self.0.remove_row(arguments, environment)
+    }
+
+    fn get_result(&self) -> FunctionResult {
+        Ok(match self.0.get_result()? {
+            Value::Text(elements) => format!("[{elements}]").into(),
+            _ => Value::Null,
+        })
+    }
+
+    fn get_size(&self) -> usize {
+        self.0.get_size()
     }
 }
 

@@ -5,7 +5,7 @@ use std::cmp::Ordering;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{COLLATIONS, FunctionResult, get_type_argument};
-use crate::codec::array::ArrayBuilder;
+use crate::codec::array::{ArrayBuilder, visit_elements};
 use crate::codec::format_value;
 use crate::environment::Environment;
 use crate::errors::{create_unsupported_error, parse_function_state};
@@ -23,6 +23,29 @@ pub(super) fn create_array(
         .iter()
         .try_for_each(|element| array.push(element))?;
     Ok(array.finish())
+}
+
+/// `pg_array_element(array, index from 0, type code)`. The other elements may have other types.
+pub(super) fn get_array_element(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let (array, mut element) = (format_value(&arguments[0]), Value::Null);
+    if let Some(source) =
+        crate::json::find_element(&array, arguments[1].get_integer()?, environment)?
+    {
+        let data_type = get_type_argument(&arguments[2])?;
+        visit_elements(
+            &format!("[{source}]").into(),
+            data_type,
+            environment,
+            |value| {
+                element = value.clone().into_owned();
+                Ok(())
+            },
+        )?;
+    }
+    Ok(element)
 }
 
 /// `pg_greatest(type code, value, ...)` and `pg_least`, which ignore NULL.

@@ -2,11 +2,12 @@
 
 use tenure_protocol::SqlError;
 
-use super::FunctionResult;
+use super::{FunctionResult, get_type_argument};
 use crate::codec::{format_value, parse_untyped};
 use crate::environment::Environment;
 use crate::errors::create_argument_error;
 use crate::json;
+use crate::types::Type;
 use crate::value::Value;
 
 fn find_source<'a>(
@@ -75,4 +76,55 @@ pub(super) fn get_alternative(arguments: &[Value<'_>], _: &dyn Environment) -> F
         other => other.clone(),
     };
     Ok(alternative.into_owned())
+}
+
+/// `pg_to_json(text, type code)` converts a value of that type, after its cast to `text`.
+pub(super) fn convert_to_json(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    let text = format_value(&arguments[0]);
+    let quote = |text: &str| serde_json::Value::from(text).to_string();
+    let json = match get_type_argument(&arguments[1])? {
+        _ if arguments[0] == Value::Null => "null".to_owned(),
+        Type::Float4 | Type::Float8 if text.ends_with("Infinity") => quote(&text),
+        Type::Bool
+        | Type::Int2
+        | Type::Int4
+        | Type::Int8
+        | Type::Float4
+        | Type::Float8
+        | Type::Numeric(_)
+        | Type::LegacyNumeric
+        | Type::Json
+        | Type::Jsonb
+        | Type::SqliteJson => text.into_owned(),
+        Type::Timestamp(_) | Type::Timestamptz(_) => {
+            let lacks_minutes = text
+                .rfind(['+', '-'])
+                .is_some_and(|index| index + 3 == text.len());
+            quote(&(text.replace(' ', "T") + if lacks_minutes { ":00" } else { "" }))
+        }
+        _ => quote(&text),
+    };
+    Ok(json.into())
+}
+
+/// The arguments are JSON: each key, followed by its value.
+pub(super) fn build_object(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    environment.check_value_size(arguments.iter().map(Value::get_size).sum())?;
+    let format_member = |pair: &[Value<'_>]| match &Vec::from_iter(pair.iter().map(format_value))[..]
+    {
+        [key, _] if key == "null" => Err(create_argument_error("an object's key cannot be null")),
+        [key, value] if key.starts_with('"') => Ok(format!("{key} : {value}")),
+        [key, value] => Ok(format!("\"{key}\" : {value}")),
+        _ => Err(create_argument_error(
+            "json_build_object takes an even number of arguments",
+        )),
+    };
+    let members: Vec<_> = arguments
+        .chunks(2)
+        .map(format_member)
+        .collect::<Result<_, _>>()?;
+    Ok(format!("{{{}}}", members.join(", ")).into())
 }

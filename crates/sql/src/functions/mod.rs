@@ -31,9 +31,11 @@ pub(crate) use self::casts::cast_value;
 pub use self::legacy::SERVER_VERSION;
 pub(crate) use self::legacy::*;
 use crate::catalog;
+use crate::codec::format_value;
 pub use crate::environment::Environment;
 use crate::environment::NoEnvironment;
 use crate::errors::create_argument_error;
+use crate::schema::definition::format_name;
 use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION, Type};
 use crate::value::Value;
 
@@ -140,6 +142,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_replace", 3, strict!(text::replace_all)),
     define_deterministic("pg_split_part", 3, strict!(text::split_part)),
     define_deterministic("pg_quote_literal", 1, strict!(|arguments, _| Ok(text::quote_literal(&arguments[0]).into()))),
+    define_deterministic("pg_quote_ident", 1, strict!(|arguments, _| Ok(format_name(&format_value(&arguments[0])).into()))),
     define_deterministic("pg_format", -1, text::format_arguments),
     define_deterministic("pg_format_type", 2, text::format_type),
     define_deterministic("pg_glob", 2, strict!(like::convert_to_glob)),
@@ -184,8 +187,11 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("tenure_json_alternative", 1, json::get_alternative),
     define_deterministic("pg_jsonb_wrap", 1, strict!(json::wrap_scalar)),
     define_deterministic("pg_json_array_length", 1, strict!(json::count_elements)),
+    define_deterministic("pg_to_json", 2, json::convert_to_json),
+    define_deterministic("pg_json_object", -1, json::build_object),
 
     define_deterministic("pg_array", -1, clauses::create_array),
+    define_deterministic("pg_array_element", 3, strict!(clauses::get_array_element)),
     define_deterministic("pg_greatest", -1, |arguments, environment| clauses::find_extreme(arguments, environment, Ordering::Greater)),
     define_deterministic("pg_least", -1, |arguments, environment| clauses::find_extreme(arguments, environment, Ordering::Less)),
     define_deterministic("pg_limit", 1, clauses::check_limit),
@@ -193,6 +199,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_window_offset", 1, clauses::check_window_offset),
     define_deterministic("pg_raise", 2, clauses::raise_error),
 
+    define_volatile("current_database", 0, |_, environment| Ok(environment.get_database_name().into())),
     define_deterministic("tenure_describe_relation", 1, catalog::describe_relation),
     define_deterministic("tenure_describe_constraints", 1, catalog::describe_constraints),
     define_deterministic("tenure_describe_indexes", 2, catalog::describe_indexes),

@@ -16,6 +16,9 @@ impl Generator<'_> {
             ExpressionKind::Constant(value) => value.to_sql_literal(),
             ExpressionKind::Parameter(index) => render_parameter(*index, expression.data_type),
             ExpressionKind::Argument => self.render_expression(&operands[0]),
+            ExpressionKind::Column(reference) if self.sources[reference.source].is_lateral => {
+                self.render_lateral_column(*reference)
+            }
             ExpressionKind::Column(reference) => {
                 let name = self.render_column_name(*reference);
                 match &self.sources[reference.source].qualifier {

@@ -6,8 +6,8 @@ use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
 use crate::routines::Routine;
 use crate::tree::{
-    CommonTable, Expression, FromItem, IndexHint, JoinKind, Origin, Query, QueryBody, Select,
-    SourceId,
+    ColumnReference, CommonTable, Expression, FromItem, IndexHint, JoinKind, Origin, Query,
+    QueryBody, Select, SourceId,
 };
 use crate::types::Type;
 
@@ -25,7 +25,12 @@ impl Generator<'_> {
         sql += &match &query.body {
             QueryBody::Select(select) => self.render_select(query, select, naming),
             QueryBody::Values(rows) => {
-                let rows = join_list(rows, |row| format!("({})", self.render_list(row)));
+                // SQLite would name a column of the result after a bare column.
+                let render_value = |value: &Expression| match value.as_column() {
+                    Some(_) => format!("+{}", self.render_expression(value)),
+                    None => self.render_expression(value),
+                };
+                let rows = join_list(rows, |row| format!("({})", join_list(row, render_value)));
                 format!("VALUES {rows}")
             }
             QueryBody::SetOperation(operator, operands) => {
@@ -157,6 +162,9 @@ impl Generator<'_> {
                 format!("{name}({})", self.render_list(arguments))
             }
             Origin::CommonTable(name) => quote_name(name),
+            Origin::Subquery(query) if self.sources[source].is_lateral => {
+                self.render_lateral_query(query)
+            }
             Origin::Subquery(query) if matches!(query.body, QueryBody::Values(_)) => {
                 let rows = self.render_query(query, Naming::Positional);
                 match query.has_expression(Expression::is_volatile) {
@@ -178,6 +186,26 @@ impl Generator<'_> {
             append_index_hint(&mut sql, index_hint.as_ref());
         }
         self.charge_text(sql)
+    }
+
+    /// Only the argument of a table-valued function can read the tables before it, so the rows pass
+    /// through a JSON array of arrays.
+    fn render_lateral_query(&self, query: &Query) -> String {
+        format!(
+            "json_each((SELECT '[' || group_concat(pg_array({})) || ']' FROM ({})))",
+            join_list(0..query.columns.len(), format_derived_name),
+            self.render_table_query(query, Naming::Positional)
+        )
+    }
+
+    pub(super) fn render_lateral_column(
+        &self,
+        ColumnReference { source, index }: ColumnReference,
+    ) -> String {
+        let source = &self.sources[source];
+        let qualifier = quote_name(source.qualifier.as_deref().unwrap_or_default());
+        let code = source.relation.columns[index].data_type.get_code();
+        format!("pg_array_element({qualifier}.value, {index}, {code})")
     }
 
     /// Groups the elements by their position, because a join of `json_each` takes quadratic time.

@@ -88,6 +88,13 @@ impl Resolver<'_> {
         let arguments = self.coerce_arguments(&routine, arguments)?;
         match (is_distinct, &arguments[..], &call.over) {
             (false, ..) => {}
+            // PostgreSQL sorts the distinct values, and SQLite would compare their JSON.
+            (true, ..) if matches!(&*name, "json_agg" | "array_agg") => {
+                return refuse(
+                    &format!("DISTINCT in {name}"),
+                    "Remove the duplicates in a subquery.",
+                );
+            }
             (true, [argument], None) => check_comparable(argument.data_type)?,
             _ => {
                 let feature = "DISTINCT in a window function or with several arguments";
@@ -124,6 +131,12 @@ impl Resolver<'_> {
         if let Some(function) = catalog::find_function(name).filter(|_| !arguments.is_empty()) {
             let key = arguments.swap_remove(0);
             let key = match name {
+                "pg_get_serial_sequence" if let Some(column) = arguments.pop() => {
+                    let [table, column] =
+                        [key, column].map(|it| self.coerce_expression(it, Type::Text));
+                    let syntax = &["json_array(tenure_fold_name(", "), ", ")"];
+                    Expression::from_syntax(syntax, [table?, column?], Type::Text)
+                }
                 "regclass" | "to_regclass" => self.apply_default_type(key)?,
                 _ => self.coerce_expression(key, Type::Oid)?,
             };
@@ -171,6 +184,16 @@ impl Resolver<'_> {
                 return refuse(
                     &format!("{name} on arrays"),
                     "Pass each key, followed by its value.",
+                );
+            }
+            ("json_build_object", _)
+                if (arguments.iter().step_by(2)).any(|key| {
+                    matches!(key.data_type, Type::Json | Type::Jsonb | Type::SqliteJson)
+                }) =>
+            {
+                return fail(
+                    SqlState::INVALID_PARAMETER_VALUE,
+                    "an object's key cannot be JSON",
                 );
             }
             // Only a literal makes this call a cast from text.

@@ -8,7 +8,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::routines::CastContext;
 use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::Type;
+use crate::types::{CatalogType, Type};
 
 /// PostgreSQL's `"C"` collation. The quotes tell it from SQLite's `BINARY`.
 const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];
@@ -30,6 +30,9 @@ impl Resolver<'_> {
         match resolve_type(data_type)? {
             Type::REGCLASS if is_name => self.call_function("regclass", vec![operand]),
             Type::REGTYPE if is_name => self.call_function("to_regtype", vec![operand]),
+            Type::Catalog(CatalogType::RegProc) => {
+                refuse("a cast to regproc", "Compare the name as text.")
+            }
             target => self.cast_expression(operand, target, CastContext::Explicit),
         }
     }

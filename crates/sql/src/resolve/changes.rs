@@ -65,13 +65,13 @@ impl Resolver<'_> {
         let relation = self
             .find_relation(&path)?
             .ok_or_else(|| create_relation_error(&path))?;
-        let stored_name = relation.name.clone();
+        let (stored_name, own_name) = (relation.name.clone(), relation.get_own_name());
         // The target cannot be renamed. Only a common table, which cannot see it, may have taken its name.
         self.qualifiers.remove(&stored_name.to_ascii_lowercase());
         let source = self.add_source(relation, Some(&stored_name), false);
         self.expose_source(
             source,
-            Some(alias.map_or(stored_name.into(), fold_alias)),
+            Some(alias.map_or(own_name, fold_alias)),
             alias.is_some(),
         )?;
         let conflict_resolution = resolution.map(|resolution| match resolution {

@@ -12,8 +12,9 @@ use crate::catalog;
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
-use crate::schema::{Column, Namespace, Relation};
+use crate::schema::{Column, Relation};
 use crate::tree::{Expression, FromItem, IndexHint, Origin};
+use crate::types::Type;
 
 impl Resolver<'_> {
     pub(super) fn resolve_table_factor(&mut self, factor: &TableFactor) -> Result<FromItem> {
@@ -65,21 +66,22 @@ impl Resolver<'_> {
                 };
                 let query =
                     self.run_from_position(start, |resolver| resolver.resolve_query(subquery))?;
-                if *lateral
-                    && query.has_expression(|expression| self.reads_current_level(expression))
-                {
-                    return refuse(
-                        "LATERAL",
-                        "Use a subquery in the select list, or a window function.",
-                    );
+                let is_lateral = *lateral
+                    && query.has_expression(|expression| self.reads_current_level(expression));
+                if is_lateral && query.list_types().contains(&Type::Any) {
+                    return refuse("an untyped column in a LATERAL subquery", "Cast it.");
                 }
                 let columns = query.columns.clone();
-                self.add_derived_item(
+                let item = self.add_derived_item(
                     Origin::Subquery(query.into()),
                     columns,
                     None,
                     alias.as_ref(),
-                )
+                )?;
+                if let FromItem::Source(source, _) = item {
+                    self.sources[source].is_lateral = is_lateral;
+                }
+                Ok(item)
             }
             TableFactor::NestedJoin {
                 table_with_joins,
@@ -161,13 +163,7 @@ impl Resolver<'_> {
     }
 
     pub(super) fn find_relation(&self, path: &[Identifier]) -> Result<Option<Arc<Relation>>> {
-        match path {
-            [name] => self.schema.find_relation(None, name),
-            [schema, name] if let Some(namespace) = Namespace::from_name(schema) => {
-                self.schema.find_relation(Some(namespace), name)
-            }
-            _ => Ok(None),
-        }
+        self.schema.find_relation_by_path(path)
     }
 
     pub(super) fn add_relation_item(
@@ -176,10 +172,7 @@ impl Resolver<'_> {
         origin: Origin,
         alias: Option<&TableAlias>,
     ) -> Result<FromItem> {
-        let name = alias.map_or_else(
-            || relation.name.clone().into(),
-            |alias| fold_alias(&alias.name),
-        );
+        let name = alias.map_or_else(|| relation.get_own_name(), |alias| fold_alias(&alias.name));
         let source = self.add_source(relation, Some(&name), false);
         self.expose_source(source, Some(name), alias.is_some())?;
         Ok(FromItem::Source(source, origin.into()))

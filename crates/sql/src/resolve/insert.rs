@@ -171,7 +171,11 @@ impl Resolver<'_> {
         has_several_rows: bool,
     ) -> Result<Upsert> {
         let relation = self.sources[target].relation.clone();
-        let name = alias.map_or_else(|| relation.name.clone().into(), fold_identifier);
+        if relation.has_provisional_key() {
+            let feature = "ON CONFLICT on a table whose identity column is not its primary key";
+            return refuse(feature, "Add the primary key.");
+        }
+        let name = alias.map_or_else(|| relation.get_own_name(), fold_identifier);
         let (keys, predicate) = self.run_in_scope(|resolver| {
             let table = resolver.add_source(relation, None, false);
             resolver.expose_source(table, Some(name), alias.is_some())?;

@@ -157,7 +157,7 @@ impl<'a> Resolver<'a> {
 
     /// Brings the columns of `table` into scope for a constraint, an index or a generated column.
     pub fn enter_table(&mut self, table: Arc<Relation>) -> Result<()> {
-        let name = table.name.clone().into();
+        let name = table.get_own_name();
         let source = self.add_source(table, None, false);
         self.expose_source(source, Some(name), false)
     }

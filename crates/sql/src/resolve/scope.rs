@@ -11,7 +11,7 @@ use super::{NODE_WORK, Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::parse::fold_identifier;
-use crate::schema::{Column, Namespace, Relation, RelationKind, matches_name};
+use crate::schema::{Column, Namespace, Relation, RelationKind, matches_name, split_stored_name};
 use crate::tree::{
     ColumnReference, Expression, ExpressionKind, ROWID_INDEX, ROWID_NAMES, Source, SourceId, Window,
 };
@@ -146,6 +146,7 @@ impl Resolver<'_> {
             is_derived,
             level: self.get_level(),
             is_nullable: false,
+            is_lateral: false,
         });
         self.sources.len() - 1
     }
@@ -185,9 +186,11 @@ impl Resolver<'_> {
         if let Some(mut name) = name {
             name.ignores_case |= relation.ignores_case && !has_alias;
             let conflicts = |table: &ScopeTable| {
-                let namespace = self.sources[table.source].relation.namespace;
+                let other = &self.sources[table.source].relation;
                 table.name.text == name.text
-                    && (has_alias || table.has_alias || namespace == relation.namespace)
+                    && (has_alias
+                        || table.has_alias
+                        || (other.namespace, &other.name) == (relation.namespace, &relation.name))
             };
             if self.scopes[self.get_level()].tables.iter().any(conflicts) {
                 let message = format!("table name \"{name}\" specified more than once");
@@ -361,6 +364,9 @@ impl Resolver<'_> {
                 [name] => matches_name(&table.name, ignores_case, name),
                 [schema, name] => {
                     let is_in_schema = match Namespace::from_name(schema) {
+                        _ if let Some(own_schema) = split_stored_name(&relation.name).0 => {
+                            own_schema == schema.text
+                        }
                         Some(namespace) => namespace == relation.namespace,
                         None => matches!(&**schema, "pg_catalog" | "information_schema"),
                     };
@@ -375,7 +381,10 @@ impl Resolver<'_> {
             let mut tables = scope.get_visible_tables().iter().filter(is_match);
             match (tables.next(), tables.next()) {
                 (Some(table), None) => return Ok(table.source),
-                (Some(table), Some(_)) => return Err(create_ambiguity_error(&table.name)),
+                (Some(table), Some(_)) => {
+                    let message = format!("table reference \"{}\" is ambiguous", table.name);
+                    return fail(SqlState::AMBIGUOUS_ALIAS, message);
+                }
                 (None, _) => {}
             }
         }

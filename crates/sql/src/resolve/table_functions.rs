@@ -10,7 +10,7 @@ use super::names::fold_alias;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
-use crate::routines::{find_common_type, resolve_operator};
+use crate::routines::{RoutineKind, find_common_type, resolve_function, resolve_operator};
 use crate::schema::{Column, Relation, RelationKind};
 use crate::tree::{Expression, FromItem, Origin, Query, Select};
 use crate::types::Type;
@@ -32,6 +32,19 @@ impl Resolver<'_> {
         let name = join_path(path).text;
         if name == SERIES_FUNCTION {
             return self.resolve_series(arguments, alias);
+        }
+        if arguments.is_empty()
+            && resolve_function(&name, &[]).is_ok_and(|it| it.kind == RoutineKind::Scalar)
+        {
+            let value = self.call_function(&name, arguments)?;
+            let column_name = alias.map_or(name.clone(), |alias| fold_alias(&alias.name).text);
+            let columns = vec![Column::new(column_name, value.data_type)];
+            let select = Select {
+                outputs: vec![value],
+                ..Select::default()
+            };
+            let origin = Origin::Subquery(Query::from_select(select, columns.clone()).into());
+            return self.add_derived_item(origin, columns, Some(name.into()), alias);
         }
         let relation = self.find_relation(path)?;
         let Some(relation) = relation.filter(|relation| relation.kind == RelationKind::Virtual)

@@ -75,6 +75,7 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define_native("concat", &[Printed, Printed], TEXT).variadic(),
     define_native("concat_ws", &[TEXT, Printed, Printed], TEXT).variadic(),
     define("format", &[TEXT, Printed], TEXT, "pg_format({*})").variadic(),
+    define("quote_ident", &[TEXT], TEXT, "pg_quote_ident({0})"),
     define("quote_literal", &[CastToText], TEXT, "pg_quote_literal({0})"),
 
     define("now current_timestamp transaction_timestamp", &[], TIMESTAMPTZ, "pg_now()").stable(),
@@ -105,6 +106,9 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("json_array_length", &[JSON], INT4, "pg_json_array_length({0})"),
     define("jsonb_array_length", &[JSONB], INT4, "pg_json_array_length({0})"),
     define_native("json_array_length", &[Dynamic], INT4),
+    define("json_build_array", &[], JSON, "'[]'").stable(),
+    define("json_build_array", &[ConvertedToJson, ConvertedToJson], JSON, "('[' || concat_ws(', ', {*}) || ']')").variadic().stable(),
+    define("json_build_object", &[ConvertedToJson], JSON, "pg_json_object({*})").variadic().stable(),
     define("gen_random_uuid uuid_generate_v4", &[], UUID, "gen_random_uuid()").volatile(),
 
     define("count", &[], INT8, "count(*)").aggregate(),
@@ -138,6 +142,8 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define_extremes(&[Dynamic]),
     define("bool_and every", &[BOOL], BOOL, "min({0})").aggregate(),
     define("bool_or", &[BOOL], BOOL, "max({0})").aggregate(),
+    define("json_agg", &[ConvertedToJson], JSON, "pg_json_agg({0})").aggregate(),
+    define("array_agg", &[Common], CommonArray, "pg_json_agg(trim(pg_array({0}), '[]'))").aggregate(),
     define("string_agg", &[TEXT, TEXT], TEXT, "pg_string_agg({*})").aggregate(),
     define_refused("string_agg", &[BYTEA, BYTEA], "Use unhex(string_agg(hex(b), ''))."),
 
@@ -151,8 +157,12 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
 
     define_native("version", &[], TEXT),
     define_native("current_schema", &[], NAME),
+    define("current_schemas", &[BOOL], Exact(Type::Array(&Type::Name)), r#"(CASE {0} WHEN 1 THEN '["pg_catalog","public"]' WHEN 0 THEN '["public"]' END)"#),
+    define_native("current_database", &[], NAME).stable(),
     define_native("pg_is_in_recovery", &[], BOOL),
-    define_native("pg_table_is_visible pg_type_is_visible", &[OID], BOOL),
+    // See the OIDs in catalog/relations.sql.
+    define("pg_table_is_visible", &[OID], BOOL, "(max({0}, 16384) % 2 = 0)"),
+    define("pg_type_is_visible pg_collation_is_visible", &[OID], BOOL, "({0} > 0)"),
     define_native("pg_get_userbyid", &[OID], NAME),
     define_native("obj_description", &[OID, NAME], TEXT).variadic(),
     define_native("col_description", &[OID, INT8], TEXT),

@@ -25,6 +25,8 @@ pub(super) enum Pattern {
     Printed,
     /// Any type. SQLite's JSON functions embed a `json`, `jsonb` or `numeric` value as it is.
     JsonValue,
+    /// A static type other than an array, passed as the JSON that PostgreSQL converts it to.
+    ConvertedToJson,
 }
 
 /// Short names for the tables.
@@ -184,8 +186,10 @@ impl Signature {
             (Pattern::Exact(data_type), _) => data_type,
             (Pattern::Common | Pattern::Mixed, _) => common_type,
             (Pattern::CommonArray, _) => common_type.to_array().unwrap_or(common_type),
-            (Pattern::CastToText | Pattern::Printed, Type::Unknown) => Type::Text,
-            (Pattern::CastToText | Pattern::Printed, _)
+            (Pattern::CastToText | Pattern::Printed | Pattern::ConvertedToJson, Type::Unknown) => {
+                Type::Text
+            }
+            (Pattern::CastToText | Pattern::Printed | Pattern::ConvertedToJson, _)
             | (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => argument,
             (Pattern::Dynamic | Pattern::JsonValue, _) => Type::Any,
         };
@@ -196,6 +200,12 @@ impl Signature {
         for (index, argument) in arguments.iter().enumerate() {
             let pattern = self.get_parameter(index);
             let argument_type = resolve_pattern(pattern, *argument);
+            if let (Pattern::ConvertedToJson, Type::Any | Type::Array(_) | Type::Catalog(_)) =
+                (pattern, argument_type)
+            {
+                let feature = format!("converting a value of type {argument_type} to JSON");
+                return Err(create_unsupported_error(&feature, "Cast it."));
+            }
             let (conversion, volatility) = find_conversion(pattern, argument_type);
             routine.argument_types.push(argument_type);
             routine.volatility = routine.volatility.max(volatility);
@@ -235,6 +245,18 @@ impl Signature {
 fn find_conversion(pattern: Pattern, argument_type: Type) -> (String, Volatility) {
     let template = match (pattern, argument_type) {
         (Pattern::JsonValue, Type::Json | Type::Jsonb | Type::Numeric(_)) => "json({0})",
+        (Pattern::ConvertedToJson, _) => {
+            let text_pattern = if argument_type == Type::Bool {
+                Pattern::CastToText
+            } else {
+                Pattern::Printed
+            };
+            let (text, volatility) = find_conversion(text_pattern, argument_type);
+            return (
+                format!("pg_to_json({text}, {})", argument_type.get_code()),
+                volatility,
+            );
+        }
         (Pattern::Printed, Type::Bool) => "substr('ft', {0} + 1, 1)",
         (Pattern::Printed, Type::Char(_)) => IDENTITY_TEMPLATE,
         (Pattern::Printed | Pattern::CastToText, _)

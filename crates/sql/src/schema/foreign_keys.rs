@@ -18,6 +18,7 @@ pub struct KeyCheck {
     pub namespace: Namespace,
     pub child: KeyEnd,
     pub parent: KeyEnd,
+    pub is_deferrable: bool,
     pub is_deferred: bool,
     pub has_restrict_action: bool,
     /// Has a row if an orphan has the key in the parameters. A virtual column's values are unknown to
@@ -38,8 +39,8 @@ impl Schema<'_> {
         Ok(!tables.is_empty())
     }
 
-    /// Returns every foreign key, or none if all are validated.
-    pub fn list_key_checks(&self) -> Result<Vec<Arc<KeyCheck>>, SqlError> {
+    /// Returns every foreign key, or with `is_optional` none if all are validated.
+    pub fn list_key_checks(&self, is_optional: bool) -> Result<Vec<Arc<KeyCheck>>, SqlError> {
         let condition = "type = 'table' AND instr(lower(replace(sql, ?1, '')), 'references')";
         let candidates = self.list_objects(condition, &[&render_validated_reference()])?;
         let is_validated = |table: TableDefinition| {
@@ -49,9 +50,10 @@ impl Schema<'_> {
                 .filter_map(|it| it.get_foreign_key());
             keys.all(|key| key.is_validated == Some(true))
         };
-        if (candidates.iter())
-            .filter_map(|object| TableDefinition::parse_stored(&object.sql).ok()?)
-            .all(is_validated)
+        if is_optional
+            && (candidates.iter())
+                .filter_map(|object| TableDefinition::parse_stored(&object.sql).ok()?)
+                .all(is_validated)
         {
             return Ok(Vec::new());
         }
@@ -159,6 +161,7 @@ fn build_check(
         namespace,
         child: child_end,
         parent: parent_end,
+        is_deferrable: key.is_deferrable,
         is_deferred: key.is_deferred,
         has_restrict_action: [key.on_update, key.on_delete].contains(&"RESTRICT"),
         orphan_query: match has_parameters {

@@ -4,11 +4,14 @@
 //! is in a marker comment inside the stored definition. An object without a marker is *legacy*: it
 //! comes from Tenure 0.1.0 or from a foreign file, and keeps the types and names that it had there.
 
+mod constraint_mode;
 pub(crate) mod definition;
 mod foreign_keys;
 mod legacy_view;
 mod load;
 mod relation;
+mod sequences;
+mod stored_name;
 
 use std::cell::RefCell;
 use std::collections::HashMap;
@@ -17,9 +20,14 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
+pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
+pub(crate) use self::sequences::StoredSequence;
+pub(crate) use self::stored_name::{
+    format_stored_name, join_stored_name, join_table_schema, split_stored_name,
+};
 use crate::identifier::{Identifier, LookupName};
 use crate::value::Value;
 
@@ -146,7 +154,7 @@ impl StoredObject {
 
 impl fmt::Display for StoredObject {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "{} {:?}", self.kind.get_name(), self.name)
+        write!(formatter, "{} \"{}\"", self.kind.get_name(), self.name)
     }
 }
 
@@ -256,8 +264,13 @@ pub(crate) fn get_text<'a>(value: &'a Value<'_>) -> &'a str {
     }
 }
 
+/// The schema's part of a stored name does not count.
 pub(crate) fn truncate_name(name: &str) -> &str {
-    &name[..name.floor_char_boundary(MAX_NAME_LENGTH)]
+    if name.len() <= MAX_NAME_LENGTH {
+        return name;
+    }
+    let start = name.len() - split_stored_name(name).1.len();
+    &name[..name.floor_char_boundary(start + MAX_NAME_LENGTH)]
 }
 
 /// Returns whether a statement's `name` denotes the object that is stored as `stored_name`.

@@ -1,7 +1,9 @@
 //! A table or view with its columns and keys.
 
-use super::definition::{Identity, IndexDefinition, IndexKey, KeyKind, TableDefinition};
-use super::{Namespace, matches_name};
+use super::definition::{
+    Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, TableDefinition,
+};
+use super::{Namespace, matches_name, split_stored_name};
 use crate::identifier::{Identifier, LookupName};
 use crate::types::Type;
 
@@ -175,6 +177,16 @@ impl Relation {
 
     pub fn find_column(&self, name: &(impl LookupName + ?Sized)) -> Option<usize> {
         (self.columns.iter()).position(|column| column.matches_name(name))
+    }
+
+    /// Returns the name without its schema.
+    pub(crate) fn get_own_name(&self) -> Identifier {
+        split_stored_name(&self.name).1.to_owned().into()
+    }
+
+    pub(crate) fn has_provisional_key(&self) -> bool {
+        self.get_primary_key()
+            .is_some_and(|key| key.name == PROVISIONAL_KEY_NAME)
     }
 
     pub fn get_primary_key(&self) -> Option<&UniqueKey> {

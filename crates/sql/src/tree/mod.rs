@@ -34,6 +34,8 @@ pub(crate) struct Source {
     pub level: usize,
     /// An outer join can fill its columns with NULL.
     pub is_nullable: bool,
+    /// It is a subquery that reads an earlier item of the same `FROM` clause.
+    pub is_lateral: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -18,6 +18,8 @@ pub enum CatalogType {
     RegClass,
     /// A type's OID.
     RegType,
+    /// Text: a function's name.
+    RegProc,
 }
 
 const fn define_type(
@@ -36,13 +38,14 @@ const fn define_type(
 }
 
 /// In the order of the variants.
-pub(super) static CATALOG_TYPES: [(Type, TypeInfo); 6] = [
+pub(super) static CATALOG_TYPES: [(Type, TypeInfo); 7] = [
     define_type(CatalogType::Char, [18, 1002], 1, &["char", "\"char\""]),
     define_type(CatalogType::Int2Vector, [22, 1006], -1, &["int2vector"]),
     define_type(CatalogType::NodeTree, [194, 0], -1, &["pg_node_tree"]),
     define_type(CatalogType::AclItem, [1033, 1034], 12, &["aclitem"]),
     define_type(CatalogType::RegClass, [2205, 2210], 4, &["regclass"]),
     define_type(CatalogType::RegType, [2206, 2211], 4, &["regtype"]),
+    define_type(CatalogType::RegProc, [24, 1008], 4, &["regproc"]),
 ];
 
 impl Type {

@@ -2,7 +2,7 @@
 
 use crate::database::{Database, check_cases};
 
-/// `parent` has OID 16385 and `child` 16386.
+/// `parent` has OID 16386 and `child` 16388.
 const SCHEMA: &str = "
     CREATE TABLE parent (id INTEGER PRIMARY KEY);
     CREATE TABLE child (id bigint, name text NOT NULL UNIQUE DEFAULT 'x', parent_id int REFERENCES parent (id) ON DELETE CASCADE,
@@ -28,38 +28,38 @@ fn answers_psql() {
         ),
         (
             "SELECT c.oid FROM pg_catalog.pg_class c WHERE c.relname OPERATOR(pg_catalog.~) '^(child)$' COLLATE pg_catalog.default",
-            "16386",
+            "16388",
         ),
         (
             "SELECT c.relchecks, c.relkind, c.relhasindex, c.relhasrules, c.relhastriggers,
              CASE WHEN c.reloftype = 0 THEN '' ELSE c.reloftype::pg_catalog.regtype::pg_catalog.text END
-             FROM pg_catalog.pg_class c WHERE c.oid = '16386'",
+             FROM pg_catalog.pg_class c WHERE c.oid = '16388'",
             "1|r|t|f|t|",
         ),
         (
             "SELECT a.attname, pg_catalog.format_type(a.atttypid, a.atttypmod), (SELECT pg_catalog.pg_get_expr(d.adbin, d.adrelid, true)
              FROM pg_catalog.pg_attrdef d WHERE d.adrelid = a.attrelid AND d.adnum = a.attnum AND a.atthasdef), a.attnotnull
-             FROM pg_catalog.pg_attribute a WHERE a.attrelid = '16386' AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum",
+             FROM pg_catalog.pg_attribute a WHERE a.attrelid = '16388' AND a.attnum > 0 AND NOT a.attisdropped ORDER BY a.attnum",
             "id|bigint|NULL|t; name|text|'x'::text|t; parent_id|integer|NULL|f",
         ),
         (
             "SELECT c2.relname, i.indisprimary, i.indisunique, pg_catalog.pg_get_indexdef(i.indexrelid, 0, true), contype
              FROM pg_catalog.pg_class c, pg_catalog.pg_class c2, pg_catalog.pg_index i
              LEFT JOIN pg_catalog.pg_constraint con ON (conrelid = i.indrelid AND conindid = i.indexrelid AND contype IN ('p','u','x'))
-             WHERE c.oid = '16386' AND c.oid = i.indrelid AND i.indexrelid = c2.oid ORDER BY i.indisprimary DESC, c2.relname",
+             WHERE c.oid = '16388' AND c.oid = i.indrelid AND i.indexrelid = c2.oid ORDER BY i.indisprimary DESC, c2.relname",
             "child_pkey|t|t|CREATE UNIQUE INDEX child_pkey ON child USING btree (id, name)|p; \
              child_lower|f|f|CREATE INDEX child_lower ON child USING btree (lower(name)) WHERE id > 1|NULL; \
              child_name_key|f|t|CREATE UNIQUE INDEX child_name_key ON child USING btree (name)|u",
         ),
         (
             "SELECT r.conname, pg_catalog.pg_get_constraintdef(r.oid, true) FROM pg_catalog.pg_constraint r
-             WHERE r.conrelid = '16386' AND r.contype = 'c'",
+             WHERE r.conrelid = '16388' AND r.contype = 'c'",
             "child_id_check|CHECK (id > 0)",
         ),
         (
             "SELECT conname, conrelid::pg_catalog.regclass AS ontable, pg_catalog.pg_get_constraintdef(oid, true) AS condef
-             FROM pg_catalog.pg_constraint c WHERE confrelid IN (SELECT pg_catalog.pg_partition_ancestors('16385')
-             UNION ALL VALUES ('16385'::pg_catalog.regclass)) AND contype = 'f' AND conparentid = 0",
+             FROM pg_catalog.pg_constraint c WHERE confrelid IN (SELECT pg_catalog.pg_partition_ancestors('16386')
+             UNION ALL VALUES ('16386'::pg_catalog.regclass)) AND contype = 'f' AND conparentid = 0",
             "child_parent_id_fkey|child|FOREIGN KEY (parent_id) REFERENCES parent(id) ON DELETE CASCADE",
         ),
         ("SELECT pol.polname, pol.polpermissive, array(select 1) FROM pg_catalog.pg_policy pol", ""),

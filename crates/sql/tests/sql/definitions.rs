@@ -24,7 +24,7 @@ fn get_outcome(database: &Database, sql: &str) -> String {
 #[test]
 fn the_stored_text_has_markers() {
     let expected = r#"CREATE TABLE "t" /*tenure {}*/ (
-  "id" /*tenure {"type":"bigint","identity":"serial"}*/ INTEGER NOT NULL CONSTRAINT tenure_type CHECK (pg_check("id", 20, -1)),
+  "id" /*tenure {"type":"bigint","identity":"serial","sequence":{"name":"t_id_seq"}}*/ INTEGER NOT NULL CONSTRAINT tenure_type CHECK (pg_check("id", 20, -1)),
   "price" /*tenure {"type":"numeric(5,2)"}*/ numeric TEXT(5, 2) COLLATE decimal DEFAULT /*tenure {"source":"1"}*/ '1.00' CONSTRAINT tenure_type CHECK (pg_check("price", 1700, 327686)),
   CONSTRAINT "t_pkey" PRIMARY KEY ("id" AUTOINCREMENT)
 ); CREATE UNIQUE INDEX "t_price_key" /*tenure {"constraint":"unique"}*/ ON "t" ("price")"#;

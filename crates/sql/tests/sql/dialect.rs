@@ -252,7 +252,7 @@ fn refuses_with_a_hint() {
         ("SELECT tags[1] FROM t", "JSON"),
         ("SELECT ARRAY[1, 2]", "JSON"),
         ("SELECT DISTINCT ON (id) * FROM t", "row_number"),
-        ("SELECT * FROM t, LATERAL (SELECT t.id) s", "subquery"),
+        ("SELECT * FROM t, LATERAL (SELECT datetime(t.at)) s", "Cast"),
         ("SELECT upper('é' COLLATE \"C\")", "result"),
         (
             "SELECT 1 FROM t a LEFT JOIN t b CROSS JOIN t c ON false",
@@ -294,7 +294,7 @@ fn refuses_with_a_hint() {
         ("SELECT j[id] FROM t", "->"),
         ("SELECT j #- '{a}' FROM t", "jsonb_set"),
         ("SELECT :name", "$1"),
-        ("SELECT array_agg(id) FROM t", "json_group_array"),
+        ("SELECT array_agg(DISTINCT id) FROM t", "subquery"),
         ("SELECT substring(tags FROM 'a+') FROM t", "position"),
         ("SELECT 1 FETCH FIRST 2 ROWS WITH TIES", "rank()"),
         ("CREATE INDEX i ON t USING gin (tags)", "B-tree"),

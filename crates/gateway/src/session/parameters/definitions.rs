@@ -84,6 +84,8 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_reported("client_encoding", "UTF8", Kind::Encoding),
     define_parameter("client_min_messages", "notice", Kind::Text),
     define_reported("DateStyle", "ISO, MDY", Kind::DateStyle),
+    define_parameter("default_table_access_method", "heap", Kind::Fixed(&["heap"])),
+    define_parameter("default_tablespace", "", Kind::Fixed(&[""])),
     define_parameter("default_transaction_deferrable", "off", Kind::Boolean),
     define_parameter("default_transaction_isolation", "serializable", Kind::Fixed(ISOLATION_LEVELS)),
     define_reported(DEFAULT_READ_ONLY, "off", Kind::Boolean),
@@ -175,20 +177,19 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
     }
 }
 
-/// Names always resolve as with the default path, so `path` must not ask for another order. PostgreSQL
-/// skips a schema that does not exist. A script that sets an empty path qualifies its names.
+/// Names always resolve as with the default path, so `path` must not ask for another order. A script
+/// that sets an empty path qualifies its names.
 fn check_search_path(path: &str) -> Result<(), SqlError> {
     let schemas = Vec::from_iter(path.split(',').map(|name| name.trim().trim_matches('"')));
-    let first_existing = (schemas.iter())
-        .find(|name| is_any_of(name, &["public", "pg_catalog", "information_schema"]));
-    let is_default_order = first_existing.is_some_and(|name| is_any_of(name, &["public"]))
+    let first_schema = schemas.iter().find(|name| **name != "$user");
+    let is_default_order = first_schema.is_some_and(|name| is_any_of(name, &["public"]))
         && !is_any_of("pg_temp", &schemas);
     if is_default_order || schemas == [""] {
         return Ok(());
     }
     let message = format!("the search_path \"{path}\" is not supported");
     Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_hint("A database has one schema. List public first, and omit pg_temp."))
+        .with_hint("List public first, omit pg_temp, and qualify the names in other schemas."))
 }
 
 pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool, SqlError> {

@@ -10,7 +10,7 @@ use super::rename::rename_table;
 use super::retype::TypeChange;
 use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::drop::accept_cascade;
-use crate::ddl::names::find_object;
+use crate::ddl::names::{find_object, skip_owner};
 use crate::ddl::script::Script;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
@@ -18,7 +18,8 @@ use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
 use crate::schema::ObjectKind;
 use crate::schema::definition::{
-    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser,
+    ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, Sequence,
+    SequenceOptions,
 };
 
 enum Action {
@@ -46,7 +47,8 @@ enum ColumnChange {
     Default(Option<Expression>),
     SetNotNull,
     DropNotNull,
-    AddIdentity(Identity),
+    AddIdentity(Identity, Sequence),
+    Sequence(SequenceOptions),
     SetIdentity(Identity),
     DropIdentity { is_optional: bool },
 }
@@ -79,6 +81,16 @@ pub(in crate::ddl) fn alter_table(
     let is_optional = parser.accept("IF EXISTS");
     parser.accept("ONLY");
     let name = parser.take_qualified_name()?;
+    // `pg_dump` also sets the owner of a view or sequence with this statement.
+    if parser.is_at("OWNER")
+        && (script
+            .schema
+            .find_relation(name.namespace, &name.name)?
+            .is_some()
+            || script.schema.find_sequence(&name)?.is_some())
+    {
+        return skip_owner(parser).map(drop);
+    }
     let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)? else {
         return parser.take_until(&[";"]).map(drop);
     };
@@ -236,7 +248,13 @@ impl TableEditor<'_, '_> {
                 Ok(())
             }
             ColumnChange::DropNotNull => self.drop_not_null(index),
-            ColumnChange::AddIdentity(identity) => self.set_identity(index, false, Some(identity)),
+            ColumnChange::AddIdentity(identity, mut sequence) => {
+                self.set_identity(index, false, Some(identity))?;
+                let name = std::mem::take(&mut sequence.name);
+                self.generate_values(index, identity, sequence);
+                self.set_sequence_name(index, name)
+            }
+            ColumnChange::Sequence(options) => self.change_sequence(index, options),
             ColumnChange::SetIdentity(identity) => self.set_identity(index, true, Some(identity)),
             ColumnChange::DropIdentity { is_optional } => {
                 match self.set_identity(index, true, None) {
@@ -331,11 +349,12 @@ fn take_column_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
             is_optional: parser.accept("IF EXISTS"),
         }
     } else if parser.accept("ADD") {
-        ColumnChange::AddIdentity(
-            parser
-                .take_identity()?
-                .ok_or_else(|| parser.create_error())?,
-        )
+        let (identity, sequence) = parser
+            .take_identity()?
+            .ok_or_else(|| parser.create_error())?;
+        ColumnChange::AddIdentity(identity, sequence)
+    } else if parser.is_at("RESTART") || parser.is_at_phrase("SET START") {
+        ColumnChange::Sequence(parser.take_sequence_options(true)?)
     } else {
         return Err(create_action_error(parser));
     };

@@ -28,6 +28,13 @@ impl TableEditor<'_, '_> {
             });
         }
         for index in first_index..self.current.table.columns.len() {
+            let column = &mut self.current.table.columns[index];
+            if column.uses_sequence() {
+                let sequence = column.sequence.get_or_insert_default();
+                self.next_id = sequence.start;
+                let name = std::mem::take(&mut sequence.name);
+                self.set_sequence_name(index, name)?;
+            }
             let has_constant_default = self.translate_default(index)?;
             self.translate_generation(index)?;
             let column = &self.current.table.columns[index];
@@ -116,11 +123,17 @@ impl TableEditor<'_, '_> {
             );
             return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
         }
+        if let Some(default) = &default
+            && self.try_set_serial_default(index, default)?
+        {
+            return Ok(());
+        }
+        let column = &mut self.current.table.columns[index];
         // Rows that store no value for the column must keep the old default.
         self.needs_rebuild |= (column.is_added || column.is_legacy) && column.default != default;
-        column
-            .identity
-            .take_if(|identity| *identity == Identity::Serial);
+        if column.identity == Some(Identity::Serial) {
+            (column.identity, column.sequence) = (None, None);
+        }
         column.default = default;
         self.translate_default(index).map(drop)
     }

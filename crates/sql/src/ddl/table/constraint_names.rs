@@ -11,6 +11,7 @@ use crate::ddl::names::{NewName, is_name_taken};
 use crate::ddl::script::RELOAD_CONSTRAINT_NAME;
 use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, IndexKey, KeyOperand, Parser};
+use crate::schema::join_table_schema;
 
 impl TableEditor<'_, '_> {
     pub fn rename_constraint_or_index(
@@ -39,7 +40,7 @@ impl TableEditor<'_, '_> {
         if is_index {
             let new_name = NewName {
                 namespace: Some(self.get_namespace()),
-                name: name.to_owned().into(),
+                name: join_table_schema(&self.object.name, name).into(),
                 is_optional: false,
             };
             if !self.is_name_released(name) {
@@ -62,12 +63,17 @@ impl TableEditor<'_, '_> {
             .is_some()
     }
 
-    /// Returns whether this statement has dropped the key or index that the schema has under `name`.
+    /// Returns whether this statement has dropped the key, index or sequence that the schema has under `name`.
     fn is_name_released(&self, name: &str) -> bool {
         self.initial_key_names
             .iter()
             .any(|other| other.eq_ignore_ascii_case(name))
             && !self.has_name(name)
+            && self
+                .current
+                .table
+                .find_sequence()
+                .is_none_or(|(_, it)| it.name != name)
     }
 
     pub(super) fn choose_name(
@@ -79,7 +85,11 @@ impl TableEditor<'_, '_> {
         let names: HashSet<_> = names.map(|name| name.to_ascii_lowercase()).collect();
         for name in candidates.filter(|name| !names.contains(&name.to_ascii_lowercase())) {
             if self.is_name_released(&name)
-                || !is_name_taken(self.script.schema, self.get_namespace(), &name)?
+                || !is_name_taken(
+                    self.script.schema,
+                    self.get_namespace(),
+                    &join_table_schema(&self.object.name, &name),
+                )?
             {
                 return Ok(name);
             }

@@ -86,6 +86,12 @@ impl TableEditor<'_, '_> {
         // A separate index spares an existing table the rebuild that a key in its definition needs.
         match self.current.table.convert_to_index(&constraint) {
             Some(index)
+                if index.constraint == Some(KeyKind::Primary)
+                    && self.build_relation().has_provisional_key() =>
+            {
+                self.replace_provisional_key(constraint)?;
+            }
+            Some(index)
                 if self.stored.is_some() && constraint.get_key().is_some_and(Key::is_plain) =>
             {
                 self.current.indexes.push(index);
@@ -96,7 +102,11 @@ impl TableEditor<'_, '_> {
     }
 
     fn resolve_key(&mut self, key: &mut Key) -> Result<(), SqlError> {
-        if key.kind == KeyKind::Primary && self.build_relation().get_primary_key().is_some() {
+        if key.kind == KeyKind::Primary
+            && let relation = self.build_relation()
+            && relation.get_primary_key().is_some()
+            && !relation.has_provisional_key()
+        {
             let message = format!("multiple primary keys for {} are not allowed", self.object);
             return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
         }

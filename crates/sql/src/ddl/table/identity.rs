@@ -4,7 +4,10 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
 use crate::errors::create_unsupported_error;
-use crate::schema::definition::{Constraint, ConstraintKind, Identity, Key, KeyKind, TypeName};
+use crate::schema::definition::{
+    Constraint, ConstraintKind, Identity, IndexKey, Key, KeyKind, PROVISIONAL_KEY_NAME, Sequence,
+    TypeName,
+};
 
 impl TableEditor<'_, '_> {
     /// `has_identity` is whether the action requires an identity column, or another column.
@@ -36,6 +39,45 @@ impl TableEditor<'_, '_> {
             ));
         }
         column.identity = identity;
+        column.sequence.take_if(|_| identity.is_none());
+        Ok(())
+    }
+
+    /// Makes an existing column a serial or identity column.
+    ///
+    /// Only the rowid can be one, but `pg_dump` adds the primary key after the rows. So a table without
+    /// one gets a provisional key, which [`Self::replace_provisional_key`] renames without a rebuild.
+    pub(super) fn generate_values(&mut self, index: usize, identity: Identity, sequence: Sequence) {
+        let has_primary_key = self.build_relation().get_primary_key().is_some();
+        let table = &mut self.current.table;
+        if !table.is_autoincrement() {
+            self.next_id = sequence.start;
+        }
+        let column = &mut table.columns[index];
+        (column.identity, column.sequence, column.default) = (Some(identity), Some(sequence), None);
+        if !has_primary_key && column.not_null.is_some() {
+            table.constraints.push(Constraint {
+                name: PROVISIONAL_KEY_NAME.to_owned(),
+                kind: create_primary_key(vec![IndexKey::for_column(&column.name)]),
+            });
+        }
+    }
+
+    /// Gives the provisional key the name of `constraint`, which is a primary key.
+    pub(super) fn replace_provisional_key(
+        &mut self,
+        constraint: Constraint,
+    ) -> Result<(), SqlError> {
+        let table = &mut self.current.table;
+        let index = table.find_rowid_candidate().unwrap_or_default();
+        if table.list_constraint_columns(&constraint.kind) != [index] {
+            return Err(create_identity_error(&table.columns[index].name));
+        }
+        let keys = table
+            .constraints
+            .iter_mut()
+            .filter(|it| it.name == PROVISIONAL_KEY_NAME);
+        keys.for_each(|key| key.name.clone_from(&constraint.name));
         Ok(())
     }
 
@@ -54,12 +96,7 @@ impl TableEditor<'_, '_> {
                 .constraints
                 .extend(primary_indexes.map(|index| Constraint {
                     name: index.name,
-                    kind: ConstraintKind::Key(Key {
-                        kind: KeyKind::Primary,
-                        columns: index.keys,
-                        is_autoincrement: false,
-                        conflict_clause: String::new(),
-                    }),
+                    kind: create_primary_key(index.keys),
                 }));
         }
         let (key_index, mut is_autoincrement) =
@@ -84,12 +121,7 @@ impl TableEditor<'_, '_> {
                 .take()
                 .is_some_and(|identity| identity != Identity::Rowid)
             {
-                let feature = format!(
-                    "a serial or identity column (\"{}\") that is not the table's whole integer primary key",
-                    column.name
-                );
-                let hint = "Declare it as serial PRIMARY KEY, or supply its values.";
-                return Err(create_unsupported_error(&feature, hint));
+                return Err(create_identity_error(&column.name));
             } else if is_key {
                 // In a new table, SQLite reports a misplaced `AUTOINCREMENT`.
                 is_autoincrement &= self.stored.is_none();
@@ -111,4 +143,23 @@ impl TableEditor<'_, '_> {
         }
         Ok(())
     }
+}
+
+fn create_primary_key(columns: Vec<IndexKey>) -> ConstraintKind {
+    ConstraintKind::Key(Key {
+        kind: KeyKind::Primary,
+        columns,
+        is_autoincrement: false,
+        conflict_clause: String::new(),
+    })
+}
+
+fn create_identity_error(column_name: &str) -> SqlError {
+    let feature = format!(
+        "a serial or identity column (\"{column_name}\") that is not the table's whole integer primary key"
+    );
+    create_unsupported_error(
+        &feature,
+        "Declare it as serial PRIMARY KEY, or supply its values.",
+    )
 }

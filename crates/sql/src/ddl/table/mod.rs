@@ -15,6 +15,7 @@ mod identity;
 mod rebuild;
 mod rename;
 mod retype;
+mod sequence;
 
 use std::collections::HashMap;
 
@@ -49,7 +50,9 @@ pub(super) struct TableEditor<'a, 'schema> {
     column_values: HashMap<String, String>,
     needs_rebuild: bool,
     has_dropped_not_null: bool,
-    /// The names of the keys and indexes that the table had when the editor was opened.
+    /// The value at which the table's sequence must continue.
+    next_id: Option<i64>,
+    /// The names of the keys, indexes and sequence that the table had when the editor was opened.
     initial_key_names: Vec<String>,
     /// The queries that fail if a row violates a new constraint.
     validations: Vec<String>,
@@ -79,12 +82,13 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             column_values: HashMap::new(),
             needs_rebuild: false,
             has_dropped_not_null: false,
+            next_id: None,
             initial_key_names: Vec::new(),
             validations: Vec::new(),
         }
     }
 
-    fn open(script: &'a mut Script<'schema>, object: &StoredObject) -> Result<Self, SqlError> {
+    pub fn open(script: &'a mut Script<'schema>, object: &StoredObject) -> Result<Self, SqlError> {
         let table = TableDefinition::parse_stored(&object.sql)?;
         let table = table.ok_or_else(|| create_kind_error(&object.name, ObjectKind::Table))?;
         let schema = script.schema;
@@ -110,7 +114,10 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             .iter()
             .chain(&editor.current.indexes)
             .map(|index| index.name.clone());
-        editor.initial_key_names = names.collect();
+        let sequence = editor.current.table.find_sequence();
+        editor.initial_key_names = names
+            .chain(sequence.map(|(_, it)| it.name.clone()))
+            .collect();
         editor.stored = Some(editor.current.clone());
         Ok(editor)
     }
@@ -135,6 +142,9 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
 
     pub fn finish(mut self) -> Result<(), SqlError> {
         self.write_changes()?;
+        if let Some(next_id) = self.take_next_id()? {
+            self.script.restart_sequence(&self.object, next_id)?;
+        }
         if self.has_dropped_not_null {
             self.restore_null_orders()?;
         }
@@ -169,7 +179,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
                 {
                     self.script.add_statement(format!(
                         "DROP INDEX {}",
-                        qualify_name(namespace, &index.name)
+                        qualify_name(namespace, &index.get_stored_name())
                     ))?;
                 }
             }
@@ -202,7 +212,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
     }
 
     /// `name` is from the client's statement.
-    fn get_column_index(&self, name: &(impl LookupName + ?Sized)) -> Result<usize, SqlError> {
+    pub fn get_column_index(&self, name: &(impl LookupName + ?Sized)) -> Result<usize, SqlError> {
         let mut columns = self.current.table.columns.iter();
         let index =
             columns.position(|column| matches_name(&column.name, column.ignores_case, name));

@@ -8,6 +8,7 @@ use crate::ddl::drop::drop_object;
 use crate::ddl::names::{get_qualifier, qualify_name};
 use crate::ddl::script::render_error;
 use crate::quoting::{quote_name, quote_string};
+use crate::schema::StoredObject;
 use crate::schema::definition::{TableDefinition, join_items};
 
 impl TableEditor<'_, '_> {
@@ -26,6 +27,14 @@ impl TableEditor<'_, '_> {
         self.script
             .add_statement(copy.render_statement(&get_qualifier(namespace)))?;
         self.rename_sequence(&name, &copy.name)?;
+        // A new identity column numbers the copied rows.
+        if let Some(next_id) = self.take_next_id()? {
+            let object = StoredObject {
+                name: copy.name.clone(),
+                ..self.object.clone()
+            };
+            self.script.restart_sequence(&object, next_id)?;
+        }
         self.script.add_statement(self.render_row_copy(&copy))?;
 
         let unlinked_tables = stored.iter_tables().cloned().map(|mut table| {

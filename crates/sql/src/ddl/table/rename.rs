@@ -10,13 +10,14 @@ use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{TableDefinition, ViewDefinition, format_name};
-use crate::schema::{ObjectKind, StoredObject};
+use crate::schema::{ObjectKind, StoredObject, join_table_schema};
 
 pub(super) fn rename_table(
     script: &mut Script<'_>,
     table: &StoredObject,
-    name: Identifier,
+    mut name: Identifier,
 ) -> Result<(), SqlError> {
+    name.text = join_table_schema(&table.name, &name);
     let statement = format!(
         "ALTER TABLE {} RENAME TO {}",
         qualify_name(table.namespace, &table.name),
@@ -90,7 +91,7 @@ impl TableEditor<'_, '_> {
             self.script.edit_definition(
                 namespace,
                 ObjectKind::Index,
-                &index.name,
+                &index.get_stored_name(),
                 &index.render_statement(""),
             )?;
         }

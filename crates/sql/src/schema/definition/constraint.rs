@@ -11,8 +11,10 @@ use super::{
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::schema::{MAX_NAME_LENGTH, Namespace};
+use crate::schema::{MAX_NAME_LENGTH, Namespace, split_stored_name};
 
+/// Names the primary key that a table gets together with an identity, until the client adds its own.
+pub(crate) const PROVISIONAL_KEY_NAME: &str = "tenure_provisional_key";
 const NO_ACTION: &str = "NO ACTION";
 const ACTIONS: [&str; 5] = [NO_ACTION, "RESTRICT", "CASCADE", "SET NULL", "SET DEFAULT"];
 
@@ -165,7 +167,7 @@ pub(crate) fn generate_names<'a>(
     column_names: &[String],
     label: &'a str,
 ) -> impl Iterator<Item = String> + use<'a> {
-    let columns = column_names.join("_");
+    let (table_name, columns) = (split_stored_name(table_name).1, column_names.join("_"));
     (0_usize..).map(move |number| {
         let label = match number {
             0 => label.to_owned(),

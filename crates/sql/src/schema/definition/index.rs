@@ -9,6 +9,7 @@ use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::lexer::Kind;
 use crate::quoting::quote_name;
+use crate::schema::{join_table_schema, split_stored_name};
 
 /// Text compares by byte, so these order it as the default classes do.
 const OPERATOR_CLASSES: [&str; 3] = [
@@ -19,6 +20,7 @@ const OPERATOR_CLASSES: [&str; 3] = [
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct IndexDefinition {
+    /// Without the schema, which is the table's.
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
     pub ignores_case: bool,
@@ -80,7 +82,7 @@ impl IndexDefinition {
         parser.expect("CREATE")?;
         let is_unique = parser.accept("UNIQUE");
         parser.expect("INDEX")?;
-        let name = parser.take_name()?.text;
+        let name = split_stored_name(&parser.take_name()?).1.to_owned();
         let marker = parser.peek_marker();
         parser.expect("ON")?;
         let table_name = parser.take_name()?.text;
@@ -104,6 +106,10 @@ impl IndexDefinition {
         self.keys.iter().map(find_column).collect()
     }
 
+    pub fn get_stored_name(&self) -> String {
+        join_table_schema(&self.table_name, &self.name)
+    }
+
     /// Returns the keys and the predicate.
     pub fn render_target(&self) -> String {
         match &self.predicate {
@@ -122,7 +128,7 @@ impl IndexDefinition {
         format!(
             "CREATE {}INDEX {qualifier}{} {}ON {} {}",
             if self.is_unique { "UNIQUE " } else { "" },
-            quote_name(&self.name),
+            quote_name(&self.get_stored_name()),
             marker.map_or_else(String::new, |marker| format!("{marker} ")),
             quote_name(&self.table_name),
             self.render_target()

@@ -7,7 +7,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, KeyKind};
+use super::{Identity, KeyKind, Sequence};
 
 const PREFIX: &str = "/*tenure ";
 
@@ -24,6 +24,12 @@ pub(crate) struct Marker {
     pub type_name: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub identity: Option<Identity>,
+    /// After a column's name: the sequence that it owns.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub sequence: Option<Sequence>,
+    /// After a view's name: the object that it stands for.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub placeholder: Option<Placeholder>,
     /// After a column's name: rows that are older than the column store no value for it.
     #[serde(rename = "added", default, skip_serializing_if = "std::ops::Not::not")]
     pub is_added: bool,
@@ -39,6 +45,15 @@ pub(crate) struct Marker {
     /// Before an expression or a query: what the client wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+}
+
+/// An object that SQLite lacks. It is stored as a view, which reserves its name.
+#[derive(Debug, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Placeholder {
+    Schema,
+    /// No column owns it yet.
+    Sequence(Sequence),
 }
 
 impl Marker {

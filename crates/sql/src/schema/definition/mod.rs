@@ -9,6 +9,7 @@ mod constraint;
 mod index;
 mod marker;
 mod parser;
+mod sequence;
 mod table;
 mod type_name;
 mod view;
@@ -17,11 +18,12 @@ use std::fmt;
 
 pub(crate) use self::column::{ColumnDefinition, Identity};
 pub(crate) use self::constraint::{
-    Constraint, ConstraintKind, ForeignKey, Key, KeyKind, generate_names,
+    Constraint, ConstraintKind, ForeignKey, Key, KeyKind, PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
-pub(crate) use self::marker::Marker;
+pub(crate) use self::marker::{Marker, Placeholder};
 pub(crate) use self::parser::{Parser, QualifiedName};
+pub(crate) use self::sequence::{Sequence, SequenceOptions};
 pub(crate) use self::table::TableDefinition;
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
@@ -65,12 +67,19 @@ pub(crate) fn join_names(names: impl IntoIterator<Item = impl AsRef<str>>) -> St
 
 /// Quotes `name` only if PostgreSQL requires it.
 pub(crate) fn format_name(name: &str) -> String {
-    const RESERVED_WORDS: &str = "all analyse analyze and any array as asc asymmetric both case cast check \
-        collate column constraint create cross current_date current_time current_timestamp current_user \
-        default deferrable desc distinct do else end except false fetch for foreign from full grant group \
-        having in initially inner intersect into is join lateral leading left like limit natural not null \
-        offset on only or order outer primary references returning right select some table then to \
-        trailing true union unique user using when where window with";
+    const RESERVED_WORDS: &str = "\
+        all analyse analyze and any array as asc asymmetric authorization between bigint binary bit \
+        boolean both case cast char character check coalesce collate collation column concurrently \
+        constraint create cross current_catalog current_date current_role current_schema current_time \
+        current_timestamp current_user dec decimal default deferrable desc distinct do else end except \
+        exists extract false fetch float for foreign freeze from full grant greatest group grouping \
+        having ilike in initially inner inout int integer intersect interval into is isnull join lateral \
+        leading least left like limit localtime localtimestamp national natural nchar none normalize not \
+        notnull null nullif numeric offset on only or order out outer overlaps overlay placing position \
+        precision primary real references returning right row select session_user setof similar smallint \
+        some substring symmetric table tablesample then time timestamp to trailing treat trim true union \
+        unique user using values varchar variadic verbose when where window with xmlattributes xmlconcat \
+        xmlelement xmlexists xmlforest xmlnamespaces xmlparse xmlpi xmlroot xmlserialize xmltable";
     let is_plain = name
         .bytes()
         .all(|byte| matches!(byte, b'a'..=b'z' | b'0'..=b'9' | b'_'))

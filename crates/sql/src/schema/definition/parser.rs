@@ -6,10 +6,10 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{Expression, Marker};
 use crate::cursor::Cursor;
-use crate::errors::abbreviate_text;
+use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::Kind;
-use crate::quoting::unquote_text;
+use crate::quoting::{decode_string, unquote_text};
 use crate::schema::Namespace;
 
 /// SQLite's limit on columns, which also bounds every other list.
@@ -92,16 +92,23 @@ impl<'a> Parser<'a> {
     }
 
     pub fn take_qualified_name(&mut self) -> Result<QualifiedName, SqlError> {
-        let (mut namespace, mut name) = (None, self.take_name()?);
-        if self.accept(".") {
-            namespace = Some(Namespace::from_name(&name).ok_or_else(|| {
-                let message = format!("schema \"{}\" does not exist", abbreviate_text(&name));
-                SqlError::new(SqlState::INVALID_SCHEMA_NAME, message)
-                    .with_hint("The schemas are public and pg_temp.")
-            })?);
-            name = self.take_name()?;
-        }
-        Ok(QualifiedName { namespace, name })
+        let name = self.take_name()?;
+        Ok(match self.accept(".") {
+            true => QualifiedName::new(Some(&name), self.take_name()?),
+            false => QualifiedName::new(None, name),
+        })
+    }
+
+    /// Consumes a string with a relation's name, which may have a cast to `regclass`.
+    pub fn take_relation_literal(&mut self) -> Result<QualifiedName, SqlError> {
+        let string = self.take_if(|token| token.is_string()).map_err(|_| {
+            create_unsupported_error("a computed name of a relation", "Use a string literal.")
+        })?;
+        self.accept(":: regclass");
+        let text = decode_string(&string)?;
+        let mut parser = Parser::for_client(&text);
+        let name = parser.take_qualified_name()?;
+        parser.expect_end().map(|()| name)
     }
 
     /// Consumes one or more items that commas separate.

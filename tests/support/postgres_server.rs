@@ -8,8 +8,7 @@ use std::process::{Child, Command};
 use rustix::process::{Pid, Signal, geteuid, kill_process};
 use tempfile::TempDir;
 
-use crate::client::Address;
-use crate::support::{PortRange, wait_until};
+use super::{PortRange, TestDatabase, run_client, wait_until};
 
 /// Where `scripts/install-test-clients` finds or installs the programs.
 const PROGRAM_DIRECTORIES: [&str; 3] = [
@@ -84,13 +83,33 @@ impl PostgresServer {
         server
     }
 
-    pub fn get_address(&self, database: &str) -> Address {
-        Address {
-            socket: format!("127.0.0.1:{}", self.ports.base_port),
-            database: database.to_owned(),
-            user: USER.to_owned(),
-            password: self.password.clone(),
-        }
+    /// Creates an empty database, and returns its address and its credentials.
+    pub async fn create_database(&self, name: &str) -> (String, TestDatabase) {
+        let (address, password) = (
+            format!("127.0.0.1:{}", self.ports.base_port),
+            self.password.clone(),
+        );
+        let [own_uri, uri] = ["postgres", name]
+            .map(|name| format!("postgresql://{USER}:{password}@{address}/{name}"));
+        let mut command = tokio::process::Command::new(Self::find_program("psql"));
+        run_client(command.args(["-Xc", &format!("CREATE DATABASE {name}"), &own_uri])).await;
+        (
+            address,
+            TestDatabase {
+                name: name.to_owned(),
+                user: USER.to_owned(),
+                password,
+                uri,
+            },
+        )
+    }
+
+    pub fn find_program(program: &str) -> PathBuf {
+        let mut paths = PROGRAM_DIRECTORIES
+            .iter()
+            .map(|programs| PathBuf::from(programs).join(program));
+        let path = paths.find(|path| path.exists());
+        path.expect("PostgreSQL 15 is missing: run scripts/install-test-clients")
     }
 }
 
@@ -105,12 +124,7 @@ impl Drop for PostgresServer {
 }
 
 fn create_command(program: &str, directory: &Path) -> Command {
-    let mut paths = PROGRAM_DIRECTORIES
-        .iter()
-        .map(|programs| PathBuf::from(programs).join(program));
-    let path = paths.find(|path| path.exists());
-    let mut command =
-        Command::new(path.expect("PostgreSQL 15 is missing: run scripts/install-test-clients"));
+    let mut command = Command::new(PostgresServer::find_program(program));
     command
         .current_dir(directory)
         .env_clear()

@@ -1,0 +1,82 @@
+//! `CREATE SCHEMA`, `ALTER SCHEMA` and `DROP SCHEMA`.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::dependencies::create_dependency_error;
+use super::drop::{accept_cascade, add_dependent_views, drop_object, remove_references};
+use super::names::skip_owner;
+use super::script::Script;
+use crate::errors::create_unsupported_error;
+use crate::schema::definition::{Parser, Placeholder};
+use crate::schema::{Namespace, ObjectKind, join_stored_name};
+
+pub(super) fn create_schema(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let is_optional = parser.accept("IF NOT EXISTS");
+    let name = parser.take_new_name()?;
+    if name.text == "public" || !script.schema.list_schema_objects(&name)?.is_empty() {
+        let message = format!("schema \"{name}\" already exists");
+        return (is_optional.then_some(()))
+            .ok_or(SqlError::new(SqlState::DUPLICATE_SCHEMA, message));
+    }
+    check_not_reserved(&name)?;
+    script.create_placeholder(&join_stored_name(Some(&name), ""), Placeholder::Schema)
+}
+
+pub(super) fn alter_schema(parser: &mut Parser<'_>, script: &Script<'_>) -> Result<(), SqlError> {
+    let name = parser.take_name()?;
+    (script.schema).check_schema_exists(Some(&*name).filter(|name| *name != "public"))?;
+    match skip_owner(parser)? {
+        true => Ok(()),
+        false => Err(create_unsupported_error(
+            "renaming a schema",
+            "Create another one.",
+        )),
+    }
+}
+
+pub(super) fn drop_schemas(
+    parser: &mut Parser<'_>,
+    script: &mut Script<'_>,
+) -> Result<(), SqlError> {
+    let is_optional = parser.accept("IF EXISTS");
+    let names = parser.take_list(Parser::take_name)?;
+    let cascades = accept_cascade(parser);
+    let mut relations = Vec::new();
+    for name in names {
+        check_not_reserved(&name)?;
+        (script.schema).check_schema_exists((!is_optional).then_some(&name))?;
+        let objects = script.schema.list_schema_objects(&name)?;
+        if let (false, Some(object)) = (cascades, objects.get(1)) {
+            return Err(create_dependency_error(
+                &format!("schema \"{name}\""),
+                &object.to_string(),
+            ));
+        }
+        relations.extend(objects);
+    }
+    relations.retain(|object| matches!(object.kind, ObjectKind::Table | ObjectKind::View));
+    remove_references(script, &relations)?;
+    add_dependent_views(script.schema, &mut relations, true)?;
+    relations
+        .iter()
+        .try_for_each(|object| drop_object(script, object))
+}
+
+/// A quote could be taken for the end of the schema's part of a stored name.
+fn check_not_reserved(name: &str) -> Result<(), SqlError> {
+    if Namespace::from_name(name).is_some()
+        || name.starts_with("pg_")
+        || name == "information_schema"
+        || name.contains('"')
+    {
+        let feature = format!("creating or dropping the schema \"{name}\"");
+        return Err(create_unsupported_error(
+            &feature,
+            "Use another name, or drop its tables.",
+        ));
+    }
+    Ok(())
+}

@@ -1,0 +1,71 @@
+//! Finds a sequence by its name.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::definition::{ColumnDefinition, Placeholder, QualifiedName, Sequence, TableDefinition};
+use super::{
+    ObjectKind, Schema, StoredObject, join_table_schema, split_stored_name, truncate_name,
+};
+use crate::errors::abbreviate_text;
+
+pub(crate) struct StoredSequence {
+    /// The table of `column`, or else the sequence's placeholder.
+    pub object: StoredObject,
+    /// The column that owns the sequence.
+    pub column: Option<ColumnDefinition>,
+    pub sequence: Sequence,
+}
+
+impl StoredSequence {
+    pub fn from_object(object: StoredObject) -> Option<Self> {
+        let (column, sequence) = match (object.kind, object.find_marker()?.placeholder) {
+            (_, Some(Placeholder::Sequence(sequence))) => (None, sequence),
+            (ObjectKind::Table, _) => {
+                let table = TableDefinition::parse_stored(&object.sql).ok()??;
+                let (index, sequence) = table.find_sequence()?;
+                (Some(table.columns[index].clone()), sequence.clone())
+            }
+            _ => return None,
+        };
+        Some(Self {
+            object,
+            column,
+            sequence,
+        })
+    }
+}
+
+impl Schema<'_> {
+    pub(crate) fn find_sequence(
+        &self,
+        name: &QualifiedName,
+    ) -> Result<Option<StoredSequence>, SqlError> {
+        let stored_name = truncate_name(&name.name);
+        // A marker may have escaped the other characters.
+        let mut parts =
+            (split_stored_name(stored_name).1).split(|it: char| !it.is_alphanumeric() && it != '_');
+        let fragment = format!(
+            r#""sequence":{{"name":"{}"#,
+            parts.next().unwrap_or_default()
+        );
+        let objects = self.list_objects("instr(sql, ?1)", &[&fragment])?;
+        Ok(objects
+            .into_iter()
+            .filter_map(StoredSequence::from_object)
+            .find(|it| {
+                name.namespace
+                    .is_none_or(|namespace| namespace == it.object.namespace)
+                    && join_table_schema(&it.object.name, &it.sequence.name) == stored_name
+            }))
+    }
+
+    pub(crate) fn get_sequence(&self, name: &QualifiedName) -> Result<StoredSequence, SqlError> {
+        self.find_sequence(name)?.ok_or_else(|| {
+            let message = format!(
+                "sequence \"{}\" does not exist",
+                abbreviate_text(&name.name)
+            );
+            SqlError::new(SqlState::UNDEFINED_TABLE, message)
+        })
+    }
+}

@@ -1,0 +1,40 @@
+-- A cursor WITH HOLD keeps the rows of its declaration through later transactions. They are text, so a binary FETCH is refused.
+CREATE TABLE t (n int);
+INSERT INTO t SELECT * FROM generate_series(1, 7);
+DECLARE failed CURSOR WITH HOLD FOR SELECT * FROM missing;
+-- parameters: ["1"]
+DECLARE c NO SCROLL CURSOR WITH HOLD FOR SELECT n, 'row ' || n, NULL::date FROM t WHERE n > $1 ORDER BY n;
+-- may be refused
+FETCH 2 FROM c;
+DELETE FROM t;
+BEGIN;
+SAVEPOINT s;
+MOVE 1 IN c;
+ROLLBACK TO s;
+-- may be refused
+FETCH c;
+SELECT 1 / 0;
+-- may be refused
+FETCH c;
+ROLLBACK;
+-- may be refused
+FETCH ALL FROM c;
+-- may be refused
+FETCH c;
+CLOSE c;
+-- may be refused
+FETCH c;
+DECLARE c CURSOR WITH HOLD FOR SELECT 1;
+CLOSE ALL;
+CLOSE c;
+
+-- Other ways to set a parameter.
+SELECT pg_catalog.set_config('TimeZone', 'europe/paris', false);
+SELECT set_config('timezone', 'UTC', true);
+SHOW timezone;
+SELECT set_config('missing', '1', false);
+SET TIME ZONE INTERVAL '-00:30' HOUR TO MINUTE;
+SHOW timezone;
+SELECT '2024-01-01 00:00Z'::timestamptz::text;
+SELECT * FROM current_schema(), current_database() AS d;
+SELECT current_schemas(false), quote_ident('a'), quote_ident('A "b"'), quote_ident('user'), quote_ident('time'), quote_ident('name');
