@@ -1,6 +1,10 @@
 //! Successors that fail, and the main process that stands for them.
 
+use std::io::{Read, Write};
+use std::os::fd::OwnedFd;
 use std::os::unix::fs::symlink;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
 
 use rustix::process::Signal;
 
@@ -117,4 +121,28 @@ async fn supervisor_restarts_a_replaced_gateway_when_either_process_dies() {
     let pid = replace_gateway(&cluster).await.pid;
     cluster.stop(Signal::TERM).await;
     wait_for_exit(pid).await;
+}
+
+/// The frame is written out because every build must understand it.
+#[test]
+fn successor_refuses_another_transfer_version() {
+    let message = b"\x81\xacCheckVersion\x00";
+    let header = [0, 0, 0, message.len() as u8, 0, 0, 0, 0, 0, 0, 0, 1, 0];
+    let (mut socket, successor_socket) = UnixStream::pair().unwrap();
+    socket.write_all(&[&header[..], message].concat()).unwrap();
+    let flags = "--node-id=gateway-1 --listen=127.0.0.1:0 --sql-listen=127.0.0.1:0 \
+        --controllers=127.0.0.1:0 --secret-file=unread --successor";
+    let output = Command::new(TENURE)
+        .arg("gateway")
+        .args(flags.split(' '))
+        .stdin(OwnedFd::from(successor_socket))
+        .output();
+    assert_eq!(output.unwrap().status.code(), Some(1));
+    let mut response = Vec::new();
+    socket.read_to_end(&mut response).unwrap();
+    let response = String::from_utf8_lossy(&response);
+    assert!(
+        response.contains("Refused") && response.contains("transfer version 0"),
+        "{response}"
+    );
 }

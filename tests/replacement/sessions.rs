@@ -70,6 +70,7 @@ async fn session_state_survives_replacements_and_a_handoff() {
         .batch_execute("SELECT * FROM items WHERE id = 1 FOR UPDATE NOWAIT")
         .await;
     assert_eq!(get_sqlstate(&lock), Some("55P03"));
+    other.batch_execute("ROLLBACK").await.unwrap();
     for (key, is_free) in [(1_i64, false), (2, false), (3, true)] {
         let row = temp_owner
             .query_one("SELECT pg_try_advisory_lock($1)", &[&key])
@@ -100,7 +101,6 @@ async fn session_state_survives_replacements_and_a_handoff() {
             .unwrap();
         assert_eq!(row.get::<_, &str>(0), expected);
     }
-    other.batch_execute("ROLLBACK").await.unwrap();
     let note = query_integer(&temp_owner, "SELECT n FROM notes").await;
     assert_eq!(note.unwrap(), 7);
     assert_eq!(

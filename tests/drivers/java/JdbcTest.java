@@ -220,7 +220,7 @@ final class JdbcTest {
     assertEquals(List.of("pg_catalog", "public"), listValues(metadata.getSchemas(), "TABLE_SCHEM"));
   }
 
-  void testPoolLosesNoUpdateThroughHandoffs() throws Exception {
+  void testPoolLosesNoUpdateThroughHandoffsAndReplacements() throws Exception {
     execute("INSERT INTO items (n) VALUES (0)");
     var isStopping = new AtomicBoolean();
     var executor = Executors.newCachedThreadPool();
@@ -242,6 +242,7 @@ final class JdbcTest {
       var workers = Stream.generate(() -> executor.submit(incrementCounter)).limit(20).toList();
       for (int count = 0; count < 5; count++) {
         database.moveWriter();
+        Database.replaceGateway();
       }
       isStopping.set(true);
       int commitCount = 0;

@@ -9,7 +9,7 @@ const { test } = require("node:test");
 const { Client, Pool } = require("pg");
 const copyStreams = require("pg-copy-streams");
 const Cursor = require("pg-cursor");
-const { Database } = require("tenure_cli");
+const { Database, replaceGateway } = require("tenure_cli");
 
 const ENDLESS_QUERY = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT";
 
@@ -120,14 +120,16 @@ testWithClient("timeouts from the startup packet apply", async (database) => {
   assert.equal((await error).code, "25P03");
 });
 
-testWithClient("a pool loses no insert through handoffs", async (database, client) => {
+testWithClient("a pool loses no insert in handoffs and replacements", async (database, client) => {
   const pool = new Pool({ connectionString: database.uri });
   let [rowCount, isStopping] = [0, false];
   const insertItems = async () => {
     while (!isStopping) await pool.query("INSERT INTO items (n) VALUES ($1)", [++rowCount]);
   };
   const moveWriter = async () => {
-    for (let count = 0; count < 5; count++) await database.moveWriter();
+    for (let count = 0; count < 5; count++) {
+      await Promise.all([database.moveWriter(), replaceGateway()]);
+    }
   };
   const workers = Array.from({ length: 20 }, insertItems);
   await Promise.all([...workers, moveWriter().finally(() => (isStopping = true))]);

@@ -14,7 +14,7 @@ from psycopg.pq import TransactionStatus
 from psycopg.types.json import Json, Jsonb
 from psycopg_pool import ConnectionPool
 
-from tenure_cli import Database
+from tenure_cli import Database, replace_gateway
 
 ENDLESS_QUERY = "WITH RECURSIVE r(n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT {} FROM r"
 VALUES = [
@@ -220,7 +220,7 @@ def test_named_cursor_fetches_in_batches(connection: Connection, binary: bool) -
             cursor.scroll(-1)
 
 
-def test_pool_loses_no_update_through_handoffs(database: Database) -> None:
+def test_pool_loses_no_update_through_handoffs_and_replacements(database: Database) -> None:
     def increment_counter(pool: ConnectionPool) -> int:
         commit_count = 0
         while not is_stopping.is_set():
@@ -239,6 +239,7 @@ def test_pool_loses_no_update_through_handoffs(database: Database) -> None:
         try:
             for _ in range(5):
                 database.move_writer()
+                replace_gateway()
         finally:
             is_stopping.set()
         commit_count = sum(worker.result() for worker in workers)

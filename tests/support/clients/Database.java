@@ -24,6 +24,10 @@ final class Database {
     }
   }
 
+  static void replaceGateway() throws IOException, InterruptedException {
+    runProcess(List.of("tenure", "node", "replace", "gateway-1"));
+  }
+
   /** Stops the database once the leases of its closed sessions have ended. */
   void stopWriter() throws IOException, InterruptedException {
     while (!findField(runCommand("show"), "session_count").equals("0")) {
@@ -36,6 +40,10 @@ final class Database {
       throws IOException, InterruptedException {
     var argv = new ArrayList<>(List.of("tenure", "db", command, name, "--json"));
     argv.addAll(List.of(flags));
+    return runProcess(argv);
+  }
+
+  private static String runProcess(List<String> argv) throws IOException, InterruptedException {
     var process = new ProcessBuilder(argv).redirectErrorStream(true).start();
     var output = new String(process.getInputStream().readAllBytes());
     if (process.waitFor() != 0) {

@@ -38,4 +38,8 @@ class Database {
   }
 }
 
-module.exports = { Database };
+async function replaceGateway() {
+  await execFile("tenure", ["node", "replace", "gateway-1"]);
+}
+
+module.exports = { Database, replaceGateway };

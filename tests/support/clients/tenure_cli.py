@@ -9,6 +9,10 @@ from typing import Any
 TIMEOUT_SECONDS = 60
 
 
+def replace_gateway() -> None:
+    subprocess.run(["tenure", "node", "replace", "gateway-1"], timeout=TIMEOUT_SECONDS, check=True)
+
+
 class Database:
     """A new database, which is stopped until its first connection."""
 
