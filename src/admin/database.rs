@@ -1,15 +1,18 @@
 //! `tenure db`.
 
+use std::collections::HashSet;
 use std::ffi::OsString;
 use std::io::{self, IsTerminal};
+use std::num::NonZeroUsize;
 use std::os::unix::process::CommandExt;
 use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
+use indicatif::HumanBytes;
 use serde_json::{Value, json};
 
-use super::database_command::{DatabaseCommand, Settings};
+use super::database_command::{DatabaseCommand, ListOptions, Settings};
 use super::output::{Column, format_fields, format_table, format_value};
 use super::transfer::{export_database, import_database};
 use super::{AdminClient, Cluster, Invocation, get_database_url, get_list, get_text, handoff};
@@ -23,7 +26,19 @@ const LIST_COLUMNS: &[Column] = &[
     ("NODE", "/node"),
     ("TERM", "/term"),
     ("SESSIONS", "/session_count"),
+    ("RUNNING", "/running_request_count"),
+    ("REQUESTS/S", "/requests_per_second"),
+    ("CPU", "/cpu"),
+    ("DATA", "/data_size"),
     ("LAST HANDOFF", "/handoff/state"),
+];
+const USAGE_COLUMNS: &[Column] = &[
+    ("NAME", "/name"),
+    ("STATE", "/state"),
+    ("DATA", "/data_size"),
+    ("AWAKE TIME", "/awake_time"),
+    ("CPU TIME", "/cpu_time"),
+    ("STORAGE", "/storage"),
 ];
 const CREDENTIAL_FIELDS: &[Column] = &[
     ("Name", "/name"),
@@ -39,6 +54,13 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Term", "/term"),
     ("Commit LSN", "/commit_lsn"),
     ("Sessions", "/session_count"),
+    ("Running requests", "/running_request_count"),
+    ("Requests/s", "/requests_per_second"),
+    ("CPU", "/cpu"),
+    ("Data size", "/data_size"),
+    ("Total awake time", "/awake_time"),
+    ("Total CPU time", "/cpu_time"),
+    ("Total storage", "/storage"),
     ("Acceptors", "/acceptors"),
     ("Page servers", "/page_servers"),
     ("Idle timeout", "/idle_timeout"),
@@ -101,7 +123,7 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
             position,
             is_schema_exact,
         } => export_database(cluster, &name, &position, &file, is_schema_exact).await,
-        DatabaseCommand::List { state, search } => list_databases(cluster, state, search).await,
+        DatabaseCommand::List(options) => list_databases(cluster, options).await,
         DatabaseCommand::Show { name } => {
             let database = client.get(&["databases", &name]).await?;
             output.print_result(&database, &format_database(&database))
@@ -221,17 +243,22 @@ fn publish_password(cluster: &Cluster, database: &Value) -> anyhow::Result<()> {
     printed
 }
 
-/// Returns every page of the databases that match `query`.
+/// Returns the first `max_count` databases that match `query`. One whose sort value falls between two
+/// pages is returned once.
 pub async fn fetch_databases(
     client: &AdminClient,
     mut query: Vec<(&str, String)>,
+    max_count: usize,
 ) -> anyhow::Result<Vec<Value>> {
-    let mut databases = Vec::new();
-    query.push(("limit", PAGE_LIMIT.to_string()));
+    let (mut databases, mut names) = (Vec::new(), HashSet::new());
+    query.push(("limit", PAGE_LIMIT.min(max_count).to_string()));
     loop {
         let page = client.get_with_query(&["databases"], &query).await?;
-        databases.extend_from_slice(get_list(&page, "databases"));
-        let Some(cursor) = page["next_cursor"].as_str() else {
+        let is_new = |database: &&Value| names.insert(database["name"].to_string());
+        databases.extend(get_list(&page, "databases").iter().filter(is_new).cloned());
+        databases.truncate(max_count);
+        let cursor = page["next_cursor"].as_str();
+        let Some(cursor) = cursor.filter(|_| databases.len() < max_count) else {
             return Ok(databases);
         };
         query.retain(|(name, _)| *name != "cursor");
@@ -239,22 +266,41 @@ pub async fn fetch_databases(
     }
 }
 
-async fn list_databases(
-    cluster: &Cluster,
-    state: Option<String>,
-    search: Option<String>,
-) -> anyhow::Result<()> {
-    let filters = [("state", state), ("search", search)].into_iter();
-    let query = filters.filter_map(|(name, value)| Some((name, value?)));
-    let databases = fetch_databases(&cluster.client, query.collect()).await?;
-    let table = format_table(&databases, LIST_COLUMNS);
+async fn list_databases(cluster: &Cluster, options: ListOptions) -> anyhow::Result<()> {
+    let mut query = vec![("sort", options.sort.get_api_field().to_owned())];
+    query.extend(options.state.map(|state| ("state", state)));
+    query.extend(options.search.map(|text| ("search", text)));
+    let max_count = options.limit.map_or(usize::MAX, NonZeroUsize::get);
+    let databases = fetch_databases(&cluster.client, query, max_count).await?;
+    let columns = match options.shows_usage || options.sort.is_cumulative() {
+        true => USAGE_COLUMNS,
+        false => LIST_COLUMNS,
+    };
+    let rows: Vec<_> = databases.iter().map(add_formatted_usage).collect();
+    let table = format_table(&rows, columns);
     cluster
         .output
         .print_result(&json!({ "databases": databases }), &table)
 }
 
-fn format_database(database: &Value) -> String {
+/// Returns `database` with a text field, in readable units, for each load or usage value.
+fn add_formatted_usage(database: &Value) -> Value {
+    let get_number = |field: &str| database[field].as_f64();
+    let get_bytes = |field: &str| database[field].as_u64().map(HumanBytes);
+    let format_time = |field, units_per_second: f64| {
+        get_number(field).map(|time| format!("{:.3} s", time / units_per_second))
+    };
     let mut fields = database.clone();
+    fields["cpu"] = json!(get_number("cpu_percent").map(|percent| format!("{percent:.1}%")));
+    fields["data_size"] = json!(get_bytes("data_size_bytes").map(|size| size.to_string()));
+    fields["awake_time"] = json!(format_time("awake_time_ms", 1e3));
+    fields["cpu_time"] = json!(format_time("cpu_time_us", 1e6));
+    fields["storage"] = json!(get_bytes("storage_byte_hours").map(|size| format!("{size}-hours")));
+    fields
+}
+
+fn format_database(database: &Value) -> String {
+    let mut fields = add_formatted_usage(database);
     for field in ["idle_timeout", "retention"] {
         if let Some(milliseconds) = database[format!("{field}_ms")].as_u64() {
             let duration = humantime::format_duration(Duration::from_millis(milliseconds));

@@ -1,6 +1,7 @@
 //! The grammar of `tenure db`.
 
 use std::ffi::OsString;
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -71,17 +72,14 @@ Examples:
         #[arg(long = "exact-schema")]
         is_schema_exact: bool,
     },
-    /// List the databases
-    #[command(after_help = "Example:\n  tenure db list --state running --search shop")]
-    List {
-        /// List only the databases in this state
-        #[arg(long, value_parser = ["stopped", "starting", "running", "stopping", "suspended"])]
-        state: Option<String>,
-        /// List only the databases whose name contains this text
-        #[arg(long, value_name = "TEXT")]
-        search: Option<String>,
-    },
-    /// Show a database's state, placement, settings and latest handoff
+    /// List the databases, with their current load or cumulative usage
+    #[command(after_help = "\
+Examples:
+  tenure db list --state running --search shop
+  tenure db list --sort cpu --limit 10
+  tenure db list --usage")]
+    List(ListOptions),
+    /// Show a database's state, usage, placement, settings and latest handoff
     Show { name: String },
     /// Change a database's settings
     #[command(after_help = "Example:\n  tenure db update shop --session-state migrate")]
@@ -160,6 +158,56 @@ Examples:
     },
     /// Show the state of a database's log on each acceptor
     Log { name: String },
+}
+
+#[derive(Debug, clap::Args)]
+pub struct ListOptions {
+    /// List only the databases in this state
+    #[arg(long, value_parser = ["stopped", "starting", "running", "stopping", "suspended"])]
+    pub state: Option<String>,
+    /// List only the databases whose name contains this text
+    #[arg(long, value_name = "TEXT")]
+    pub search: Option<String>,
+    /// Sort by this column. Numbers are in descending order
+    #[arg(long, value_name = "COLUMN", default_value = "name")]
+    pub sort: SortColumn,
+    /// List only the first N databases
+    #[arg(long, value_name = "N")]
+    pub limit: Option<NonZeroUsize>,
+    /// Show the cumulative awake time, CPU time and storage. Sorting by one of them implies this
+    #[arg(long = "usage")]
+    pub shows_usage: bool,
+}
+
+#[derive(Clone, Copy, Debug, clap::ValueEnum)]
+pub enum SortColumn {
+    Name,
+    Running,
+    Requests,
+    Cpu,
+    Data,
+    AwakeTime,
+    CpuTime,
+    Storage,
+}
+
+impl SortColumn {
+    pub fn get_api_field(self) -> &'static str {
+        match self {
+            Self::Name => "name",
+            Self::Running => "running_request_count",
+            Self::Requests => "requests_per_second",
+            Self::Cpu => "cpu_percent",
+            Self::Data => "data_size_bytes",
+            Self::AwakeTime => "awake_time_ms",
+            Self::CpuTime => "cpu_time_us",
+            Self::Storage => "storage_byte_hours",
+        }
+    }
+
+    pub fn is_cumulative(self) -> bool {
+        matches!(self, Self::AwakeTime | Self::CpuTime | Self::Storage)
+    }
 }
 
 /// Serializes to the API's request body. An absent flag is an absent field.

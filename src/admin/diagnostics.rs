@@ -18,7 +18,7 @@ pub async fn print_diagnostics(options: CommonOptions) -> anyhow::Result<()> {
         "nodes": client.get(&["nodes"]).await?["nodes"],
         "store_usage": fetch_or_describe_error(client, &["store-usage"]).await,
     });
-    let mut databases = fetch_databases(client, Vec::new()).await?;
+    let mut databases = fetch_databases(client, Vec::new(), usize::MAX).await?;
     let unsettled = databases
         .iter_mut()
         .filter(|database| !is_settled(database));

@@ -1,7 +1,8 @@
-//! What an operator watches: metrics, readiness, the status page, the API's description and `tenure demo`.
+//! What an operator watches: metrics, readiness, usage, the status page, the API's description and `tenure demo`.
 
 #[path = "../support/mod.rs"]
 mod support;
+mod usage;
 
 use serde_json::json;
 use support::{PortRange, TENURE, TestCluster, wait_until};

@@ -83,6 +83,21 @@ test("the list is searched, filtered and paged", async (context) => {
   await page.getByText("No database matches.").waitFor();
 });
 
+test("a database with an endless query is first by CPU", async (context) => {
+  const database = await Database.create();
+  await database.runCommand("update", "--autoscale", "false");
+  const client = new Client({ connectionString: database.uri }).on("error", () => {});
+  await client.connect();
+  context.after(() => client.end());
+  client.query("WITH RECURSIVE c(x) AS (SELECT 1 UNION ALL SELECT x FROM c) SELECT count(*) FROM c").catch(() => {});
+  const page = await openPage(context, `#${database.name}`);
+  await logIn(page);
+  await page.getByRole("button", { name: "CPU" }).click();
+  await waitForTexts(page, "[aria-sort=descending] button", ["CPU"]);
+  await waitForTexts(page, "#databases tr:first-child :is(a, td:nth-child(8))", [database.name, 1]);
+  await page.getByText(/awake · [1-9][\d.]* m?s of CPU/).waitFor();
+});
+
 test("a handoff shows its blocker and then its timeline", async (context) => {
   const database = await Database.create();
   const client = new Client({ connectionString: database.uri, application_name: MARKUP });

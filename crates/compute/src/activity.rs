@@ -48,6 +48,7 @@ fn release_writer(shard: &Shard, writer: &HostedWriter) -> ReleasedMemory {
     if engine.is_none_or(|engine| engine.count_running_requests() == 0)
         && !writer.storage.needs_progress()
     {
+        writer.collect_usage();
         shard.deactivate_writer(writer.handle.id);
     }
     memory.unwrap_or_default()

@@ -1,6 +1,6 @@
 //! What the writers of one shard share: its budgets, its scheduler and its connections.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
 use tenure_consensus::writer::Timestamp;
@@ -14,6 +14,7 @@ use crate::gateway_links::GatewayLinks;
 use crate::page_client::PageClient;
 use crate::scheduler::Scheduler;
 use crate::size::Resources;
+use crate::usage::UsageBuffer;
 use crate::writer_handle::WriterDirectory;
 
 pub struct ShardContext {
@@ -31,6 +32,7 @@ pub struct ShardContext {
     pub feed_runtime: Handle,
     pub pages: PageClient,
     pub next_prefetch_at: Cell<Timestamp>,
+    pub usage: RefCell<UsageBuffer>,
     /// Kept so that a commit does not look the counter up by name.
     pub record_counter: metrics::Counter,
 }
@@ -60,6 +62,7 @@ impl ShardContext {
                 },
             ),
             next_prefetch_at: Cell::default(),
+            usage: RefCell::default(),
             record_counter: metrics::counter!("tenure_compute_records_total"),
             node,
             resources,

@@ -29,6 +29,16 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
             ComputeResponse::Done
         }
         ComputeRequest::TakeLoad => ComputeResponse::Load(take_shard_load(shard)),
+        ComputeRequest::GetUsage { recorded_id } => {
+            let Some(incarnation) = shard.context.node.get_incarnation() else {
+                return ComputeResponse::Busy;
+            };
+            for writer in shard.list_active_writers() {
+                writer.collect_usage();
+            }
+            let mut usage = shard.context.usage.borrow_mut();
+            ComputeResponse::Usage(usage.prepare_report(recorded_id, incarnation))
+        }
         ComputeRequest::CountLateReaders => {
             let writers = shard.context.directory.list_writers().into_iter();
             ComputeResponse::LateReaderCount(

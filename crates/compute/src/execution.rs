@@ -66,19 +66,22 @@ impl OutputSink for Sink {
     }
 }
 
-/// Starts `request`, in one batch with the requests that are queued directly behind it.
+/// Starts `request`, in one batch with the requests that are queued directly behind it. Returns
+/// the number of requests.
 pub fn start_executions(
     writer: &Rc<WriterHandle>,
     credits: &Rc<Credits>,
     engine: &Database,
     session: SessionId,
     request: Request,
-) {
+) -> usize {
     let Some(next_request) = writer.poll_execution() else {
-        return start_execution(writer, credits, engine.clone(), session, request);
+        start_execution(writer, credits, engine.clone(), session, request);
+        return 1;
     };
     let mut requests = vec![(session, request), next_request];
     requests.extend(std::iter::from_fn(|| writer.poll_execution()));
+    let request_count = requests.len();
     let mut completions = engine.execute_batch(&requests).into_iter();
     writer.update(|machine, now| {
         requests.retain(|&(session, _)| {
@@ -97,6 +100,7 @@ pub fn start_executions(
     for (session, request) in requests {
         start_execution(writer, credits, engine.clone(), session, request);
     }
+    request_count
 }
 
 /// Runs `request` until it first waits, and only then gives it a task. Most requests never wait,

@@ -56,6 +56,13 @@ impl HostedWriter {
         self.has_exited.get()
     }
 
+    /// Moves the usage since the previous call to the shard's buffer.
+    pub fn collect_usage(&self) {
+        if let Some(change) = self.storage.load_meter.take_usage(&self.handle) {
+            (self.context.usage.borrow_mut()).add_change(self.handle.database, change);
+        }
+    }
+
     pub fn handle_timer(&self) {
         self.timer.set(None);
         self.handle.queue_turn();
@@ -104,7 +111,9 @@ impl HostedWriter {
             }
             Action::OpenEngine(lsn) => drop(spawn_local(Rc::clone(self).load_startup_image(lsn))),
             Action::Execute(session, request) => self.with_engine(|engine| {
-                start_executions(&self.handle, &self.credits, &engine, session, request)
+                let request_count =
+                    start_executions(&self.handle, &self.credits, &engine, session, request);
+                self.storage.load_meter.record_requests(request_count);
             }),
             Action::Continue(session) => self.credits.grant(session),
             Action::Cancel(session) => self.with_engine(|engine| engine.cancel(session)),
@@ -117,7 +126,10 @@ impl HostedWriter {
             Action::AppendThawRecord => self.with_engine(|engine| {
                 engine.append_empty_record();
             }),
-            Action::CloseEngine => self.handle.close_engine(),
+            Action::CloseEngine => {
+                self.collect_usage();
+                self.handle.close_engine();
+            }
             Action::ListBlockers => self.with_engine(|engine| {
                 let mut blockers = convert_blockers(engine.list_blockers());
                 blockers.extend(self.list_feed_blockers());

@@ -14,7 +14,7 @@
 //! | `shard`, `hosted_writer` | Give each writer its turns, and perform its actions |
 //! | `execution`, `handoff` | Run a request; move an engine's state to a candidate |
 //! | `storage`, `prefetch`, `pacer`, `load` | What the engine reads and writes through |
-//! | `context`, the links, `page_client` | The connections that a shard's writers share |
+//! | `context`, the links, `page_client`, `usage` | The connections and the usage buffer that a shard's writers share |
 //! | `writer_handle`, `scheduler`, `coalescing` | Report an event to a writer, and queue its turn |
 
 mod acceptor_connection;
@@ -37,6 +37,7 @@ mod server;
 mod shard;
 mod size;
 mod storage;
+mod usage;
 mod watchdog;
 mod writer_handle;
 

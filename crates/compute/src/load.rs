@@ -1,9 +1,10 @@
-//! Reports what a writer uses, for the controller's autoscaler.
+//! Measures what a writer uses: its current load, and its database's cumulative usage.
 
 use std::cell::Cell;
 use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::WriterLoad;
+use tenure_protocol::messages::usage::{DataSize, UsageChange};
 use tenure_protocol::page::PAGE_SIZE;
 
 use crate::writer_handle::WriterHandle;
@@ -14,6 +15,9 @@ pub struct LoadMeter {
     reported_cpu_time: Cell<Duration>,
     reported_hit_count: Cell<u64>,
     fetched_page_count: Cell<u64>,
+    started_request_count: Cell<u64>,
+    /// The sum of what [`Self::take_usage`] has returned.
+    reported_usage: Cell<UsageChange>,
 }
 
 impl LoadMeter {
@@ -22,17 +26,44 @@ impl LoadMeter {
             .update(|count| count + page_count as u64);
     }
 
-    /// Returns the load since the previous call, unless the writer ran no statement.
+    pub fn record_requests(&self, request_count: usize) {
+        self.started_request_count
+            .update(|count| count + request_count as u64);
+    }
+
+    /// Returns the load since the previous call, unless the writer had no request.
     pub fn take_load(&self, writer: &WriterHandle) -> Option<WriterLoad> {
-        let totals = writer.get_engine()?.get_statistics();
+        let engine = writer.get_engine()?;
+        let totals = engine.get_statistics();
         let cpu_time = totals.cpu_time - self.reported_cpu_time.replace(totals.cpu_time);
-        (!cpu_time.is_zero()).then(|| WriterLoad {
+        let started_request_count = self.started_request_count.take();
+        let running_request_count = engine.count_running_requests() as u64;
+        let is_idle = cpu_time.is_zero() && started_request_count + running_request_count == 0;
+        (!is_idle).then(|| WriterLoad {
             database: writer.database,
             writer: writer.id,
             cpu_time,
             hit_count: totals.hit_count - self.reported_hit_count.replace(totals.hit_count),
             fetched_page_count: self.fetched_page_count.take(),
             cached_size_bytes: (totals.cached_page_count * PAGE_SIZE) as u64,
+            started_request_count,
+            running_request_count,
+        })
+    }
+
+    /// Returns the change since the previous call, if there is one.
+    pub fn take_usage(&self, writer: &WriterHandle) -> Option<UsageChange> {
+        let engine = writer.get_engine()?;
+        let page_count = engine.get_page_count();
+        let term = writer.get_machine().get_won_term();
+        let total = UsageChange {
+            cpu_time: engine.get_statistics().cpu_time,
+            data_size: term.map(|term| DataSize { term, page_count }),
+        };
+        let reported = self.reported_usage.replace(total);
+        (total != reported).then(|| UsageChange {
+            cpu_time: total.cpu_time - reported.cpu_time,
+            ..total
         })
     }
 }

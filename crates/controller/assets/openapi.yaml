@@ -22,12 +22,20 @@ paths:
         default: &error { $ref: "#/components/responses/Error" }
     get:
       operationId: listDatabases
-      summary: List databases in name order
+      summary: List databases
       parameters:
         - { name: limit, in: query, schema: { type: integer, minimum: 1, maximum: 1000, default: 100 } }
         - { name: cursor, in: query, schema: &string { type: string } }
         - { name: search, in: query, description: "Text that the name contains, in any letter case", schema: *string }
         - { name: state, in: query, schema: { $ref: "#/components/schemas/DatabaseState" } }
+        - name: sort
+          in: query
+          description: Numbers are in descending order, with ties in name order
+          schema:
+            type: string
+            default: name
+            enum: [name, running_request_count, requests_per_second, cpu_percent, data_size_bytes,
+              awake_time_ms, cpu_time_us, storage_byte_hours]
       responses:
         "200":
           description: One page
@@ -402,6 +410,7 @@ components:
     Database:
       allOf: [*settings]
       properties:
+        id: { type: integer, description: Never reused }
         name: *string
         user: *string
         password: { type: string, description: Only when it has just been generated }
@@ -413,6 +422,13 @@ components:
         term: *integer
         commit_lsn: *integer
         session_count: *integer
+        running_request_count: { type: [integer, "null"], description: Requests that run or wait in the writer }
+        requests_per_second: { type: [integer, "null"] }
+        cpu_percent: { type: [number, "null"], description: "Of one thread, with unfinished requests" }
+        data_size_bytes: { type: [integer, "null"] }
+        awake_time_ms: &cumulative { type: integer, description: Since the database was created }
+        cpu_time_us: *cumulative
+        storage_byte_hours: *cumulative
         acceptors: *strings
         next_acceptors: { type: [array, "null"], items: *string }
         page_servers: *strings

@@ -1,4 +1,4 @@
-// Polls the Admin API and redraws. The server searches and pages, so the cost of a refresh does not
+// Polls the Admin API and redraws. The server searches, sorts and pages, so the size of a response does not
 // grow with the number of databases. Values reach the page only as text nodes.
 
 const PAGE_SIZE = 25;
@@ -10,6 +10,7 @@ const getElement = (id) => document.getElementById(id);
 /** The cursors of the pages from the second to the current one. */
 let cursors = [];
 let nextCursor;
+let sortField = "name";
 let shownName;
 let refreshCount = 0;
 let refreshTimer;
@@ -30,7 +31,14 @@ const formatCount = (count, noun) => `${count.toLocaleString()} ${noun}${count =
 function formatDuration(milliseconds) {
   if (milliseconds < 1000) return `${milliseconds.toFixed(milliseconds < 10 ? 2 : 0)} ms`;
   if (milliseconds < 120_000) return `${(milliseconds / 1000).toFixed(1)} s`;
-  return `${Math.round(milliseconds / 60_000)} min`;
+  if (milliseconds < 7_200_000) return `${Math.round(milliseconds / 60_000)} min`;
+  return `${(milliseconds / 3_600_000).toFixed(1)} h`;
+}
+
+function formatBytes(byteCount) {
+  const units = ["B", "KiB", "MiB", "GiB", "TiB", "PiB"];
+  const exponent = Math.max(0, units.findLastIndex((_, index) => byteCount >= 1024 ** index));
+  return `${(byteCount / 1024 ** exponent).toFixed(exponent ? 1 : 0)} ${units[exponent]}`;
 }
 
 /** Changes only the nodes that differ, so that a click in progress, the focus and a selection survive. */
@@ -72,6 +80,9 @@ function drawDatabases({ databases, next_cursor }, selectedName) {
       createCell(createElement("a", { href: `#${database.name}` }, database.name)),
       ...[createState(database.state), database.size, database.node].map(createCell),
       ...[database.term, database.commit_lsn, database.session_count].map(createNumberCell),
+      ...[database.running_request_count, database.requests_per_second].map(createNumberCell),
+      createNumberCell(database.cpu_percent?.toFixed(1).concat("%")),
+      createNumberCell(database.data_size_bytes === null ? null : formatBytes(database.data_size_bytes)),
       createCell(database.handoff && createHandoffState(database.handoff)),
     ),
   );
@@ -160,17 +171,23 @@ function createHandoff(handoff, sessions) {
   );
 }
 
-async function fetchHandoffs(name) {
+async function fetchDetails(name) {
   const path = `databases/${encodeURIComponent(name)}`;
-  const { handoffs } = await fetchJson(`${path}/handoffs`);
+  const [database, { handoffs }] = await Promise.all([path, `${path}/handoffs`].map(fetchJson));
   const isBlocked = handoffs.some((handoff) => handoff.blocked_by.length > 0);
   const { sessions } = isBlocked ? await fetchJson(`${path}/sessions`) : { sessions: [] };
-  return { handoffs, sessions };
+  return { database, handoffs, sessions };
 }
 
-function drawHandoffs({ handoffs, sessions }, name) {
+function drawDetails({ database, handoffs, sessions }) {
   const articles = handoffs.map((handoff) => createHandoff(handoff, sessions));
-  getElement("details-title").textContent = `Handoffs of ${name}`;
+  const totals = [
+    `${formatDuration(database.awake_time_ms)} awake`,
+    `${formatDuration(database.cpu_time_us / 1000)} of CPU`,
+    `${formatBytes(database.storage_byte_hours)}-hours of storage`,
+  ];
+  updateChildren("details-title", [new Text(database.name)]);
+  updateChildren("usage", [new Text(`In total: ${totals.join(" · ")}`)]);
   updateChildren("handoffs", articles.length ? articles : [createNote("None yet.")]);
 }
 
@@ -179,6 +196,7 @@ function buildListQuery() {
     limit: PAGE_SIZE,
     search: getElement("search").value.trim(),
     state: getElement("state").value,
+    sort: sortField,
     cursor: cursors.at(-1),
   };
   return new URLSearchParams(Object.entries(values).filter(([, value]) => value));
@@ -201,27 +219,27 @@ async function refresh() {
   const results = await Promise.allSettled([
     fetchJson(`databases?${buildListQuery()}`),
     fetchJson("nodes"),
-    name && fetchHandoffs(name),
+    name && fetchDetails(name),
   ]);
   if (refreshNumber !== refreshCount) return;
   getElement("error").textContent = results.find((result) => result.reason)?.reason.message ?? "";
   if (!showLoginOrCluster()) return;
-  const [databases, nodes, handoffs] = results.map((result) => result.value);
+  const [databases, nodes, details] = results.map((result) => result.value);
   if (databases) drawDatabases(databases, name);
   if (nodes) drawNodes(nodes);
   else getElement("summary").textContent = "State unknown: no leading controller answers";
   document.body.classList.toggle("outdated", !nodes);
-  if (handoffs) drawHandoffs(handoffs, name);
-  getElement("details").hidden = !handoffs;
-  if (handoffs && name !== shownName) getElement("details-title").scrollIntoView({ block: "center" });
-  shownName = handoffs && name;
+  if (details) drawDetails(details);
+  getElement("details").hidden = !details;
+  if (details && name !== shownName) getElement("details-title").scrollIntoView({ block: "center" });
+  shownName = details && name;
   refreshTimer = setTimeout(refresh, REFRESH_INTERVAL_MS);
 }
 
 function refreshOn(id, type, handleEvent) {
   getElement(id).addEventListener(type, (event) => {
     event.preventDefault();
-    handleEvent();
+    handleEvent(event);
     refresh();
   });
 }
@@ -232,6 +250,12 @@ refreshOn("login", "submit", () => {
 });
 refreshOn("logout", "click", () => sessionStorage.removeItem("token"));
 for (const id of ["search", "state"]) refreshOn(id, "input", () => (cursors = []));
+refreshOn("columns", "click", ({ target }) => {
+  if (!target.value) return;
+  [sortField, cursors] = [target.value, []];
+  document.querySelector("[aria-sort]").ariaSort = null;
+  target.parentElement.ariaSort = sortField === "name" ? "ascending" : "descending";
+});
 refreshOn("previous", "click", () => cursors.pop());
 refreshOn("next", "click", () => cursors.at(-1) === nextCursor || cursors.push(nextCursor));
 addEventListener("hashchange", refresh);

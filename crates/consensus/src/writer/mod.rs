@@ -162,6 +162,10 @@ impl Writer {
         &self.config
     }
 
+    pub fn get_won_term(&self) -> Option<Term> {
+        self.won_term
+    }
+
     pub fn get_commit_lsn(&self) -> Lsn {
         self.proposer
             .as_ref()

@@ -22,10 +22,10 @@ use super::credentials::generate_password;
 use super::databases::{CreateBody, build_new_database, describe_with_password};
 use super::snapshots::{
     Position, build_response_error, call_any_page_server, call_live_page_server, call_page_server,
-    resolve_position, retry_while_unavailable,
+    fetch_page_count, resolve_position, retry_while_unavailable,
 };
 use super::{ApiError, ApiResult, JsonBody};
-use crate::catalog::{Command, HistoryCommand, NewDatabase};
+use crate::catalog::{Command, DatabaseCommand, HistoryCommand, NewDatabase};
 use crate::driver::{Controller, STORAGE_CALL_TIMEOUT};
 
 /// A page server waits 5 s for the upload, and then says why.
@@ -98,9 +98,20 @@ pub(super) async fn create_branch(
         controller
             .propose_command(Command::History(id, command))
             .await?;
+        tokio::spawn(record_initial_size(Arc::clone(controller), id, lsn));
         Ok(id)
     };
     abandon_on_error(controller, id, write_branch.await).await
+}
+
+/// After a failure, the size is unknown until a writer reports it.
+async fn record_initial_size(controller: Arc<Controller>, id: DatabaseId, lsn: Lsn) {
+    let record_size = || async {
+        let page_count = fetch_page_count(&controller, id, lsn).await?;
+        let command = DatabaseCommand::SetInitialPageCount(page_count);
+        Ok(controller.propose_edit(id, command).await?)
+    };
+    let _ = retry_while_unavailable(record_size).await;
 }
 
 /// Returns once the log of `id` is in the object store through the committed `lsn`.
@@ -191,6 +202,7 @@ pub(super) async fn commit_import(
         .propose_command(Command::History(id, command))
         .await;
     abandon_on_error(&controller, id, result.map_err(ApiError::from)).await?;
+    tokio::spawn(record_initial_size(Arc::clone(&controller), id, IMPORT_LSN));
     let view = describe_with_password(&controller, id, password).await?;
     Ok((StatusCode::CREATED, view).into_response())
 }

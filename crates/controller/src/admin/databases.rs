@@ -1,19 +1,18 @@
-//! Creates, shows, lists and configures databases.
+//! Creates, shows and configures databases.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use axum::Json;
-use axum::extract::{Query, State};
+use axum::extract::State;
 use axum::http::StatusCode;
-use futures::future::join_all;
-use serde::{Deserialize, Serialize};
+use serde::Deserialize;
 use tenure_protocol::messages::compute_control::WriterCommand;
 use tenure_protocol::{ConcurrencyControl, DatabaseId, DatabaseSettings, SessionStatePolicy, Size};
 
 use super::creation::{Ancestor, create_branch};
 use super::credentials::{build_uri, generate_password};
-use super::status::{DatabaseState, DatabaseView, describe_database, get_state, send_to_writer};
+use super::status::{DatabaseView, describe_database, send_to_writer};
 use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{Catalog, Command, Database, DatabaseCommand, NewDatabase, SettingsPatch};
 use crate::driver::Controller;
@@ -26,8 +25,6 @@ const MAX_SESSIONS_RANGE: RangeInclusive<u64> = 1..=1_000_000;
 /// From one second to ten years.
 pub(super) const RETENTION_RANGE_MS: RangeInclusive<u64> = 1000..=315_360_000_000;
 const DEFAULT_RETENTION_MS: u64 = 86_400_000;
-const LIMIT_RANGE: RangeInclusive<u64> = 1..=1000;
-const DEFAULT_LIMIT: u64 = 100;
 const DEFAULT_SETTINGS: DatabaseSettings = DatabaseSettings {
     idle_timeout_ms: 300_000,
     session_state: SessionStatePolicy::Pin,
@@ -76,23 +73,6 @@ pub(super) struct UpdateBody {
     autoscale: Option<bool>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(super) struct ListQuery {
-    limit: Option<u64>,
-    cursor: Option<String>,
-    state: Option<DatabaseState>,
-    /// Text that the name must contain.
-    #[serde(default)]
-    search: String,
-}
-
-#[derive(Serialize)]
-pub(super) struct DatabaseList {
-    databases: Vec<DatabaseView>,
-    next_cursor: Option<String>,
 }
 
 pub(super) async fn create_database(
@@ -228,41 +208,6 @@ pub(super) async fn update_database(
     )
     .await;
     describe_database(&controller, id).await.map(Json)
-}
-
-pub(super) async fn list_databases(
-    State(controller): State<Arc<Controller>>,
-    Query(query): Query<ListQuery>,
-) -> ApiResult<Json<DatabaseList>> {
-    check_range("limit", query.limit, LIMIT_RANGE)?;
-    let limit = query.limit.unwrap_or(DEFAULT_LIMIT) as usize;
-    controller.confirm_leadership().await?;
-    let (ids, next_cursor) = controller.read_catalog(|catalog| {
-        let mut matches = catalog
-            .iter_by_name(query.cursor.as_deref(), |name| {
-                contains_ignoring_case(name, &query.search)
-            })
-            .filter(|entry| {
-                query
-                    .state
-                    .is_none_or(|state| state == get_state(catalog, entry))
-            });
-        let page: Vec<_> = matches.by_ref().take(limit).collect();
-        let next_cursor = matches.next().and(page.last());
-        let ids: Vec<_> = page.iter().map(|database| database.id).collect();
-        (ids, next_cursor.map(|database| database.name.clone()))
-    });
-    let views = join_all(ids.into_iter().map(|id| describe_database(&controller, id))).await;
-    Ok(Json(DatabaseList {
-        // A description fails only if its database was deleted meanwhile.
-        databases: views.into_iter().flatten().collect(),
-        next_cursor,
-    }))
-}
-
-fn contains_ignoring_case(name: &str, text: &str) -> bool {
-    let is_match = |window: &[u8]| window.eq_ignore_ascii_case(text.as_bytes());
-    text.is_empty() || name.as_bytes().windows(text.len()).any(is_match)
 }
 
 /// A valid name needs no escaping in a URI or a shell, and cannot pass for a command-line option.

@@ -15,6 +15,7 @@ mod handoff_view;
 mod handoffs;
 mod inspection;
 mod listener;
+mod listing;
 mod nodes;
 mod public;
 mod recovery;
@@ -24,6 +25,7 @@ mod stop;
 mod store_usage;
 mod suspension;
 mod unknown_input;
+mod usage;
 
 use std::sync::Arc;
 
@@ -86,7 +88,7 @@ pub(crate) fn build_api(controller: &Arc<Controller>) -> Router {
     Router::new()
         .route(
             "/v1/databases",
-            post(databases::create_database).get(databases::list_databases),
+            post(databases::create_database).get(listing::list_databases),
         )
         .nest("/v1/databases/{name}", database)
         .route(

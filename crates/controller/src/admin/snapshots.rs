@@ -57,13 +57,21 @@ pub(super) async fn get_snapshot(
     Query(position): Query<Position>,
 ) -> ApiResult<Json<SnapshotView>> {
     let lsn = resolve_position(&controller, id, position).await?;
+    Ok(Json(SnapshotView {
+        database_id: id,
+        lsn,
+        page_count: fetch_page_count(&controller, id, lsn).await?,
+    }))
+}
+
+pub(super) async fn fetch_page_count(
+    controller: &Controller,
+    id: DatabaseId,
+    lsn: Lsn,
+) -> ApiResult<u32> {
     let build_request = |source| PageServerRequest::GetStartupImage { source, lsn };
-    match call_any_page_server(&controller, id, READ_TIMEOUT, build_request).await? {
-        PageServerResponse::StartupImage(image) => Ok(Json(SnapshotView {
-            database_id: id,
-            lsn,
-            page_count: image.page_count,
-        })),
+    match call_any_page_server(controller, id, READ_TIMEOUT, build_request).await? {
+        PageServerResponse::StartupImage(image) => Ok(image.page_count),
         _ => Err(build_response_error()),
     }
 }

@@ -17,8 +17,9 @@ use tenure_rpc::Endpoint;
 use super::ApiResult;
 use super::credentials::build_uri;
 use super::handoff_view::{HandoffView, build_handoff_view};
+use super::usage::UsageView;
 use crate::catalog::{Catalog, Database};
-use crate::driver::Controller;
+use crate::driver::{Controller, LoadSample};
 use crate::requests::list_sessions;
 
 /// A paused node must not hang the API.
@@ -36,6 +37,7 @@ pub(super) enum DatabaseState {
 
 #[derive(Serialize)]
 pub(super) struct DatabaseView {
+    id: DatabaseId,
     name: String,
     user: String,
     pub uri: Option<String>,
@@ -48,6 +50,8 @@ pub(super) struct DatabaseView {
     term: Term,
     commit_lsn: Lsn,
     session_count: usize,
+    #[serde(flatten)]
+    pub usage: UsageView,
     acceptors: Vec<NodeId>,
     next_acceptors: Option<Vec<NodeId>>,
     page_servers: Vec<NodeId>,
@@ -126,8 +130,9 @@ pub(super) async fn describe_database(
 ) -> ApiResult<DatabaseView> {
     let status = fetch_writer_status(controller, id).await;
     let status = status.filter(|status| status.term.is_some());
+    let sample = controller.get_load_sample();
     let mut view = controller.read_database(id, |catalog, database| {
-        build_database_view(catalog, database, status.as_ref())
+        build_database_view(catalog, database, status.as_ref(), &sample)
     })?;
     if status.is_none() && view.node.is_some() {
         // Between writers, the acceptors and gateways know better than a zero would.
@@ -149,6 +154,7 @@ fn build_database_view(
     catalog: &Catalog,
     database: &Database,
     status: Option<&WriterStatus>,
+    sample: &LoadSample,
 ) -> DatabaseView {
     let assignment = database.get_assignment();
     let status = status.filter(|_| assignment.is_some());
@@ -157,6 +163,7 @@ fn build_database_view(
     let seal = database.get_seal().or(consumed_seal).unwrap_or_default();
     let handoff = database.handoffs.last();
     DatabaseView {
+        id: database.id,
         name: database.name.clone(),
         user: database.name.clone(),
         uri: build_uri(catalog, &database.name, None),
@@ -168,6 +175,7 @@ fn build_database_view(
         term: assignment.map_or(database.newest_term, |assignment| assignment.grant.term),
         commit_lsn: status.map_or(seal.lsn, |status| status.commit_lsn),
         session_count: status.map_or(0, |status| status.session_count as usize),
+        usage: UsageView::new(catalog, database, sample),
         acceptors: database.acceptors.clone(),
         next_acceptors: database.next_acceptors.clone(),
         page_servers: database.page_servers.clone(),

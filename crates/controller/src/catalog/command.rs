@@ -7,7 +7,7 @@ use tenure_protocol::{
     UnsupportedVersion, WriterId,
 };
 
-use super::{Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, RestoreStep};
+use super::{Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, RestoreStep, ShardUsage};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Command {
@@ -46,6 +46,8 @@ pub enum Command {
     },
     /// Requires every node, also one that is down, to support the version.
     RaiseVersion(ClusterVersion),
+    /// Ignores a report that is recorded, or is from a node's former incarnation.
+    RecordUsage(Vec<ShardUsage>),
 }
 
 /// Ignored unless `incarnation` is the node's current one.
@@ -133,6 +135,8 @@ pub enum DatabaseCommand {
     FinishCleanups(Vec<Cleanup>),
     /// A suspended database does not wake. The planner closes its sessions and stops it.
     SetSuspended(bool),
+    /// The size of a new branch or import. Ignored once a writer has reported one.
+    SetInitialPageCount(u32),
 }
 
 pub type Outcome = Result<Effect, CatalogError>;

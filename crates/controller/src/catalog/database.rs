@@ -9,7 +9,7 @@ use tenure_protocol::{
     SessionStatePolicy, Size, Term, TermGrant, WriterId, WriterLocation,
 };
 
-use super::History;
+use super::{History, Usage};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Database {
@@ -41,6 +41,8 @@ pub struct Database {
     /// The most recent handoffs, oldest first. Only the last can be in progress.
     pub handoffs: Vec<Handoff>,
     pub cleanups: Vec<Cleanup>,
+    /// As of the entry's last change. [`super::Catalog::get_usage`] returns the current value.
+    pub usage: Usage,
 }
 
 /// The page server process that may upload the database's layers.

@@ -1,7 +1,8 @@
 //! Applies one command to a copy of a database's entry, which an error discards.
 
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::{ConsumedSeal, Membership, Revision, TermGrant, WriterId};
+use tenure_protocol::messages::usage::DataSize;
+use tenure_protocol::{ConsumedSeal, Membership, Revision, Term, TermGrant, WriterId};
 
 use super::{
     Assignment, CatalogError, Cleanup, Database, DatabaseCommand, Effect, Instance, Lifecycle,
@@ -35,6 +36,10 @@ impl Editor<'_> {
             DatabaseCommand::MarkDeleted(writer) => self.mark_deleted(writer)?,
             DatabaseCommand::Delete => self.delete_database()?,
             DatabaseCommand::SetSuspended(is_suspended) => self.set_suspended(is_suspended),
+            DatabaseCommand::SetInitialPageCount(page_count) => {
+                let (term, size) = (Term::ZERO, &mut self.database.usage.reported.data_size);
+                size.get_or_insert(DataSize { term, page_count });
+            }
             DatabaseCommand::Wake => self.wake_database()?,
             DatabaseCommand::MarkLost(writer) => self.mark_lost(writer)?,
             DatabaseCommand::FailOver(writer) => self.fail_over(writer)?,

@@ -20,6 +20,7 @@ mod placement;
 mod restoration;
 mod storage;
 pub mod stored;
+mod usage;
 mod versions;
 
 use std::collections::BTreeMap;
@@ -45,6 +46,7 @@ pub use links::{Connectivity, LinkFault, LinkFaults};
 pub(crate) use links::{grade_alternative, grade_current, grade_majority};
 pub use nodes::{Health, NodeEntry, Nodes};
 pub use restoration::{RestoreStep, RestoredDatabase, RestoredLog};
+pub use usage::{ShardUsage, Usage, UsageClock};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Catalog {
@@ -57,6 +59,9 @@ pub struct Catalog {
     store_id: Option<u64>,
     /// `None` in a new catalog and in one of release 0.1.0. The next registration sets it.
     version: Option<ClusterVersion>,
+    /// Starts with the first [`Command::RecordUsage`], so that replicas agree whichever part of a log
+    /// of release 0.1.0 they apply again.
+    usage_clock: Option<UsageClock>,
     nodes: Nodes,
     databases: BTreeMap<DatabaseId, Database>,
     /// Omits deleted databases, whose entries remain until their data is removed.
@@ -106,6 +111,10 @@ impl Catalog {
             } => self.set_build(&node, incarnation, build),
             _ if self.is_restoring() => Err(CatalogError::Restoring),
             Command::RaiseVersion(version) => self.raise_version(version),
+            Command::RecordUsage(reports) => {
+                self.record_usage(reports);
+                Ok(Effect::Done)
+            }
             Command::CreateDatabase(new_database) => self.create_database(*new_database),
             Command::Database(id, command) => {
                 let (database, effect) = self.edit_copy(revision, id, command)?;
@@ -119,9 +128,12 @@ impl Catalog {
     }
 
     /// Sets the Unix time at which the next command was proposed. It labels handoffs for the
-    /// operator, and starts the grace period of a deletion.
+    /// operator, starts the grace period of a deletion, and advances the usage clock.
     pub fn set_time(&mut self, time_us: u64) {
         self.time_us = time_us;
+        if let Some(clock) = &mut self.usage_clock {
+            clock.advance_to(time_us);
+        }
     }
 
     /// Returns whether `command` would change the entry of `id` if it were applied now.
@@ -284,6 +296,7 @@ impl Catalog {
     /// Returns [`Effect::PinsReleased`] if that changed other entries too.
     fn store_database(&mut self, mut database: Database) -> Option<Effect> {
         database.inherit_session_state(self.default_session_state, self.revision);
+        self.update_usage(&mut database);
         let effect = self.update_pins(&database);
         if let Some(previous) = self.databases.remove(&database.id) {
             self.nodes.add_load(&previous, -1);

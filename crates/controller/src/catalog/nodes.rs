@@ -7,6 +7,7 @@ use std::ops::Index;
 use tenure_protocol::messages::compute_control::WriterConfig;
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::messages::page_server::LogSource;
+use tenure_protocol::messages::usage::UsageReportId;
 use tenure_protocol::{Membership, NodeId, Peer, Revision, Role, Route, SessionStatePolicy};
 
 use super::{CatalogError, Database, Effect, HealthChange, Instance, LinkFaults, Outcome};
@@ -28,6 +29,8 @@ pub struct NodeEntry {
     pub health: Health,
     /// The faulty links that count against this node.
     pub link_faults: LinkFaults,
+    /// The last recorded report of each compute shard.
+    pub usage_report_ids: BTreeMap<u16, UsageReportId>,
     pub is_draining: bool,
     /// Overrides the policy of the databases that the drain moves.
     pub drain_policy: Option<SessionStatePolicy>,
@@ -154,6 +157,7 @@ impl Nodes {
                 incarnation: revision,
                 health: Health::Up,
                 link_faults: LinkFaults::new(),
+                usage_report_ids: BTreeMap::new(),
                 is_draining: false,
                 drain_policy: None,
                 is_removed: false,

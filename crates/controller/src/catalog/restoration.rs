@@ -12,7 +12,7 @@ use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Revision, Role}
 use super::editor::{EditResult, Editor};
 use super::{
     Catalog, CatalogError, Database, Effect, Health, HealthChange, Lifecycle, NewDatabase, Outcome,
-    storage,
+    Usage, storage,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,6 +44,7 @@ pub struct RestoredDatabase {
     pub holders: Vec<NodeId>,
     pub borrowed_objects: Vec<BorrowedObject>,
     pub is_suspended: bool,
+    pub usage: Usage,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -209,6 +210,7 @@ impl Catalog {
         }
         database.config_revision = self.revision;
         database.is_suspended = restored.is_suspended;
+        database.usage = restored.usage;
         database.newest_term = self.revision.get_epoch().get_first_term();
         database.history.borrowed_objects = restored.borrowed_objects;
         database.history.changed_at = Some(self.revision);

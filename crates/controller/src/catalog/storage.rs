@@ -8,7 +8,7 @@ use tenure_protocol::{DatabaseId, Lsn, NodeId, Revision, Role, Seal, Term};
 
 use super::editor::{EditResult, Editor};
 use super::{
-    CatalogError, Cleanup, Database, History, Lifecycle, NewDatabase, Nodes, Uploader,
+    CatalogError, Cleanup, Database, History, Lifecycle, NewDatabase, Nodes, Uploader, Usage,
     grade_alternative, grade_current,
 };
 
@@ -54,6 +54,7 @@ pub(super) fn place_database(
         inherits_session_state: new_database.inherits_session_state,
         is_autoscaled: new_database.is_autoscaled,
         is_suspended: false,
+        usage: Usage::default(),
         config_revision: revision,
         newest_term: Term::ZERO,
         acceptors,

@@ -13,6 +13,7 @@ mod refusals;
 mod requests;
 mod scaling;
 mod state_machine;
+mod usage;
 mod versions;
 mod wakes;
 
@@ -40,6 +41,7 @@ pub(crate) use clients::STORAGE_CALL_TIMEOUT;
 pub(crate) use inventory::InventoryError;
 use reconciler::WorkQueue;
 use state_machine::Proposal;
+pub(crate) use usage::LoadSample;
 
 /// A leader whose last acknowledged heartbeat is older than this may have been replaced.
 const QUORUM_TIMEOUT: Duration = Duration::from_millis(500);
@@ -63,6 +65,7 @@ pub(crate) struct Controller {
     wakes: wakes::Wakes,
     /// The entries that have changed since the autoscaler's last round.
     changed_databases: Mutex<FxHashSet<DatabaseId>>,
+    load_sample: Mutex<Arc<LoadSample>>,
     /// Signalled when a proposal's outcome is unknown, so that any entry may change unnoticed.
     resynchronization: Notify,
 }
@@ -91,6 +94,7 @@ impl Controller {
             watchers: Watchers::default(),
             wakes: wakes::Wakes::new(),
             changed_databases: Mutex::default(),
+            load_sample: Mutex::default(),
             resynchronization: Notify::new(),
         }
     }
@@ -112,6 +116,7 @@ impl Controller {
                         self.replace_after,
                     )
                 });
+                *self.load_sample.lock() = Arc::default();
                 self.work_queue.request_scan();
                 tasks.spawn(reconciler::reconcile_databases(Arc::clone(self)));
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
@@ -119,6 +124,7 @@ impl Controller {
                 tasks.spawn(gauges::update_gauges(Arc::clone(self)));
                 tasks.spawn(wakes::admit_wakes(Arc::clone(self)));
                 tasks.spawn(scaling::scale_databases(Arc::clone(self)));
+                tasks.spawn(usage::record_usage(Arc::clone(self)));
                 tasks.spawn(Arc::clone(self).resynchronize());
             }
             let wait_for_next_term = async {
@@ -249,8 +255,10 @@ impl Controller {
                 self.work_queue.request_scan();
                 self.watchers.notify_all();
             }
-            Command::CreateDatabase(_) | Command::BindObjectStore(_) | Command::SetBuild { .. } => {
-            }
+            Command::CreateDatabase(_)
+            | Command::RecordUsage(_)
+            | Command::BindObjectStore(_)
+            | Command::SetBuild { .. } => {}
         }
     }
 

@@ -92,6 +92,7 @@ pub fn plan_restoration(
                 id,
                 definition,
                 is_suspended: entry.is_some_and(|entry| entry.is_suspended),
+                usage: (entry.map(|entry| backup.get_usage(entry))).unwrap_or_default(),
                 log,
                 holders: logs.iter().map(|(node, _)| node.clone()).collect(),
                 borrowed_objects: (inventory.get_index(id))

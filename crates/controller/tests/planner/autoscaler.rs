@@ -55,6 +55,7 @@ impl Scaler {
             hit_count,
             fetched_page_count,
             cached_size_bytes: cached_mib << 20,
+            ..WriterLoad::default()
         };
         let neighbors = self.neighbor_cpu_ms.iter().map(|cpu_ms| WriterLoad {
             writer: WriterId::ZERO,

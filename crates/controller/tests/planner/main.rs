@@ -16,4 +16,5 @@ mod restoration;
 mod script;
 mod storage;
 mod suspension;
+mod usage;
 mod versions;

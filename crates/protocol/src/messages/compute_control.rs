@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::handoff::PhaseDurations;
 use super::session::PinReason;
+use super::usage::{UsageReport, UsageReportId};
 use crate::service::define_service;
 use crate::{
     DatabaseId, DatabaseSettings, HandoffId, Lsn, Membership, Peer, Revision, SessionId,
@@ -28,6 +29,10 @@ pub enum ComputeRequest {
     ListWriters,
     /// Reports what the shard's writers have used since the previous call.
     TakeLoad,
+    /// Returns the report that follows `recorded_id`, the shard's last one in the catalog.
+    GetUsage {
+        recorded_id: UsageReportId,
+    },
     /// Counts the writers that have passed their database on and still run a read.
     CountLateReaders,
     /// Returns the oldest LSN that the writer or a successor may read. `Busy` means that some of its
@@ -136,7 +141,7 @@ pub struct WriterStatus {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ShardLoad {
     pub interval: Duration,
-    /// Omits the writers that ran no statement.
+    /// Omits the writers that had no request.
     pub writers: Vec<WriterLoad>,
 }
 
@@ -152,6 +157,9 @@ pub struct WriterLoad {
     pub fetched_page_count: u64,
     /// As of the end of the interval.
     pub cached_size_bytes: u64,
+    pub started_request_count: u64,
+    /// As of the end of the interval. It includes the requests that wait for a lock or a page.
+    pub running_request_count: u64,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -164,6 +172,7 @@ pub enum ComputeResponse {
     Busy,
     Writers(Vec<(DatabaseId, WriterId)>),
     Load(ShardLoad),
+    Usage(UsageReport),
     LateReaderCount(u32),
     OldestSnapshot(Lsn),
     Status(WriterStatus),

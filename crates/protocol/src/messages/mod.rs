@@ -24,3 +24,4 @@ pub mod log_feed;
 pub mod page_server;
 pub mod probe;
 pub mod session;
+pub mod usage;

@@ -4,6 +4,7 @@
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::{
     Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role,
     Seal, SessionStatePolicy, Size, StoreOwner, TermGrant, VersionRange, WriterLocation,
@@ -30,6 +31,7 @@ store_enums! {
         21 => SetLinkFaults(changes),
         22 => SetBuild { node, incarnation, build },
         23 => RaiseVersion(version),
+        24 => RecordUsage(reports),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -53,6 +55,7 @@ store_enums! {
         18 => FinishCleanups(cleanups),
         19 => MarkDeleted(writer),
         20 since 3 => SetSuspended(is_suspended),
+        21 => SetInitialPageCount(page_count),
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -102,6 +105,7 @@ store_structs! {
     Catalog {
         revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
         restored_databases, default_session_state since 2, store_id since 2, version since 2,
+        usage_clock since 2,
     }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }
@@ -110,6 +114,7 @@ store_structs! {
         registration, incarnation, health, is_draining, is_removed, database_count, shard_loads,
         drain_policy since 2,
         link_faults since 2,
+        usage_report_ids since 2,
     }
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,
@@ -124,7 +129,7 @@ store_structs! {
         id, name, verifier, size, settings, is_autoscaled, config_revision, newest_term, acceptors,
         next_acceptors, leaving_acceptors, page_servers, uploader, lifecycle, history, handoffs,
         cleanups, inherits_session_state since 2 = has_initial_policy(settings),
-        is_suspended since 3,
+        usage since 2, is_suspended since 3,
     }
     NewDatabase {
         name, verifier, size, settings, is_autoscaled, retention_ms, acceptor_count,
@@ -159,7 +164,17 @@ store_structs! {
     BorrowedObject { owner, nonce }
     CollectionReport { borrowed_objects, is_complete }
     Creation { database, ancestor }
-    RestoredDatabase { id, definition, log, holders, borrowed_objects, is_suspended since 3 }
+    RestoredDatabase {
+        id, definition, log, holders, borrowed_objects, usage since 2, is_suspended since 3,
+    }
+
+    Usage { reported, awake_time, page_time, updated_at }
+    UsageClock { elapsed, unix_time_us }
+    ShardUsage { node, shard, report }
+    UsageReport { id, changes }
+    UsageReportId { node_incarnation, sequence }
+    UsageChange { cpu_time, data_size }
+    DataSize { term, page_count }
 }
 
 pub(super) const VERSION_1_BUILD: Build = Build {

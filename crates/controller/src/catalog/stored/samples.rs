@@ -9,6 +9,7 @@ use std::time::Duration;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::*;
 
 use super::layout::VERSION_1_BUILD;
@@ -33,6 +34,10 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
             build: Build { name: "0.2.0".into(), versions: VersionRange::new(2, 3) },
         }),
         ("raise_version", Command::RaiseVersion(ClusterVersion(3))),
+        ("record_usage", Command::RecordUsage(vec![ShardUsage {
+            node: "c1".into(), shard: 307,
+            report: UsageReport { id: USAGE_REPORT_ID, changes: vec![(DatabaseId(308), USAGE.reported)] },
+        }])),
         ("remove_node", Command::RemoveNode("n2".into())),
         ("create_database", Command::CreateDatabase(build_definition().into())),
 
@@ -67,6 +72,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("delete", edit(Edit::Delete)),
         ("mark_deleted", edit(Edit::MarkDeleted(Some(candidate)))),
         ("set_suspended", edit(Edit::SetSuspended(true))),
+        ("set_initial_page_count", edit(Edit::SetInitialPageCount(309))),
         ("wake", edit(Edit::Wake)),
         ("mark_lost", edit(Edit::MarkLost(WriterId(10)))),
         ("fail_over", edit(Edit::FailOver(WriterId(11)))),
@@ -110,6 +116,7 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
         ("empty_catalog", Catalog::default()),
         ("catalog", build_catalog()),
         ("suspended_catalog", build_suspended_catalog()),
+        ("catalog_with_usage", build_catalog_with_usage()),
     ]
 }
 
@@ -125,6 +132,40 @@ fn build_suspended_catalog() -> Catalog {
     }
 }
 
+fn build_catalog_with_usage() -> Catalog {
+    let mut database = build_database(92, Lifecycle::Stopped { lsn: Lsn(93) });
+    let mut restored = list_restored_databases().remove(0);
+    (database.usage, restored.usage) = (USAGE, USAGE);
+    let mut node = build_node(Role::Compute);
+    node.usage_report_ids.insert(94, USAGE_REPORT_ID);
+    Catalog {
+        usage_clock: Some(UsageClock {
+            elapsed: Duration::from_secs(95),
+            unix_time_us: 96,
+        }),
+        nodes: Nodes([(node.get_id().clone(), node)].into()),
+        databases: [(database.id, database)].into(),
+        restored_databases: Some(vec![restored]),
+        ..Catalog::default()
+    }
+}
+
+const USAGE_REPORT_ID: UsageReportId = UsageReportId {
+    node_incarnation: Revision(97),
+    sequence: 98,
+};
+const USAGE: Usage = Usage {
+    reported: UsageChange {
+        cpu_time: Duration::from_micros(99),
+        data_size: Some(DataSize {
+            term: Term(100),
+            page_count: 101,
+        }),
+    },
+    awake_time: Duration::from_millis(102),
+    page_time: Duration::from_secs(103),
+    updated_at: Duration::from_millis(104),
+};
 const VERIFIER: ScramVerifier = ScramVerifier {
     salt: [1; 16],
     iteration_count: 4096,
@@ -180,6 +221,7 @@ fn build_catalog() -> Catalog {
         cluster_id: Some(37),
         default_session_state: SessionStatePolicy::Pin,
         version: None,
+        usage_clock: None,
         store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),
@@ -218,6 +260,7 @@ fn build_node(role: Role) -> NodeEntry {
         incarnation: Revision(44),
         health: Health::Down,
         link_faults: LinkFaults::new(),
+        usage_report_ids: BTreeMap::new(),
         is_draining: role == Role::Compute,
         drain_policy: None,
         is_removed: role == Role::Gateway,
@@ -310,6 +353,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
         },
         handoffs: Vec::new(),
         cleanups: Vec::new(),
+        usage: Usage::default(),
     }
 }
 
@@ -410,6 +454,7 @@ fn list_restored_databases() -> Vec<RestoredDatabase> {
         log,
         holders: vec!["a1".into()],
         is_suspended: false,
+        usage: Usage::default(),
         borrowed_objects: vec![BORROWED_OBJECT],
     };
     vec![

@@ -41,7 +41,7 @@ struct NodeLoad<'a> {
 }
 
 impl<'a> NodeLoad<'a> {
-    /// Returns `None` unless every shard has reported. An empty node is not asked to.
+    /// Returns `None` unless every shard has reported. An empty node's reports are ignored.
     fn measure(node: &'a NodeEntry, reports: &LoadReports) -> Option<Self> {
         let mut writer_cpu = BTreeMap::new();
         for shard in (0..node.registration.shard_count).filter(|_| node.database_count > 0) {

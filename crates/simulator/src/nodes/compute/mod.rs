@@ -183,7 +183,7 @@ impl Call for ComputeRequest {
             Self::GetOldestSnapshot(id) => (compute.get_writer(id))
                 .and_then(|writer| writer.update_oldest_snapshot())
                 .map_or(ComputeResponse::Busy, ComputeResponse::OldestSnapshot),
-            Self::TakeLoad | Self::CountLateReaders => {
+            Self::TakeLoad | Self::GetUsage { .. } | Self::CountLateReaders => {
                 unreachable!("the simulated controller never sends {self:?}")
             }
             Self::ListWriters => {
