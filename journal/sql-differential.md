@@ -48,8 +48,8 @@ says nothing about SQL outside it.
 
 Both mismatches were the type modifier of a column that `CREATE TABLE AS` made from `coalesce(NULL, a, b)`. PostgreSQL
 describes that statement without a modifier, but its planner removes the NULL, and a portal or a new table then gets the
-modifier of `a`. Matching that needs its constant folding, so the difference remains and the manual lists it. The
-generator now hides the folding from a new table, with which both seeds pass. Where a portal's columns differ, the test
+modifier of `a`. Matching that needs its constant folding, so `CREATE TABLE AS` is now refused where a constant in the
+expression may decide such a branch. A constant that comes from a subquery or view is not noticed. Where a portal's columns differ, the test
 expects those of PostgreSQL's description of the statement.
 
 Before modifiers were compared, seeds 0 to 5,009 ran twice, with no mismatch in the second run. The first had 7, none of

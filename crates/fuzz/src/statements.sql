@@ -21,3 +21,4 @@ DECLARE c NO SCROLL CURSOR FOR SELECT * FROM t; FETCH FORWARD 10 FROM c; MOVE AL
 UNIQUE constraint failed: t.a, t.s; SELECT 1
 ALTER TABLE t ADD CONSTRAINT k FOREIGN KEY (a) REFERENCES t ON DELETE SET NULL NOT VALID, ADD UNIQUE (s)
 SELECT trim(BOTH 'x' FROM s), position('a' IN s), json_remove(s, '$.a', '$.b', '$.c', '$.d', '$.e') FROM t WHERE s LIKE $1 || '%' OFFSET 1 ROWS FETCH FIRST 2 ROWS ONLY
+SELECT now() - INTERVAL '1' DAY + '1-2 3 4:05.5'::interval / 7, date_trunc('week', now()), jsonb_set(s::jsonb, ARRAY['a'], '1') #> '{a,0}', (s::jsonb)['a'][0] ?| '{b}' FROM t; SELECT pg_try_advisory_xact_lock(hashtext('a'), 1)

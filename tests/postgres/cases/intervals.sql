@@ -51,6 +51,13 @@ SELECT sum(d), avg(d), min(d), max(d), bool_or(d > time '01:00') FROM t;
 SELECT data_type FROM information_schema.columns WHERE table_name = 't';
 SET intervalstyle = iso_8601;
 SELECT d, d::text, -d / 7, interval '0', interval '-0.5 s'::text FROM t;
+BEGIN;
+DECLARE c CURSOR FOR SELECT d FROM t ORDER BY d;
+FETCH c;
+RESET intervalstyle;
+-- refused
+FETCH c;
+ROLLBACK;
 RESET intervalstyle;
 ALTER TABLE t ADD COLUMN e text DEFAULT '36 hours';
 ALTER TABLE t ALTER COLUMN e TYPE interval USING e::interval;

@@ -57,6 +57,7 @@ impl Writer {
             return self.abort_transaction(id);
         }
         session.transaction = TransactionVersion::from_state(&reply.state);
+        session.has_lost_lock = false;
         session.pins.has_advisory_lock = reply.state.advisory_locks.is_some();
         session.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
         let mut transaction_image = None;

@@ -33,6 +33,8 @@ pub(super) struct Session {
     /// Prepared statements and PRAGMAs, which the gateway holds.
     pub pins: Pins,
     pub temp_objects: Option<StateId>,
+    /// Its gateway states an advisory lock that this writer does not have.
+    pub has_lost_lock: bool,
     pub transaction: Option<TransactionVersion>,
     pub request: Option<RunningRequest>,
 }
@@ -54,17 +56,19 @@ impl Session {
             holder,
             pins: Pins::default(),
             temp_objects: None,
+            has_lost_lock: false,
             transaction: None,
             request: None,
         }
     }
 
-    /// Adopts what the gateway states. That may have crossed the reply to a PRAGMA or an advisory lock
-    /// function, so only the result of a later request clears those pins.
+    /// Adopts what the gateway states. That may have crossed the reply to a PRAGMA, so only the
+    /// result of a later request clears that pin.
     pub fn update_pins(&mut self, pins: Pins) {
+        self.has_lost_lock = pins.has_advisory_lock && !self.pins.has_advisory_lock;
         self.pins = Pins {
             has_pragma: self.pins.has_pragma || pins.has_pragma,
-            has_advisory_lock: self.pins.has_advisory_lock || pins.has_advisory_lock,
+            has_advisory_lock: self.pins.has_advisory_lock,
             ..pins
         };
     }
@@ -282,7 +286,9 @@ impl Sessions {
         census.retry_at = now + census.retry_delay;
         if let Some(sessions) = sessions {
             let mut unstated = BTreeSet::from_iter(sessions.iter().copied());
-            unstated.retain(|id| !self.table.contains_key(id) || unattached.contains(id));
+            unstated.retain(|id| {
+                self.table.get(id).is_none_or(|it| it.has_lost_lock) || unattached.contains(id)
+            });
             if let Some(earlier) = &census.unstated_sessions {
                 unstated.retain(|id| earlier.contains(id));
             }

@@ -427,3 +427,25 @@ fn resumed_writer_verifies_the_leases_of_a_gateway_that_does_not_attach_again() 
     let calls = &cluster.hosts[OLD].controller_calls;
     assert!(calls.contains(&WriterRequest::ListSessions), "{calls:?}");
 }
+
+/// The gateway has missed the route that named the lost writer, and has not closed the session.
+#[test]
+fn sessions_are_unconfirmed_while_one_states_a_lost_advisory_lock() {
+    let mut cluster = Cluster::start();
+    cluster.fail_over();
+    let mut session = build_attached_session(1, None);
+    session.pins.has_advisory_lock = true;
+    cluster.attach_sessions(NEW, &[session]);
+    for (sessions, expected) in [(vec![build_session(1)], false), (vec![], true)] {
+        cluster.advance_time(Duration::from_secs(1));
+        let (writer, now) = (&mut cluster.hosts[NEW].writer, cluster.now);
+        assert!(!writer.confirm_sessions(now));
+        let response = ControllerResponse::Sessions {
+            sessions,
+            down_gateways: Vec::new(),
+            unreachable_gateways: Vec::new(),
+        };
+        writer.handle_controller_response(&WriterRequest::ListSessions, Ok(response), now);
+        assert_eq!(writer.confirm_sessions(now), expected);
+    }
+}

@@ -55,6 +55,7 @@ pub(super) fn is_batchable_commit(shared: &Shared, id: SessionId, request: &Requ
     let (workspace, state) = (&transaction.workspace, &request.state);
     (Some(transaction.id), transaction.step_count) == (state.transaction, state.step_count)
         && (session.temp_objects, state.temp_objects) == (None, None)
+        && session.advisory_locks.id == state.advisory_locks
         && transaction.phase == Phase::Locking
         && workspace.residence == Residence::Detached
         && (1..=MAX_PRIVATE_PAGE_COUNT).contains(&workspace.get_private_page_count())

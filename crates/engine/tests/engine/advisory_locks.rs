@@ -1,8 +1,14 @@
 //! Advisory locks between sessions, and through replays, handoffs and the loss of a writer.
 
+use std::cell::RefCell;
 use std::pin::pin;
+use std::rc::Rc;
 
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tenure_protocol::{ConcurrencyControl, SqlState};
+use tokio::task::yield_now;
 
 use crate::moves::{hand_off, open_candidate};
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
@@ -178,4 +184,71 @@ async fn writer_without_the_sessions_locks_refuses_it() {
     client
         .expect_error("SELECT 1", SqlState::CRASH_SHUTDOWN)
         .await;
+}
+
+/// The session, the key and whether the lock is shared, for each lock that a client has been granted.
+type Grants = RefCell<Vec<(u64, u32, bool)>>;
+
+/// Returns the number of deadlocks.
+async fn take_random_locks(mut client: Client, session: u64, grants: &Grants) -> usize {
+    let (mut random, mut deadlock_count) = (SmallRng::seed_from_u64(session), 0);
+    for _ in 0..150 {
+        client
+            .query(&format!("BEGIN;; {INCREMENT};; SAVEPOINT s"))
+            .await;
+        for _ in 0..3 {
+            let (key, is_shared) = (random.random_range(0..4), random.random_bool(0.6));
+            let scope = ["", "xact_"][random.random_range(0..2)];
+            let mode = if is_shared { "_shared" } else { "" };
+            let sql = format!("SELECT pg_advisory_{scope}lock{mode}({key})");
+            if let Err(error) = client.try_query(&sql).await {
+                assert_eq!(error.state, SqlState::DEADLOCK_DETECTED);
+                deadlock_count += 1;
+                break;
+            }
+            let conflicts = |&(holder, held_key, is_held_shared): &(u64, u32, bool)| {
+                holder != session && held_key == key && !(is_shared && is_held_shared)
+            };
+            assert!(!grants.borrow().iter().any(conflicts), "{sql}: {grants:?}");
+            grants.borrow_mut().push((session, key, is_shared));
+            yield_now().await;
+        }
+        grants
+            .borrow_mut()
+            .retain(|(holder, ..)| *holder != session);
+        client
+            .query("ROLLBACK TO s;; COMMIT;; SELECT pg_advisory_unlock_all()")
+            .await;
+    }
+    deadlock_count
+}
+
+#[tokio::test]
+async fn random_clients_never_hold_conflicting_locks_through_handoffs() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let (router, grants) = (
+        Rc::new(Router::new(fixture.database.clone())),
+        Grants::default(),
+    );
+    let clients =
+        (100..106).map(|id| take_random_locks(Client::with_router(&router, id), id, &grants));
+    let run_handoffs = async {
+        loop {
+            for _ in 0..13 {
+                yield_now().await;
+            }
+            let mut exporter = router.get_writer().create_exporter();
+            if router.try_freeze().await {
+                router.switch_to(open_candidate(&fixture), &mut exporter);
+            }
+        }
+    };
+    let deadlock_counts = tokio::select! {
+        counts = join_all(clients) => counts,
+        () = run_handoffs => unreachable!(),
+    };
+    assert!(deadlock_counts.iter().sum::<usize>() > 0 && router.suspension_count.get() > 0);
+    let mut client = Client::with_router(&router, 99);
+    assert_eq!(client.query(SELECT_FIRST).await, ["910"]);
+    assert_eq!(probe_lock(&mut client).await, "free");
 }

@@ -186,22 +186,23 @@ impl Session {
             self.is_unnamed_statement_unchecked = false;
         }
         self.check_unnamed_statement();
-        let time_zone = self.parameters.get_time_zone();
+        let time_settings = (
+            self.parameters.get_time_zone(),
+            self.parameters.get_interval_style(),
+        );
         let portal = self.get_portal(name)?;
         if portal.held_rows.is_some() {
             return Box::pin(self.send_held_rows(name, row_count, tag)).await;
         } else if let Progress::Started(cursor) = portal.progress {
-            if cursor.is_some() && portal.time_zone != time_zone {
+            if cursor.is_some() && portal.time_settings != time_settings {
                 self.check_not_failed()?;
-                let message = "fetching from a cursor after TimeZone has changed is not supported";
+                let message = "fetching from a cursor after TimeZone or IntervalStyle has changed is not supported";
                 let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
-                return Err(error
-                    .with_hint("Set TimeZone before you open the cursor.")
-                    .into());
+                return Err(error.with_hint("Set it before you open the cursor.").into());
             }
             return Box::pin(self.resume_portal(&statement, cursor, row_count, tag)).await;
         }
-        portal.time_zone = time_zone;
+        portal.time_settings = time_settings;
         let announcement = match replace(&mut portal.progress, Progress::Started(cursor)) {
             Progress::DescribeDeferred => Announcement::Always(portal.result_formats.clone()),
             Progress::StatementDescribeDeferred => Announcement::Statement(statement.clone()),

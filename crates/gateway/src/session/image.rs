@@ -9,7 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::statement::{CursorId, Format, SessionState, TimeZoneId};
+use tenure_protocol::statement::{CursorId, Format, IntervalStyle, SessionState, TimeZoneId};
 
 use super::Session;
 use super::batch::Batch;
@@ -54,7 +54,7 @@ struct PortalImage {
     arguments: Arguments,
     progress: Progress,
     held_rows: Option<Vec<u8>>,
-    time_zone: TimeZoneId,
+    time_settings: (TimeZoneId, IntervalStyle),
     next_savepoint_index: Option<usize>,
 }
 
@@ -116,7 +116,7 @@ impl Session {
                 arguments,
                 progress,
                 held_rows,
-                time_zone,
+                time_settings,
                 next_savepoint_index,
             } = portal;
             PortalImage {
@@ -126,7 +126,7 @@ impl Session {
                 arguments: arguments.clone(),
                 progress: *progress,
                 held_rows: held_rows.as_ref().map(|it| it.borrow().copy_rows()),
-                time_zone: *time_zone,
+                time_settings: *time_settings,
                 next_savepoint_index: *next_savepoint_index,
             }
         });
@@ -182,7 +182,7 @@ impl SessionImage {
                     .held_rows
                     .map(|rows| HeldRows::restore(&rows, limits.create_charge())))
                 .transpose()?,
-                time_zone: image.time_zone,
+                time_settings: image.time_settings,
                 next_savepoint_index: image.next_savepoint_index,
             };
             portals.insert(image.name, portal);

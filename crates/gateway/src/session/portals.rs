@@ -7,7 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::SqlState;
-use tenure_protocol::statement::{CursorId, Execution, Format, RowLimit, Step, TimeZoneId};
+use tenure_protocol::statement::{
+    CursorId, Execution, Format, IntervalStyle, RowLimit, Step, TimeZoneId,
+};
 use tenure_sql::CommandTag;
 
 use super::Session;
@@ -27,8 +29,8 @@ pub(super) struct Portal {
     pub progress: Progress,
     /// Only a cursor `WITH HOLD` has these. It belongs to no transaction.
     pub held_rows: Option<Rc<RefCell<HeldRows>>>,
-    /// The time zone in which it was started. The writer may have computed its rows in advance.
-    pub time_zone: TimeZoneId,
+    /// The settings with which it was started. The writer may have computed its rows in advance.
+    pub time_settings: (TimeZoneId, IntervalStyle),
     /// The index in `Session::portal_savepoints` of the first savepoint that is newer than the portal.
     pub next_savepoint_index: Option<usize>,
 }
@@ -71,7 +73,7 @@ impl Portal {
             arguments,
             progress: Progress::Bound,
             held_rows: None,
-            time_zone: TimeZoneId::default(),
+            time_settings: Default::default(),
             next_savepoint_index: None,
         }
     }
@@ -101,7 +103,7 @@ impl Session {
             let cursor = CursorId(self.cursor_count);
             self.open_cursors.push(cursor);
             portal.progress = Progress::Started(Some(cursor));
-            portal.time_zone = context.time_zone;
+            portal.time_settings = (context.time_zone, self.parameters.get_interval_style());
             executions.push(Execution {
                 result_formats: portal.result_formats.clone(),
                 result_types: portal.statement.get_result_types(),
