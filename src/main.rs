@@ -99,7 +99,6 @@ fn run_command(command: Command) -> anyhow::Result<()> {
         Command::Controller(role) => role.run_role(tenure_controller::run),
         Command::Compute(role) => {
             process::prevent_memory_stalls();
-            process::collapse_huge_pages();
             role.run_role(tenure_compute::run)
         }
         Command::Acceptor(role) => {

@@ -52,15 +52,6 @@ pub fn prevent_memory_stalls() {
     let _ = tenure_engine::CachingAllocator::start_purge_thread();
 }
 
-/// Gives a role that has called [`prevent_memory_stalls`] huge pages for the memory that it keeps.
-pub fn collapse_huge_pages() {
-    #[cfg(target_os = "linux")]
-    if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {
-        // A failure only leaves small pages.
-        let _ = tenure_engine::start_huge_page_thread();
-    }
-}
-
 /// In a virtual machine, the first access to a 2 MiB page can stall its thread for 6 to 18 ms.
 /// `MIMALLOC_ALLOW_THP=2` keeps huge pages, which saves about 6% of the role's CPU and suits
 /// hardware on which that access is fast. See `journal/handoff-tail.md`.

@@ -14,7 +14,7 @@
 //! - `locks`, `rowids` and `trace` keep concurrent transactions from failing their validation.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
-//!   Only these, `caching_allocator` and `huge_pages`, which manage the process's heap, use `unsafe`.
+//!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
 //! - `pages` is the file that SQLite sees.
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
@@ -27,8 +27,6 @@ mod cpu_share;
 mod database;
 mod freeze;
 mod handoff;
-#[cfg(target_os = "linux")]
-mod huge_pages;
 mod interface;
 mod locks;
 mod memory;
@@ -51,8 +49,6 @@ pub use connection::HotStatement;
 pub use cpu_share::get_thread_time;
 pub use database::{Database, Statistics};
 pub use freeze::{BlockReason, Blocker};
-#[cfg(target_os = "linux")]
-pub use huge_pages::start_huge_page_thread;
 pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
 pub use prefetch::Prefetch;
