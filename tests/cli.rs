@@ -52,7 +52,7 @@ async fn database_lifecycle() {
     assert_prints(
         cluster,
         "db list",
-        "demo stopped small - 0 0 - shop stopped small",
+        "demo stopped small - 0 0 0 0 0.0% 0 B - shop stopped small",
     )
     .await;
     assert_prints(cluster, "db list --search HO", "HANDOFF shop stopped").await;
