@@ -10,7 +10,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{Translation, oid};
+use tenure_sql::{ParameterSource, Translation, oid};
 
 use super::Connection;
 use super::foreign_keys::KeyEnforcement;
@@ -116,9 +116,12 @@ impl Plan {
         !self.is_read_only && self.effects.writes_rows && !self.effects.changes_schema
     }
 
-    /// Returns whether it is no DDL, takes no explicit lock, and has no foreign key that the engine must check.
+    /// Returns whether its whole execution is one run of its SQLite statement. That excludes DDL, `COPY`,
+    /// explicit locks, and foreign keys that the engine must check.
     pub fn is_plain_statement(&self) -> bool {
-        !self.translation.needs_write_lock
+        self.statement.is_some()
+            && self.translation.parameter_source != ParameterSource::CopyRows
+            && !self.translation.needs_write_lock
             && self.translation.advisory_call.is_none()
             && !self.translation.is_definition
             && matches!(self.key_enforcement, KeyEnforcement::None)

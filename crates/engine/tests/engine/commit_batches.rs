@@ -29,7 +29,7 @@ const COMMON_STATEMENTS: [&str; 3] = [
     "INSERT INTO event(value) VALUES (#)",
     "INSERT INTO ticket(value) VALUES (#) RETURNING id",
 ];
-const RARE_STATEMENTS: [&str; 13] = [
+const RARE_STATEMENTS: [&str; 18] = [
     "SELECT value FROM item WHERE id = #",
     "SELECT sum(value) FROM item WHERE id < #",
     "UPDATE item SET value = (value + 1) % 1000 WHERE id = # RETURNING value",
@@ -43,6 +43,11 @@ const RARE_STATEMENTS: [&str; 13] = [
     "INSERT INTO document VALUES ('word#')",
     "SAVEPOINT a;;INSERT INTO event(value) VALUES (-1);;ROLLBACK TO a",
     "SELECT id FROM item WHERE id = # FOR UPDATE",
+    "COPY event(value) FROM STDIN #",
+    "COPY event(value) FROM STDIN # 1",
+    "EXPLAIN DELETE FROM event",
+    "PRAGMA defer_foreign_keys = ON",
+    "SELECT pg_try_advisory_xact_lock(# % 2)",
 ];
 
 /// Omits the transaction's id, which names its writer.

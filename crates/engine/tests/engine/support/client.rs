@@ -8,6 +8,7 @@ use tenure_protocol::statement::{
     Execution, Output, Request, SessionState, Step, Timeouts, TransactionMode,
 };
 use tenure_protocol::{Lsn, Revision, SessionId, SqlError, SqlState};
+use tenure_sql::pack_row;
 use tokio::sync::watch;
 
 use super::Router;
@@ -149,6 +150,18 @@ pub fn create_describe_step(sql: &str) -> Step {
     }
 }
 
+/// Each of `values` is a row with one column.
+fn create_copy_step(target: &str, values: &[&str]) -> Step {
+    let mut rows = Vec::new();
+    for (line_number, value) in (1..).zip(values) {
+        pack_row(line_number, &[Some(value.to_string().into())], &mut rows);
+    }
+    Step::Execute(Execution {
+        parameters: vec![Some(rows.into())],
+        ..create_execution(&format!("COPY {target} FROM STDIN"))
+    })
+}
+
 pub fn parse_steps(sql: &str) -> Vec<Step> {
     let parse_step = |sql: &str| match *sql.split_whitespace().collect::<Vec<_>>() {
         ["BEGIN"] => Step::Begin(TransactionMode::Deferred),
@@ -160,6 +173,7 @@ pub fn parse_steps(sql: &str) -> Vec<Step> {
         ["RELEASE", name] => Step::ReleaseSavepoint(name.into()),
         ["ROLLBACK", "TO", name] => Step::RollbackToSavepoint(name.into()),
         ["DISCARD", "TEMP"] => Step::DiscardTempObjects,
+        ["COPY", target, "FROM", "STDIN", ref values @ ..] => create_copy_step(target, values),
         _ => Step::Execute(create_execution(sql)),
     };
     sql.split(";;").map(parse_step).collect()
