@@ -8,6 +8,8 @@
 mod admin;
 pub mod catalog;
 mod driver;
+#[cfg(test)]
+mod golden;
 mod options;
 pub mod planner;
 pub mod raft;

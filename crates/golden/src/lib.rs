@@ -1,9 +1,13 @@
 //! Compares what a cluster version fixes with the file `golden/NAME-VERSION.txt` of the tested crate.
 
+mod schema;
+
 use std::path::PathBuf;
 use std::{env, fs};
 
 use tenure_protocol::{ClusterVersion, VersionRange};
+
+pub use schema::Schema;
 
 /// The path is relative to the crate, which is the working directory of its tests.
 pub fn get_golden_path(name: &str, version: ClusterVersion) -> PathBuf {

@@ -29,6 +29,8 @@ use std::io;
 
 use tenure_protocol::Revision;
 
+#[cfg(test)]
+pub(crate) use network::RaftService;
 pub use replica::{Leadership, Replica, ReplicaConfig, ReplicaError};
 pub use storage::OpenError;
 

@@ -71,3 +71,23 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, EngineError> {
     postcard::from_bytes_exact(bytes)
         .map_err(|error| EngineError::InvalidTransfer(error.to_string()))
 }
+
+#[cfg(test)]
+mod tests {
+    use tenure_golden::{Schema, assert_golden};
+
+    use super::*;
+
+    #[test]
+    fn parts_have_the_golden_encoding_of_their_version() {
+        assert_golden("transfer", |_| {
+            // A part is encoded outside a connection, so it has one form in every version.
+            let mut schema = Schema::new(tenure_protocol::ClusterVersion::NEWEST);
+            schema.add_type::<AheadBatch>("ahead batch");
+            schema.add_type::<FinalPart>("final part");
+            schema.add_type::<LatePart>("late part");
+            schema.add_type::<temp_objects::Contents>("temp objects");
+            schema.to_string()
+        });
+    }
+}

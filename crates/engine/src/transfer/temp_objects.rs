@@ -28,7 +28,7 @@ const MAX_DOUBLING_COUNT: u32 = 6;
 const DOUBLING_INTERVAL: Duration = Duration::from_millis(500);
 
 #[derive(Default, Serialize, Deserialize)]
-struct Contents {
+pub(super) struct Contents {
     /// Discards an unfinished copy.
     is_first: bool,
     /// Every session waits for this part.

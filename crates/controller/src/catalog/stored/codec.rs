@@ -202,7 +202,7 @@ macro_rules! store_enums {
     ),* $(,)?})*) => {
         /// The type and name of every stored variant.
         #[cfg(test)]
-        pub(super) const VARIANTS: &[(&str, &str)] =
+        pub(crate) const VARIANTS: &[(&str, &str)] =
             &[$($((stringify!($type), stringify!($variant))),*),*];
 
         $(impl Stored for $type {

@@ -26,6 +26,8 @@ mod tests;
 use tenure_protocol::ClusterVersion;
 
 pub use codec::{DecodeError, Decoder, Encoder, Stored};
+#[cfg(test)]
+pub(crate) use {layout::VARIANTS, tests::list_variants};
 
 /// Precedes the version. A value of version 1 has neither and starts with a varint, which is never
 /// this overlong encoding of zero.

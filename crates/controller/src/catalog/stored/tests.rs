@@ -22,6 +22,13 @@ pub(super) fn record_variant(type_name: &'static str, variant_name: &'static str
     ENCODED_VARIANTS.with_borrow_mut(|variants| variants.insert((type_name, variant_name)));
 }
 
+/// Returns the type and name of each variant in `value`.
+pub(crate) fn list_variants(value: &impl Stored) -> BTreeSet<(&'static str, &'static str)> {
+    ENCODED_VARIANTS.take();
+    encode_value(value, NEWEST);
+    ENCODED_VARIANTS.take()
+}
+
 #[derive(Debug, PartialEq)]
 enum Sample {
     LogEntry((Command, u64)),
