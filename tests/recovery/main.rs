@@ -17,6 +17,7 @@ mod rehearsal;
 mod store_ownership;
 mod suspension;
 mod trusted_disks;
+mod upgrades;
 
 use support::TestCluster;
 

@@ -16,7 +16,7 @@ use tenure_protocol::messages::probe::{
     LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
 };
 use tenure_protocol::{
-    CatalogId, ClusterVersion, NodeId, Peer, Revision, Role, ServiceKind, UnsupportedVersion,
+    Build, CatalogId, ClusterVersion, NodeId, Peer, Revision, Role, ServiceKind, UnsupportedVersion,
 };
 use tenure_rpc::{ClusterSecret, Incoming, Listener};
 use tokio::sync::watch;
@@ -55,6 +55,8 @@ struct Shared {
     operator_channel: OperatorChannel,
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
+    /// The build of a replaced process that still serves sessions, if it is older than this one.
+    predecessor_build: Mutex<Option<Build>>,
     load_source: OnceLock<Arc<dyn LoadSource>>,
     recorder: Option<PrometheusHandle>,
 }
@@ -63,6 +65,7 @@ struct Shared {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct NodeState {
     incarnation: Option<Revision>,
+    build: Option<Build>,
     cluster_version: Option<ClusterVersion>,
     catalog_id: Option<CatalogId>,
     live_gateways: LiveGateways,
@@ -118,6 +121,7 @@ impl Node {
             is_recovering: AtomicBool::new(role == Role::Acceptor),
             is_draining: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            predecessor_build: Mutex::default(),
             load_source: OnceLock::new(),
             recorder: recorder.transpose()?,
         });
@@ -142,6 +146,7 @@ impl Node {
     pub fn export_state(&self) -> NodeState {
         NodeState {
             incarnation: self.get_incarnation(),
+            build: Some(self.get_oldest_build()),
             cluster_version: Some(self.shared.secret.get_cluster_version()),
             catalog_id: self.get_catalog_id(),
             live_gateways: self.shared.live_gateways.borrow().clone(),
@@ -158,10 +163,22 @@ impl Node {
             self.shared.secret.set_cluster_id(catalog_id.cluster_id);
         }
         *self.shared.catalog_id.lock() = state.catalog_id;
+        let is_older = |build: &Build| build.versions.newest < get_build().versions.newest;
+        *self.shared.predecessor_build.lock() = state.build.filter(is_older);
         self.shared.incarnation.send_replace(state.incarnation);
         self.shared.live_gateways.send_replace(state.live_gateways);
         (self.shared.is_draining).store(state.is_draining, Ordering::SeqCst);
         Ok(())
+    }
+
+    /// The replaced process has no session left, so its build no longer limits the cluster version.
+    pub fn clear_predecessor_build(&self) {
+        *self.shared.predecessor_build.lock() = None;
+    }
+
+    fn get_oldest_build(&self) -> Build {
+        let predecessor_build = self.shared.predecessor_build.lock();
+        predecessor_build.as_ref().unwrap_or(get_build()).clone()
     }
 
     pub fn get_peer(&self) -> &Peer {
@@ -366,7 +383,7 @@ impl Node {
             notices: self.shared.operator_channel.list_notices(),
             abnormal_links: self.get_links().list_abnormal_links(),
             scheduling_delay: self.get_links().get_scheduling_delay(),
-            build: get_build().clone(),
+            build: self.get_oldest_build(),
         }
     }
 

@@ -93,6 +93,7 @@ pub(crate) async fn answer_predecessor(
         let has_started = answer_calls(process, calls).await;
         process.config.session_counter.set_predecessor_count(0);
         process.set_predecessor(None);
+        process.node.clear_predecessor_build();
         if !has_started {
             return Err(ReplacementError::Closed);
         }
@@ -139,7 +140,12 @@ async fn answer_calls(process: &Arc<Process>, mut calls: IncomingCalls) -> bool 
                 let _ = shards.select(adopted_count).send(command).await;
                 continue;
             }
-            (Request::ReportSessionCount(count), _) => counter.set_predecessor_count(count),
+            (Request::ReportSessionCount(count), _) => {
+                counter.set_predecessor_count(count);
+                if count == 0 {
+                    process.node.clear_predecessor_build();
+                }
+            }
             (Request::Control(request), _) => {
                 tasks.spawn(
                     process

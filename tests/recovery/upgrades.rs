@@ -1,0 +1,231 @@
+//! Rolling upgrades across cluster version 3, which adds a field to the message of every login, a
+//! request to gateways, and a command and a field to the catalog.
+//!
+//! The old build is this one with version 2 as its newest, so its decoders refuse all of those.
+
+use std::num::NonZeroUsize;
+use std::pin::pin;
+
+use futures::StreamExt;
+use serde_json::Value;
+use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
+use tokio_postgres::NoTls;
+
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::support::{
+    TestCluster, get_sqlstate, is_process_alive, stop_error_free_load, wait_until,
+};
+
+/// A build's name, oldest version and newest version.
+type Build = (&'static str, u16, u16);
+
+const OLD_BUILD: Build = ("old", 2, 2);
+const NEW_BUILD: Build = ("new", 2, 3);
+const FUTURE_BUILD: Build = ("future", 3, 3);
+const UPGRADE: &[&str] = &["cluster", "upgrade"];
+const SUSPEND: &[&str] = &["db", "suspend", "tenant"];
+
+/// Every process that starts from now on runs this build.
+fn install_build(cluster: &TestCluster, (name, oldest, newest): Build) {
+    let path = cluster.get_data_path().join("build");
+    std::fs::write(path, format!("{name} {oldest} {newest}")).unwrap();
+}
+
+async fn start_old_cluster(arguments: &[&str]) -> TestCluster {
+    let mut cluster = TestCluster::new(&[&["--no-restart"], arguments].concat(), &[]);
+    install_build(&cluster, OLD_BUILD);
+    cluster.start_again().await;
+    cluster
+}
+
+async fn wait_for_build(cluster: &TestCluster, id: &str, (name, ..): Build) {
+    let is_ready = |node: &Value| {
+        let is_running = node["state"] == "up" || node["state"] == "draining";
+        node["id"] == id && node["build"] == name && is_running
+    };
+    wait_until(&format!("{id} runs the {name} build"), async || {
+        let response = cluster.get("/v1/nodes").await.expect_status(200);
+        response["nodes"].as_array().unwrap().iter().any(is_ready)
+    })
+    .await;
+}
+
+/// Follows `docs/operations.md`.
+async fn switch_build(cluster: &TestCluster, id: &str, build: Build) {
+    install_build(cluster, build);
+    let role = cluster.get_node(id).role;
+    if role == "compute" {
+        expect_success(cluster, &["node", "drain", id, "--wait"]).await;
+    }
+    if role == "gateway" {
+        expect_success(cluster, &["node", "replace", id]).await;
+    } else {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+        cluster.start_node(id);
+    }
+    wait_for_build(cluster, id, build).await;
+    if role == "compute" {
+        expect_success(cluster, &["node", "drain", id, "--cancel"]).await;
+    }
+}
+
+async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
+    let mut tenant = Ledger::create(cluster, "tenant").await;
+    let tenant_session = tenant.connect(cluster).await;
+    let switch_builds = async |ids: &[&str], build| {
+        for id in ids {
+            switch_build(cluster, id, build).await;
+            load.wait_for_commits(50).await.unwrap();
+        }
+    };
+    let first_ids = [
+        "controller-1",
+        "controller-2",
+        "acceptor-1",
+        "page-server-1",
+        "compute-small-1",
+        "gateway-2",
+    ];
+    switch_builds(&first_ids, NEW_BUILD).await;
+    // After this restart, the old controller follows a new leader.
+    switch_builds(&["controller-3"], OLD_BUILD).await;
+    expect_failure(cluster, UPGRADE, "gateway-1 (version 2)").await;
+    expect_failure(cluster, SUSPEND, "needs cluster version 3").await;
+    tenant.assert_complete(cluster).await;
+    switch_builds(&first_ids, OLD_BUILD).await;
+
+    let all_ids = Vec::from_iter(
+        cluster
+            .manifest
+            .nodes
+            .iter()
+            .rev()
+            .map(|node| node.id.as_str()),
+    );
+    switch_builds(&all_ids, NEW_BUILD).await;
+    let status = cluster.get("/v1/cluster").await.expect_status(200);
+    assert_eq!([&status["version"], &status["available_version"]], [2, 3]);
+    expect_failure(cluster, SUSPEND, "needs cluster version 3").await;
+    tenant.insert_rows(&tenant_session, 1).await;
+    for id in &all_ids {
+        assert!(
+            !cluster.read_log(id).contains("using cluster version 3"),
+            "{id}"
+        );
+    }
+
+    expect_success(cluster, UPGRADE).await;
+    expect_success(cluster, SUSPEND).await;
+    assert!(tenant.insert_row(&tenant_session).await.is_err());
+    assert_eq!(
+        get_sqlstate(&cluster.try_connect(&tenant.database, 0).await),
+        Some("55000")
+    );
+    for id in &all_ids {
+        wait_for_log(cluster, id, "using cluster version 3").await;
+    }
+    expect_success(cluster, &["db", "resume", "tenant"]).await;
+    tenant.assert_complete(cluster).await;
+    load.wait_for_commits(50).await.unwrap();
+}
+
+#[tokio::test]
+async fn every_role_is_upgraded_rolled_back_and_upgraded_under_load_without_a_client_error() {
+    let cluster = &start_old_cluster(&["--compute", "small=2", "--gateways", "2"]).await;
+    let options = LoadOptions {
+        workload: Workload::Application,
+        statements: Statements::Named,
+        key_count: Some(10_000),
+        table_count: 20.try_into().unwrap(),
+        rate: Rate::PerSecond(200),
+        session_count: 16,
+        thread_count: NonZeroUsize::MIN,
+        ..LoadOptions::default()
+    };
+    let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+    let load = Load::start(&target, options).await.unwrap();
+    let mut logins = Ledger::create(cluster, "logins").await;
+    let connect_repeatedly = async {
+        for gateway_index in [0, 1].into_iter().cycle() {
+            let session = cluster.try_connect(&logins.database, gateway_index).await;
+            logins.insert_rows(&session.unwrap(), 5).await;
+        }
+    };
+    tokio::select! {
+        () = connect_repeatedly => {}
+        () = upgrade_cluster(cluster, &load) => {}
+    }
+    stop_error_free_load(load).await;
+}
+
+async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {
+    install_build(cluster, build);
+    cluster.restart_node(id).await;
+    let pid = cluster.get_node(id).pid;
+    wait_for_log(cluster, id, expected).await;
+    wait_until(&format!("{id} has exited"), async || !is_process_alive(pid)).await;
+}
+
+#[tokio::test]
+async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
+    let cluster = &start_old_cluster(&["--compute", "small=2"]).await;
+    let mut ledger = Ledger::create(cluster, "ledger").await;
+    let session = ledger.connect(cluster).await;
+    install_build(cluster, FUTURE_BUILD);
+    cluster.restart_node("acceptor-1").await;
+    wait_for_log(cluster, "acceptor-1", "this build is too new for the peer").await;
+    for node in &cluster.manifest.nodes {
+        switch_build(cluster, &node.id, NEW_BUILD).await;
+    }
+
+    switch_build(cluster, "acceptor-1", OLD_BUILD).await;
+    let too_new = "too new: it supports cluster version 3, and the cluster has version 2";
+    expect_refused_start(cluster, "acceptor-1", FUTURE_BUILD, too_new).await;
+    cluster.wait_for_node_state("acceptor-1", "down").await;
+    expect_failure(cluster, UPGRADE, "by acceptor-1 (version 2, down).").await;
+    install_build(cluster, NEW_BUILD);
+    cluster.start_node("acceptor-1");
+    wait_for_build(cluster, "acceptor-1", NEW_BUILD).await;
+    expect_success(cluster, UPGRADE).await;
+    expect_failure(
+        cluster,
+        &["cluster", "upgrade", "--to", "2"],
+        "cannot be lowered",
+    )
+    .await;
+
+    install_build(cluster, OLD_BUILD);
+    expect_failure(cluster, &["node", "replace", "gateway-1"], "too old").await;
+    ledger.insert_rows(&session, 1).await;
+    for id in [
+        "compute-small-2",
+        "page-server-1",
+        "acceptor-1",
+        "controller-1",
+    ] {
+        expect_refused_start(cluster, id, OLD_BUILD, "a newer build").await;
+    }
+    ledger.assert_complete(cluster).await;
+}
+
+#[tokio::test]
+async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() {
+    let cluster = &start_old_cluster(&["--compute", "small=1"]).await;
+    let session = Ledger::create(cluster, "ledger")
+        .await
+        .connect(cluster)
+        .await;
+    let endless_query = "WITH RECURSIVE n(x) AS (SELECT 1 UNION ALL SELECT x FROM n) SELECT randomblob(9999) FROM n";
+    let mut rows = pin!(session.simple_query_raw(endless_query).await.unwrap());
+    rows.next().await.unwrap().unwrap();
+    install_build(cluster, NEW_BUILD);
+    expect_success(cluster, &["node", "replace", "gateway-1"]).await;
+    switch_build(cluster, "acceptor-1", NEW_BUILD).await;
+    expect_failure(cluster, UPGRADE, "gateway-1 (version 2)").await;
+
+    session.cancel_token().cancel_query(NoTls).await.unwrap();
+    while rows.next().await.unwrap().is_ok() {}
+    wait_for_build(cluster, "gateway-1", NEW_BUILD).await;
+}
