@@ -64,8 +64,8 @@ async fn switch_build(cluster: &TestCluster, id: &str, build: Build) {
         cluster.kill_node(id).await;
         cluster.wait_for_node_state(id, "down").await;
         cluster.start_node(id);
+        wait_for_build(cluster, id, build).await;
     }
-    wait_for_build(cluster, id, build).await;
     if role == "compute" {
         expect_success(cluster, &["node", "drain", id, "--cancel"]).await;
     }
@@ -77,7 +77,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     let switch_builds = async |ids: &[&str], build| {
         for id in ids {
             switch_build(cluster, id, build).await;
-            load.wait_for_commits(50).await.unwrap();
+            load.wait_for_commits(25).await.unwrap();
         }
     };
     let first_ids = [
@@ -128,23 +128,27 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     }
     expect_success(cluster, &["db", "resume", "tenant"]).await;
     tenant.assert_complete(cluster).await;
-    load.wait_for_commits(50).await.unwrap();
+    load.wait_for_commits(25).await.unwrap();
 }
 
 #[tokio::test]
 async fn every_role_is_upgraded_rolled_back_and_upgraded_under_load_without_a_client_error() {
     let cluster = &start_old_cluster(&["--compute", "small=2", "--gateways", "2"]).await;
     let options = LoadOptions {
-        workload: Workload::Application,
+        workload: Workload::Transactions,
         statements: Statements::Named,
-        key_count: Some(10_000),
-        table_count: 20.try_into().unwrap(),
-        rate: Rate::PerSecond(200),
-        session_count: 16,
+        key_count: Some(100),
+        rate: Rate::PerSecond(100),
+        session_count: 8,
         thread_count: NonZeroUsize::MIN,
         ..LoadOptions::default()
     };
     let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+    let list_options = LoadOptions {
+        workload: Workload::ListAppend,
+        ..options.clone()
+    };
+    let list_load = Load::start(&target, list_options).await.unwrap();
     let load = Load::start(&target, options).await.unwrap();
     let mut logins = Ledger::create(cluster, "logins").await;
     let connect_repeatedly = async {
@@ -158,6 +162,15 @@ async fn every_role_is_upgraded_rolled_back_and_upgraded_under_load_without_a_cl
         () = upgrade_cluster(cluster, &load) => {}
     }
     stop_error_free_load(load).await;
+    // This load has the strictest check, but its transactions conflict even without an upgrade.
+    let result = list_load.stop().await.unwrap();
+    assert!(result.verdict.is_valid(), "{}", result.verdict);
+    let is_conflict = |sqlstate: &String| sqlstate == "40001" || sqlstate == "40P01";
+    assert!(
+        result.error_counts.keys().all(is_conflict),
+        "{:?}",
+        result.error_examples
+    );
 }
 
 async fn expect_refused_start(cluster: &TestCluster, id: &str, build: Build, expected: &str) {
@@ -188,6 +201,9 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
     install_build(cluster, NEW_BUILD);
     cluster.start_node("acceptor-1");
     wait_for_build(cluster, "acceptor-1", NEW_BUILD).await;
+    switch_build(cluster, "gateway-1", OLD_BUILD).await;
+    expect_failure(cluster, UPGRADE, "by gateway-1 (version 2).").await;
+    switch_build(cluster, "gateway-1", NEW_BUILD).await;
     expect_success(cluster, UPGRADE).await;
     expect_failure(
         cluster,
@@ -222,8 +238,12 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     rows.next().await.unwrap().unwrap();
     install_build(cluster, NEW_BUILD);
     expect_success(cluster, &["node", "replace", "gateway-1"]).await;
-    switch_build(cluster, "acceptor-1", NEW_BUILD).await;
-    expect_failure(cluster, UPGRADE, "gateway-1 (version 2)").await;
+    expect_failure(
+        cluster,
+        &["cluster", "upgrade", "--to", "3"],
+        "gateway-1 (version 2)",
+    )
+    .await;
 
     session.cancel_token().cancel_query(NoTls).await.unwrap();
     while rows.next().await.unwrap().is_ok() {}

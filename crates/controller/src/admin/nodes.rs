@@ -14,15 +14,18 @@ use tenure_protocol::messages::controller::Refusal;
 use tenure_protocol::messages::gateway_control::{
     GatewayControlService, GatewayRequest, GatewayResponse,
 };
-use tenure_protocol::messages::probe::NodeLoad;
+use tenure_protocol::messages::probe::{NodeLoad, Probe};
 use tenure_protocol::{NodeId, Role, SessionStatePolicy};
 use tenure_rpc::Endpoint;
+use tokio::time::{sleep, timeout};
 
 use super::status::STATUS_TIMEOUT;
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{CatalogError, Command, NodeEntry};
 use crate::driver::Controller;
+use crate::planner::PROBE_INTERVAL;
 
+const BUILD_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(35);
 
 #[derive(Deserialize)]
@@ -97,6 +100,12 @@ pub(super) async fn replace_process(
         .await
     {
         Ok(GatewayResponse::Replaced(Ok(replacement))) => {
+            // The process is replaced even if the catalog learns of its build only later.
+            let _ = timeout(
+                BUILD_RECORD_TIMEOUT,
+                wait_for_recorded_build(&controller, &node),
+            )
+            .await;
             return Ok(Json(json!({
                 "id": id,
                 "pid": replacement.pid,
@@ -114,6 +123,24 @@ pub(super) async fn replace_process(
         "replacement_failed",
         message,
     ))
+}
+
+/// Returns once the catalog has the build that `node` runs, so that an upgrade may follow at once.
+async fn wait_for_recorded_build(controller: &Controller, node: &NodeEntry) {
+    let (peer, probe) = (node.get_peer(), Probe::default());
+    loop {
+        let response = controller
+            .clients
+            .probes
+            .call(&peer, &probe, STATUS_TIMEOUT)
+            .await;
+        let recorded = controller
+            .read_catalog(|catalog| catalog.get_nodes()[&peer.id].registration.build.clone());
+        if response.is_ok_and(|response| response.build == recorded) {
+            return;
+        }
+        sleep(PROBE_INTERVAL).await;
+    }
 }
 
 async fn set_draining(

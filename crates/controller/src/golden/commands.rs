@@ -5,10 +5,12 @@
 //! choice only from its own version on, as `SetSuspended` does.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::messages::usage::*;
 use tenure_protocol::*;
 
 use crate::catalog::*;
@@ -141,6 +143,27 @@ impl CommandGenerator {
         Vec::from_iter(owner.map(|owner| BorrowedObject { owner, nonce }))
     }
 
+    fn generate_usage(&mut self, node: &NodeEntry, database: &Database) -> ShardUsage {
+        let change = UsageChange {
+            cpu_time: Duration::from_millis(1),
+            data_size: Some(DataSize {
+                lsn: Lsn(self.draw_below(99)),
+                page_count: self.draw_below(99) as u32,
+            }),
+        };
+        ShardUsage {
+            node: node.get_id().clone(),
+            shard: 0,
+            report: UsageReport {
+                id: UsageReportId {
+                    node_incarnation: node.incarnation,
+                    sequence: self.draw_below(99),
+                },
+                changes: [(database.id, change)].into(),
+            },
+        }
+    }
+
     fn generate_restore_step(&mut self, catalog: &Catalog) -> RestoreStep {
         let acceptors = catalog
             .get_nodes()
@@ -163,6 +186,7 @@ impl CommandGenerator {
                 definition: self.generate_definition(),
                 log: logs[index],
                 holders: acceptors,
+                usage: Usage::default(),
                 borrowed_objects: Vec::new(),
                 is_suspended: self.version >= ClusterVersion(3) && self.draw_bool(),
             }]),
@@ -181,7 +205,7 @@ impl CommandGenerator {
         let (node, incarnation) = (entry.get_id().clone(), entry.incarnation);
         let database = self.choose_item(catalog.iter_entries());
         let creation = self.choose_item(catalog.iter_creations());
-        Some(match self.draw_below(22) {
+        Some(match self.draw_below(23) {
             0..2 => Command::Register(self.generate_registration()),
             2..6 => {
                 let health = self
@@ -242,6 +266,7 @@ impl CommandGenerator {
                     borrowed_objects: self.generate_objects(creation?.ancestor),
                 },
             ),
+            21 => Command::RecordUsage(vec![self.generate_usage(entry, database?)]),
             _ => Command::History(
                 database?.id,
                 HistoryCommand::FinishCollection {
@@ -271,6 +296,7 @@ impl CommandGenerator {
                 is_autoscaled: self.choose_optional([false, true]),
                 retention_ms: self.choose_optional(1..9),
             }),
+            1 if self.draw_bool() => DatabaseCommand::SetInitialPageCount(1),
             1 => DatabaseCommand::SetVerifier(self.generate_definition().verifier),
             2 if self.draw_bool() => DatabaseCommand::MarkDeleted(writer),
             2 => DatabaseCommand::Delete,

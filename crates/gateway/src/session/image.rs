@@ -218,3 +218,22 @@ impl SessionImage {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tenure_golden::{Schema, assert_golden};
+
+    use super::SessionImage;
+    use crate::replacement::{Request, Response};
+
+    #[test]
+    fn a_replacement_has_the_golden_messages_of_its_version() {
+        assert_golden("replacement", |version| {
+            let mut schema = Schema::new(version);
+            schema.add_type::<Request>("request");
+            schema.add_type::<Response>("response");
+            schema.add_type::<SessionImage>("session");
+            schema.to_string()
+        });
+    }
+}
