@@ -147,7 +147,7 @@ impl CommandGenerator {
         let change = UsageChange {
             cpu_time: Duration::from_millis(1),
             data_size: Some(DataSize {
-                lsn: Lsn(self.draw_below(99)),
+                term: database.newest_term,
                 page_count: self.draw_below(99) as u32,
             }),
         };
