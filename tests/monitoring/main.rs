@@ -79,6 +79,48 @@ async fn every_role_reports_its_work_without_secrets_or_values() {
 }
 
 #[tokio::test]
+async fn transactions_share_a_description_only_under_the_same_schema() {
+    let cluster = TestCluster::start(&["--controllers", "1"]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    // The gateway alternates between its two threads, and each has its own descriptions.
+    let first = cluster.connect(&database).await;
+    let _other_thread = cluster.connect(&database).await;
+    let second = cluster.connect(&database).await;
+    let count_requests = async || {
+        let (_, metrics) = fetch_from_node(&cluster, "gateway-1", "/metrics")
+            .await
+            .unwrap();
+        let mut lines = metrics.lines();
+        let count =
+            lines.find_map(|line| line.strip_prefix("tenure_gateway_request_seconds_count "));
+        count.unwrap().parse::<u32>().unwrap()
+    };
+    first.batch_execute("CREATE TABLE t (a int)").await.unwrap();
+    for (client, script, expected_name, expected_request_count) in [
+        (&first, "BEGIN; SELECT * FROM t", "a", 1),
+        (&second, "BEGIN; INSERT INTO t VALUES (1)", "a", 0),
+        (&second, "ALTER TABLE t RENAME a TO b", "b", 1),
+        (&second, "ROLLBACK; ALTER TABLE t RENAME a TO c", "c", 1),
+        (&first, "SELECT * FROM t", "a", 0),
+        (&first, "COMMIT; BEGIN", "c", 1),
+        (&first, "SELECT * FROM t", "c", 1),
+        (&second, "BEGIN; SELECT * FROM t", "c", 0),
+        (&second, "CREATE TEMP TABLE t (d int)", "d", 1),
+        (&second, "COMMIT; BEGIN; SELECT * FROM main.t", "d", 1),
+        (&first, "SELECT * FROM t", "c", 0),
+    ] {
+        client.batch_execute(script).await.unwrap();
+        let previous_count = count_requests().await;
+        let statement = client.prepare("SELECT * FROM t").await.unwrap();
+        let actual = (
+            statement.columns()[0].name(),
+            count_requests().await - previous_count,
+        );
+        assert_eq!(actual, (expected_name, expected_request_count), "{script}");
+    }
+}
+
+#[tokio::test]
 async fn readiness_follows_registration_and_drain() {
     let cluster = TestCluster::start(&["--no-restart", "--controllers", "1"]).await;
     let wait_for_readiness = async |status: u16, text: &str| {

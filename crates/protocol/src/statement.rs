@@ -42,6 +42,13 @@ pub struct StateId {
     pub sequence: u64,
 }
 
+/// Names one version of a database's schema. Unique across the cluster.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct SchemaId {
+    pub writer: WriterId,
+    pub lsn: crate::Lsn,
+}
+
 /// One bit for each connection PRAGMA that a session has changed from its default. The engine
 /// assigns the bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -78,6 +85,8 @@ pub struct SessionState {
     /// The number of steps that `transaction` has run. A writer whose copy of it has run another
     /// number refuses the request with `40001`.
     pub step_count: u32,
+    /// The schema of `transaction`'s snapshot, unless the session may see another one than others there do.
+    pub schema: Option<SchemaId>,
     /// The session's temp objects. A writer that does not have them refuses with `57P02`.
     pub temp_objects: Option<StateId>,
     /// The session-level advisory locks. A writer that does not have them refuses likewise.

@@ -27,7 +27,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_protocol::statement::{Output, Reply, Request, SessionState, Step};
+use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use self::admission::Lookahead;
@@ -372,6 +372,19 @@ impl<'a> RunningRequest<'a> {
             && self.task.get_interrupt() < Some(Interrupt::Abort)
     }
 
+    fn get_shared_schema(&self) -> Option<SchemaId> {
+        let transaction = self.session.transaction.as_ref()?;
+        let snapshot = transaction.workspace.snapshot.as_ref()?;
+        let is_shared = transaction.phase != Phase::Exclusive
+            && self.session.temp_objects.is_none()
+            && self.session.connection.is_none()
+            && self.task.state.get().pragmas == PragmaSet::default();
+        is_shared.then(|| SchemaId {
+            writer: self.shared.config.writer,
+            lsn: snapshot.get_version().schema_lsn,
+        })
+    }
+
     fn finish(&mut self, result: Result<Option<usize>, SqlError>) -> Completion {
         if result.is_err() && !self.can_recover() {
             self.end_transaction();
@@ -388,6 +401,7 @@ impl<'a> RunningRequest<'a> {
         let state = SessionState {
             transaction: transaction.map(|transaction| transaction.id),
             step_count: transaction.map_or(0, |transaction| transaction.step_count),
+            schema: self.get_shared_schema(),
             temp_objects: self.session.temp_objects,
             advisory_locks: self.session.advisory_locks.id,
             ..self.task.state.get()

@@ -76,6 +76,7 @@ impl Session {
     }
 
     pub(super) fn submit_request(&mut self) {
+        self.state.schema = None;
         let request = Request {
             state: SessionState {
                 time_zone: self.parameters.get_time_zone(),
@@ -201,6 +202,10 @@ impl Session {
             }
             (StepOutput::Description(statement), _) if statement.description.get().is_none() => {
                 return Err(create_mismatch_error());
+            }
+            (StepOutput::Description(statement), Output::Done { .. }) => {
+                let statement = statement.clone();
+                self.share_description(&statement);
             }
             (StepOutput::Copy(copy), Output::Description(description)) => {
                 let columns = &description.columns;

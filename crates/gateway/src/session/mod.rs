@@ -8,6 +8,7 @@
 mod batch;
 mod copy;
 mod cursors;
+mod descriptions;
 mod exchange;
 mod extended;
 mod held_cursors;

@@ -143,13 +143,26 @@ impl Prepared {
             .map_err(Interrupt::Fatal)
     }
 
+    /// Like [`Self::set_description`], but changes nothing if memory has no room for it.
+    pub fn adopt_description(&self, description: Description, limits: &Arc<Limits>) {
+        if self
+            .charge_description(measure_description(&description), limits)
+            .is_ok()
+        {
+            self.description.get_or_init(|| description);
+        }
+    }
+
     fn store_description(
         &self,
         description: Description,
         limits: &Arc<Limits>,
     ) -> Result<(), SqlError> {
         self.description.get_or_init(|| description);
-        let size = self.get_description_size();
+        self.charge_description(self.get_description_size(), limits)
+    }
+
+    fn charge_description(&self, size: usize, limits: &Arc<Limits>) -> Result<(), SqlError> {
         if size > TYPICAL_DESCRIPTION_SIZE && self.description_charge.get().is_none() {
             let mut charge = limits.create_charge();
             charge.resize(size)?;
@@ -196,16 +209,19 @@ impl Prepared {
 
     /// Returns the size of the description, or a typical one if it is not known yet.
     pub fn get_description_size(&self) -> usize {
-        let measure_column = |column: &Column| size_of::<Column>() + column.name.len();
-        let description = self.description.get();
-        description.map_or(TYPICAL_DESCRIPTION_SIZE, |it| {
-            it.columns.iter().map(measure_column).sum()
-        })
+        self.description
+            .get()
+            .map_or(TYPICAL_DESCRIPTION_SIZE, measure_description)
     }
 
     pub fn get_size(&self) -> usize {
         self.sql.len() + size_of_val(&self.declared_types[..])
     }
+}
+
+fn measure_description(description: &Description) -> usize {
+    let measure_column = |column: &Column| size_of::<Column>() + column.name.len();
+    description.columns.iter().map(measure_column).sum()
 }
 
 pub(super) struct PreparedStatements {

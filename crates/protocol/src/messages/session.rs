@@ -96,6 +96,7 @@ pub struct AttachedSession {
 pub struct RequestId(pub u32);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum GatewayMessage {
     /// Asks a [`Notice::Successor`] for a notice once it serves or fails. It changes no lease.
     Watch,
@@ -112,6 +113,7 @@ pub enum GatewayMessage {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[allow(clippy::large_enum_variant, reason = "nearly all are requests")]
 pub enum SessionCommand {
     /// Acquires the session's lease.
     Open(RequestId),
