@@ -29,7 +29,8 @@ async fn session_state_survives_replacements_and_a_handoff() {
         .batch_execute("CREATE TEMP TABLE notes AS SELECT 7 AS n")
         .await
         .unwrap();
-    let script = "SET application_name = 'till'; SELECT pg_advisory_lock(1);
+    let script = "DECLARE held CURSOR WITH HOLD FOR SELECT 6;
+        SET application_name = 'till'; SELECT pg_advisory_lock(1);
         SET lock_timeout = '9s'; PREPARE double AS SELECT $1::int * 2; PRAGMA recursive_triggers = ON";
     client.batch_execute(script).await.unwrap();
     let statement = client
@@ -81,6 +82,10 @@ async fn session_state_survives_replacements_and_a_handoff() {
         let rows = transaction.query_portal(portal, 1).await.unwrap();
         assert_eq!(rows[0].get::<_, i64>(0), expected);
     }
+    let messages = transaction.simple_query("FETCH held").await.unwrap();
+    assert!(
+        matches!(&messages[1], tokio_postgres::SimpleQueryMessage::Row(row) if row.get(0) == Some("6"))
+    );
     for (sql, expected) in [
         ("FETCH ids", 2),
         ("EXECUTE double(4)", 8),

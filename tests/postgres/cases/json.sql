@@ -64,3 +64,5 @@ SELECT json_build_object('a');
 SELECT json_build_object(NULL, 1);
 -- refused
 SELECT json_agg(DISTINCT id) FROM b;
+-- refused
+SELECT * FROM a, b RIGHT JOIN LATERAL (SELECT a.id) l ON true;

@@ -9,6 +9,8 @@ CREATE TABLE s.t (id serial PRIMARY KEY, name text UNIQUE CHECK (t.name <> ''));
 SELECT * FROM t;
 CREATE TABLE t (id serial PRIMARY KEY, name text UNIQUE, parent_id int REFERENCES s.t ON DELETE CASCADE);
 CREATE TABLE IF NOT EXISTS s.t (n int);
+-- refused
+CREATE TABLE "s"".""u" (n int);
 CREATE TEMP TABLE s.u (n int);
 CREATE INDEX names ON s.t (lower(name));
 CREATE INDEX names ON t (name);

@@ -2,10 +2,11 @@
 //! query.
 //!
 //! Each catalog relation is a query over `sqlite_schema`, defined in `relations.sql`. A statement that
-//! names one gets that query in its place, so the catalog is never stale and needs no state.
+//! names one gets that query in its place, so the catalog is never stale.
 
 mod client_queries;
 mod describe;
+mod description_cache;
 
 use std::collections::BTreeSet;
 use std::sync::{Arc, LazyLock};
@@ -16,6 +17,7 @@ pub(crate) use self::client_queries::adapt_client_query;
 pub(crate) use self::describe::{
     describe_constraints, describe_indexes, describe_relation, fold_name,
 };
+pub(crate) use self::description_cache::describe_once;
 use crate::lexer::Lexer;
 use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};

@@ -41,7 +41,7 @@ use crate::value::Value;
 
 pub type FunctionResult = Result<Value<'static>, SqlError>;
 
-type Implementation = fn(&[Value<'_>], &dyn Environment) -> FunctionResult;
+pub(crate) type Implementation = fn(&[Value<'_>], &dyn Environment) -> FunctionResult;
 
 /// A scalar function without side effects, which is safe to call from schema objects.
 pub struct Function {
@@ -200,9 +200,9 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_raise", 2, clauses::raise_error),
 
     define_volatile("current_database", 0, |_, environment| Ok(environment.get_database_name().into())),
-    define_deterministic("tenure_describe_relation", 1, catalog::describe_relation),
-    define_deterministic("tenure_describe_constraints", 1, catalog::describe_constraints),
-    define_deterministic("tenure_describe_indexes", 2, catalog::describe_indexes),
+    define_deterministic("tenure_describe_relation", 1, |arguments, environment| catalog::describe_once("relation", catalog::describe_relation, arguments, environment)),
+    define_deterministic("tenure_describe_constraints", 1, |arguments, environment| catalog::describe_once("constraints", catalog::describe_constraints, arguments, environment)),
+    define_deterministic("tenure_describe_indexes", 2, |arguments, environment| catalog::describe_once("indexes", catalog::describe_indexes, arguments, environment)),
     define_deterministic("tenure_fold_name", 1, strict!(catalog::fold_name)),
 ];
 

@@ -62,6 +62,14 @@ impl Resolver<'_> {
             }
             let right_start = self.get_scope().columns.len();
             let right = self.resolve_table_factor(&join.relation)?;
+            if let (JoinKind::Right | JoinKind::Full, FromItem::Source(source, _)) = (kind, &right)
+                && self.sources[*source].is_lateral
+            {
+                return refuse(
+                    "a right or full join to a LATERAL subquery",
+                    "Use an inner or left join.",
+                );
+            }
             for (side, preserving_kind) in [(&left, JoinKind::Left), (&right, JoinKind::Right)] {
                 if kind != JoinKind::Inner && kind != preserving_kind {
                     for (source, _) in side.list_sources() {

@@ -81,9 +81,24 @@ impl TableEditor<'_, '_> {
         Ok(())
     }
 
+    fn drop_unused_provisional_key(&mut self) {
+        let is_referenced = (self
+            .current
+            .iter_tables()
+            .flat_map(|table| &table.constraints))
+        .any(|it| it.get_reference_to(&self.object.name).is_some());
+        let table = &mut self.current.table;
+        if !is_referenced && !table.columns.iter().any(|column| column.uses_sequence()) {
+            table
+                .constraints
+                .retain(|it| it.name != PROVISIONAL_KEY_NAME);
+        }
+    }
+
     /// Makes an integer primary key of any width the rowid, which needs no index of its own and is the
     /// only column for which SQLite generates values. The rowid ignores a default, so such a key is not.
     pub(super) fn assign_rowid(&mut self) -> Result<(), SqlError> {
+        self.drop_unused_provisional_key();
         let table = &mut self.current.table;
         if table.columns.iter().any(|column| column.identity.is_some())
             && table.get_primary_key().is_none()

@@ -10,7 +10,7 @@ use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::Kind;
 use crate::quoting::{decode_string, unquote_text};
-use crate::schema::Namespace;
+use crate::schema::{Namespace, split_stored_name};
 
 /// SQLite's limit on columns, which also bounds every other list.
 const MAX_LIST_LENGTH: usize = 2000;
@@ -75,7 +75,14 @@ impl<'a> Parser<'a> {
     /// Consumes the name of an existing object.
     pub fn take_name(&mut self) -> Result<Identifier, SqlError> {
         if !self.is_stored {
-            return self.cursor.take_identifier();
+            let name = self.cursor.take_identifier()?;
+            return match split_stored_name(&name).0 {
+                Some(_) => Err(create_unsupported_error(
+                    "a name with a dot between two quotes",
+                    "Use another name.",
+                )),
+                None => Ok(name),
+            };
         }
         let token = self.take_if(|token| token.is_name() || token.kind == Kind::String)?;
         Ok(unquote_text(token.text).into_owned().into())
