@@ -85,7 +85,9 @@ impl SessionPair {
                 &statement.list_declared_types(),
             )
         {
-            expected.columns = description.columns;
+            for (column, (.., modifier)) in expected.columns.iter_mut().zip(description.columns) {
+                column.2 = modifier;
+            }
         }
         if needs_rollback {
             self.reference.client.run_query("ROLLBACK").unwrap();
