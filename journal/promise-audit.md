@@ -8,7 +8,7 @@ spots. [`tests/audit`](../tests/audit) starts from the documents instead. It use
 
 A sum of balances misses a transfer that ran twice, and a search for a serial order needs a restricted workload
 such as list appends. So the database is made to state its order: each transaction inserts its id into a table
-without a unique key, and a trigger copies it to one whose rowids follow the commits. The checker runs every
+without a unique key, whose rowids follow the commits. Half do so through a trigger, which keeps them out of batches. The checker runs every
 recorded statement again on plain SQLite in that order, and compares each result and the final tables. A read
 selects the last commit, which gives its position. Any SQL can be checked this way, in linear time.
 

@@ -49,6 +49,10 @@ a page that it has also freed, so that buffer passed for its previous version. T
 were small or had a statement journal. The [audit](promise-audit.md) found it. Now a buffer that is unpinned under
 an exclusive lock keeps its stamp only if it was written, and debug builds compare every skipped copy.
 
+**The first batched commits lost the rows of a `COPY`.** A batch ran its `INSERT` once, without parameters. The digest matched,
+since a `COPY` reports the change count of its last row, so one row of NULLs was committed. The random test had no `COPY`, and
+nearly every write of the audit fired a trigger, which ends a batch. Both now reach this case, and fail without the fix.
+
 | Guess | Result |
 | --- | --- |
 | A larger SQLite cache | 64, 256 and 1,024 pages gave 15.3, 14.2 and 14.3 copies for each commit of `application` |

@@ -12,6 +12,7 @@ from schema import (
     SEAT_COUNT,
     choose_account,
     choose_document,
+    choose_ledger_insert,
     format_slow_count,
 )
 
@@ -30,7 +31,7 @@ INVALID_TOKENS = [
 
 def run_autocommit(recorder: Recorder) -> None:
     recorder.is_committing = True
-    recorder.execute(INSERT_LEDGER, recorder.transaction.id)
+    recorder.execute(choose_ledger_insert(), recorder.transaction.id)
 
 
 def run_edit(recorder: Recorder) -> None:

@@ -9,7 +9,7 @@ from typing import Any
 
 import psycopg
 from record import DISCONNECTED, Request, Transaction, get_time
-from schema import INSERT_LEDGER
+from schema import INSERT_LEDGER, choose_ledger_insert
 
 Connection = psycopg.Connection[Any]
 
@@ -69,7 +69,7 @@ class Recorder:
         self.pause_randomly()
 
     def insert_ledger_row(self) -> None:
-        self.execute(INSERT_LEDGER, self.transaction.id)
+        self.execute(choose_ledger_insert(), self.transaction.id)
 
     def begin_transaction(self, begin: str = "BEGIN") -> None:
         self.send(begin)

@@ -1,7 +1,7 @@
 """The audited tables, which Tenure and plain SQLite both run.
 
-Every writing transaction, except an increment, inserts its id into `ledger`. The trigger copies it
-to `commit_order`, whose rowids are never reserved ahead of the commit and so give the serial order.
+Every writing transaction, except an increment, inserts its id into `commit_order`, directly or through
+the trigger of `ledger`. Hidden rowids are never reserved ahead of the commit, and so give the serial order.
 Neither table has a unique key on the id, so a transaction that ran twice appears twice.
 """
 
@@ -21,7 +21,7 @@ DOCUMENT_COUNT = 10_000
 
 SCHEMA = f"""
 CREATE TABLE ledger (transaction_id TEXT);
-CREATE TABLE commit_order (id INTEGER PRIMARY KEY, transaction_id TEXT);
+CREATE TABLE commit_order (transaction_id TEXT);
 CREATE TRIGGER record_order AFTER INSERT ON ledger BEGIN
   INSERT INTO commit_order (transaction_id) VALUES (new.transaction_id);
 END;
@@ -74,9 +74,14 @@ INSERT INTO tokens VALUES (1, 'schema', 'schema', 0, 0, 0);
 
 ADD_BALANCE = "UPDATE accounts SET balance = balance + %s WHERE id = %s"
 INSERT_LEDGER = "INSERT INTO ledger VALUES (%s)"
-SELECT_LAST_COMMIT = "SELECT transaction_id FROM commit_order ORDER BY id DESC LIMIT 1"
+SELECT_LAST_COMMIT = "SELECT transaction_id FROM commit_order ORDER BY rowid DESC LIMIT 1"
 
 Query = Callable[[str], list[Any]]
+
+
+def choose_ledger_insert() -> str:
+    """The writer batches only statements and transactions that fire no trigger."""
+    return random.choice([INSERT_LEDGER, "INSERT INTO commit_order VALUES (%s)"])
 
 
 def choose_account() -> int:
@@ -97,11 +102,12 @@ def compute_table_digests(query: Query) -> dict[str, str]:
     tables = ["ledger", "commit_order", "accounts", "orders", "order_lines", "claims", "documents"]
     tables += ["seats", "shifts", "tokens", "imports", "import_sizes"]
     columns = {
+        "commit_order": "rowid, transaction_id",
         "documents": "id, version, editor, hex(substr(body, length(body) - 11))",
         "tokens": "owner, coalesce(name, '')",
     }
     for table in tables:
-        rows = sorted(query(f"SELECT {columns.get(table, '*')} FROM {table}"))
+        rows = sorted(query(f"SELECT {columns.get(table, '*')} FROM {table}"), key=repr)
         digests[table] = f"{len(rows)} rows {hashlib.sha256(json.dumps(rows).encode()).hexdigest()}"
     return digests
 
@@ -112,7 +118,9 @@ def read_final_state(database: str, source: str, query: Query) -> FinalState:
         start=get_time(),
         database=database,
         source=source,
-        commit_order=[id for (id,) in query("SELECT transaction_id FROM commit_order ORDER BY id")],
+        commit_order=[
+            id for (id,) in query("SELECT transaction_id FROM commit_order ORDER BY rowid")
+        ],
         table_digests=compute_table_digests(query),
         counters=[n for (n,) in query("SELECT n FROM counters ORDER BY id")],
         token_ids=dict(query("SELECT owner, id FROM tokens")),
