@@ -27,3 +27,7 @@ Seeds 300,000 to 300,299 had 61,474 statements and two mismatches:
 - A cast from `varchar` to `interval` failed for an `UPDATE` of no rows. PostgreSQL does not fold a stable cast.
 - `power(0.0001, -1.25)` had one digit too few, which predates intervals. PostgreSQL takes the scale from an estimate of
   eight digits, which falls on either side of a power of ten. Tenure now rounds its estimate alike.
+
+Seeds 400,000 to 400,499 and 500,000 to 500,599 then had 225,373 statements, of which 239 were refused, and no wrong
+result. Seed 500,552 ended a test build's compute node, which failed three statements. Its schema filled page 1 to within
+four bytes, and an assertion on page stamps then took a change counter for a changed page.

@@ -31,7 +31,8 @@ pub fn restore_change_counter(previous: &Page, current: &mut Page) {
 pub fn is_equivalent(previous: &Page, current: &Page) -> bool {
     let read_field = |offset| u16::from_be_bytes([current[offset], current[offset + 1]]);
     let pointers_end = MAX_HEADERS_SIZE + 2 * usize::from(read_field(CELL_COUNT_OFFSET));
-    let content_start = usize::from(read_field(CONTENT_START_OFFSET));
+    // A leaf has a shorter header, so the content of a full one starts before `pointers_end`.
+    let content_start = usize::from(read_field(CONTENT_START_OFFSET)).max(pointers_end);
     let [counter, copy] = CHANGE_COUNTERS;
     let ranges = [
         0..counter.start,
@@ -61,6 +62,18 @@ pub fn has_schema_change(previous: &Page, current: &Page) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn change_counter_of_a_full_leaf_is_ignored() {
+        let mut page = [0; PAGE_SIZE];
+        page[CELL_COUNT_OFFSET..][..2].copy_from_slice(&3_u16.to_be_bytes());
+        page[CONTENT_START_OFFSET..][..2].copy_from_slice(&114_u16.to_be_bytes());
+        for (offset, expected) in [(24, true), (114, false), (200, false)] {
+            let mut changed_page = page;
+            changed_page[offset] ^= 0xFF;
+            assert_eq!(is_equivalent(&page, &changed_page), expected, "{offset}");
+        }
+    }
 
     #[test]
     fn only_change_counters_and_unallocated_bytes_are_ignored() {
