@@ -19,7 +19,9 @@ The options below were rejected by reasoning, not by measurement.
 | Bill the bytes in the object store | Branches and bundles share objects, and merges change the total without any write by the client |
 
 **Costs.** A cluster with any database writes one Raft entry every 5 s, even when idle. A request costs one more integer
-addition. A sorted page scans the catalog once, without an index, because the values change every second.
+addition. A sorted page scans the catalog once, without an index, because the values change every second. With 40,000
+databases, a page of 25 took 24 ms, against 5 ms in name order (medians of 41 calls; a test build on a busy shared
+machine). Holding the catalog's lock that long would delay a handoff's term, so the scan releases it every 512 entries.
 
 **Found on the way.** The autoscaler skipped compute nodes without a database. An endless read causes a move up after 3 s
 and stays on the old node, so it would have looked idle again. Every compute node is now polled.

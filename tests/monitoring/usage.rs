@@ -123,6 +123,12 @@ async fn stopped_databases_and_branches_are_sorted_by_size_and_paged() {
         .delete("/v1/databases/db-deleted")
         .await
         .expect_status(204);
+    // These make the scan take more than one batch.
+    for index in 0..520 {
+        cluster
+            .create_database(&format!("filler-{index}"), json!({}))
+            .await;
+    }
     for (name, row_count) in [("db-100", 100), ("db-900", 900)] {
         let database = cluster.create_database(name, json!({})).await;
         let client = cluster.connect(&database).await;

@@ -1,6 +1,7 @@
 //! Lists databases, filtered, sorted and paged.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -8,16 +9,19 @@ use axum::Json;
 use axum::extract::{Query, State};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::DatabaseId;
 
 use super::databases::check_range;
 use super::status::{DatabaseState, DatabaseView, describe_database, get_state};
 use super::usage::UsageView;
 use super::{ApiError, ApiResult};
 use crate::catalog::{Catalog, Database, Lifecycle};
-use crate::driver::{Controller, LoadSample};
+use crate::driver::Controller;
 
 const LIMIT_RANGE: RangeInclusive<u64> = 1..=1000;
 const DEFAULT_LIMIT: u64 = 100;
+/// A scan releases the catalog's lock after this many entries, so that it delays no handoff's command.
+const SCAN_BATCH_SIZE: usize = 512;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -31,6 +35,19 @@ pub(super) struct ListQuery {
     search: String,
     #[serde(default)]
     sort: SortField,
+}
+
+impl ListQuery {
+    fn matches_name(&self, name: &str) -> bool {
+        let text = self.search.as_bytes();
+        let is_match = |window: &[u8]| window.eq_ignore_ascii_case(text);
+        text.is_empty() || name.as_bytes().windows(text.len()).any(is_match)
+    }
+
+    fn matches_state(&self, catalog: &Catalog, database: &Database) -> bool {
+        database.lifecycle != Lifecycle::Deleted
+            && (self.state).is_none_or(|state| state == get_state(catalog, database))
+    }
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, Deserialize)]
@@ -61,17 +78,10 @@ impl SortField {
             Self::StorageByteHours => usage.storage_byte_hours,
         }
     }
-
-    fn format_cursor(self, name: &str, usage: &UsageView) -> String {
-        match self {
-            Self::Name => name.to_owned(),
-            _ => format!("{}.{name}", self.get_value(usage)),
-        }
-    }
 }
 
-/// The sorted field's value, then the name.
-type SortKey<'a> = (Reverse<u64>, &'a str);
+/// Keyed by the sorted field's value, then the name.
+type Page = BTreeMap<(Reverse<u64>, String), (DatabaseId, UsageView)>;
 
 #[derive(Serialize)]
 pub(super) struct DatabaseList {
@@ -86,20 +96,18 @@ pub(super) async fn list_databases(
     check_range("limit", query.limit, LIMIT_RANGE)?;
     let limit = query.limit.unwrap_or(DEFAULT_LIMIT) as usize;
     controller.confirm_leadership().await?;
-    let sample = controller.get_load_sample();
-    let (page, next_cursor) = controller.read_catalog(|catalog| {
-        let matches = select_databases(catalog, &sample, &query, limit + 1)?;
-        let get_usage = |database| UsageView::new(catalog, database, &sample);
-        let next_cursor = (matches.len() > limit).then(|| {
-            let last = matches[limit - 1];
-            query.sort.format_cursor(&last.name, &get_usage(last))
-        });
-        let page = matches.into_iter().take(limit);
-        let page = page.map(|database| (database.id, get_usage(database)));
-        ApiResult::Ok((Vec::from_iter(page), next_cursor))
-    })?;
+    let mut page = match query.sort {
+        SortField::Name => select_by_name(&controller, &query, limit + 1),
+        _ => select_by_value(&controller, &query, limit + 1).await?,
+    };
+    let has_next_page = page.len() > limit && page.pop_last().is_some();
+    let last_key = page.keys().next_back().filter(|_| has_next_page);
+    let next_cursor = last_key.map(|(Reverse(value), name)| match query.sort {
+        SortField::Name => name.clone(),
+        _ => format!("{value}.{name}"),
+    });
     let controller = &controller;
-    let views = join_all(page.into_iter().map(|(id, usage)| async move {
+    let views = join_all(page.into_values().map(|(id, usage)| async move {
         // A description fails only if its database was deleted meanwhile.
         let mut view = describe_database(controller, id).await.ok()?;
         // A newer sample could contradict the page's order.
@@ -112,48 +120,60 @@ pub(super) async fn list_databases(
     }))
 }
 
-/// Returns the first `max_count` databases that match `query` and follow its cursor, in its order.
-fn select_databases<'a>(
-    catalog: &'a Catalog,
-    sample: &LoadSample,
-    query: &ListQuery,
-    max_count: usize,
-) -> ApiResult<Vec<&'a Database>> {
-    let matches_name = |name: &str| contains_ignoring_case(name, &query.search);
-    let matches_state = |database: &&Database| {
-        (query.state).is_none_or(|state| state == get_state(catalog, database))
-    };
-    let cursor = query.cursor.as_deref();
-    if query.sort == SortField::Name {
-        let matches = catalog.iter_by_name(cursor, matches_name);
-        return Ok(matches.filter(matches_state).take(max_count).collect());
-    }
-    let cursor = cursor.map(parse_cursor).transpose()?;
-    let build_key = |database: &'a Database| -> SortKey<'a> {
-        let usage = UsageView::new(catalog, database, sample);
-        (Reverse(query.sort.get_value(&usage)), &database.name)
-    };
-    let mut matches: Vec<_> = (catalog.iter_entries())
-        .filter(|entry| entry.lifecycle != Lifecycle::Deleted && matches_name(&entry.name))
-        .filter(matches_state)
-        .map(|database| (build_key(database), database))
-        .filter(|(key, _)| Some(*key) > cursor)
-        .collect();
-    if matches.len() > max_count {
-        matches.select_nth_unstable_by_key(max_count, |(key, _)| *key);
-        matches.truncate(max_count);
-    }
-    matches.sort_unstable_by_key(|(key, _)| *key);
-    Ok(matches.into_iter().map(|(_, database)| database).collect())
+fn select_by_name(controller: &Controller, query: &ListQuery, max_count: usize) -> Page {
+    let sample = controller.get_load_sample();
+    controller.read_catalog(|catalog| {
+        let build_item = |database: &Database| {
+            let usage = UsageView::new(catalog, database, &sample);
+            ((Reverse(0), database.name.clone()), (database.id, usage))
+        };
+        catalog
+            .iter_by_name(query.cursor.as_deref(), |name| query.matches_name(name))
+            .filter(|database| query.matches_state(catalog, database))
+            .take(max_count)
+            .map(build_item)
+            .collect()
+    })
 }
 
-fn parse_cursor(cursor: &str) -> ApiResult<SortKey<'_>> {
+/// Scans every entry, because the values change too often for an index.
+async fn select_by_value(
+    controller: &Controller,
+    query: &ListQuery,
+    max_count: usize,
+) -> ApiResult<Page> {
+    let cursor = query.cursor.as_deref().map(parse_cursor).transpose()?;
+    let (sample, mut page) = (controller.get_load_sample(), Page::new());
+    let mut scan_entry = |catalog: &Catalog, database: &Database| {
+        if !query.matches_name(&database.name) || !query.matches_state(catalog, database) {
+            return;
+        }
+        let usage = UsageView::new(catalog, database, &sample);
+        let key = (Reverse(query.sort.get_value(&usage)), &*database.name);
+        let last_key = page.keys().next_back().filter(|_| page.len() == max_count);
+        if Some(key) > cursor && last_key.is_none_or(|(value, name)| key < (*value, name)) {
+            page.insert((key.0, database.name.clone()), (database.id, usage));
+            if page.len() > max_count {
+                page.pop_last();
+            }
+        }
+    };
+    let mut last_id = None;
+    loop {
+        last_id = controller.read_catalog(|catalog| {
+            let batch = Vec::from_iter(catalog.iter_entries_after(last_id).take(SCAN_BATCH_SIZE));
+            batch.iter().for_each(|entry| scan_entry(catalog, entry));
+            batch.last().map(|entry| entry.id)
+        });
+        if last_id.is_none() {
+            return Ok(page);
+        }
+        tokio::task::yield_now().await;
+    }
+}
+
+fn parse_cursor(cursor: &str) -> ApiResult<(Reverse<u64>, &str)> {
     (cursor.split_once('.'))
         .and_then(|(value, name)| Some((Reverse(value.parse().ok()?), name)))
         .ok_or_else(|| ApiError::invalid("cursor must be a next_cursor of the same sort"))
-}
-
-fn contains_ignoring_case(name: &str, text: &str) -> bool {
-    let is_match = |window: &[u8]| window.eq_ignore_ascii_case(text.as_bytes());
-    text.is_empty() || name.as_bytes().windows(text.len()).any(is_match)
 }

@@ -181,6 +181,13 @@ impl Catalog {
         self.databases.values()
     }
 
+    /// Iterates in id order over the entries that follow `after`.
+    pub fn iter_entries_after(&self, after: Option<DatabaseId>) -> impl Iterator<Item = &Database> {
+        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
+        let entries = self.databases.range((start, Bound::Unbounded));
+        entries.map(|(_, database)| database)
+    }
+
     /// Iterates in name order over the databases whose name follows `after` and matches. It looks
     /// up no other entry, which is most of the cost of a search.
     pub fn iter_by_name(
@@ -201,10 +208,7 @@ impl Catalog {
         acceptor: &NodeId,
         after: Option<DatabaseId>,
     ) -> impl Iterator<Item = CatalogLog> {
-        let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.databases
-            .range((start, Bound::Unbounded))
-            .map(|(_, database)| database)
+        self.iter_entries_after(after)
             .filter(move |database| database.iter_acceptors().any(|id| id == acceptor))
             .map(|database| database.describe_log(self.revision))
     }
