@@ -127,6 +127,7 @@ test("every operation's reply matches its schema", async () => {
   await callOperation("deleteDatabase", { name: "copy" });
 
   for (const operationId of ["beginDrain", "endDrain"]) await callOperation(operationId, { id: "compute-large-1" });
+  await callOperation("replaceProcess", { id: "gateway-1" });
   const backup = await callOperation("backUpCatalog");
   // These succeed only after a failure, as in tests/recovery.
   await callOperation("restoreCatalog", { body: { backup, acceptors: [] }, isRefused: true });

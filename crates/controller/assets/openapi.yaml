@@ -266,6 +266,20 @@ paths:
       operationId: endDrain
       summary: End a drain
       responses: { "200": *node, default: *error }
+  /v1/nodes/{id}/replace:
+    parameters: [*string_id]
+    post:
+      operationId: replaceProcess
+      summary: Replace a gateway's process, keeping its sessions
+      responses:
+        "200":
+          description: The pid of the new process, and the number of sessions left on the old one
+          content:
+            application/json:
+              schema:
+                type: object
+                properties: { id: *string, pid: *integer, remaining_session_count: *integer }
+        default: *error
   /v1/nodes/{id}/trust-disk:
     parameters: [*string_id]
     post:
@@ -496,6 +510,7 @@ components:
         database_count: *integer
         max_writer_count: *optional_integer
         session_count: *optional_integer
+        is_accepting_sessions: { type: [boolean, "null"] }
         build: *optional_string
         versions:
           type: [object, "null"]
