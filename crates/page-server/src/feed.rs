@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedService};
@@ -20,6 +21,9 @@ const RECONNECT_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
 /// After a failure, an acceptor that gets no request for this long is forgotten.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A message of this size shows a bulk load or a catch-up, for [`BACKLOG_DURATION`].
+const MIN_BACKLOG_SIZE: usize = 128 << 10;
+const BACKLOG_DURATION: Duration = Duration::from_secs(2);
 
 #[derive(Debug)]
 pub struct Feed {
@@ -33,6 +37,7 @@ pub struct Link {
     outbox: Mutex<Outbox>,
     request_queued: Notify,
     is_closed: AtomicBool,
+    backlogged_until: Mutex<Instant>,
 }
 
 #[derive(Debug)]
@@ -69,6 +74,7 @@ impl Link {
             outbox: Mutex::new(Outbox::Connecting(Vec::new())),
             request_queued: Notify::new(),
             is_closed: AtomicBool::new(false),
+            backlogged_until: Mutex::new(Instant::now()),
         })
     }
 
@@ -81,6 +87,11 @@ impl Link {
             }
             Outbox::Open(sender) => sender.send(&(database, request)),
         }
+    }
+
+    /// Returns whether a database's records may be queued behind those of others.
+    pub fn has_backlog(&self, now: Instant) -> bool {
+        now < *self.backlogged_until.lock()
     }
 
     pub fn is_closed(&self) -> bool {
@@ -138,6 +149,9 @@ async fn receive_messages(
         while let Some((id, message)) = received {
             if let FeedMessage::Records { records, .. } = &message {
                 record_counter.increment(records.len() as u64);
+                if records.iter().map(Bytes::len).sum::<usize>() >= MIN_BACKLOG_SIZE {
+                    *link.backlogged_until.lock() = now + BACKLOG_DURATION;
+                }
             }
             if let Some(database) = context.registry.find_database(id) {
                 database.handle_feed_message(link, message, now);

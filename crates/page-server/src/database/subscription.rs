@@ -17,6 +17,8 @@ use crate::feed::{Link, open_link};
 const TRIM_RETRY_INTERVAL: Duration = Duration::from_secs(1);
 /// The stall timeout doubles each time that every acceptor was silent, at most this often.
 const MAX_STALL_DOUBLING_COUNT: usize = 3;
+/// Multiplies it on a link with a backlog. Leaving it would fetch the records in its queue twice.
+const BACKLOG_STALL_FACTOR: u32 = 20;
 
 #[derive(Debug)]
 pub struct Subscription {
@@ -139,9 +141,12 @@ impl Subscription {
     pub fn check_health(&mut self, config: &Config, now: Instant) -> bool {
         let round_count = self.consecutive_stall_count / self.acceptors.len().max(1);
         let stall_timeout = config.stall_timeout * (1 << round_count.min(MAX_STALL_DOUBLING_COUNT));
-        let is_stalled = self
-            .demanded_at
-            .is_some_and(|time| now.duration_since(time) >= stall_timeout);
+        let is_stalled = self.demanded_at.is_some_and(|time| {
+            let silence = now.duration_since(time);
+            let has_backlog = || self.link.as_ref().is_some_and(|link| link.has_backlog(now));
+            silence >= stall_timeout
+                && (silence >= stall_timeout * BACKLOG_STALL_FACTOR || !has_backlog())
+        });
         self.consecutive_stall_count += usize::from(is_stalled);
         if !is_stalled && !self.link.as_ref().is_some_and(|link| link.is_closed()) {
             return false;

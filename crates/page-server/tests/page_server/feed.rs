@@ -1,10 +1,12 @@
 //! Following a log through acceptor failures, trimming and unloading.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use tenure_page_server::Config;
 use tenure_protocol::messages::page_server::{PageServerError, PageServerRequest};
+use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{DatabaseId, Lsn, Revision};
 
 use crate::support::acceptor::Health;
@@ -53,6 +55,35 @@ async fn a_progress_poll_leaves_a_stalled_acceptor() {
         server.get_progress().await.ingested_lsn == Lsn(10)
     })
     .await;
+}
+
+#[tokio::test]
+async fn a_link_with_a_backlog_is_left_only_after_a_longer_silence() {
+    let cluster = Cluster::start().await;
+    let stall_timeout = Duration::from_millis(25);
+    let mut server = cluster
+        .start_server(Config {
+            stall_timeout,
+            ..create_config()
+        })
+        .await;
+    server.source.acceptors.truncate(1);
+    let mut builder = RecordBuilder::new(0, 100);
+    for number in 1..=100 {
+        builder.add_page(number, None, &[number as u8; PAGE_SIZE]);
+    }
+    cluster.commit_records(DATABASE, &[builder.finish()]);
+    let start_time = Instant::now();
+    server.get_startup_image(Lsn(1)).await.unwrap();
+
+    server.source.database = DatabaseId(8);
+    let list_times = || cluster.acceptors[0].list_subscription_times(DatabaseId(8));
+    wait_until("the silent subscription is replaced", async || {
+        server.get_progress().await;
+        list_times().len() > 1
+    })
+    .await;
+    assert!(list_times()[1] >= start_time + stall_timeout * 20);
 }
 
 #[tokio::test]

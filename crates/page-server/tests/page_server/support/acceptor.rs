@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -40,6 +41,7 @@ struct Log {
     records: VecDeque<Bytes>,
     /// The last LSN sent, by connection index.
     subscriptions: BTreeMap<usize, Lsn>,
+    subscription_times: Vec<Instant>,
 }
 
 impl State {
@@ -74,6 +76,7 @@ impl State {
         match request {
             FeedRequest::Subscribe { after_lsn, .. } => {
                 log.subscriptions.insert(connection_index, after_lsn);
+                log.subscription_times.push(Instant::now());
             }
             FeedRequest::Expedite => {}
             FeedRequest::Unsubscribe => _ = log.subscriptions.remove(&connection_index),
@@ -154,6 +157,16 @@ impl ScriptedAcceptor {
             .values()
             .map(|log| log.subscriptions.len())
             .sum()
+    }
+
+    pub fn list_subscription_times(&self, database: DatabaseId) -> Vec<Instant> {
+        let mut state = self.state.lock();
+        state
+            .logs
+            .entry(database)
+            .or_default()
+            .subscription_times
+            .clone()
     }
 
     pub fn count_connections(&self) -> usize {
