@@ -20,7 +20,7 @@ Each was found by reasoning, and the first three have a test in `generations.rs`
 3. **Two processes with one generation.** A page server restarts and is attached again while its old
    process is only paused, so validation passes for both. Creating the index only if it is absent catches
    most of that. It misses the case in which the other process has passed that sequence and deleted it,
-   so the uploader lists the indexes after each write. It needs that list to delete old indexes anyway.
+   so the uploader lists the indexes after each write. It has since become [a read, as a rule](store-requests.md#the-listing-after-an-index-write).
 4. **Orphans.** A sweep must not delete a layer that is about to be published. An object's name has the
    earliest index that could refer to it, and an uploader sweeps only objects named for its own first
    index or an earlier one.
