@@ -99,7 +99,12 @@ impl Maintenance {
             state.install_index(Arc::new(index), &self.context);
             match state.subscription.get_trimmed_lsn() {
                 lsn if lsn > state.memory.get_end_lsn() => Err(StorageError::MissingIndex(lsn)),
-                _ => Ok(()),
+                // A late `Trimmed` may end a subscription whose index was current already.
+                _ => {
+                    state.subscription.is_awaiting_index = false;
+                    state.update_subscription(&self.context);
+                    Ok(())
+                }
             }
         })
     }

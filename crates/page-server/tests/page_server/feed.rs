@@ -110,6 +110,23 @@ async fn databases_share_one_connection_to_each_acceptor() {
 }
 
 #[tokio::test]
+async fn a_late_trimmed_that_the_index_covers_is_followed_by_a_subscription() {
+    let cluster = Cluster::start().await;
+    let mut server = cluster.start_server(create_config()).await;
+    server.source.acceptors.truncate(1);
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(10));
+    let generation = cluster.controller.issue_generation();
+    server.flush_database(generation, Lsn(10)).await.unwrap();
+    let count_subscriptions = || cluster.acceptors[0].list_subscription_times(DATABASE).len();
+    let initial_count = count_subscriptions();
+    cluster.acceptors[0].send_late_trimmed(DATABASE, Lsn(10));
+    wait_until("the page server subscribes again", async || {
+        count_subscriptions() > initial_count
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn a_trimmed_follower_reloads_the_index() {
     let cluster = Cluster::start().await;
     let (uploader, mut follower) = (

@@ -131,6 +131,13 @@ impl ScriptedAcceptor {
         state.send_records(database);
     }
 
+    /// Sends the answer to a subscription that has since been replaced.
+    pub fn send_late_trimmed(&self, database: DatabaseId, lsn: Lsn) {
+        for sender in &self.state.lock().connections {
+            sender.send(&(database, FeedMessage::Trimmed(lsn)));
+        }
+    }
+
     pub fn set_health(&self, health: Health) {
         let mut state = self.state.lock();
         state.health = health;
