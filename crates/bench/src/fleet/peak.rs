@@ -161,11 +161,17 @@ pub async fn run_peak(
         }
         report.record_load_errors(&format!("{name}_"), result);
     }
-    stream::iter(&databases)
-        .map(|database| cluster.target.delete_database(database))
-        .buffer_unordered(DELETION_CONCURRENCY)
-        .try_collect::<()>()
-        .await?;
+    // A failure here must not discard the report.
+    let deletions =
+        stream::iter(&databases).map(|database| cluster.target.delete_database(database));
+    if report.is_valid()
+        && let Err(error) = deletions
+            .buffer_unordered(DELETION_CONCURRENCY)
+            .try_collect::<()>()
+            .await
+    {
+        report.add_errors("deletion_failed", 1, &error.to_string());
+    }
     Ok(report)
 }
 
