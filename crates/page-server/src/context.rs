@@ -7,7 +7,7 @@ use tenure_protocol::StoreOwner;
 use tokio::sync::{Semaphore, watch};
 
 use crate::Config;
-use crate::bundles::BundleWriter;
+use crate::bundles::{BundleWriter, HeaderCache};
 use crate::creation::Imports;
 use crate::feed::Feed;
 use crate::read_ahead::ReadAhead;
@@ -31,6 +31,7 @@ pub struct Context {
     pub registry: Registry,
     pub permits: Permits,
     pub bundle_writer: BundleWriter,
+    pub bundle_headers: HeaderCache,
     pub node: Node,
     pub imports: Imports,
     pub read_ahead: ReadAhead,

@@ -12,7 +12,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::PageServer;
-use crate::bundles::{self, BundleWriter};
+use crate::bundles::{self, BundleWriter, HeaderCache};
 use crate::context::{Context, Permits, Shutdown};
 use crate::creation::{self, Imports};
 use crate::feed::Feed;
@@ -51,6 +51,7 @@ impl Handler {
             registry: Registry::default(),
             permits: Permits::default(),
             bundle_writer: BundleWriter::default(),
+            bundle_headers: HeaderCache::default(),
             node: node.clone(),
             imports: Imports::default(),
             read_ahead: ReadAhead::default(),

@@ -1,5 +1,8 @@
 //! Removes records from the bundles of any page server, judging only by what the store holds.
 
+use std::collections::hash_map::Entry;
+
+use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_protocol::{DatabaseId, Epoch};
 
 use crate::StorageError;
@@ -12,7 +15,11 @@ pub async fn purge_database(context: &Context, database: DatabaseId) -> Result<(
     let (storage, write_lock) = (&context.storage, &context.bundle_writer.write_lock);
     drop(write_lock.lock().await);
     // The purge of another database may copy a bundle meanwhile, so only an empty search is final.
-    while let Some(id) = find_bundle(storage, database).await? {
+    while let Some(id) = context
+        .bundle_headers
+        .find_bundle(storage, database)
+        .await?
+    {
         let _guard = write_lock.lock().await;
         let mut entries = storage.read_bundle(id).await?;
         entries.retain(|entry| entry.range.database != database);
@@ -24,17 +31,30 @@ pub async fn purge_database(context: &Context, database: DatabaseId) -> Result<(
     Ok(())
 }
 
-async fn find_bundle(
-    storage: &Storage,
-    database: DatabaseId,
-) -> Result<Option<BundleId>, StorageError> {
-    let ids = storage.list_bundles().await?;
-    let reads = Vec::from_iter(ids.iter().map(|id| storage.read_bundle_ranges(*id)));
-    let mut bundles = ids
-        .into_iter()
-        .zip(futures::future::try_join_all(reads).await?);
-    let bundle = bundles.find(|(_, ranges)| ranges.iter().any(|range| range.database == database));
-    Ok(bundle.map(|(id, _)| id))
+/// The databases of each bundle, so that a mass deletion reads each header only once.
+#[derive(Debug, Default)]
+pub struct HeaderCache(tokio::sync::Mutex<FxHashMap<BundleId, FxHashSet<DatabaseId>>>);
+
+impl HeaderCache {
+    async fn find_bundle(
+        &self,
+        storage: &Storage,
+        database: DatabaseId,
+    ) -> Result<Option<BundleId>, StorageError> {
+        let ids = FxHashSet::from_iter(storage.list_bundles().await?);
+        let mut headers = self.0.lock().await;
+        headers.retain(|id, _| ids.contains(id));
+        for id in ids {
+            if let Entry::Vacant(entry) = headers.entry(id) {
+                let ranges = storage.read_bundle_ranges(id).await?;
+                entry.insert(ranges.iter().map(|range| range.database).collect());
+            }
+            if headers[&id].contains(&database) {
+                return Ok(Some(id));
+            }
+        }
+        Ok(None)
+    }
 }
 
 /// Deletes the bundles that crashes, moved databases and failed requests have left.

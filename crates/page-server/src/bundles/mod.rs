@@ -13,7 +13,7 @@ mod writer;
 
 use std::sync::Arc;
 
-pub use cleanup::purge_database;
+pub use cleanup::{HeaderCache, purge_database};
 pub use recovery::recover_bundle;
 pub use writer::BundleWriter;
 

@@ -6,7 +6,9 @@ use futures::TryStreamExt;
 use object_store::ObjectStoreExt;
 use object_store::path::Path;
 use tenure_page_server::Config;
-use tenure_protocol::messages::page_server::{PageServerError, PageServerRequest};
+use tenure_protocol::messages::page_server::{
+    PageServerError, PageServerRequest, PageServerResponse,
+};
 use tenure_protocol::{DatabaseId, Lsn, Revision};
 
 use crate::support::reference::Reference;
@@ -244,4 +246,25 @@ async fn a_corrupt_bundle_fails_the_recovery_by_name() {
         error,
         PageServerError::Storage(format!("{path} is corrupt"))
     );
+}
+
+#[tokio::test]
+async fn many_deletions_read_a_bundle_once() {
+    let (mut fixture, server) = Fixture::start().await;
+    fixture.commit_and_bundle().await;
+    fixture.wait_for_bundle_count(1).await;
+    drop(server);
+    let other = fixture.cluster.start_server(create_config()).await;
+    for database in (100..110).map(DatabaseId) {
+        let request = PageServerRequest::Delete {
+            database,
+            name: "deleted".into(),
+            pinned_nonces: Vec::new(),
+        };
+        other.call(request).await.unwrap();
+    }
+    match other.call(PageServerRequest::GetStoreUsage).await {
+        Ok(PageServerResponse::StoreUsage(usage)) => assert_eq!(usage.read_count, 1),
+        response => panic!("unexpected {response:?}"),
+    }
 }
