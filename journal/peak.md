@@ -96,3 +96,47 @@ unacknowledged appends instead of 256 would batch by the acknowledgements' clock
 
 Each turn of a shard's event loop already batches about nine commits, so packets were not the limit. The
 window only added a wait, and stays at 256.
+
+## Many sessions
+
+The last run of `556d9b8` also had 510,000 mostly idle sessions on 1,740 databases, or 601,000 in all over 93 gateway processes. They got no
+error, and their longest wait was 374 ms. Its 8,000 wakes took 124 ms at the median and 712 ms at p99.
+
+## With application traffic
+
+`tenure-bench fleet peak` now runs one load machine's share in one process. These are single runs of `e2719f8` on one cluster, in this
+order. The documentation has the latencies of the first, second and fourth.
+
+| Run | `writes`, commits/s | `application`, of 90,000 | Of 30, at their rate before / during the storm | Bare round trips, p50 ms |
+| --- | --- | --- | --- | --- |
+| 90 hot databases | 180,106 | 63,448 | 24 / 0 | 3.3 and 2.9 |
+| 300 | 809,840 | 68,136 | 9 / 0 | 9.5 and 7.9 |
+| 300, four machines destroyed | No report | | | 9.2 and 7.8 |
+| The same again, with restarted page servers | 810,258 | 66,351 | 3 / 4 | 8.7 and 7.6 |
+
+In the third, the object store's disks filled up. The load generators could not delete their databases, and discarded their reports, so that
+run's verdicts are unknown. The fourth had twelve more volume servers, and lacked the four machines that the third had destroyed. Its `writes` had
+twice the second's latency even before any fault, with the same bare round trips. **That is unexplained.**
+
+Of the second run's 125 cores, gateways took 49, compute 54, acceptors 14, page servers 6.6 and controllers 1.5.
+
+**`application` is not sustained.** There are three causes, whose shares I did not separate:
+
+- One database alone on a machine takes 83 to 98% of its thread. The profile is flat, apart from 12 to 14% in `memmove`.
+- A commit is 4.3 statements, so 300 sessions reach the rate only while a statement takes under 23 ms. `writes` took 26.
+- Placement counts writers and ignores their CPU. In the first two runs, the autoscaler had left hundreds of idle databases `medium`, which
+  outweighed the 30 busy ones. The 34 nodes of that size used only 21 to 23 cores, so busy ones probably shared threads. Balancing
+  does not correct that for a database without autoscaling.
+
+**A wake is about 15 round trips, its reads of the store included,** so it follows the network: 57 ms at 2 ms on idle machines, and 137 ms at 9.
+The median is no better than the earlier peak's, whose round trips were a third shorter. See [the round trips of a wake](wake-round-trips.md).
+
+### What it exposed
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| 180 concurrent bulk loads saturated the page servers' links, and statements took over 30 s. One page server received 2.7 bytes for each that it uploaded, where 2 are expected | Records that queued behind others for 200 ms looked like a stalled acceptor, so they were requested again from the next | A link with a backlog gets 4 s |
+| One database did not stop for 13 minutes, because its page server ingested nothing | By reading: a late `Trimmed` ends the subscription, and only a newer index started the next | The reload subscribes again. A scripted test failed before |
+| 300 deletions kept the store overloaded for a minute | By reading: each page server read every bundle's header for each | Headers are cached |
+
+None of the three fixes has run on many machines. The fleet was filled by staggering the load machines instead.
