@@ -15,7 +15,7 @@ use tenure_protocol::statement::{Execution, Output, Request, SessionState, Step}
 use super::RunningRequest;
 use super::batch::{Batch, EXCLUSION_COUNT, MAX_DATA_SIZE, execute_plan, find_batchable_plan};
 use super::output::compute_digest;
-use super::reservation::choose_plan;
+use super::reservation::{choose_plan, has_bypassed_sequence};
 use crate::Completion;
 use crate::connection::Plan;
 use crate::cpu_share::EXEMPT_TIME;
@@ -59,6 +59,8 @@ pub(super) fn is_batchable_commit(shared: &Shared, id: SessionId, request: &Requ
         && transaction.phase == Phase::Locking
         && workspace.residence == Residence::Detached
         && (1..=MAX_PRIVATE_PAGE_COUNT).contains(&workspace.get_private_page_count())
+        // Its replay would reserve rowids, which a rollback of the batch does not return.
+        && !has_bypassed_sequence(shared, &workspace.write_set)
         && (transaction.log.as_ref())
             .is_some_and(|log| log.get_size() <= MAX_DATA_SIZE && !log.has_expensive_query())
         && workspace.snapshot.as_ref().is_some_and(|snapshot| {

@@ -13,7 +13,7 @@ use crate::locks::TableKey;
 use crate::rowids::{RowidSource, Sequence};
 use crate::task::Task;
 use crate::trace::StatementTraits;
-use crate::transaction::GeneratedRowids;
+use crate::transaction::{GeneratedRowids, WriteSet};
 
 impl RunningRequest<'_> {
     /// Returns the table for which a private execution of `plan` needs a sequence. Under `hybrid` that
@@ -57,15 +57,18 @@ impl RunningRequest<'_> {
         Ok(readiness)
     }
 
-    /// Returns whether the transaction's private rows can have rowids that others have reserved.
     pub(super) fn has_bypassed_sequence(&self) -> bool {
-        let transaction = self.session.transaction.iter();
-        let mut tables = transaction.flat_map(|it| it.workspace.write_set.get_unreserved_tables());
-        tables.any(|(table, rowids)| {
-            *rowids == GeneratedRowids::Reservable
-                && self.shared.rowid_sequences.find_sequence(*table).is_some()
-        })
+        (self.session.transaction.as_ref())
+            .is_some_and(|it| has_bypassed_sequence(self.shared, &it.workspace.write_set))
     }
+}
+
+/// Returns whether the rows of `writes` can have rowids that others have reserved.
+pub(super) fn has_bypassed_sequence(shared: &Shared, writes: &WriteSet) -> bool {
+    (writes.get_unreserved_tables().iter()).any(|(table, rowids)| {
+        *rowids == GeneratedRowids::Reservable
+            && shared.rowid_sequences.find_sequence(*table).is_some()
+    })
 }
 
 /// Returns the plan to run for `plan`, which is another one for an insert into a table that has

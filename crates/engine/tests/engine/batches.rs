@@ -24,13 +24,32 @@ const SCHEMA: &str = "\
     CREATE TABLE parent(id INTEGER PRIMARY KEY);;\
     CREATE TABLE child(parent INTEGER REFERENCES parent DEFERRABLE INITIALLY DEFERRED);;\
     CREATE VIRTUAL TABLE document USING fts5(body);;\
+    CREATE VIEW item_view AS SELECT id, value FROM item;;\
+    CREATE TRIGGER edit_item INSTEAD OF UPDATE ON item_view BEGIN UPDATE item SET value = new.value WHERE id = old.id; END;;\
     CREATE TRIGGER log_delete AFTER DELETE ON item BEGIN INSERT INTO deletion VALUES (old.id); END;;\
     INSERT INTO item SELECT i, 0, hex(zeroblob(450)) FROM generate_series(0, 60) AS s(i)";
 const READ: &str = "SELECT value FROM item WHERE id = $1";
 const WRITE: &str = "UPDATE item SET value = (value * 3 + 1) % 1000 WHERE id = $1 RETURNING value";
 const INSERT: &str = "INSERT INTO event(value) VALUES ($1)";
 /// The statements of a group affect each other, and run in the same rounds.
-const STATEMENT_GROUPS: [&[&str]; 13] = [
+const STATEMENT_GROUPS: [&[&str]; 16] = [
+    &[
+        "INSERT INTO item(id, value) VALUES ($1, 0) ON CONFLICT (id) DO UPDATE SET value = 6",
+        "REPLACE INTO item(id, value) VALUES ($1, 7)",
+        "UPDATE item_view SET value = 5 WHERE id = $1",
+    ],
+    &[
+        "DELETE FROM document WHERE rowid = $1",
+        "INSERT INTO document(document) VALUES ('optimize')",
+    ],
+    &[
+        "TRUNCATE deletion",
+        "ANALYZE",
+        "REINDEX",
+        "PRAGMA user_version = 1",
+        "SET CONSTRAINTS ALL DEFERRED",
+        "SELECT pg_try_advisory_xact_lock($1)",
+    ],
     &["UPDATE child SET parent = nullif(parent, -2) - 2 WHERE parent < 0"],
     &[
         "INSERT INTO event(value) VALUES (last_insert_rowid() + changes() + $1) RETURNING id, value",

@@ -21,6 +21,8 @@ const SCHEMA: &str = "\
     CREATE TABLE ticket(id INTEGER PRIMARY KEY AUTOINCREMENT, value INTEGER);;\
     CREATE TABLE child(parent INTEGER REFERENCES item DEFERRABLE INITIALLY DEFERRED);;\
     CREATE VIRTUAL TABLE document USING fts5(body);;\
+    CREATE VIEW item_view AS SELECT id, value FROM item;;\
+    CREATE TRIGGER edit_item INSTEAD OF UPDATE ON item_view BEGIN UPDATE item SET value = new.value WHERE id = old.id; END;;\
     INSERT INTO item SELECT i, i FROM generate_series(0, 20) AS s(i)";
 const TABLES: [&str; 5] = ["item", "event", "ticket", "child", "document"];
 /// `#` stands for a random key. These never conflict, and their order shows in the result.
@@ -29,7 +31,7 @@ const COMMON_STATEMENTS: [&str; 3] = [
     "INSERT INTO event(value) VALUES (#)",
     "INSERT INTO ticket(value) VALUES (#) RETURNING id",
 ];
-const RARE_STATEMENTS: [&str; 18] = [
+const RARE_STATEMENTS: [&str; 26] = [
     "SELECT value FROM item WHERE id = #",
     "SELECT sum(value) FROM item WHERE id < #",
     "UPDATE item SET value = (value + 1) % 1000 WHERE id = # RETURNING value",
@@ -45,6 +47,14 @@ const RARE_STATEMENTS: [&str; 18] = [
     "SELECT id FROM item WHERE id = # FOR UPDATE",
     "COPY event(value) FROM STDIN #",
     "COPY event(value) FROM STDIN # 1",
+    "INSERT INTO item VALUES (10 + # % 3, 0) ON CONFLICT (id) DO UPDATE SET value = #",
+    "REPLACE INTO item VALUES (10 + # % 3, #)",
+    "UPDATE item_view SET value = 5 WHERE id = #",
+    "DELETE FROM document WHERE rowid = #",
+    "INSERT INTO document(document) VALUES ('optimize')",
+    "SELECT count(*) FROM document WHERE body MATCH 'word#'",
+    "SELECT last_insert_rowid(), changes()",
+    "TRUNCATE child",
     "EXPLAIN DELETE FROM event",
     "PRAGMA defer_foreign_keys = ON",
     "SELECT pg_try_advisory_xact_lock(# % 2)",
