@@ -81,3 +81,19 @@ That is about 1.4 µs, near the noise, where the estimate was 4 to 6. The nestin
 the time, and no function of the rest has 3%.
 
 Reno instead of BBR, between nodes or also to clients, changed no role's CPU at 20,000 commits/s on 20 databases.
+
+## Sharing descriptions
+
+Under `application`, 1.1 of a commit's 4.9 requests described a statement that another session had already prepared.
+A cache by text alone would be wrong after DDL through another gateway. So it answers only inside a transaction, whose
+replies name its snapshot's schema. That is also where the round trip lengthens a lock's hold.
+
+Three simultaneous pairs of 5 s at `--rate peak`, on a **busy** machine, gave 3,224 / 3,058 / 2,740 commits/s without it
+and 3,292 / 3,235 / 2,826 with it. A fifth fewer requests had been the estimate, but autocommit statements and a
+transaction's first still go to the writer.
+
+## Profile-guided optimization: no result
+
+Nodes end by `SIGKILL`, so their counters need LLVM's continuous mode (`%c`, `-runtime-counter-relocation`) and
+`-disable-vp`; with value profiles the files are truncated. With SQLite compiled by clang 22, that gave a profile.
+rustc 1.95 then crashed twice while optimizing `tenure-bench` with it. Building only `tenure` was not tried.

@@ -181,13 +181,7 @@ impl HostedWriter {
 
     fn list_feed_blockers(&self) -> Vec<Blocker> {
         let feed = self.feed.borrow();
-        let sessions = feed.iter().flat_map(|feed| feed.list_blockers());
-        sessions
-            .map(|session| Blocker {
-                session,
-                reason: PinReason::TempObject,
-            })
-            .collect()
+        feed.iter().flat_map(|feed| feed.list_blockers()).collect()
     }
 
     fn with_engine(&self, operation: impl FnOnce(Database)) {

@@ -22,7 +22,7 @@ pub struct DatabaseConfig {
     pub node_memory: &'static NodeMemory,
     /// How long the database's requests run before they let other work on the thread run.
     pub time_slice: Duration,
-    /// A freeze does not undo a step that has run for longer, including while its thread was preempted.
+    /// A freeze does not undo a step that has run for longer.
     pub max_repeated_cpu_time: Duration,
     pub concurrency_control: ConcurrencyControl,
     pub limits: Limits,

@@ -15,6 +15,9 @@ use crate::task::{Interrupt, Task};
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
 
+/// A step that took longer than this for each of its checks has mostly waited for a stalled thread.
+const MAX_TIME_PER_CHECK: Duration = Duration::from_micros(200);
+
 /// A session that postpones a handoff.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Blocker {
@@ -165,6 +168,7 @@ fn choose_request_action(task: &Task, has_locks: bool, max_cpu_time: Duration) -
     let progress = &task.progress;
     let (mobility, is_writing) = (progress.mobility.get(), progress.is_writing.get());
     let is_long = task.cpu_time.get() - progress.initial_cpu_time.get() > max_cpu_time
+        && MAX_TIME_PER_CHECK * progress.check_count.get() >= max_cpu_time
         || progress.wait_count.get() > MAX_REPEATED_WAIT_COUNT;
     let can_repeat =
         !progress.has_sent_partial.get() && (!is_long || progress.is_waiting_for_lock.get());

@@ -10,8 +10,9 @@ use tenure_consensus::feed::{Feed, FeedAction};
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::Database;
 use tenure_node::wait_at_failpoint;
+use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::{CandidateMessage, FinalState};
-use tenure_protocol::{SessionId, WriterId, WriterLocation};
+use tenure_protocol::{WriterId, WriterLocation};
 use tokio::sync::Notify;
 use tokio::task::{spawn_local, yield_now};
 
@@ -51,7 +52,7 @@ impl HostedFeed {
         self.changed.notify_one();
     }
 
-    pub fn list_blockers(&self) -> Vec<SessionId> {
+    pub fn list_blockers(&self) -> Vec<Blocker> {
         let list = |(feed, _): &(RefCell<Feed<EngineSource>>, _)| {
             feed.borrow_mut().get_source_mut().list_blockers()
         };

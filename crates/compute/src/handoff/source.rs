@@ -5,8 +5,10 @@ use std::rc::Rc;
 use tenure_consensus::feed::FeedSource;
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::{Database, TempExporter, TempPart, TransactionExporter};
+use tenure_protocol::messages::compute_control::Blocker;
 use tenure_protocol::messages::handoff::{FinalState, StatePart};
-use tenure_protocol::{Lsn, SessionId, SqlError};
+use tenure_protocol::messages::session::PinReason;
+use tenure_protocol::{Lsn, SqlError};
 
 use super::page_copy::PageCopy;
 use crate::storage::WriterStorage;
@@ -119,9 +121,16 @@ impl EngineSource {
     }
 
     /// Returns the sessions whose state the candidate lacks, if that is too much for a freeze.
-    pub fn list_blockers(&mut self) -> Vec<SessionId> {
+    pub fn list_blockers(&mut self) -> Vec<Blocker> {
         let sessions = (self.storage.writer.get_machine()).list_movable_temp_objects();
-        self.temp_objects.list_blockers(&sessions)
+        let reason = match self.temp_objects.has_reached_limit() {
+            true => PinReason::TempObject,
+            false => PinReason::TempCopy,
+        };
+        let sessions = self.temp_objects.list_blockers(&sessions).into_iter();
+        sessions
+            .map(|session| Blocker { session, reason })
+            .collect()
     }
 }
 

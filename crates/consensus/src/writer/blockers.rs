@@ -70,7 +70,8 @@ impl Blockers {
             }
             self.oldest_sessions = sessions;
         }
-        self.blocked_since = (!blockers.is_empty()).then(|| self.blocked_since.unwrap_or(now));
+        let is_blocked = blockers.iter().any(|it| it.reason != PinReason::TempCopy);
+        self.blocked_since = is_blocked.then(|| self.blocked_since.unwrap_or(now));
         (self.current, self.check_at) = (blockers, Some(now + CHECK_INTERVAL));
     }
 
@@ -123,7 +124,11 @@ impl Blockers {
                 .blocked_since
                 .is_some_and(|since| since + MIN_REPORTED_WAIT <= now);
         let blockers = self.current.iter().copied();
-        blockers.filter(move |blocker| is_long || blocker.reason != PinReason::OpenTransaction)
+        blockers.filter(move |blocker| match blocker.reason {
+            PinReason::TempCopy => false,
+            PinReason::OpenTransaction => is_long,
+            _ => true,
+        })
     }
 
     pub fn is_holding(&self, session: SessionId) -> bool {

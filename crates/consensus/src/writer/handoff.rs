@@ -118,6 +118,7 @@ impl Writer {
             // Uncommitted temp objects then block only because their transaction cannot move.
             blockers
                 .iter_mut()
+                .filter(|it| it.reason != PinReason::TempCopy)
                 .for_each(|it| it.reason = PinReason::OpenTransaction);
         }
         if let Some(handoff) = &mut self.handoff {

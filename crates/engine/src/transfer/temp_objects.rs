@@ -116,6 +116,12 @@ impl TempExporter {
         unsent.into_iter().map(|(session, _)| session).collect()
     }
 
+    /// Returns whether the limit on a freeze's pages has stopped growing.
+    pub fn has_reached_limit(&self) -> bool {
+        (self.blocked_since)
+            .is_some_and(|it| it.elapsed() >= DOUBLING_INTERVAL * MAX_DOUBLING_COUNT)
+    }
+
     /// Returns all that the candidate lacks. The database must be frozen.
     pub fn export_final(
         &mut self,

@@ -49,6 +49,8 @@ pub enum PinReason {
     /// A transaction or a running statement that cannot move.
     OpenTransaction,
     AdvisoryLock,
+    /// Its temp objects are being copied. That is part of the preparation, and is not reported.
+    TempCopy,
 }
 
 impl Pins {
