@@ -105,6 +105,7 @@ pub(super) async fn restore_backup(
     if !controller.read_catalog(Catalog::is_empty) {
         return Err(CatalogError::NotEmpty.into());
     }
+    controller.wait_for_cluster_version().await?;
     let (actual, required) = (
         controller.read_catalog(Catalog::get_version),
         backup.get_version(),

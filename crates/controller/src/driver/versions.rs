@@ -1,5 +1,7 @@
 //! Passes the catalog's version to this controller's connections, from which it spreads to all nodes.
 
+use std::time::Duration;
+
 use tenure_node::get_build;
 use tenure_protocol::UnsupportedVersion;
 use tenure_protocol::messages::controller::{Refusal, Registration};
@@ -7,6 +9,8 @@ use tenure_protocol::messages::controller::{Refusal, Registration};
 use super::Controller;
 use crate::catalog::Catalog;
 use crate::requests::RequestError;
+
+const FIRST_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Controller {
     /// Returns once the catalog is too new for this build.
@@ -24,6 +28,16 @@ impl Controller {
             // The wait fails only without a sender, which the replica holds.
             let _ = revisions.changed().await;
         }
+    }
+
+    /// An empty catalog gets its version from the first registration, just after the election.
+    pub async fn wait_for_cluster_version(&self) -> Result<(), RequestError> {
+        let mut revisions = self.replica.watch_revision();
+        let wait = async {
+            while !self.read_catalog(Catalog::has_version) && revisions.changed().await.is_ok() {}
+        };
+        (tokio::time::timeout(FIRST_REGISTRATION_TIMEOUT, wait).await)
+            .map_err(|_| RequestError::Timeout("the leader's registration"))
     }
 
     /// Shows the operator a build that the catalog is about to refuse. Also keeps a newer build than
