@@ -89,11 +89,15 @@ impl Lookahead<'_> {
 }
 
 impl RunningRequest<'_> {
-    pub(super) fn create_admission(&mut self) -> Admission {
-        let locks_whole_tables = self.get_log().is_some_and(|log| {
+    pub(super) fn has_exceeded_refresh_limit(&mut self) -> bool {
+        self.get_log().is_some_and(|log| {
             log.refresh_step_count > MAX_REFRESH_STEP_COUNT
                 || log.refresh_cpu_time > MAX_REFRESH_CPU_TIME
-        });
+        })
+    }
+
+    pub(super) fn create_admission(&mut self) -> Admission {
+        let locks_whole_tables = self.has_exceeded_refresh_limit();
         Admission {
             required_lsn: match locks_whole_tables {
                 true => Lsn::ZERO,

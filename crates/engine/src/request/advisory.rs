@@ -1,7 +1,7 @@
 //! The statements that take and release advisory locks.
 //!
-//! A transaction does not log them, so no replay repeats one. Nothing is awaited after a lock has
-//! changed, so a freeze suspends such a statement only before it has had an effect.
+//! A transaction does not log them, so no replay repeats one. A lock has [`LockScope::Wait`] until its
+//! statement awaits nothing more, so one that a freeze suspends has had no effect.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use crate::connection::{Connection, Plan, RunningPlan};
 use crate::locks::{
     AdvisoryKey, AdvisoryLock, LockMode, LockPurpose, LockRequest, LockScope, LockTarget,
 };
+use crate::transaction::Phase;
 
 /// For each session. Releasing them takes quadratic time.
 const MAX_LOCK_COUNT: usize = 1000;
@@ -109,12 +110,10 @@ impl RunningRequest<'_> {
         self.wait_for_lost_holders().await?;
         let (table, target) = (self.shared.get_locks(), LockTarget::Advisory(lock.key));
         let request = LockRequest::new(target, lock.mode, LockPurpose::LockingClause);
-        if table.try_acquire(self.id, &request) {
-            self.session.advisory_locks.record_acquisition(lock);
-            return Ok(true);
-        } else if !waits {
+        let is_granted = table.try_acquire(self.id, &request);
+        if !is_granted && !waits {
             return Ok(false);
-        } else if self.session.write_guard.is_some() {
+        } else if !is_granted && self.session.write_guard.is_some() {
             // The holder's next write would close a cycle through the write lock.
             let message = "an exclusive transaction cannot wait for an advisory lock";
             return Err(SqlError::new(SqlState::DEADLOCK_DETECTED, message)
@@ -126,13 +125,30 @@ impl RunningRequest<'_> {
         };
         self.session.advisory_locks.record_acquisition(awaited_lock);
         self.publish_mobility();
-        let result = self.acquire_lock(&request).await;
+        let mut result = self.acquire_lock(&request).await.map(drop);
+        if result.is_ok() {
+            result = self.refresh_reading_snapshot().await;
+        }
         let held_locks = &mut self.session.advisory_locks;
         if result.is_ok() {
             held_locks.record_acquisition(lock);
         }
         held_locks.release_once(table, self.id, awaited_lock);
-        result.map(|_| true)
+        result.map(|()| true)
+    }
+
+    /// Makes the previous holder's commits visible, unless that would change an earlier result. Even
+    /// preparing the lock call fixes the snapshot, if that reads the schema's pages. A transaction that
+    /// writes refreshes its snapshot for each statement.
+    async fn refresh_reading_snapshot(&mut self) -> Result<(), SqlError> {
+        if matches!(self.get_phase(), Some(Phase::Reading | Phase::ReadOnly))
+            && !self.try_advance_snapshot()?
+            && !self.get_workspace()?.needs_connection()
+            && !self.has_exceeded_refresh_limit()
+        {
+            self.try_refresh_snapshot().await?;
+        }
+        Ok(())
     }
 
     /// After a failover, a client may hold a lock of the lost writer until its gateway closes it.

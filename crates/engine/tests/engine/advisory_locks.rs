@@ -65,6 +65,38 @@ async fn lock_lasts_as_long_as_its_scope() {
     assert_eq!(probe_lock(&mut other).await, "free");
 }
 
+/// Loading a schema of several pages, or reading other rows, opens the snapshot before the lock is held.
+#[tokio::test]
+async fn lock_advances_a_snapshot_unless_that_changes_a_result() {
+    for (begin, expected) in [
+        ("BEGIN", "11"),
+        ("BEGIN READ ONLY", "11"),
+        ("BEGIN;; SELECT * FROM added_0", "11"),
+        ("BEGIN;; INSERT INTO added_0 VALUES ('')", "11"),
+        (
+            "BEGIN READ ONLY;; SAVEPOINT a;; SELECT * FROM added_0",
+            "11",
+        ),
+        (&format!("BEGIN READ ONLY;; {SELECT_FIRST}"), "10"),
+    ] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut holder, mut waiter] = fixture.connect();
+        holder.query(LOCK).await;
+        for index in 0..8 {
+            let default = "x".repeat(2000);
+            let sql = format!("CREATE TABLE added_{index}(x text DEFAULT '{default}')");
+            holder.query(&sql).await;
+        }
+        waiter.query(begin).await;
+        let sql = format!("{LOCK_FOR_TRANSACTION};; {SELECT_FIRST}");
+        let mut wait = pin!(waiter.query(&sql));
+        assert_blocked(wait.as_mut()).await;
+        let sql = format!("{INCREMENT};; DROP TABLE added_1;; {UNLOCK}");
+        holder.query(&sql).await;
+        assert_eq!(wait.await, ["", expected], "{begin}");
+    }
+}
+
 #[tokio::test]
 async fn waiter_sees_what_the_holder_committed() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
