@@ -27,3 +27,9 @@ CREATE TABLE kinds (kind "char");
 CREATE TABLE relations (relation regclass);
 -- refused
 CREATE VIEW types AS SELECT 'int4'::regtype;
+
+-- With a column number, PostgreSQL returns only that key.
+CREATE TABLE t (a int PRIMARY KEY);
+SELECT pg_get_indexdef('t_pkey'::regclass, 0, true);
+-- refused
+SELECT pg_get_indexdef('t_pkey'::regclass, 1, true);

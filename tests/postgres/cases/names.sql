@@ -50,7 +50,7 @@ SELECT 1 AS Upper, 2 AS "Quoted", current_schema();
 -- A search path is accepted only if it resolves names as the default does.
 CREATE TABLE t (a int);
 SET search_path = "$user", public;
-SET search_path = "$user", "public", other, pg_catalog;
+SET search_path = "$user", "public", pg_catalog;
 SELECT current_schema(), count(*) FROM t;
 SET search_path = '';
 SELECT * FROM public.t;
@@ -59,6 +59,8 @@ SET SCHEMA 'public';
 SET search_path = other;
 -- refused
 SET SCHEMA 'other';
+-- refused
+SET search_path = public, other;
 -- refused
 SET search_path = public, pg_temp;
 -- refused

@@ -32,6 +32,7 @@ CLOSE c;
 SELECT pg_catalog.set_config('TimeZone', 'europe/paris', false);
 SELECT set_config('timezone', 'UTC', true);
 SHOW timezone;
+SELECT set_config('transaction_read_only', 'true', false);
 SELECT set_config('missing', '1', false);
 SET TIME ZONE INTERVAL '-00:30' HOUR TO MINUTE;
 SHOW timezone;

@@ -146,7 +146,13 @@ impl Session {
 
     fn show_parameters(&mut self, statement: &Statement, options: &ResultOptions) -> Outcome {
         let columns = list_show_columns(statement);
-        let is_read_only = self.is_read_only();
+        let is_read_only = match statement {
+            // Outside a transaction, the value lasts only for this statement.
+            Statement::SetConfig { name, value, .. } if name == READ_ONLY => {
+                parameters::parse_boolean(name, value)?
+            }
+            _ => self.is_read_only(),
+        };
         let get_value = |name| match name {
             READ_ONLY => Ok(parameters::format_boolean(is_read_only)),
             _ => self.parameters.get_value(name),

@@ -129,13 +129,20 @@ impl Resolver<'_> {
         mut arguments: Vec<Expression>,
     ) -> Result<Expression> {
         if let Some(function) = catalog::find_function(name).filter(|_| !arguments.is_empty()) {
-            let key = arguments.swap_remove(0);
+            let key = arguments.remove(0);
             let key = match name {
                 "pg_get_serial_sequence" if let Some(column) = arguments.pop() => {
                     let [table, column] =
                         [key, column].map(|it| self.coerce_expression(it, Type::Text));
                     let syntax = &["json_array(tenure_fold_name(", "), ", ")"];
                     Expression::from_syntax(syntax, [table?, column?], Type::Text)
+                }
+                "pg_get_indexdef"
+                    if let Some(column) = arguments.first()
+                        && !matches!(column.as_constant(), Some(Value::Integer(0))) =>
+                {
+                    let feature = "pg_get_indexdef with a column number other than 0";
+                    return refuse(feature, "Pass 0 to get the whole definition.");
                 }
                 "regclass" | "to_regclass" => self.apply_default_type(key)?,
                 _ => self.coerce_expression(key, Type::Oid)?,

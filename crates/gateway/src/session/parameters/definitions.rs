@@ -177,19 +177,19 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
     }
 }
 
-/// Names always resolve as with the default path, so `path` must not ask for another order. A script
-/// that sets an empty path qualifies its names.
+/// Names always resolve as with the default path, so `path` must not ask for another schema or order. A
+/// script that sets an empty path qualifies its names.
 fn check_search_path(path: &str) -> Result<(), SqlError> {
     let schemas = Vec::from_iter(path.split(',').map(|name| name.trim().trim_matches('"')));
     let first_schema = schemas.iter().find(|name| **name != "$user");
     let is_default_order = first_schema.is_some_and(|name| is_any_of(name, &["public"]))
-        && !is_any_of("pg_temp", &schemas);
+        && (schemas.iter()).all(|name| is_any_of(name, &["$user", "public", "pg_catalog"]));
     if is_default_order || schemas == [""] {
         return Ok(());
     }
     let message = format!("the search_path \"{path}\" is not supported");
     Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-        .with_hint("List public first, omit pg_temp, and qualify the names in other schemas."))
+        .with_hint("List only public, and qualify the names in other schemas."))
 }
 
 pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool, SqlError> {
