@@ -6,6 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use rustc_hash::FxHashMap;
 use tenure_protocol::statement::{Execution, Step};
 use tenure_protocol::{ConcurrencyControl, Lsn, SqlError};
 use tenure_sql::is_schema_statement;
@@ -44,6 +45,8 @@ pub(super) struct Admission {
     /// What the statement reads, other than the rows that it writes.
     pub read_targets: Vec<LockTarget>,
     pub locked_rows: Option<Vec<RowKey>>,
+    /// The row locks that its locking clauses have added. No client has relied on them yet.
+    pub clause_locks: FxHashMap<RowKey, LockMode>,
     /// What the last attempt turned out to need.
     pub missing_locks: Vec<LockRequest>,
     pub missing_sequences: Vec<TableKey>,

@@ -126,6 +126,27 @@ impl RunningRequest<'_> {
         })
     }
 
+    /// After a wait, `rows` can have a new one before those that the statement has locked. It must
+    /// release those and lock them again, or it would deadlock with another execution of itself.
+    fn restore_lock_order(&self, rows: &[RowKey], mode: LockMode, admission: &mut Admission) {
+        let locks = self.shared.get_locks();
+        let is_held = |row: &RowKey| locks.holds_lock(self.id, &LockTarget::Row(*row), mode);
+        for row in rows.iter().copied().skip_while(is_held) {
+            if !is_held(&row) {
+                admission.clause_locks.insert(row, mode);
+            } else if admission.clause_locks.get(&row) == Some(&mode) {
+                locks.release_lock(self.id, &LockTarget::Row(row), mode);
+            }
+        }
+    }
+
+    /// A step that runs again after a freeze could not tell these locks from those of earlier steps.
+    pub(super) fn release_clause_locks(&self, admission: &Admission) {
+        for (row, mode) in &admission.clause_locks {
+            (self.shared.get_locks()).release_lock(self.id, &LockTarget::Row(*row), *mode);
+        }
+    }
+
     /// Locks the rows that the statement's locking clauses select.
     async fn lock_clause_rows(
         &mut self,
@@ -177,6 +198,7 @@ impl RunningRequest<'_> {
                     _ => Ok(Readiness::Restart),
                 };
             }
+            self.restore_lock_order(&rows, mode, admission);
             let requests = targets.map(|it| LockRequest::new(it, mode, LockPurpose::LockingClause));
             if self
                 .acquire_step_locks(requests.collect(), admission)

@@ -145,7 +145,8 @@ impl RunningRequest<'_> {
         }
         let (mut admission, mut miss_count) = (self.create_admission(), 0);
         loop {
-            self.admit_step(step, lookahead, &mut admission).await?;
+            (self.admit_step(step, lookahead, &mut admission).await)
+                .inspect_err(|_| self.release_clause_locks(&admission))?;
             if (self.prepared_plan.as_ref())
                 .is_some_and(|it| it.translation.advisory_call.is_some())
             {

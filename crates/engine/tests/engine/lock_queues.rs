@@ -1,5 +1,7 @@
 //! The order in which the waiters of one lock get it. Time is paused, so it passes only in a wait.
 
+use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -67,4 +69,34 @@ async fn promoted_waiters_alternate_with_the_others() {
         &[third],
     ];
     assert_eq!(list_grant_times(&transactions).await, [0, 2, 4, 1, 3, 2, 4]);
+}
+
+/// The first query holds `m` and waits for `z` when `a` is inserted, which the second then locks.
+#[tokio::test]
+async fn ordered_locking_clauses_do_not_deadlock_over_a_new_row() {
+    for is_suspended in [false, true] {
+        let schema = "CREATE TABLE s(name TEXT);;INSERT INTO s VALUES ('m'), ('z')";
+        let fixture = Fixture::create(schema).await;
+        let router = Rc::new(Router::new(fixture.database.clone()));
+        let [mut holder, mut first, mut second] =
+            [0, 1, 2].map(|index| Client::with_router(&router, index));
+        holder
+            .query("BEGIN;;SELECT * FROM s WHERE name = 'z' FOR UPDATE")
+            .await;
+        let sql = "BEGIN;;SELECT name FROM s ORDER BY name FOR UPDATE;;COMMIT";
+        let mut first_query = pin!(first.query(sql));
+        assert_blocked(first_query.as_mut()).await;
+        second.query("INSERT INTO s VALUES ('a')").await;
+        let mut second_query = pin!(second.query(sql));
+        assert_blocked(second_query.as_mut()).await;
+        let end_wait = async {
+            if is_suspended {
+                assert!(router.try_freeze().await);
+                router.thaw();
+            }
+            holder.query("COMMIT").await
+        };
+        let (first_rows, second_rows, _) = futures::join!(first_query, second_query, end_wait);
+        assert_eq!([first_rows, second_rows], [["a", "m", "z"]; 2]);
+    }
 }
