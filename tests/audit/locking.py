@@ -1,4 +1,4 @@
-"""The transactions that use locking clauses."""
+"""The transactions that use locking clauses or advisory locks."""
 
 import random
 
@@ -46,6 +46,20 @@ def run_abandoned_booking(recorder: Recorder) -> None:
     lock_seat(recorder, random.randrange(SEAT_COUNT), "FOR UPDATE")
     recorder.transaction.is_abandoned = True
     recorder.connection.close()
+
+
+def run_advisory_lock(recorder: Recorder) -> None:
+    """Its key is checked as one more seat."""
+    transaction = recorder.transaction
+    prefix, suffix = random.choice(["pg", "pg_try"]), random.choice(["", "", "_shared"])
+    with recorder.open_transaction(has_ledger=False):
+        transaction.seat_id, transaction.is_lock_shared = SEAT_COUNT, bool(suffix)
+        [(result,)] = recorder.send(f"SELECT {prefix}_advisory_xact_lock{suffix}(1)")
+        transaction.is_lock_refused = result is False
+        if not transaction.is_lock_refused:
+            transaction.lock_start = get_time()
+        recorder.pause_randomly()
+        recorder.insert_ledger_row()
 
 
 def run_shift(recorder: Recorder) -> None:

@@ -243,6 +243,7 @@ MIXED_WEIGHTS: dict[Script, float] = AUTOCOMMIT_WEIGHTS | {
     autocommit.run_import: 1,
     locking.run_booking: 20,
     locking.run_abandoned_booking: 0.1,
+    locking.run_advisory_lock: 10,
     locking.run_shift: 5,
     locking.run_unordered_locks: 5,
     run_rewrite: 0.2,
