@@ -124,7 +124,7 @@ windows without a fault already exceed 50 ms. A third run, at load 102-127, gave
 killed acceptor. It followed the paused writer, whose backlog was probably still draining: alone it gave 32,
 29 and 56 ms, against 27, 37 and 113 ms without a fault.
 
-[Performance](../docs/performance.md#faults) has a release build on an idle machine, and one miss: a lost
+[Another entry](earlier-measurements.md#faults) has a release build on an idle machine, and one miss: a lost
 page server under writes that miss the cache. There the first commit after the signal took 25 to 41 ms in
 seven of eight outages, of which 20 ms are the hedge delay. The rest is probably the survivor's cold cache,
 since it serves no read until then and had itself restarted seconds before. That was not confirmed, and

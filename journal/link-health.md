@@ -37,4 +37,4 @@ from its acceptors was replaced after 1,249 / 1,277 / 1,248 ms before, and 1,636
 | A handoff off a slow node can prepare as usual | With 400 ms on a whole machine, preparing took 7.3 s and recovery 14.4 s | No early page copy over a degraded link, and a constant lag counts as caught up: 7.7 s |
 | Any gateway's suspicion means a stuck request | A long statement through a healthy gateway failed over a pinned writer, because an unused gateway was cut off | Only a gateway behind the cut counts |
 
-[Performance](../docs/performance.md#faulty-links) has the current times.
+[Another entry](earlier-measurements.md#faulty-links) has the current times.
