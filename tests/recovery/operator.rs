@@ -21,12 +21,13 @@ pub async fn expect_success(cluster: &TestCluster, arguments: &[&str]) -> String
     text
 }
 
-pub async fn expect_failure(cluster: &TestCluster, arguments: &[&str], expected: &str) {
+pub async fn expect_failure(cluster: &TestCluster, arguments: &[&str], expected: &str) -> String {
     let (is_success, text) = run_command(cluster, arguments).await;
     assert!(
         !is_success && text.contains(expected),
         "{arguments:?}: {text}"
     );
+    text
 }
 
 pub async fn wait_for_node_list(cluster: &TestCluster, expected: &str) {

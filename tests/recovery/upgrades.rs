@@ -197,7 +197,12 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
     let too_new = "too new: it supports cluster version 3, and the cluster has version 2";
     expect_refused_start(cluster, "acceptor-1", FUTURE_BUILD, too_new).await;
     cluster.wait_for_node_state("acceptor-1", "down").await;
-    expect_failure(cluster, UPGRADE, "by acceptor-1 (version 2, down).").await;
+    // The node list shows a refused node as down before the catalog records that.
+    wait_until("the refusal names the node as down", async || {
+        let text = expect_failure(cluster, UPGRADE, "by acceptor-1 (version 2").await;
+        text.contains("by acceptor-1 (version 2, down).")
+    })
+    .await;
     install_build(cluster, NEW_BUILD);
     cluster.start_node("acceptor-1");
     wait_for_build(cluster, "acceptor-1", NEW_BUILD).await;
