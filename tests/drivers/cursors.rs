@@ -20,6 +20,19 @@ async fn assert_outcomes(client: &Client, script: &[(&str, &str)]) {
 }
 
 #[tokio::test]
+async fn held_cursor_does_not_outlive_a_failed_script() {
+    let (cluster, database) = start_shop().await;
+    let script = [
+        (
+            "DECLARE c CURSOR WITH HOLD FOR SELECT 1; SELECT 1 / 0",
+            "0A000",
+        ),
+        ("FETCH c", "34000"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}
+
+#[tokio::test]
 async fn rollback_to_a_savepoint_closes_only_later_cursors() {
     let (cluster, database) = start_shop().await;
     let script = [

@@ -14,8 +14,9 @@ use super::batch::Response;
 use super::prepared::Prepared;
 use super::transaction::Transaction;
 
-const MAX_ENTRY_COUNT: usize = 16_384;
-const MAX_ENTRY_SIZE: usize = 4096;
+/// A thread keeps about 16 MiB at most, outside the gateway's memory limit.
+const MAX_ENTRY_COUNT: usize = 8192;
+const MAX_ENTRY_SIZE: usize = 2048;
 
 #[derive(PartialEq, Eq, Hash)]
 struct Key {

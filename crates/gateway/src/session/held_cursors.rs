@@ -80,10 +80,12 @@ impl HeldRows {
 impl Session {
     /// Runs the query of `portal` in a transaction of its own, and keeps all of its rows.
     pub(super) async fn hold_rows(&mut self, portal: &mut Portal) -> Outcome {
-        if self.transaction != Transaction::Idle {
+        if self.transaction != Transaction::Idle || self.is_running_script {
             let message = "a cursor WITH HOLD inside a transaction is not supported";
             let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
-            return Err(error.with_hint("Declare it before BEGIN.").into());
+            return Err(error
+                .with_hint("Declare it in a query of its own, before BEGIN.")
+                .into());
         }
         let other_cursors = self.portals.values().filter_map(|it| it.held_rows.as_ref());
         let max_size = MAX_HELD_SIZE - other_cursors.map(|it| it.borrow().size).sum::<usize>();
