@@ -221,3 +221,14 @@ async fn one_round_trip_query_encodes_an_untyped_column_as_it_is_described() {
     let rows = client.query_typed("SELECT value FROM untyped", &[]).await;
     assert_eq!(rows.unwrap()[0].get::<_, i64>(0), 7);
 }
+
+#[tokio::test]
+async fn schema_that_would_precede_public_is_refused() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    assert_eq!(
+        get_sqlstate(&client.batch_execute("CREATE SCHEMA shop").await),
+        Some("0A000")
+    );
+    client.batch_execute("CREATE SCHEMA other").await.unwrap();
+}

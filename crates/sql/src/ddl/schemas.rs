@@ -9,6 +9,7 @@ use super::script::Script;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Parser, Placeholder};
 use crate::schema::{Namespace, ObjectKind, join_stored_name};
+use crate::value::Value;
 
 pub(super) fn create_schema(
     parser: &mut Parser<'_>,
@@ -22,6 +23,11 @@ pub(super) fn create_schema(
             .ok_or(SqlError::new(SqlState::DUPLICATE_SCHEMA, message));
     }
     check_not_reserved(&name)?;
+    // A database's one user has the database's name.
+    if script.schema.query_rows("SELECT current_database()", &[])? == [[Value::from(&*name)]] {
+        let feature = "a schema with the user's name, which \"$user\" puts first in search_path,";
+        return Err(create_unsupported_error(feature, "Choose another name."));
+    }
     script.create_placeholder(&join_stored_name(Some(&name), ""), Placeholder::Schema)
 }
 
