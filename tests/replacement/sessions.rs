@@ -29,8 +29,9 @@ async fn session_state_survives_replacements_and_a_handoff() {
         .batch_execute("CREATE TEMP TABLE notes AS SELECT 7 AS n")
         .await
         .unwrap();
-    let script = "DECLARE held CURSOR WITH HOLD FOR SELECT 6;
-        SET application_name = 'till'; SELECT pg_advisory_lock(1);
+    let script = "DECLARE held CURSOR WITH HOLD FOR SELECT 6";
+    client.batch_execute(script).await.unwrap();
+    let script = "SET application_name = 'till'; SELECT pg_advisory_lock(1);
         SET lock_timeout = '9s'; PREPARE double AS SELECT $1::int * 2; PRAGMA recursive_triggers = ON";
     client.batch_execute(script).await.unwrap();
     let statement = client
