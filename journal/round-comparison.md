@@ -19,6 +19,7 @@ the other four. When that happened within a run was not recorded.
 
 Batches, the pager cache and the rest have about paid for typed SQL, row locks and transactions that move. Only the
 half load is clearly cheaper. In the undisturbed run, order and 3,000 writes/s cost 8% more than the older median, and tpcb 11%.
+A later run of `4d86cfe` alone, on another host, gave 281 µs for order, 496 at 3,000/s and 1,171 for tpcb. So hosts differ by more than the builds.
 
 ## `application` on a starved host
 
