@@ -67,3 +67,10 @@ These machines are too noisy to show a gain in the probes' median.
 Holding every new session would delay clients that block nothing. So new sessions are held only once one that opened during
 a hold has blocked. Jobs of more than 4 s outlast any hold, and still postpone the handoff. After each hold in vain, new sessions
 are therefore served for twice as long, up to 256 s. Holding by statement text was rejected, because a large transaction consists of ordinary statements.
+
+## False postponements on a busy node
+
+A pool of 300 sessions that only ran autocommit statements was sometimes listed as `open_transaction`. Six copies of its test on two
+cores reproduced that, and showed two causes. Temp tables that were still being copied counted as blockers. And a short statement
+counted as long once its thread had been descheduled for 20 ms. Fixing only the first left 8 failures in 12 runs, and only the second
+3 in 6. With both, none of 12 failed.
