@@ -9,6 +9,7 @@
 //! | 1 | Release 0.1.0, which connects to no other version |
 //! | 2 | Version ranges, and transactions that move in a handoff |
 //! | 3 | Suspended databases |
+//! | 4 | Connections and calls that name the process which they are for |
 
 use std::cell::Cell;
 use std::fmt;
@@ -22,9 +23,9 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first version whose handshake and catalog have version ranges.
     pub const FIRST_NEGOTIATED: Self = Self(2);
-    pub const NEWEST: Self = Self(3);
+    pub const NEWEST: Self = Self(4);
     /// The golden files of this version and earlier ones never change.
-    pub const LAST_RELEASED: Self = Self(1);
+    pub const LAST_RELEASED: Self = Self(3);
 }
 
 impl fmt::Display for ClusterVersion {
