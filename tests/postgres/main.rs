@@ -10,6 +10,7 @@ mod client;
 mod generator;
 mod migrations;
 mod pair;
+mod plans;
 mod report;
 mod statement;
 #[path = "../support/mod.rs"]

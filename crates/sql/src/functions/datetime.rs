@@ -167,6 +167,13 @@ pub(super) fn subtract_dates(arguments: &[Value<'_>], _: &dyn Environment) -> Fu
     }
 }
 
+/// Returns the earlier time without its fraction. A comparison, also a stored one, removes the text
+/// ` 00:00:00` from this bound, and a fraction would then follow the date.
+pub(super) fn select_earlier_second(left_micros: i64, right_micros: i64) -> i64 {
+    let micros = left_micros.min(right_micros);
+    micros - micros.rem_euclid(MICROS_PER_SECOND)
+}
+
 /// Returns the local time of a `timestamptz` under the smallest or the largest offset that the zone has
 /// within a day of it. Only between those two can local times be ordered unlike their instants.
 pub(super) fn find_local_bound(

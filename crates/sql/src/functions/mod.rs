@@ -160,7 +160,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_subtract_dates", 2, strict!(datetime::subtract_dates)),
     define_deterministic("pg_date_trunc", 3, strict!(|arguments, _| truncation::truncate_value(arguments, &NoEnvironment))),
     define_volatile("pg_date_trunc_local", 3, strict!(truncation::truncate_value)),
-    define_volatile("pg_earliest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, i64::min))),
+    define_volatile("pg_earliest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, datetime::select_earlier_second))),
     define_volatile("pg_latest_local", 1, strict!(|arguments, environment| datetime::find_local_bound(arguments, environment, i64::max))),
 
     define_deterministic("pg_interval", 3, strict!(interval::apply_operator)),
