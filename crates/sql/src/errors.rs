@@ -8,7 +8,7 @@ use crate::types::Type;
 
 /// Starts the message of an error that a function of [`FUNCTIONS`](crate::FUNCTIONS) raised.
 const FUNCTION_ERROR_PREFIX: &str = "SQLSTATE ";
-const HINT_SEPARATOR: &str = "\nHINT: ";
+pub(crate) const HINT_SEPARATOR: &str = "\nHINT: ";
 
 /// The classes of SQLSTATE that survive the trip through SQLite. A message cannot select any other, so
 /// text that a user controls never passes for a connection or transaction failure.
@@ -220,12 +220,16 @@ fn decode_function_error(message: &str) -> Option<SqlError> {
     let (code, rest) = message
         .strip_prefix(FUNCTION_ERROR_PREFIX)?
         .split_once(": ")?;
-    let state = parse_function_state(code)?;
-    Some(match rest.rsplit_once(HINT_SEPARATOR) {
+    Some(create_function_failure(parse_function_state(code)?, rest))
+}
+
+/// `text` is the message, which [`HINT_SEPARATOR`] and a hint may follow.
+pub(crate) fn create_function_failure(state: SqlState, text: &str) -> SqlError {
+    match text.rsplit_once(HINT_SEPARATOR) {
         Some((message, "")) => SqlError::new(state, message),
         Some((message, hint)) => SqlError::new(state, message).with_hint(hint),
-        None => SqlError::new(state, rest),
-    })
+        None => SqlError::new(state, text),
+    }
 }
 
 /// Returns a syntax error at the token with `text`, or at the end of the input.

@@ -14,6 +14,7 @@ mod functions;
 mod handoff;
 mod interleaving;
 mod interrupts;
+mod large_statements;
 mod limits;
 mod literals;
 mod lock_queues;

@@ -8,7 +8,7 @@ use super::{COLLATIONS, FunctionResult, get_type_argument};
 use crate::codec::array::{ArrayBuilder, visit_elements};
 use crate::codec::format_value;
 use crate::environment::Environment;
-use crate::errors::{create_unsupported_error, parse_function_state};
+use crate::errors::{create_function_failure, create_unsupported_error, parse_function_state};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -144,8 +144,8 @@ pub(super) fn raise_error(arguments: &[Value<'_>], _: &dyn Environment) -> Funct
         let characters = text.chars().take_while(|character| *character != '\0');
         String::from_iter(characters.take(MAX_MESSAGE_LENGTH))
     };
-    Err(SqlError::new(
+    Err(create_function_failure(
         state.unwrap_or(SqlState::RAISE_EXCEPTION),
-        format_text(&arguments[1]),
+        &format_text(&arguments[1]),
     ))
 }

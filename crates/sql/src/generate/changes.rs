@@ -9,6 +9,7 @@ use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, ROWID_INDEX,
     SourceId, Target, Upsert,
 };
+use crate::value::Value;
 
 /// The engine's function that returns its argument, and adds one to the statement's row count.
 pub const COUNT_MATCH_FUNCTION: &str = "tenure_count_match";
@@ -110,11 +111,18 @@ impl Generator<'_> {
         }
         let names = self.render_column_names(source, column_indexes);
         let query = self.render_query(rows, Naming::Unnamed);
+        let mut checks =
+            Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
+        if let [upsert] = upserts
+            && upsert.refuses_duplicates
+        {
+            checks.push(self.render_duplicate_check(source, column_indexes, upsert));
+        }
         match upserts {
-            [upsert] if upsert.refuses_duplicates => format!(
+            _ if !checks.is_empty() => format!(
                 " ({names}) WITH tenure_rows({names}) AS MATERIALIZED ({query}) \
                  SELECT * FROM tenure_rows WHERE {}",
-                self.render_duplicate_check(source, column_indexes, upsert)
+                checks.join(" AND ")
             ),
             // Without a `WHERE`, SQLite would parse `ON CONFLICT` as part of a join.
             [_, ..] if !matches!(rows.body, QueryBody::Values(_)) => {
@@ -122,6 +130,40 @@ impl Generator<'_> {
             }
             _ => format!(" ({names}) {query}"),
         }
+    }
+
+    /// Returns a condition that fails if the id that SQLite generates for one of `tenure_rows` can be the
+    /// explicit id of a later one. A generated id is above every stored one.
+    fn render_id_check(
+        &self,
+        source: SourceId,
+        column_indexes: &[usize],
+        rows: &Query,
+        upserts: &[Upsert],
+    ) -> Option<String> {
+        let columns = &self.sources[source].relation.columns;
+        let id_index = columns.iter().position(|column| column.is_rowid)?;
+        let position = column_indexes.iter().position(|it| *it == id_index)?;
+        let is_id = |key: &Expression| key.as_column().is_some_and(|it| it.index == id_index);
+        (upserts.iter()).find(|upsert| upsert.keys.is_empty() || upsert.keys.iter().any(is_id))?;
+        // Only `VALUES` can have `DEFAULT`. Any other NULL that generates an id is SQLite's syntax.
+        let QueryBody::Values(rows) = &rows.body else {
+            return None;
+        };
+        let is_generated =
+            |row: &Vec<Expression>| row[position].as_constant() == Some(&Value::Null);
+        let offset = rows.iter().position(is_generated)?;
+        rows[offset..].iter().find(|row| !is_generated(row))?;
+        let error = self.render_expression(&Expression::from_refusal(
+            "an upsert with a new explicit id after a generated one",
+            "List the rows with explicit ids first.",
+        ));
+        let id = self.render_column_names(source, &[id_index]);
+        Some(format!(
+            "CASE WHEN (SELECT max({id}) FROM (SELECT {id} FROM tenure_rows LIMIT -1 OFFSET {offset})) \
+             > (SELECT ifnull(max({id}), 0) FROM {}) THEN {error} ELSE 1 END",
+            self.render_relation_name(source)
+        ))
     }
 
     /// Returns a condition that fails if two of `tenure_rows` have the same key.

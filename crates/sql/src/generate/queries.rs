@@ -4,12 +4,16 @@ use tenure_protocol::SqlState;
 
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
-use crate::routines::Routine;
+use crate::routines::{Routine, Volatility};
 use crate::tree::{
-    ColumnReference, CommonTable, Expression, FromItem, IndexHint, JoinKind, Origin, Query,
-    QueryBody, Select, SourceId,
+    ColumnReference, CommonTable, Expression, ExpressionKind, FromItem, IndexHint, JoinKind,
+    Origin, Query, QueryBody, Select, SourceId,
 };
 use crate::types::Type;
+
+/// SQLite compiles the constant rows of a `VALUES` as it parses them, and then recurses once for each
+/// other row. After a `WITH`, it compiles all rows in one loop.
+const MAX_MIXED_ROW_COUNT: usize = 100;
 
 /// The aliases of a query's result columns.
 #[derive(Clone, Copy)]
@@ -30,8 +34,15 @@ impl Generator<'_> {
                     Some(_) => format!("+{}", self.render_expression(value)),
                     None => self.render_expression(value),
                 };
-                let rows = join_list(rows, |row| format!("({})", join_list(row, render_value)));
-                format!("VALUES {rows}")
+                let list = join_list(rows, |row| format!("({})", join_list(row, render_value)));
+                let is_mixed = rows.len() > MAX_MIXED_ROW_COUNT
+                    && (query.has_expression(is_computed_per_row)
+                        || list.contains("CAST(")
+                        || list.contains(" COLLATE "));
+                match is_mixed && sql.is_empty() {
+                    true => format!("WITH tenure_unused AS (SELECT 1) VALUES {list}"),
+                    false => format!("VALUES {list}"),
+                }
             }
             QueryBody::SetOperation(operator, operands) => {
                 let left = self.render_set_operand(&operands[0], naming, true);
@@ -263,6 +274,13 @@ impl Generator<'_> {
             self.render_list(arguments)
         )
     }
+}
+
+/// Returns whether SQLite may take `value` for other than a constant.
+fn is_computed_per_row(value: &Expression) -> bool {
+    use ExpressionKind::*;
+    value.get_volatility() != Volatility::Immutable
+        || value.contains(|part| !matches!(part.kind, Constant(_) | Parameter(_) | Call(_)))
 }
 
 pub(super) fn append_index_hint(sql: &mut String, hint: Option<&IndexHint>) {

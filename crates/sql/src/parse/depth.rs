@@ -43,11 +43,14 @@ pub(super) struct DepthEstimator {
 
 impl DepthEstimator {
     pub fn add_token(&mut self, token: &Token<'_>) -> Result<(), SqlError> {
-        if !matches!(token.kind, Kind::Word | Kind::Symbol) {
+        // The lexer takes a subscript or an array's bound for a quoted name.
+        let is_bracketed = token.kind == Kind::QuotedName && token.text.starts_with('[');
+        if !matches!(token.kind, Kind::Word | Kind::Symbol) && !is_bracketed {
             return Ok(());
         }
         let level = &mut self.current;
         match (token.fold_case(&mut [0; 24]), level.is_case) {
+            _ if is_bracketed => level.operator_count += 1,
             (b"(" | b"[" | b"array[", _) => self.open_group(false)?,
             (b"case", _) => self.open_group(true)?,
             (b")" | b"]", _) | (b"end", true) => self.close_group(),

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlState;
 
+use crate::errors::{HINT_SEPARATOR, create_unsupported_error};
 use crate::routines::Routine;
 use crate::schema::{Column, Relation};
 use crate::types::Type;
@@ -314,6 +315,15 @@ impl Expression {
     pub fn from_error(state: SqlState, message: impl Into<String>) -> Self {
         let operands = [Self::from_text(state.as_str()), Self::from_text(message)];
         Self::from_syntax(&["pg_raise(", ", ", ")"], operands, Type::Any)
+    }
+
+    /// Like [`create_unsupported_error`], for what only the values show.
+    pub fn from_refusal(feature: &str, hint: &str) -> Self {
+        let error = create_unsupported_error(feature, hint);
+        Self::from_error(
+            error.state,
+            format!("{}{HINT_SEPARATOR}{hint}", error.message),
+        )
     }
 
     /// Joins one or more `terms` with [`ExpressionKind::And`] or [`ExpressionKind::Or`].
