@@ -102,28 +102,31 @@ pub(crate) fn compile_stored_query(
     })
 }
 
-/// Compiles one statement of the body of a trigger on `table`.
+/// Compiles one statement of the body of a trigger on `table`. Also returns whether the value of a literal
+/// depends on the clock or on the session's time zone.
 pub(crate) fn compile_trigger_statement(
     source: &str,
     table: &Relation,
     stored_in: Namespace,
     schema: Schema<'_>,
-) -> Result<String, SqlError> {
+) -> Result<(String, bool), SqlError> {
     let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
     let statement = resolver.resolve_statement(&parse_data_statement(source)?)?;
-    resolver.generate_sql(|generator| generator.render_statement(&statement))
+    let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
+    Ok((sql, resolver.has_local_time_literal))
 }
 
-/// Compiles the `WHEN` clause of a trigger on `table`.
+/// Like [`compile_trigger_statement`], for the `WHEN` clause.
 pub(crate) fn compile_trigger_condition(
     source: &str,
     table: &Relation,
     stored_in: Namespace,
     schema: Schema<'_>,
-) -> Result<String, SqlError> {
+) -> Result<(String, bool), SqlError> {
     let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
     let condition = resolver.resolve_standalone(&parse_expression(source)?, Some(Type::Bool))?;
-    resolver.generate_sql(|generator| generator.render_expression(&condition))
+    let sql = resolver.generate_sql(|generator| generator.render_expression(&condition))?;
+    Ok((sql, resolver.has_local_time_literal))
 }
 
 fn create_trigger_resolver<'a>(

@@ -4,14 +4,16 @@
 //! foreign keys to such a table are removed from their definitions first. `TRUNCATE` does the same
 //! with the table's triggers.
 
+use std::collections::HashSet;
+
 use tenure_protocol::SqlError;
 
 use super::dependencies::{
     create_dependency_error, describe_constraint, list_dependents, list_own_triggers,
-    list_referencing_tables,
 };
 use super::index::drop_indexes;
 use super::names::{find_object, qualify_name};
+use super::reference_graph::ReferenceGraph;
 use super::script::Script;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Constraint, Parser, QualifiedName, TableDefinition};
@@ -35,12 +37,12 @@ pub(super) fn drop_objects(
     let mut objects = find_objects(script.schema, kind, &names, is_optional)?;
     // SQLite's procedure for rebuilding a table sets these PRAGMAs, and needs the dependents to stay.
     if kind == ObjectKind::Table && (cascades || script.is_pragma_enabled("foreign_keys")?) {
-        if let (false, Some(reference)) = (
-            cascades,
-            list_outside_references(script.schema, &objects)?.pop(),
-        ) {
-            let dependent = describe_constraint(&reference.constraint_name, &reference.child.name);
-            return Err(create_dependency_error(&reference.parent, &dependent));
+        if !cascades
+            && let Some((parent, child, constraint)) =
+                ReferenceGraph::load_for(script.schema, &objects)?.find_outside_reference(&objects)
+        {
+            let dependent = describe_constraint(&constraint.name, &child.name);
+            return Err(create_dependency_error(&parent.to_string(), &dependent));
         }
         remove_references(script, &objects)?;
     }
@@ -66,6 +68,9 @@ pub(super) fn drop_object(script: &mut Script<'_>, object: &StoredObject) -> Res
         object.kind.get_name(),
         qualify_name(object.namespace, &object.name),
     );
+    if object.kind == ObjectKind::Table {
+        script.record_dropped_table(object);
+    }
     script.add_statement(format!("DROP {kind} IF EXISTS {name}"))
 }
 
@@ -111,30 +116,25 @@ pub(super) fn truncate_tables(
     script: &mut Script<'_>,
 ) -> Result<(), SqlError> {
     parser.accept("TABLE");
-    let mut names = parser.take_list(|parser| {
+    let names = parser.take_list(|parser| {
         parser.accept("ONLY");
         parser.take_qualified_name()
     })?;
     let restarts_identity =
         !parser.accept("CONTINUE IDENTITY") && parser.accept("RESTART IDENTITY");
     let cascades = accept_cascade(parser);
-    let checks_references = cascades || script.is_pragma_enabled("foreign_keys")?;
-    let tables = loop {
-        let tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
-        let references = list_outside_references(script.schema, &tables)?;
-        match references.first().filter(|_| checks_references) {
-            None => break tables,
-            Some(_) if cascades => names.extend(references.into_iter().map(|it| it.child)),
-            Some(OutsideReference { parent, child, .. }) => {
-                let feature = format!(
-                    "truncating {parent} while table \"{}\" references it",
-                    child.name
-                );
-                let hint = "List the referencing tables too, or use TRUNCATE ... CASCADE.";
-                return Err(create_unsupported_error(&feature, hint));
-            }
-        }
-    };
+    let checks_references = script.is_pragma_enabled("foreign_keys")?;
+    let mut tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
+    if cascades {
+        ReferenceGraph::load_all(script.schema)?.add_descendants(&mut tables);
+    } else if checks_references
+        && let Some((parent, child, _)) =
+            ReferenceGraph::load_for(script.schema, &tables)?.find_outside_reference(&tables)
+    {
+        let feature = format!("truncating {parent} while {child} references it");
+        let hint = "List the referencing tables too, or use TRUNCATE ... CASCADE.";
+        return Err(create_unsupported_error(&feature, hint));
+    }
     let original_definitions = remove_references(script, &tables)?;
     for table in &tables {
         let triggers = list_own_triggers(script.schema, table)?;
@@ -161,62 +161,21 @@ pub(super) fn truncate_tables(
         .try_for_each(|(namespace, tables)| script.replace_definitions(namespace, tables))
 }
 
-/// A foreign key to one of a set of tables, from a table outside that set.
-struct OutsideReference {
-    parent: String,
-    child: QualifiedName,
-    constraint_name: String,
-}
-
-fn list_outside_references(
-    schema: Schema<'_>,
-    tables: &[StoredObject],
-) -> Result<Vec<OutsideReference>, SqlError> {
-    let mut references = Vec::new();
-    for parent in tables {
-        let mut children = list_referencing_tables(schema, parent)?;
-        children.retain(|child| {
-            let is_child = |table: &StoredObject| table.name.eq_ignore_ascii_case(&child.name);
-            !tables
-                .iter()
-                .any(|table| table.namespace == parent.namespace && is_child(table))
-        });
-        references.extend(children.into_iter().filter_map(|child| {
-            let mut constraints = child.constraints.into_iter();
-            Some(OutsideReference {
-                parent: parent.to_string(),
-                constraint_name: constraints
-                    .find(|it| it.get_reference_to(&parent.name).is_some())?
-                    .name,
-                child: QualifiedName {
-                    namespace: Some(parent.namespace),
-                    name: child.name.into(),
-                },
-            })
-        }));
-    }
-    Ok(references)
-}
-
 /// Removes every foreign key to `parents`, and returns the definitions that had one.
 pub(super) fn remove_references(
     script: &mut Script<'_>,
     parents: &[StoredObject],
 ) -> Result<Vec<(Namespace, Vec<TableDefinition>)>, SqlError> {
+    let references = ReferenceGraph::load_for(script.schema, parents)?;
     let remove_in_namespace = |namespace| {
         let parents = parents
             .iter()
             .filter(|parent| parent.namespace == namespace);
-        let mut children = Vec::new();
-        for parent in parents.clone() {
-            children.extend(list_referencing_tables(script.schema, parent)?);
-        }
-        children.sort_by(|first, second| first.name.cmp(&second.name));
-        children.dedup();
+        let children = references.list_children(parents.clone());
+        let names: HashSet<_> = parents.map(|it| it.name.to_ascii_lowercase()).collect();
         let is_kept = |it: &Constraint| {
-            parents
-                .clone()
-                .all(|parent| it.get_reference_to(&parent.name).is_none())
+            it.get_foreign_key()
+                .is_none_or(|key| !names.contains(&key.parent.to_ascii_lowercase()))
         };
         let edited_children = children.iter().cloned().map(|mut child| {
             child.constraints.retain(is_kept);

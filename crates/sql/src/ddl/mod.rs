@@ -10,11 +10,14 @@ mod expressions;
 mod index;
 mod maintenance;
 mod names;
+mod outline;
+mod reference_graph;
 mod schemas;
 mod script;
 mod sequence;
 mod table;
 mod trigger;
+mod verification;
 mod view;
 
 use tenure_protocol::SqlError;
@@ -49,7 +52,7 @@ pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<
         command => maintenance::vacuum_or_analyze(parser, &mut script, command == "ANALYZE"),
     }?;
     parser.expect_end()?;
-    Ok(script.into_statements())
+    script.into_statements()
 }
 
 fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(), SqlError> {

@@ -3,9 +3,12 @@
 //! SQLite's `ALTER TABLE` can change little. A change that leaves the stored rows valid is made by
 //! replacing the table's text in `sqlite_schema`, as SQLite's manual describes.
 
+use std::collections::{BTreeMap, HashSet};
+
 use tenure_protocol::{SqlError, SqlState};
 
 use super::names::qualify_name;
+use super::verification::EditedTable;
 use crate::quoting::quote_string;
 use crate::schema::definition::{
     Constraint, ConstraintKind, Expression, Marker, Placeholder, TableDefinition,
@@ -17,6 +20,7 @@ pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ UPDATE ";
 /// A replaced definition has a constraint of this name. Dropping it makes SQLite change the schema
 /// version and parse the schema again, with the handling of a rollback that any `ALTER TABLE` gets.
 pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
+const RELOAD_TABLE_NAME: &str = "tenure reload";
 /// Each action of an `ALTER TABLE` can repeat the table's whole definition.
 const MAX_SCRIPT_SIZE: usize = 64 << 20;
 
@@ -31,6 +35,10 @@ pub(super) struct Script<'a> {
     pub schema: Schema<'a>,
     statements: Vec<String>,
     size: usize,
+    /// By qualified name in lower case.
+    edited_tables: BTreeMap<String, EditedTable>,
+    /// The database that SQLite must parse again when the script ends. `Main` includes the other.
+    stale_namespace: Option<Namespace>,
 }
 
 impl<'a> Script<'a> {
@@ -39,15 +47,82 @@ impl<'a> Script<'a> {
             schema,
             statements: Vec::new(),
             size: 0,
+            edited_tables: BTreeMap::new(),
+            stale_namespace: None,
         }
     }
 
-    pub fn into_statements(mut self) -> Vec<String> {
+    pub fn into_statements(mut self) -> Result<Vec<String>, SqlError> {
+        if let Some(namespace) = self.stale_namespace {
+            let table = qualify_name(namespace, RELOAD_TABLE_NAME);
+            self.add_statement(format!(
+                "CREATE TABLE {table} (a, CONSTRAINT {RELOAD_CONSTRAINT_NAME} CHECK (1))"
+            ))?;
+            self.reload_schema(namespace, RELOAD_TABLE_NAME)?;
+            self.add_statement(format!("DROP TABLE {table}"))?;
+        }
+        self.verify_edited_tables()?;
         // The engine would send the client the columns of a validation that is the only statement.
         if matches!(&self.statements[..], [statement] if statement.starts_with("SELECT")) {
             self.statements.push("SELECT 1".to_owned());
         }
-        self.statements
+        Ok(self.statements)
+    }
+
+    /// Makes SQLite notice the edits of views and triggers in `namespace` when the script ends.
+    pub fn request_reload(&mut self, namespace: Namespace) {
+        if self.stale_namespace != Some(Namespace::Main) {
+            self.stale_namespace = Some(namespace);
+        }
+    }
+
+    /// Fails the statement if SQLite reads a table that was edited so far in another way than intended.
+    pub fn verify_edited_tables(&mut self) -> Result<(), SqlError> {
+        let mut tables = std::mem::take(&mut self.edited_tables).into_values();
+        tables.try_for_each(|table| self.add_statement(table.render_verification(self.schema)?))
+    }
+
+    /// Returns the definition that the script so far has given the table `name`.
+    pub fn find_edited_table(&self, namespace: Namespace, name: &str) -> Option<&TableDefinition> {
+        self.edited_tables
+            .get(&format_table_key(namespace, name))
+            .map(|it| &it.definition)
+    }
+
+    pub fn record_edit(
+        &mut self,
+        namespace: Namespace,
+        table: &TableDefinition,
+    ) -> &mut EditedTable {
+        let entry = self
+            .edited_tables
+            .entry(format_table_key(namespace, &table.name));
+        entry
+            .and_modify(|it| it.definition = table.clone())
+            .or_insert_with(|| EditedTable {
+                namespace,
+                definition: table.clone(),
+                is_rebuilt: false,
+                dropped_parts: HashSet::new(),
+            })
+    }
+
+    /// `table` is the definition after its column or index `name` was dropped.
+    pub fn record_dropped_part(
+        &mut self,
+        namespace: Namespace,
+        table: &TableDefinition,
+        kind: &'static str,
+        name: &str,
+    ) {
+        self.record_edit(namespace, table)
+            .dropped_parts
+            .insert((kind, name.to_ascii_lowercase()));
+    }
+
+    pub fn record_dropped_table(&mut self, table: &StoredObject) {
+        self.edited_tables
+            .remove(&format_table_key(table.namespace, &table.name));
     }
 
     pub fn add_statement(&mut self, statement: String) -> Result<(), SqlError> {
@@ -102,6 +177,7 @@ impl<'a> Script<'a> {
     ) -> Result<(), SqlError> {
         let mut first_name = None;
         for mut table in tables {
+            self.record_edit(namespace, &table);
             if first_name.is_none() {
                 let (sql, source) = ("1".to_owned(), None);
                 table.constraints.push(Constraint {
@@ -171,6 +247,10 @@ impl<'a> Script<'a> {
         let rows = (self.schema).query_rows(&format!("SELECT * FROM pragma_{name}()"), &[])?;
         Ok(rows != [[Value::Integer(0)]])
     }
+}
+
+fn format_table_key(namespace: Namespace, name: &str) -> String {
+    qualify_name(namespace, &name.to_ascii_lowercase())
 }
 
 /// Returns the SQLite expression that fails with this error.

@@ -7,9 +7,10 @@ use super::drop::drop_object;
 use super::expressions::translate_named_query;
 use super::names::{NewName, find_object, get_qualifier, get_relation};
 use super::script::Script;
+use super::trigger::refresh_triggers;
 use crate::identifier::Identifier;
 use crate::schema::definition::{Expression, Parser, QualifiedName, ViewDefinition};
-use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
+use crate::schema::{Column, Namespace, ObjectKind, Relation, RelationKind, StoredObject};
 use crate::types::Type;
 
 pub(super) fn create_view(
@@ -50,6 +51,18 @@ pub(super) fn create_view(
     } else if !new_name.check_available(schema)? {
         return Ok(());
     }
+    let columns = query
+        .columns
+        .iter()
+        .cloned()
+        .map(|(name, data_type)| Column::from_identifier(name, data_type));
+    let kind = RelationKind::View {
+        query_sql: query.sql.clone(),
+    };
+    let relation = Relation {
+        ignores_case: new_name.name.ignores_case,
+        ..Relation::new(namespace, &new_name.name, kind, columns.collect())
+    };
     let (column_names, column_types) = query.columns.into_iter().unzip();
     let view = ViewDefinition {
         name: new_name.name,
@@ -63,7 +76,15 @@ pub(super) fn create_view(
     script.add_statement(view.render_statement(&get_qualifier(namespace)))?;
     triggers
         .iter()
-        .try_for_each(|trigger| script.restore_trigger(trigger))
+        .try_for_each(|trigger| script.restore_trigger(trigger))?;
+    let object = StoredObject {
+        namespace,
+        kind: ObjectKind::View,
+        name: relation.name.clone(),
+        table_name: relation.name.clone(),
+        sql: String::new(),
+    };
+    refresh_triggers(script, &object, None, &relation)
 }
 
 /// A replacement may only append columns.

@@ -177,7 +177,7 @@ impl Generator<'_> {
         for (index, column) in self.sources[source].relation.columns.iter().enumerate() {
             if !column_indexes.contains(&index) {
                 let default = column.default_sql.as_deref().unwrap_or("NULL");
-                complete_row += &format!(", {default} AS {}", quote_name(&column.name));
+                complete_row += &format!(", {default} AS {}", quote_name(column.get_stored_name()));
             }
         }
         let mut conditions = self.render_each(&upsert.keys);

@@ -81,10 +81,11 @@ impl<'a> Generator<'a> {
         let columns = &source.relation.columns;
         match columns.get(index) {
             Some(_) if source.is_derived => format_derived_name(index),
-            Some(column) => quote_name(&column.name),
+            Some(column) => quote_name(column.get_stored_name()),
             None => {
-                let is_free =
-                    |name: &&str| !(columns.iter()).any(|it| it.name.eq_ignore_ascii_case(name));
+                let is_free = |name: &&str| {
+                    !(columns.iter()).any(|it| it.get_stored_name().eq_ignore_ascii_case(name))
+                };
                 ROWID_NAMES
                     .into_iter()
                     .find(is_free)

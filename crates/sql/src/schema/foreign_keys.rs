@@ -182,7 +182,6 @@ enum Affinity {
 fn get_affinity(table: &TableDefinition, column: &ColumnDefinition) -> Affinity {
     let declaration = column.type_name.to_string();
     match column.type_name.get_affinity() {
-        _ if declaration.is_empty() => Affinity::None,
         _ if table.is_strict && declaration.eq_ignore_ascii_case("any") => Affinity::None,
         "BLOB" => Affinity::None,
         "TEXT" => Affinity::Text,

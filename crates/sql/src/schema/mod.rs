@@ -177,14 +177,21 @@ impl<'a> Schema<'a> {
         }
     }
 
-    /// Returns a schema in which the name of `relation` denotes it. `cache` must be empty.
-    pub(crate) fn with_relation(self, cache: &'a SchemaCache, relation: Relation) -> Self {
-        let key = relation.name.to_ascii_lowercase();
-        cache
-            .relations
-            .borrow_mut()
-            .insert(key, vec![relation.into()]);
+    /// Returns a schema for [`Self::replace_relation`]. `cache` must be empty.
+    pub(crate) fn with_cache(self, cache: &'a SchemaCache) -> Self {
         Self { cache, ..self }
+    }
+
+    /// Makes the name of `relation` denote it.
+    pub(crate) fn replace_relation(&self, relation: Relation) -> Result<(), SqlError> {
+        let key = relation.get_source_name().to_ascii_lowercase();
+        self.find_relation(None, &key)?;
+        let mut relations = self.cache.relations.borrow_mut();
+        let candidates = relations.entry(key).or_default();
+        candidates.retain(|it| it.namespace != relation.namespace);
+        candidates.push(relation.into());
+        candidates.sort_by_key(|it| it.namespace == Namespace::Main);
+        Ok(())
     }
 
     /// `name` is in lower case unless it was quoted. Without `namespace`, temp relations come first.
@@ -197,7 +204,7 @@ impl<'a> Schema<'a> {
         let select = |candidates: &[Arc<Relation>]| {
             let is_match = |relation: &&Arc<Relation>| {
                 namespace.is_none_or(|namespace| namespace == relation.namespace)
-                    && matches_name(&relation.name, relation.ignores_case, name)
+                    && matches_name(relation.get_source_name(), relation.ignores_case, name)
             };
             candidates.iter().find(is_match).cloned()
         };

@@ -1,7 +1,7 @@
 //! A table or view with its columns and keys.
 
 use super::definition::{
-    Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, TableDefinition,
+    Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename, TableDefinition,
 };
 use super::{Namespace, matches_name, split_stored_name};
 use crate::identifier::{Identifier, LookupName};
@@ -13,6 +13,8 @@ pub struct Relation {
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
     pub ignores_case: bool,
+    /// The name in the source of a trigger, if the relation was renamed since.
+    pub source_name: Option<String>,
     pub kind: RelationKind,
     pub is_legacy: bool,
     pub columns: Vec<Column>,
@@ -39,6 +41,8 @@ pub struct Column {
     pub name: String,
     /// `name` matches in any letter case: it is legacy, or was defined in brackets or backticks.
     pub ignores_case: bool,
+    /// Present if `name` is the one in the source of a trigger, and the column was renamed since.
+    pub stored_name: Option<String>,
     pub data_type: Type,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
@@ -88,6 +92,7 @@ impl Column {
     pub fn new(name: impl Into<String>, data_type: Type) -> Self {
         Self {
             name: name.into(),
+            stored_name: None,
             data_type,
             is_legacy: false,
             ignores_case: false,
@@ -108,6 +113,11 @@ impl Column {
         }
     }
 
+    /// Returns the name by which SQLite knows the column.
+    pub(crate) fn get_stored_name(&self) -> &str {
+        self.stored_name.as_ref().unwrap_or(&self.name)
+    }
+
     pub(crate) fn get_identifier(&self) -> Identifier {
         Identifier {
             text: self.name.clone(),
@@ -126,6 +136,7 @@ impl Relation {
         Self {
             namespace,
             name: name.to_owned(),
+            source_name: None,
             kind,
             is_legacy: false,
             ignores_case: false,
@@ -179,9 +190,37 @@ impl Relation {
         (self.columns.iter()).position(|column| column.matches_name(name))
     }
 
+    /// Returns the relation as the source of a trigger with `rename` knows it.
+    pub(crate) fn with_source_names(&self, rename: &Rename) -> Self {
+        let mut relation = self.clone();
+        relation.source_name = Some(rename.source_name.clone());
+        relation.ignores_case = true;
+        for column in &mut relation.columns {
+            let is_own = |name: &String| name.eq_ignore_ascii_case(&column.name);
+            let name = match rename.columns.iter().find(|(_, stored)| is_own(stored)) {
+                Some((name, _)) => name.clone(),
+                // The source means another column by this name.
+                None if rename.columns.iter().any(|(name, _)| is_own(name)) => {
+                    format!("{} (added)", column.name)
+                }
+                None => continue,
+            };
+            column.stored_name = Some(std::mem::replace(&mut column.name, name));
+            column.ignores_case = true;
+        }
+        relation
+    }
+
+    pub(super) fn get_source_name(&self) -> &str {
+        self.source_name.as_ref().unwrap_or(&self.name)
+    }
+
     /// Returns the name without its schema.
     pub(crate) fn get_own_name(&self) -> Identifier {
-        split_stored_name(&self.name).1.to_owned().into()
+        split_stored_name(self.get_source_name())
+            .1
+            .to_owned()
+            .into()
     }
 
     pub(crate) fn has_provisional_key(&self) -> bool {

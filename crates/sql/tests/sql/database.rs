@@ -1,5 +1,7 @@
 //! A minimal engine: the front end on an in-memory SQLite database.
 
+use std::cell::Cell;
+
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as StoredValue, ValueRef};
 use rusqlite::{Connection, config::DbConfig};
@@ -13,6 +15,8 @@ use tenure_sql::{
 
 pub struct Database {
     pub connection: Connection,
+    /// The queries that translations have run.
+    pub query_count: Cell<usize>,
 }
 
 #[derive(Debug, Default)]
@@ -68,7 +72,10 @@ impl Database {
                 .create_scalar_function(function.name, function.argument_count, flags, call)
                 .unwrap();
         }
-        let database = Self { connection };
+        let database = Self {
+            connection,
+            query_count: Cell::new(0),
+        };
         database.run_script(script).unwrap();
         database
     }
@@ -101,6 +108,24 @@ impl Database {
     ) -> Result<QueryResult, SqlError> {
         classify_statement(sql)?;
         let translation = self.translate(sql, declared_types)?;
+        if translation.statements.len() <= 1 {
+            return self.run_translation(&translation, parameters);
+        }
+        self.connection.execute_batch("SAVEPOINT script").unwrap();
+        let result = self.run_translation(&translation, parameters);
+        let end = match result {
+            Ok(_) => "RELEASE script",
+            Err(_) => "ROLLBACK TO script; RELEASE script",
+        };
+        self.connection.execute_batch(end).unwrap();
+        result
+    }
+
+    pub fn run_translation(
+        &self,
+        translation: &Translation,
+        parameters: &[&str],
+    ) -> Result<QueryResult, SqlError> {
         let mut result = QueryResult::default();
         for sql in &translation.statements {
             if tenure_sql::is_schema_edit(sql) {
@@ -110,7 +135,7 @@ impl Database {
                     .execute_batch(&script)
                     .map_err(convert_error)?;
             } else {
-                result = self.run_translated(sql, &translation, parameters)?;
+                result = self.run_translated(sql, translation, parameters)?;
             }
         }
         Ok(result)
@@ -173,6 +198,7 @@ impl Database {
 
 impl SchemaSource for Database {
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        self.query_count.update(|count| count + 1);
         let mut statement = self.connection.prepare_cached(sql).map_err(convert_error)?;
         let indexes = 0..statement.column_count();
         let rows = statement.query_map(rusqlite::params_from_iter(parameters), |row| {

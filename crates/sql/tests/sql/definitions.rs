@@ -6,14 +6,14 @@ use crate::database::{Database, check_cases};
 
 /// Runs the statements in order. Each expects its rows, or a SQLSTATE.
 #[track_caller]
-fn check_steps(legacy_schema: &str, steps: &[(&str, &str)]) {
+pub fn check_steps(legacy_schema: &str, steps: &[(&str, &str)]) {
     let database = Database::new("");
     database.connection.execute_batch(legacy_schema).unwrap();
     check_cases(steps, |sql| get_outcome(&database, sql));
     assert_eq!(get_outcome(&database, "PRAGMA integrity_check"), "ok");
 }
 
-fn get_outcome(database: &Database, sql: &str) -> String {
+pub fn get_outcome(database: &Database, sql: &str) -> String {
     let result = database
         .run_script(sql)
         .inspect_err(|error| println!("{sql}: {error}"));

@@ -14,3 +14,5 @@ mod portable;
 mod results;
 mod robustness;
 mod routines;
+mod schema_changes;
+mod triggers;

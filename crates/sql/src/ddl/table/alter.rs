@@ -251,6 +251,7 @@ impl TableEditor<'_, '_> {
             ColumnChange::AddIdentity(identity, mut sequence) => {
                 self.set_identity(index, false, Some(identity))?;
                 let name = std::mem::take(&mut sequence.name);
+                self.next_id = sequence.start;
                 self.generate_values(index, identity, sequence);
                 self.set_sequence_name(index, name)
             }

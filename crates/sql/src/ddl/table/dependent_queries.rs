@@ -1,4 +1,4 @@
-//! The views and triggers whose translation relied on a constraint that is being dropped.
+//! The views whose translation relied on a constraint that is being dropped.
 
 use tenure_protocol::{SqlError, SqlState};
 
@@ -15,20 +15,15 @@ use crate::schema::{ObjectKind, SchemaCache};
 impl TableEditor<'_, '_> {
     /// Adds the `NULLS` clauses that were omitted because a column was `NOT NULL`.
     pub(super) fn restore_null_orders(&mut self) -> Result<(), SqlError> {
-        let mut is_edited = false;
-        for kind in [ObjectKind::View, ObjectKind::Trigger] {
-            for object in list_dependents(self.script.schema, kind, &self.object)? {
-                let sql = add_null_orders(&object.sql);
-                if sql != object.sql {
-                    self.script
-                        .edit_definition(object.namespace, kind, &object.name, &sql)?;
-                    is_edited = true;
-                }
+        for view in list_dependents(self.script.schema, ObjectKind::View, &self.object)? {
+            let sql = add_null_orders(&view.sql);
+            if sql != view.sql {
+                self.script
+                    .edit_definition(view.namespace, view.kind, &view.name, &sql)?;
+                self.script.request_reload(view.namespace);
             }
         }
-        // Replacing a table's definition makes SQLite parse the schema again.
-        let table = is_edited.then(|| self.current.table.clone());
-        self.script.replace_definitions(self.get_namespace(), table)
+        Ok(())
     }
 
     /// Drops the views that group by the former primary key and select another column. Without
@@ -39,10 +34,8 @@ impl TableEditor<'_, '_> {
         cascades: bool,
     ) -> Result<(), SqlError> {
         let cache = SchemaCache::default();
-        let schema = self
-            .script
-            .schema
-            .with_relation(&cache, self.build_relation());
+        let schema = self.script.schema.with_cache(&cache);
+        schema.replace_relation(self.build_relation())?;
         let mut views = list_dependents(schema, ObjectKind::View, &self.object)?;
         // A rename removes the source that would tell whether the view relies on the key.
         if let Some(view) = views.iter().find(|view| {
@@ -75,7 +68,7 @@ impl TableEditor<'_, '_> {
     }
 }
 
-fn add_null_orders(sql: &str) -> String {
+pub(in crate::ddl) fn add_null_orders(sql: &str) -> String {
     let (mut output, mut copied_end) = (String::new(), 0);
     for token in Lexer::for_stored(sql) {
         let gap = &sql[copied_end..token.start];

@@ -3,8 +3,9 @@
 use tenure_protocol::SqlError;
 
 use super::TableEditor;
-use crate::ddl::dependencies::{create_dependency_error, has_column_reference, list_dependents};
+use crate::ddl::dependencies::{create_dependency_error, find_column_use, list_dependents};
 use crate::ddl::drop::{add_dependent_views, drop_object};
+use crate::ddl::outline::ColumnUse;
 use crate::quoting::quote_name;
 use crate::schema::{ObjectKind, StoredObject};
 
@@ -27,15 +28,16 @@ impl TableEditor<'_, '_> {
             self.drop_generated_column(generated_index)?;
         }
         let mut dependents = self.list_column_dependents(ObjectKind::View, &name)?;
-        add_dependent_views(self.script.schema, &mut dependents, true)?;
         dependents.extend(self.list_column_dependents(ObjectKind::Trigger, &name)?);
-        // A trigger's unqualified column may be another table's, so no trigger is dropped for it.
-        let is_blocking =
-            |dependent: &&StoredObject| !cascades || dependent.kind == ObjectKind::Trigger;
+        // An unqualified column may be another table's, so nothing is dropped for it.
+        let is_blocking = |dependent: &&StoredObject| {
+            !cascades || find_column_use(dependent, &self.object.name, &name) != ColumnUse::Certain
+        };
         if let Some(dependent) = dependents.iter().find(is_blocking) {
             return Err(create_dependency_error(&target, &dependent.to_string())
                 .with_hint("Drop the dependent object first."));
         }
+        add_dependent_views(self.script.schema, &mut dependents, true)?;
         dependents
             .iter()
             .try_for_each(|view| drop_object(self.script, view))?;
@@ -61,6 +63,8 @@ impl TableEditor<'_, '_> {
             self.get_qualified_name(),
             quote_name(&name)
         );
+        self.script
+            .record_dropped_part(self.get_namespace(), &self.current.table, "column", &name);
         self.script.add_statement(statement)
     }
 
@@ -88,7 +92,9 @@ impl TableEditor<'_, '_> {
         name: &str,
     ) -> Result<Vec<StoredObject>, SqlError> {
         let mut dependents = list_dependents(self.script.schema, kind, &self.object)?;
-        dependents.retain(|dependent| has_column_reference(dependent, &self.object.name, name));
+        dependents.retain(|dependent| {
+            find_column_use(dependent, &self.object.name, name) != ColumnUse::None
+        });
         Ok(dependents)
     }
 }

@@ -11,7 +11,7 @@ use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
 use crate::schema::definition::{Constraint, ForeignKey};
-use crate::schema::{Column, ObjectKind, Relation, RelationKind, matches_name};
+use crate::schema::{Column, ObjectKind, Relation, RelationKind, UniqueKey, matches_name};
 use crate::types::Type;
 
 impl TableEditor<'_, '_> {
@@ -43,7 +43,7 @@ impl TableEditor<'_, '_> {
             key.parent_columns = names.collect();
         }
         let parent_indexes = resolve_columns(&parent, &mut key.parent_columns)?;
-        if !has_parent_key(&parent, key) {
+        if list_parent_keys(&parent, key).is_empty() {
             return Err(create_error(
                 "there is no unique constraint matching given keys",
             ));
@@ -154,12 +154,38 @@ impl TableEditor<'_, '_> {
         remove: impl FnOnce(&mut Definitions),
     ) -> Result<(), SqlError> {
         let before = self.build_relation();
+        let declared_keys = self.current.table.list_constraint_indexes();
         remove(&mut self.current);
         let after = self.build_relation();
-        let is_orphaned = |constraint: &mut Constraint| {
-            let key = constraint.get_reference_to(&before.name);
-            key.is_some_and(|key| has_parent_key(&before, key) && !has_parent_key(&after, key))
+        let loses_key = |constraint: &Constraint| {
+            let Some(key) = constraint.get_reference_to(&before.name) else {
+                return Some(false);
+            };
+            // PostgreSQL binds a foreign key to the primary key if it lists no columns, and else to the
+            // oldest key that fits. Neither is stored, but a separate index is newer than a declared key.
+            let mut candidates = list_parent_keys(&before, key);
+            let is_declared = |key: &UniqueKey| declared_keys.iter().any(|it| it.name == key.name);
+            if candidates.iter().any(|it| is_declared(it)) {
+                candidates.retain(|it| it.is_primary || is_declared(it));
+            }
+            let is_dropped =
+                |key: &&&UniqueKey| after.unique_keys.iter().all(|it| it.name != key.name);
+            match candidates.iter().filter(is_dropped).count() {
+                0 => Some(false),
+                count => (count == candidates.len()).then_some(true),
+            }
         };
+        for table in self.current.iter_tables().filter(|_| cascades) {
+            if let Some(constraint) = table.constraints.iter().find(|it| loses_key(it).is_none()) {
+                let dependent = describe_constraint(&constraint.name, &table.name);
+                let feature = format!(
+                    "dropping {target} with CASCADE while another key also fits {dependent}"
+                );
+                let hint = "Omit CASCADE to keep the foreign key, or drop the foreign key first.";
+                return Err(create_unsupported_error(&feature, hint));
+            }
+        }
+        let is_orphaned = |constraint: &mut Constraint| loses_key(constraint) == Some(true);
         for table in std::iter::once(&mut self.current.table).chain(&mut self.current.children) {
             if let (Some(constraint), false) = (
                 table.constraints.extract_if(.., is_orphaned).last(),
@@ -204,15 +230,16 @@ fn find_parent_columns(parent: &Relation, key: &ForeignKey) -> Vec<usize> {
     }
 }
 
-fn has_parent_key(parent: &Relation, key: &ForeignKey) -> bool {
+fn list_parent_keys<'a>(parent: &'a Relation, key: &ForeignKey) -> Vec<&'a UniqueKey> {
     let indexes = find_parent_columns(parent, key);
-    let mut candidates = parent
-        .unique_keys
-        .iter()
-        .map(|candidate| &candidate.column_indexes);
-    !indexes.is_empty()
-        && candidates
-            .any(|it| it.len() == indexes.len() && it.iter().all(|index| indexes.contains(index)))
+    Vec::from_iter(parent.unique_keys.iter().filter(|candidate| {
+        !indexes.is_empty()
+            && candidate.column_indexes.len() == indexes.len()
+            && candidate
+                .column_indexes
+                .iter()
+                .all(|it| indexes.contains(it))
+    }))
 }
 
 /// SQLite compares the stored values of a foreign key, so both columns need the same stored form.

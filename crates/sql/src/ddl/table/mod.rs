@@ -15,6 +15,8 @@ mod identity;
 mod rebuild;
 mod rename;
 mod retype;
+mod retyped_default;
+mod rowids;
 mod sequence;
 
 use std::collections::HashMap;
@@ -23,13 +25,17 @@ use tenure_protocol::{SqlError, SqlState};
 
 pub(super) use self::alter::alter_table;
 pub(super) use self::create::{create_table, create_virtual_table};
-use super::dependencies::list_referencing_tables;
+pub(super) use self::dependent_queries::add_null_orders;
 use super::names::{
     create_kind_error, create_missing_error, find_object, get_qualifier, qualify_name,
 };
+use super::reference_graph::ReferenceGraph;
 use super::script::{Script, render_error};
+use super::trigger::refresh_triggers;
 use crate::identifier::LookupName;
-use crate::schema::definition::{Constraint, IndexDefinition, QualifiedName, TableDefinition};
+use crate::schema::definition::{
+    ColumnDefinition, Constraint, Expression, IndexDefinition, QualifiedName, TableDefinition,
+};
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject, matches_name};
 
 #[derive(Clone)]
@@ -46,6 +52,8 @@ pub(super) struct TableEditor<'a, 'schema> {
     current: Definitions,
     /// What SQLite has after the script so far. `None` until the table is created.
     stored: Option<Definitions>,
+    /// The table before the statement, unless that creates it.
+    initial_relation: Option<Relation>,
     /// The value of each added or converted column, as an expression over a stored row.
     column_values: HashMap<String, String>,
     needs_rebuild: bool,
@@ -79,6 +87,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
                 children: Vec::new(),
             },
             stored: None,
+            initial_relation: None,
             column_values: HashMap::new(),
             needs_rebuild: false,
             has_dropped_not_null: false,
@@ -104,7 +113,18 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
                     .push(IndexDefinition::parse_stored(&index.sql)?);
             }
         }
-        editor.current.children = list_referencing_tables(schema, object)?;
+        editor.current.children =
+            ReferenceGraph::load_for(schema, std::slice::from_ref(object))?.list_children([object]);
+        // An earlier editor of the same statement may have dropped foreign keys.
+        for table in std::iter::once(&mut editor.current.table).chain(&mut editor.current.children)
+        {
+            if let Some(edited_table) = editor
+                .script
+                .find_edited_table(object.namespace, &table.name)
+            {
+                *table = edited_table.clone();
+            }
+        }
         editor
             .current
             .children
@@ -119,6 +139,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
             .chain(sequence.map(|(_, it)| it.name.clone()))
             .collect();
         editor.stored = Some(editor.current.clone());
+        editor.initial_relation = Some(editor.build_relation());
         Ok(editor)
     }
 
@@ -148,6 +169,10 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         if self.has_dropped_not_null {
             self.restore_null_orders()?;
         }
+        let (old, new) = (self.initial_relation.as_ref(), self.build_relation());
+        if old.is_none_or(|old| old.columns != new.columns || old.unique_keys != new.unique_keys) {
+            refresh_triggers(self.script, &self.object, old, &new)?;
+        }
         (self.validations.into_iter()).try_for_each(|query| self.script.add_statement(query))
     }
 
@@ -162,7 +187,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
                 .script
                 .add_statement(self.current.table.render_statement(&qualifier))?,
             Some(stored)
-                if self.needs_rebuild || !has_same_keys(&stored.table, &self.current.table) =>
+                if self.needs_rebuild || !has_same_storage(&stored.table, &self.current.table) =>
             {
                 self.rebuild_table(&stored)?;
             }
@@ -177,6 +202,12 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
                 for index in
                     kept_indexes.extract_if(.., |index| !self.current.indexes.contains(index))
                 {
+                    self.script.record_dropped_part(
+                        namespace,
+                        &self.current.table,
+                        "index",
+                        &index.get_stored_name(),
+                    );
                     self.script.add_statement(format!(
                         "DROP INDEX {}",
                         qualify_name(namespace, &index.get_stored_name())
@@ -238,9 +269,31 @@ impl Definitions {
     }
 }
 
-/// Returns whether SQLite stores both tables in the same B-trees.
-fn has_same_keys(first: &TableDefinition, second: &TableDefinition) -> bool {
-    let [first_keys, second_keys] =
-        [first, second].map(|table| table.constraints.iter().filter_map(Constraint::get_key));
-    first_keys.eq(second_keys) && first.find_rowid_column() == second.find_rowid_column()
+/// Returns whether the rows and index entries that SQLite has written for `stored` mean the same in `new`,
+/// which may have more columns.
+fn has_same_storage(stored: &TableDefinition, new: &TableDefinition) -> bool {
+    let [stored_keys, new_keys] =
+        [stored, new].map(|table| table.constraints.iter().filter_map(Constraint::get_key));
+    // Such a key is the rowid. In a `WITHOUT ROWID` table, it gets the last of the indexes' numbers.
+    let has_integer_key = |table: &TableDefinition| {
+        table
+            .find_key_column()
+            .is_some_and(|it| table.columns[it].type_name.is_rowid_type())
+    };
+    let get_sql = |expression: &Option<Expression>| expression.as_ref().map(|it| it.sql.clone());
+    let has_same_values = |(stored, new): (&ColumnDefinition, &ColumnDefinition)| {
+        // Rows that are older than the column read its default.
+        let reads_default = stored.is_added || stored.is_legacy;
+        stored
+            .type_name
+            .get_affinity()
+            .replace("INTEGER", "NUMERIC")
+            == new.type_name.get_affinity().replace("INTEGER", "NUMERIC")
+            && stored.collation == new.collation
+            && get_sql(&stored.generated) == get_sql(&new.generated)
+            && (!reads_default || get_sql(&stored.default) == get_sql(&new.default))
+    };
+    stored_keys.eq(new_keys)
+        && has_integer_key(stored) == has_integer_key(new)
+        && stored.columns.iter().zip(&new.columns).all(has_same_values)
 }

@@ -10,6 +10,7 @@ use crate::ddl::script::render_error;
 use crate::quoting::{quote_name, quote_string};
 use crate::schema::StoredObject;
 use crate::schema::definition::{TableDefinition, join_items};
+use crate::tree::ROWID_NAMES;
 
 impl TableEditor<'_, '_> {
     /// Leaves the table without its separate indexes.
@@ -35,7 +36,8 @@ impl TableEditor<'_, '_> {
             };
             self.script.restart_sequence(&object, next_id)?;
         }
-        self.script.add_statement(self.render_row_copy(&copy))?;
+        self.script
+            .add_statement(self.render_row_copy(&stored.table, &copy)?)?;
 
         let unlinked_tables = stored.iter_tables().cloned().map(|mut table| {
             table
@@ -59,6 +61,9 @@ impl TableEditor<'_, '_> {
             ),
         )?;
         self.script.reload_schema(namespace, &copy.name)?;
+        self.script
+            .record_edit(namespace, &self.current.table)
+            .is_rebuilt = true;
         self.rename_sequence(&copy.name, &name)?;
         self.script
             .replace_definitions(namespace, self.current.children.clone())?;
@@ -68,13 +73,19 @@ impl TableEditor<'_, '_> {
             .try_for_each(|trigger| self.script.restore_trigger(trigger))
     }
 
-    fn render_row_copy(&self, copy: &TableDefinition) -> String {
+    fn render_row_copy(
+        &self,
+        stored: &TableDefinition,
+        copy: &TableDefinition,
+    ) -> Result<String, SqlError> {
         let rowid_index = copy.find_rowid_column();
-        let (mut names, mut values) = (Vec::new(), Vec::new());
+        let (mut names, mut values, mut filter) = (Vec::new(), Vec::new(), String::new());
+        let mut rowid_names = ROWID_NAMES.into_iter().filter(|_| copy.has_rowid);
+        let rowid_name = rowid_names.find(|name| copy.find_stored_column(name).is_none());
         // A full-text index may refer to the rowids.
-        if copy.has_rowid && rowid_index.is_none() && copy.find_stored_column("_rowid_").is_none() {
-            names.push("_rowid_".to_owned());
-            values.push("_rowid_".to_owned());
+        if let (Some(name), None) = (rowid_name, rowid_index) {
+            names.push(name.to_owned());
+            values.push(name.to_owned());
         }
         for (index, column) in copy
             .columns
@@ -85,6 +96,19 @@ impl TableEditor<'_, '_> {
             let name = quote_name(&column.name);
             let value = self.column_values.get(&column.name).unwrap_or(&name);
             let is_generated = column.identity.is_some() && value == "NULL";
+            if rowid_index == Some(index)
+                && (stored.find_rowid_column() != rowid_index || *value != name)
+                && let (Some(rowid_name), Some(dependent)) =
+                    (rowid_name, self.find_rowid_dependent()?)
+            {
+                let message = format!(
+                    "the change would renumber the rowids of {}, which {dependent} refers to; drop that first, and create it again afterwards",
+                    self.object
+                );
+                let error = render_error(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, &message);
+                filter =
+                    format!(" WHERE CASE WHEN {rowid_name} IS {value} THEN 1 ELSE {error} END");
+            }
             values.push(match rowid_index == Some(index) && !is_generated {
                 true => {
                     let message = self.describe_null_violation(&column.name);
@@ -97,13 +121,13 @@ impl TableEditor<'_, '_> {
             });
             names.push(name);
         }
-        format!(
-            "INSERT OR ABORT INTO {} ({}) SELECT {} FROM {}",
+        Ok(format!(
+            "INSERT OR ABORT INTO {} ({}) SELECT {} FROM {}{filter}",
             qualify_name(self.get_namespace(), &copy.name),
             join_items(names),
             join_items(values),
             self.get_qualified_name()
-        )
+        ))
     }
 
     fn rename_sequence(&mut self, name: &str, new_name: &str) -> Result<(), SqlError> {

@@ -6,11 +6,12 @@ use super::TableEditor;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
+use crate::ddl::trigger::{record_rename, refresh_triggers, replace_conflicting_aliases};
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{TableDefinition, ViewDefinition, format_name};
-use crate::schema::{ObjectKind, StoredObject, join_table_schema};
+use crate::schema::{ObjectKind, Relation, StoredObject, join_table_schema};
 
 pub(super) fn rename_table(
     script: &mut Script<'_>,
@@ -41,7 +42,32 @@ pub(super) fn rename_table(
         let sql = definition.render_statement("");
         script.edit_definition(table.namespace, ObjectKind::Table, &table.name, &sql)?;
     }
-    script.add_statement(statement)
+    // With this PRAGMA, the names inside views and triggers stay.
+    let renames_references = !script.is_pragma_enabled("legacy_alter_table")?;
+    if renames_references {
+        replace_conflicting_aliases(script, table, &new_name.name)?;
+    }
+    script.add_statement(statement)?;
+    let Some(relation) = script
+        .schema
+        .find_relation(Some(table.namespace), &table.name)?
+    else {
+        return Ok(());
+    };
+    let relation = Relation {
+        name: new_name.name.text.clone(),
+        ignores_case: relation.is_legacy || new_name.name.ignores_case,
+        ..Relation::clone(&relation)
+    };
+    if renames_references {
+        record_rename(script, table, &relation, None)?;
+    }
+    // A trigger may still name a dropped table that this one replaces.
+    let renamed_table = StoredObject {
+        name: new_name.name.text,
+        ..table.clone()
+    };
+    refresh_triggers(script, &renamed_table, None, &relation)
 }
 
 /// Without a source, the catalog shows the text that SQLite keeps up to date.
@@ -102,18 +128,27 @@ impl TableEditor<'_, '_> {
             .iter_expressions_mut()
             .flat_map(|it| &mut it.source)
             .for_each(update_source);
-        if definition != self.current.table {
-            self.script.edit_definition(
-                namespace,
-                ObjectKind::Table,
-                &definition.name,
-                &definition.render_statement(""),
-            )?;
+        // A legacy constraint may have no stored name, and must keep the one that its columns have given it.
+        if definition != self.current.table || definition.is_legacy {
+            self.script
+                .replace_definitions(namespace, [definition.clone()])?;
+            self.script.verify_edited_tables()?;
         }
-        let [name, new_name] = [&*name, new_name].map(quote_name);
         self.script.add_statement(format!(
-            "ALTER TABLE {table} RENAME COLUMN {name} TO {new_name}"
-        ))
+            "ALTER TABLE {table} RENAME COLUMN {} TO {}",
+            quote_name(&name),
+            quote_name(new_name)
+        ))?;
+        let mut relation = Relation::from_table(namespace, &definition, &self.current.indexes);
+        relation.columns[column_index]
+            .name
+            .clone_from(&new_name.text);
+        record_rename(
+            self.script,
+            &self.object,
+            &relation,
+            Some((&name, new_name)),
+        )
     }
 }
 

@@ -6,16 +6,17 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::TableEditor;
 use super::rename::replace_column;
+use super::retyped_default::retype_default;
 use crate::compile::compile_table_expression;
 use crate::ddl::expressions::{render_conversion, translate_source};
 use crate::ddl::script::render_error;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
-use crate::lexer::Lexer;
+
 use crate::quoting::{quote_name, quote_string};
 use crate::routines::{CastContext, find_cast};
 use crate::schema::definition::{
-    ConstraintKind, Expression, Identity, TypeName, encode_type, format_name,
+    ConstraintKind, Expression, Identity, TypeName, format_name, has_operand,
 };
 use crate::schema::{ObjectKind, Relation, Schema, truncate_name};
 use crate::types::Type;
@@ -70,10 +71,18 @@ impl TableEditor<'_, '_> {
         self.refuse_row_type(&change.type_name)?;
         let data_type = change.type_name.resolve_type()?;
         let column = &mut self.current.table.columns[index];
-        self.needs_rebuild |= change.using.is_some()
-            || column.is_legacy
-            || column.collation != change.collation
-            || !is_widening(column.data_type, data_type);
+        if column
+            .generated
+            .as_ref()
+            .is_some_and(|it| it.source.is_none())
+        {
+            return Err(create_unsupported_error(
+                "changing the type of a generated column of Tenure 0.1.0 or of an imported file",
+                "Its expression has SQLite's meaning. Drop the column and add it again.",
+            ));
+        }
+        self.needs_rebuild |=
+            change.using.is_some() || column.is_legacy || !is_widening(column.data_type, data_type);
         let (sql, source) = (quote_name(name), None);
         let mut value = change.using.unwrap_or(Expression { sql, source });
         translate_source(
@@ -101,7 +110,7 @@ impl TableEditor<'_, '_> {
             .identity
             .take_if(|identity| *identity == Identity::Rowid && !data_type.is_integer());
         if let Some(default) = &mut column.default {
-            keep_literal_type(default, column.data_type, data_type);
+            retype_default(default, column.data_type, data_type, self.script.schema)?;
         }
         column.is_legacy = false;
         column.data_type = data_type;
@@ -141,7 +150,7 @@ impl TableEditor<'_, '_> {
                 Some(source) if keeps_old_arithmetic(old_type, column.data_type) => {
                     *source = replace_column(source, &column.name, &operand)
                 }
-                None if replace_column(&expression.sql, &column.name, "") != expression.sql => {
+                None if has_operand(&expression.sql, &column.name) => {
                     let dependent =
                         "a check, index or generated column of Tenure 0.1.0 or of an imported file";
                     return Err(create_dependent_error(dependent));
@@ -163,24 +172,44 @@ impl TableEditor<'_, '_> {
             self.resolve_index(dependent)?;
         }
         self.current.indexes = indexes;
+        let mut changed_checks = Vec::new();
         for constraint in &mut self.current.table.constraints {
             if let ConstraintKind::Check { condition, .. } = &mut constraint.kind
                 && is_dependent(&condition.sql)
             {
+                let old_sql = condition.sql.clone();
                 translate_source(
                     condition,
                     Some(&relation),
                     Some(Type::Bool),
                     self.script.schema,
                 )?;
+                changed_checks.extend((condition.sql != old_sql).then(|| constraint.clone()));
             }
         }
-        self.translate_default(index)?;
-        let mut generated_indexes = self
+        changed_checks
+            .iter()
+            .for_each(|it| self.validate_constraint(it));
+        if column
+            .default
+            .as_ref()
+            .is_some_and(|it| it.source.is_some())
+        {
+            self.translate_default(index)?;
+        }
+        for generated_index in self
             .list_generated_dependents(index)
             .into_iter()
-            .chain([index]);
-        generated_indexes.try_for_each(|index| self.translate_generation(index))
+            .chain([index])
+        {
+            self.translate_generation(generated_index)?;
+            if self.current.table.columns[generated_index].generated
+                != table.columns[generated_index].generated
+            {
+                self.validate_foreign_keys(generated_index);
+            }
+        }
+        Ok(())
     }
 
     /// A conversion can change the values at either end of a foreign key.
@@ -220,30 +249,6 @@ impl TableEditor<'_, '_> {
                 quote_string(&key.parent)
             )
         }));
-    }
-}
-
-/// PostgreSQL reads a default such as `'007'` once, as a value of the column's type at that time.
-fn keep_literal_type(default: &mut Expression, old_type: Type, new_type: Type) {
-    let is_literal = |source: &&mut String| {
-        Lexer::new(source).all(|token| token.is_string() || token.is_any(&["(", ")"]))
-    };
-    let is_textual = |data_type| matches!(data_type, Type::Text | Type::Varchar(_));
-    if old_type == Type::Any || is_textual(old_type) && is_textual(new_type) {
-        return;
-    }
-    if let Some(source) = default.source.as_mut().filter(is_literal) {
-        // The stored value depends neither on the clock nor on the time zone.
-        match (old_type, default.sql.strip_suffix('\'')) {
-            (Type::Timestamptz(_), Some(start)) if !start.contains("infinity") => {
-                *source = format!("{start}+00'")
-            }
-            (Type::Date | Type::Time(_) | Type::Timestamp(_), Some(_)) => {
-                source.clone_from(&default.sql)
-            }
-            _ => {}
-        }
-        *source = format!("{source}::{}", encode_type(old_type.without_modifier()));
     }
 }
 

@@ -7,9 +7,9 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use super::{Identity, KeyKind, Sequence};
+use super::{Identity, KeyKind, Rename, Sequence};
 
-const PREFIX: &str = "/*tenure ";
+pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
 
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Marker {
@@ -45,6 +45,12 @@ pub(crate) struct Marker {
     /// Before an expression or a query: what the client wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
+    /// Before the action of a trigger: the renames since `source` was written.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub renames: Vec<Rename>,
+    /// Before the action of a trigger: the CRC-32 of the text that was generated from `source`.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checksum: Option<u32>,
 }
 
 /// An object that SQLite lacks. It is stored as a view, which reserves its name.
@@ -66,7 +72,7 @@ impl Marker {
 
     /// `gap` is the text between two tokens.
     pub fn find_in(gap: &str) -> Option<Self> {
-        let (json, _) = gap.split_once(PREFIX)?.1.split_once("*/")?;
+        let (json, _) = gap.split_once(MARKER_PREFIX)?.1.split_once("*/")?;
         serde_json::from_str(json).ok()
     }
 }
@@ -75,6 +81,10 @@ impl fmt::Display for Marker {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let json = serde_json::to_string(self).map_err(|_| fmt::Error)?;
         // Without a slash, a client's text can neither end the comment nor open another.
-        write!(formatter, "{PREFIX}{}*/", json.replace('/', "\\u002f"))
+        write!(
+            formatter,
+            "{MARKER_PREFIX}{}*/",
+            json.replace('/', "\\u002f")
+        )
     }
 }

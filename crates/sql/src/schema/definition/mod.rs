@@ -8,9 +8,11 @@ mod column;
 mod constraint;
 mod index;
 mod marker;
+mod operands;
 mod parser;
 mod sequence;
 mod table;
+mod trigger;
 mod type_name;
 mod view;
 
@@ -21,10 +23,12 @@ pub(crate) use self::constraint::{
     Constraint, ConstraintKind, ForeignKey, Key, KeyKind, PROVISIONAL_KEY_NAME, generate_names,
 };
 pub(crate) use self::index::{IndexDefinition, IndexKey, KeyOperand};
-pub(crate) use self::marker::{Marker, Placeholder};
+pub(crate) use self::marker::{MARKER_PREFIX, Marker, Placeholder};
+pub(crate) use self::operands::{has_operand, list_operand_indexes};
 pub(crate) use self::parser::{Parser, QualifiedName};
 pub(crate) use self::sequence::{Sequence, SequenceOptions};
 pub(crate) use self::table::TableDefinition;
+pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
 use crate::quoting::quote_name;

@@ -6,7 +6,7 @@ use tenure_protocol::SqlError;
 
 use super::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, IndexDefinition, Key,
-    KeyKind, Marker, Parser, generate_names, join_items, join_names,
+    KeyKind, Marker, Parser, generate_names, join_items, join_names, list_operand_indexes,
 };
 use crate::errors::create_unsupported_error;
 use crate::functions::FUNCTIONS;
@@ -90,12 +90,16 @@ impl TableDefinition {
             .is_some_and(|key| key.is_autoincrement)
     }
 
-    /// Returns the index of the column that is the whole primary key of a rowid table.
-    pub fn find_rowid_candidate(&self) -> Option<usize> {
+    /// Returns the index of the column that is the whole primary key.
+    pub fn find_key_column(&self) -> Option<usize> {
         match &self.get_primary_key()?.columns[..] {
-            [key] if self.has_rowid => self.find_stored_column(key.get_column_name()?),
+            [key] => self.find_stored_column(key.get_column_name()?),
             _ => None,
         }
+    }
+
+    pub fn find_rowid_candidate(&self) -> Option<usize> {
+        self.find_key_column().filter(|_| self.has_rowid)
     }
 
     pub fn find_rowid_column(&self) -> Option<usize> {
@@ -123,13 +127,12 @@ impl TableDefinition {
 
     /// Returns the indexes of the columns that `sql`, in SQLite's dialect, names.
     pub fn list_referenced_columns(&self, sql: &str) -> Vec<usize> {
-        let (mut indexes, mut tokens) = (Vec::new(), Lexer::for_stored(sql).peekable());
-        while let Some(token) = tokens.next() {
-            if token.is_any(&["COLLATE", "AS"]) {
-                tokens.next();
-            } else if token.is_name()
-                && tokens.peek().is_none_or(|next| !next.matches_text("("))
-                && let Some(index) = self.find_stored_column(&unquote_text(token.text))
+        let (mut indexes, tokens) = (Vec::new(), Vec::from_iter(Lexer::for_stored(sql)));
+        for token in list_operand_indexes(&tokens)
+            .into_iter()
+            .map(|it| tokens[it])
+        {
+            if let Some(index) = self.find_stored_column(&unquote_text(token.text))
                 // Generated text quotes every column, so a bare word in it is a keyword.
                 && (self.columns[index].is_legacy || token.text.starts_with('"'))
                 && !indexes.contains(&index)

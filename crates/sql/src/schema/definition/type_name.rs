@@ -136,7 +136,12 @@ impl TypeName {
 
     /// Applies SQLite's rules, in their order.
     pub fn get_affinity(&self) -> &'static str {
-        let name = self.get_folded_name();
+        let name = match self.words.first() {
+            None => return "BLOB",
+            // SQLite keeps only the first word of a name that starts with a quote.
+            Some(word) if unquote_text(word) != **word => unquote_text(word).to_ascii_lowercase(),
+            Some(_) => self.get_folded_name(),
+        };
         let rules = [
             ("int", "INTEGER"),
             ("char", "TEXT"),

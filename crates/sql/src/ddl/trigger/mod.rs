@@ -1,6 +1,12 @@
 //! SQLite's `CREATE TRIGGER`.
 
+mod refresh;
+mod rename;
+
 use tenure_protocol::{SqlError, SqlState};
+
+pub(super) use self::refresh::refresh_triggers;
+pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
 
 use super::names::{NewName, create_missing_error, get_relation, qualify_name};
 use super::script::Script;
@@ -8,7 +14,7 @@ use crate::compile::{compile_trigger_condition, compile_trigger_statement};
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::schema::definition::{Parser, join_names};
+use crate::schema::definition::{Parser, TriggerDefinition, join_names};
 use crate::schema::{Namespace, Relation, Schema};
 
 pub(super) fn create_trigger(
@@ -60,14 +66,22 @@ pub(super) fn create_trigger(
         event.extend([" OF ", &join_names(names)]);
     }
     let namespace = new_name.get_namespace();
-    let action = translate_action(parser, &table, namespace, script.schema)?;
+    let source = parser
+        .capture_expression(|parser| take_action(parser).map(drop))?
+        .sql;
+    let definition = TriggerDefinition {
+        action: translate_action(&source, &table, namespace, script.schema)?.sql,
+        source,
+        renames: Vec::new(),
+    };
+    let action = definition.render_action();
     let target = match namespace {
         // An export can be attached under another name.
         Namespace::Main => quote_name(&table.name),
         Namespace::Temp => qualify_name(table.namespace, &table.name),
     };
     script.add_statement(format!(
-        "CREATE TRIGGER {}{} {timing} {event} ON {target}{action}",
+        "CREATE TRIGGER {}{} {timing} {event} ON {target} {action}",
         if new_name.is_optional {
             "IF NOT EXISTS "
         } else {
@@ -77,24 +91,54 @@ pub(super) fn create_trigger(
     ))
 }
 
-/// Translates the condition and the body.
+/// The condition and the body of a trigger, in SQLite's dialect.
+#[derive(Default)]
+struct Action {
+    sql: String,
+    /// The value of a literal depends on the clock or on the session's time zone.
+    has_session_literal: bool,
+}
+
 fn translate_action(
-    parser: &mut Parser<'_>,
+    source: &str,
     table: &Relation,
     namespace: Namespace,
     schema: Schema<'_>,
-) -> Result<String, SqlError> {
-    let mut sql = String::new();
-    parser.accept("FOR EACH ROW");
-    if parser.accept("WHEN") {
-        let condition = parser.take_until(&["BEGIN"])?;
-        sql.extend([
-            " WHEN ",
-            &compile_trigger_condition(condition, table, namespace, schema)?,
-        ]);
+) -> Result<Action, SqlError> {
+    let (condition, statements) = take_action(&mut Parser::for_client(source))?;
+    let mut action = Action::default();
+    let mut append = |prefix: &str, (sql, has_session_literal): (String, bool), suffix: &str| {
+        action.sql.extend([prefix, &sql, suffix]);
+        action.has_session_literal |= has_session_literal;
+    };
+    if let Some(condition) = condition {
+        append(
+            "WHEN ",
+            compile_trigger_condition(condition, table, namespace, schema)?,
+            " ",
+        );
     }
+    append("BEGIN", Default::default(), "\n");
+    for statement in statements {
+        append(
+            "  ",
+            compile_trigger_statement(statement, table, namespace, schema)?,
+            ";\n",
+        );
+    }
+    action.sql.push_str("END");
+    Ok(action)
+}
+
+/// Consumes the condition and the statements of the body.
+fn take_action<'a>(parser: &mut Parser<'a>) -> Result<(Option<&'a str>, Vec<&'a str>), SqlError> {
+    parser.accept("FOR EACH ROW");
+    let condition = parser
+        .accept("WHEN")
+        .then(|| parser.take_until(&["BEGIN"]))
+        .transpose()?;
     parser.expect("BEGIN")?;
-    sql.push_str(" BEGIN\n");
+    let mut statements = Vec::new();
     while !parser.accept("END") {
         let statement = parser
             .take_until(&[";"])
@@ -104,8 +148,7 @@ fn translate_action(
                 "psql ends a statement at each semicolon; write \\; inside the body of a trigger.",
             )
         })?;
-        let statement = compile_trigger_statement(statement, table, namespace, schema)?;
-        sql.extend(["  ", &statement, ";\n"]);
+        statements.push(statement);
     }
-    Ok(sql + "END")
+    Ok((condition, statements))
 }

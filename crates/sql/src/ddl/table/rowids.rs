@@ -1,0 +1,38 @@
+//! Keeps a rebuild from changing the rowids that a full-text index refers to.
+
+use tenure_protocol::SqlError;
+
+use super::TableEditor;
+use crate::ddl::dependencies::list_dependents;
+use crate::lexer::Lexer;
+use crate::quoting::unquote_text;
+use crate::schema::{ObjectKind, StoredObject};
+use crate::tree::ROWID_NAMES;
+
+impl TableEditor<'_, '_> {
+    /// Returns an FTS5 table with this table's content, or a trigger that may have stored its rowids.
+    pub(super) fn find_rowid_dependent(&self) -> Result<Option<StoredObject>, SqlError> {
+        let schema = self.script.schema;
+        let mut tables = schema.list_objects("type = 'table' AND rootpage = 0", &[])?;
+        tables.retain(|table| {
+            let tokens = Vec::from_iter(Lexer::for_stored(&table.sql));
+            table.namespace == self.get_namespace()
+                && tokens.windows(3).any(|option| {
+                    option[0].matches_text("content")
+                        && option[1].matches_text("=")
+                        && unquote_text(option[2].text).eq_ignore_ascii_case(&self.object.name)
+                })
+        });
+        let mut triggers = list_dependents(schema, ObjectKind::Trigger, &self.object)?;
+        triggers.retain(|trigger| {
+            Lexer::for_stored(&trigger.sql)
+                .filter(|it| it.is_name())
+                .any(|token| {
+                    let name = unquote_text(token.text).to_ascii_lowercase();
+                    ROWID_NAMES.contains(&&*name)
+                        && self.current.table.find_stored_column(&name).is_none()
+                })
+        });
+        Ok(tables.into_iter().chain(triggers).next())
+    }
+}
