@@ -32,7 +32,7 @@ fn read_rows(connection: &Connection, sql: &str) -> Vec<Vec<SqliteValue>> {
     rows.collect::<Result<_, _>>().unwrap()
 }
 
-async fn import_copy(cluster: &TestCluster, name: &str, path: &Path) -> Client {
+pub async fn import_copy(cluster: &TestCluster, name: &str, path: &Path) -> Client {
     let copy = create_with_cli(cluster, &["import", name, path.to_str().unwrap()]).await;
     cluster.connect(&copy).await
 }
@@ -114,14 +114,15 @@ async fn a_released_schema_is_exported_and_imported_unchanged() {
         .batch_execute("INSERT INTO t VALUES ('2024-5-6')")
         .await
         .unwrap();
-    let path = cluster.get_data_path().join("refused.db");
-    let output = cluster
-        .run_cli(&["db", "export", "first", path.to_str().unwrap()])
-        .await;
-    assert_refusal(
-        &output,
-        "a generated column of table \"t\" would have other values",
+    let path = cluster.get_data_path().join("kept.db");
+    let stderr = export_database(&cluster, "first", &path, &[]).await;
+    assert!(
+        stderr.contains("a generated column of table \"t\" would have other values"),
+        "{stderr}"
     );
+    let sql = "SELECT group_concat(day) FROM t";
+    let copy = import_copy(&cluster, "third", &path).await;
+    assert_eq!(query_text(&copy, sql).await, query_text(&client, sql).await);
 }
 
 #[tokio::test]
@@ -139,8 +140,12 @@ async fn a_schema_that_plain_sqlite_cannot_keep_is_reported_and_exported_exactly
                INSERT INTO times VALUES ('2024-05-06 07:08:09.000001')";
     client.batch_execute(sql).await.unwrap();
     let path = cluster.get_data_path().join("second.db");
-    let arguments = ["db", "export", "shop", path.to_str().unwrap()];
-    assert_refusal(&cluster.run_cli(&arguments).await, "--exact-schema");
+    let stderr = export_database(&cluster, "shop", &path, &[]).await;
+    assert!(
+        stderr.contains("warning: table \"times\" keeps Tenure's functions"),
+        "{stderr}"
+    );
+    let path = cluster.get_data_path().join("exact.db");
     export_database(&cluster, "shop", &path, &["--exact-schema"]).await;
     // An open WAL makes the import rebuild the schema in a copy.
     let connection = Connection::open(&path).unwrap();

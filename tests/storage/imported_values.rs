@@ -4,7 +4,7 @@ use rusqlite::Connection;
 
 use super::*;
 
-fn create_foreign_file(cluster: &TestCluster, name: &str, sql: &str) -> String {
+pub fn create_foreign_file(cluster: &TestCluster, name: &str, sql: &str) -> String {
     let path = cluster.get_data_path().join(name);
     Connection::open(&path).unwrap().execute_batch(sql).unwrap();
     path.to_str().unwrap().to_owned()
@@ -77,6 +77,7 @@ async fn a_file_is_refused_with_the_location_of_its_error() {
         ("datetime", "1714979289000"),
         ("datetime", "'now'"),
         ("date", "'2024-05-06 07:08:09'"),
+        ("datetime", "'2024-12-31 23:59:59.9999999'"),
         ("integer", "1.5"),
         ("integer", "''"),
         ("numeric", "'abc'"),
@@ -108,6 +109,26 @@ async fn a_file_is_refused_with_the_location_of_its_error() {
         (
             "CREATE TABLE p (c boolean UNIQUE); CREATE TABLE t (c REFERENCES p (c)); INSERT INTO p VALUES ('t'); INSERT INTO t VALUES ('t')",
             "breaks a foreign key",
+        ),
+        (
+            "CREATE TABLE t (c boolean); CREATE UNIQUE INDEX i ON t (c) WHERE c = 't'",
+            "'t' in index \"i\"",
+        ),
+        (
+            "CREATE TABLE flags (c boolean); INSERT INTO flags VALUES ('t'); CREATE VIEW v AS SELECT c FROM flags; CREATE VIEW w AS SELECT 1 FROM v WHERE c = 't'",
+            "'t' in view \"w\"",
+        ),
+        (
+            "PRAGMA foreign_keys = OFF; CREATE TABLE p (c boolean UNIQUE, d); CREATE TABLE t (c REFERENCES p (c), d REFERENCES p (d)); INSERT INTO p VALUES ('t', 1); INSERT INTO t VALUES ('t', 1)",
+            "breaks a foreign key",
+        ),
+        (
+            "CREATE TABLE t (c); INSERT INTO t VALUES (zeroblob(34000000))",
+            "rowid 1: the row exceeds the limit",
+        ),
+        (
+            "CREATE TABLE t (a, b); CREATE INDEX i ON t (a); INSERT INTO t VALUES (1, 2); PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, '(a)', '(b)')",
+            "is corrupt",
         ),
         (
             "CREATE VIRTUAL TABLE t USING fts4(c)",

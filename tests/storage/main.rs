@@ -6,10 +6,13 @@ mod support;
 mod branches;
 mod exported_schemas;
 mod formats;
+mod generated_schemas;
 mod handoffs;
+mod imported_definitions;
 mod imported_values;
 mod outages;
 mod retention;
+mod round_trips;
 mod s3;
 mod transfer;
 

@@ -54,5 +54,8 @@ pub use memory::NodeMemory;
 pub use prefetch::Prefetch;
 pub use release::ReleasedMemory;
 pub use sqlite::initialize_sqlite;
-pub use sqlite::{confine_definition, convert_result, convert_value, register_dialect_functions};
+pub use sqlite::{
+    confine_definition, convert_result, convert_value, load_schema_with_limits,
+    register_dialect_functions,
+};
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter};

@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -12,7 +13,10 @@ use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::PAGE_SIZE;
 
 use super::portable_schema::convert_schema;
-use super::{create_progress_bar, run_in_thread, run_until_signal};
+use super::{
+    EXPORT_STAMP, EXPORT_STAMP_OFFSET, WorkDirectory, create_progress_bar, run_in_thread,
+    run_until_signal,
+};
 use crate::admin::Cluster;
 use crate::admin::database_command::Position;
 
@@ -54,7 +58,11 @@ async fn write_file(
     }
     let path = std::path::absolute(path)?;
     let directory = path.parent().context("it is not a file name")?;
-    let mut file = tempfile::NamedTempFile::with_prefix_in(".tenure-export-", directory)?;
+    let work_directory = WorkDirectory(tempfile::TempDir::with_prefix_in(
+        ".tenure-export-",
+        directory,
+    )?);
+    let mut file = tempfile::NamedTempFile::new_in(work_directory.get_path())?;
     let snapshot_path = ["databases", name, "snapshot"];
     let snapshot = cluster
         .client
@@ -68,13 +76,14 @@ async fn write_file(
     if !is_schema_exact {
         let temporary_path = file.path().to_owned();
         let notes = run_in_thread(move || convert_schema(&temporary_path)).await;
-        let notes = notes.context(
-            "the rows do not fit the schema in plain SQLite; --exact-schema keeps Tenure's functions",
-        )?;
+        let notes =
+            notes.context("cannot convert the schema; --exact-schema leaves it unchanged")?;
         notes
             .iter()
             .for_each(|note| cluster.output.print_progress(note));
     }
+    file.as_file()
+        .write_all_at(EXPORT_STAMP, EXPORT_STAMP_OFFSET as u64)?;
     file.as_file().sync_all()?;
     file.persist_noclobber(&path).map_err(|error| error.error)?;
     File::open(directory)?.sync_all()?;

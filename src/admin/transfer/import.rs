@@ -7,8 +7,9 @@ use anyhow::Context;
 use serde_json::{Value, json};
 use tenure_protocol::page::PAGE_SIZE;
 
+use super::imported_schema::Scope;
 use super::source_file::{PageReader, SourceFile};
-use super::{create_progress_bar, run_in_thread, run_until_signal};
+use super::{WorkDirectory, create_progress_bar, run_in_thread, run_until_signal};
 use crate::admin::Cluster;
 
 const PAGES_PER_REQUEST: u32 = 1024;
@@ -41,21 +42,47 @@ pub async fn import_database(
 async fn open_source(
     cluster: &Cluster,
     path: &Path,
-) -> anyhow::Result<(SourceFile, Option<tempfile::TempDir>)> {
+) -> anyhow::Result<(SourceFile, Option<WorkDirectory>)> {
     let source = SourceFile::open(path)?;
-    let (conversion, source) =
-        run_in_thread(move || Ok((source.plan_conversion()?, source))).await?;
-    if conversion.is_empty() && !source.needs_conversion()? {
+    let is_unchanged_export = source.is_unchanged_export;
+    match convert_source(cluster, source, Scope::DefinitionsAndRows).await {
+        // Tenure has served these rows as they are, and a backup must come back.
+        Err(error) if is_unchanged_export => {
+            let result =
+                convert_source(cluster, SourceFile::open(path)?, Scope::Definitions).await?;
+            cluster.output.print_progress(&format!(
+                "warning: the rows stay exactly as they were exported: {error:#}"
+            ));
+            Ok(result)
+        }
+        result => result,
+    }
+}
+
+async fn convert_source(
+    cluster: &Cluster,
+    source: SourceFile,
+    scope: Scope,
+) -> anyhow::Result<(SourceFile, Option<WorkDirectory>)> {
+    let plan = move || {
+        Ok((
+            source.needs_conversion()? || !source.plan_conversion(scope)?.is_empty(),
+            source,
+        ))
+    };
+    let (needs_copy, source) = run_in_thread(plan).await?;
+    if !needs_copy {
         return Ok((source, None));
     }
-    let directory = tempfile::TempDir::with_prefix("tenure-import-")?;
-    let copy_path = directory.path().join("converted.db");
-    let message = format!("Converting a copy in {}", directory.path().display());
+    let directory = WorkDirectory(tempfile::TempDir::with_prefix("tenure-import-")?);
+    let copy_path = directory.get_path().join("converted.db");
+    let message = format!("Converting a copy in {}", directory.get_path().display());
     cluster.output.print_progress(&message);
+    // The copy may be newer than the snapshot that was read above, so it gets its own plan.
     let copy = run_in_thread(move || {
         source
             .write_converted_copy(&copy_path)?
-            .apply_conversion(conversion)
+            .convert_in_place(scope)
     })
     .await?;
     Ok((copy, Some(directory)))
@@ -74,7 +101,7 @@ async fn upload_and_commit(
         Ok(())
     };
     // The source is returned so that its lock outlasts the upload.
-    let check = run_in_thread(move || source.check_integrity().map(|()| source));
+    let check = run_in_thread(move || source.check_usability().map(|()| source));
     tokio::select! {
         result = async { tokio::try_join!(upload, check) } => result.and_then(|_| reader.check_unchanged())?,
         error = keep_import_alive(cluster, id) => return Err(error),

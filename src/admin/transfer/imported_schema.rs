@@ -9,10 +9,25 @@ use rusqlite::{Connection, OptionalExtension};
 use tenure_sql::portable::{TypedTable, restore_exported_sql};
 use tenure_sql::schema::invalidate_foreign_keys;
 
-use super::imported_values::TableConversion;
-use super::schema_edit::{SchemaObject, list_objects, open_for_edits, replace_definitions};
+use super::imported_indexes::{
+    count_orphans, list_full_text_indexes, list_stale_tables, run_full_text_command,
+};
+use super::imported_values::{TableConversion, check_row_sizes};
+use super::schema_edit::{
+    SchemaObject, list_objects, open_for_edits, quote_name, replace_definitions,
+};
+
+/// What an import checks and converts.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Scope {
+    Definitions,
+    DefinitionsAndRows,
+}
 
 pub struct Conversion {
+    scope: Scope,
+    /// The tables whose indexes must be built again.
+    stale_table_names: Vec<String>,
     /// The objects whose text changes, with the new text.
     objects: Vec<SchemaObject>,
     tables: Vec<TableConversion>,
@@ -20,7 +35,7 @@ pub struct Conversion {
 
 impl Conversion {
     /// Reads every value that has a type. Fails for a file that Tenure cannot serve.
-    pub fn plan(connection: &Connection) -> anyhow::Result<Self> {
+    pub fn plan(connection: &Connection, scope: Scope, is_export: bool) -> anyhow::Result<Self> {
         let originals = list_objects(connection)?;
         let mut objects = originals.clone();
         for object in &mut objects {
@@ -29,12 +44,20 @@ impl Conversion {
             object.sql = sql.map_err(|error| anyhow!("{object}: {}", error.message))?;
         }
         replace_quoted_strings(&mut objects)?;
-        let mut tables = Vec::new();
-        for table in objects
-            .iter_mut()
-            .filter(|it| it.kind == "table" && !it.name.starts_with("sqlite_"))
-        {
-            tables.extend(TableConversion::plan(connection, table)?);
+        let (mut tables, mut stale_table_names) = (Vec::new(), Vec::new());
+        if scope == Scope::DefinitionsAndRows {
+            for table in objects
+                .iter_mut()
+                .filter(|it| it.kind == "table" && !it.name.starts_with("sqlite_"))
+            {
+                check_row_sizes(connection, table)?;
+                tables.extend(TableConversion::plan(connection, table)?);
+            }
+            tables
+                .iter()
+                .try_for_each(|table| table.check_literals(&objects))?;
+            tables.retain(TableConversion::changes_rows);
+            stale_table_names = list_stale_tables(connection, is_export)?;
         }
         // Plain SQLite may have written to an export, and by default it checks no foreign key.
         for table in objects.iter_mut().filter(|it| it.kind == "table") {
@@ -44,19 +67,21 @@ impl Conversion {
                 table.sql = sql;
             }
         }
-        tables
-            .iter()
-            .try_for_each(|table| table.check_literals(&objects))?;
         let changes = objects
             .into_iter()
             .zip(originals)
             .filter(|(new, old)| new.sql != old.sql);
         let objects = changes.map(|(new, _)| new).collect();
-        Ok(Self { objects, tables })
+        Ok(Self {
+            scope,
+            stale_table_names,
+            objects,
+            tables,
+        })
     }
 
     pub fn is_empty(&self) -> bool {
-        self.objects.is_empty() && self.tables.is_empty()
+        self.objects.is_empty() && self.tables.is_empty() && self.stale_table_names.is_empty()
     }
 
     /// `path` is a copy of the planned file.
@@ -71,6 +96,13 @@ impl Conversion {
                 .rowid;
         }
         replace_definitions(&connection, &self.objects)?;
+        if self.scope == Scope::Definitions {
+            return Ok(());
+        }
+        for name in &self.stale_table_names {
+            (connection.execute_batch(&format!("REINDEX main.{}", quote_name(name))))
+                .with_context(|| format!("cannot rebuild the indexes of table {name:?}"))?;
+        }
         Self::convert_tables(&connection, self.tables)?;
         (self.objects.iter().filter(|it| it.kind == "table"))
             .try_for_each(|table| check_restored_table(&connection, table))
@@ -80,21 +112,23 @@ impl Conversion {
         if tables.is_empty() {
             return Ok(());
         }
-        // The query fails if a foreign key has no parent key, and then no conversion can break that key.
-        let count_orphans = || {
-            let sql = "SELECT count(*) FROM pragma_foreign_key_check";
-            connection
-                .query_row(sql, [], |row| row.get::<_, i64>(0))
-                .ok()
-        };
-        let orphan_count = count_orphans();
+        let (orphan_counts, full_text_names) = (
+            count_orphans(connection)?,
+            list_full_text_indexes(connection, &tables)?,
+        );
         tables
             .into_iter()
             .try_for_each(|table| table.apply_to(connection))?;
         ensure!(
-            count_orphans() <= orphan_count,
+            count_orphans(connection)?
+                .iter()
+                .zip(&orphan_counts)
+                .all(|(new, old)| new <= old),
             "converting its values breaks a foreign key; declare one type for the columns at both ends"
         );
+        for name in full_text_names {
+            run_full_text_command(connection, &name, "rebuild")?;
+        }
         Ok(())
     }
 }

@@ -3,12 +3,12 @@
 //! Queries compare stored forms, so they would not find `2024-05-06T07:08:09Z` in a timestamp column.
 
 use anyhow::{Context, anyhow, bail};
-use rusqlite::Connection;
 use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as SqliteValue, ValueRef};
-use tenure_engine::{convert_result, convert_value};
-use tenure_sql::Value;
+use rusqlite::{Connection, OptionalExtension};
+use tenure_engine::{Limits, convert_result, convert_value};
 use tenure_sql::portable::{TypedColumn, TypedTable, convert_imported_value, find_stale_literal};
+use tenure_sql::{Type, Value};
 
 use super::schema_edit::{SchemaObject, quote_name};
 
@@ -18,10 +18,12 @@ pub struct TableConversion {
     row_label: String,
     /// The columns that have a value in another form.
     columns: Vec<TypedColumn>,
+    /// The columns for which the file's definitions may expect another form than Tenure stores.
+    reformatted_columns: Vec<TypedColumn>,
 }
 
 impl TableConversion {
-    /// Converts the defaults in the definition of `object`. Returns `None` if no row needs a change.
+    /// Converts the defaults and generated columns in the definition of `object`. Returns `None` for a virtual table.
     pub fn plan(
         connection: &Connection,
         object: &mut SchemaObject,
@@ -35,32 +37,56 @@ impl TableConversion {
             table_name: object.name.clone(),
             row_label: table.render_row_label(),
             columns: table.list_columns(),
+            reformatted_columns: Vec::new(),
         };
-        for column in &conversion.columns {
-            // A default that fails here also fails in an `INSERT`, and so stores nothing.
-            let evaluate = |sql| {
-                connection
-                    .query_row(&format!("SELECT {sql}"), [], |row| {
-                        row.get::<_, SqliteValue>(0)
-                    })
-                    .ok()
-            };
-            if let Some(value) = column.default_sql.as_ref().and_then(evaluate)
-                && let Some(stored_value) = convert_stored_value((&value).into(), column)
-                    .with_context(|| conversion.describe_value(column, "default"))?
-            {
-                table.convert_default(&column.name, &stored_value);
+        let flags = conversion.find_changed_columns(connection)?;
+        for (column, flag) in std::mem::take(&mut conversion.columns)
+            .into_iter()
+            .zip(flags)
+        {
+            // Without a value, nothing shows which form the application writes.
+            let mut is_reformatted =
+                flag.unwrap_or(matches!(column.data_type, Type::Bool | Type::Uuid));
+            let mut stored_default = None;
+            if let Some(value) = evaluate_default(connection, &column) {
+                stored_default = convert_stored_value((&value).into(), &column)
+                    .with_context(|| conversion.describe_value(&column, "default"))?;
+                is_reformatted |= match (&value, &stored_default) {
+                    // Whether the clock's fraction ends in a zero is chance.
+                    (SqliteValue::Text(text), Some(Value::Text(stored))) => {
+                        !text.starts_with(&**stored)
+                    }
+                    (_, stored) => stored.is_some(),
+                };
+            }
+            if table.convert_expression(&column.name, stored_default.as_ref(), flag == Some(true)) {
                 object.sql = table.render_definition();
             }
+            conversion
+                .reformatted_columns
+                .extend(is_reformatted.then(|| column.clone()));
+            conversion
+                .columns
+                .extend((flag == Some(true)).then_some(column));
         }
-        let mut flags = conversion.find_changed_columns(connection)?.into_iter();
-        conversion.columns.retain(|_| flags.next() == Some(true));
-        Ok((!conversion.columns.is_empty()).then_some(conversion))
+        Ok(Some(conversion))
     }
 
-    /// Returns whether each column has a value to convert.
-    fn find_changed_columns(&self, connection: &Connection) -> anyhow::Result<Vec<bool>> {
-        let mut flags = vec![false; self.columns.len()];
+    pub fn changes_rows(&self) -> bool {
+        !self.columns.is_empty()
+    }
+
+    pub fn changes_column(&self, table_name: &str, name: &str) -> bool {
+        self.table_name.eq_ignore_ascii_case(table_name)
+            && self
+                .columns
+                .iter()
+                .any(|it| it.name.eq_ignore_ascii_case(name))
+    }
+
+    /// Returns whether each column has a value to convert, or `None` if it has only NULLs.
+    fn find_changed_columns(&self, connection: &Connection) -> anyhow::Result<Vec<Option<bool>>> {
+        let mut flags = vec![None; self.columns.len()];
         if flags.is_empty() {
             return Ok(flags);
         }
@@ -80,9 +106,12 @@ impl TableConversion {
                         &row.get::<_, String>(names.len()).unwrap_or_default(),
                     )
                 };
-                flags[index] |= convert_stored_value(row.get_ref(index)?, column)
-                    .with_context(describe)?
-                    .is_some();
+                let value = row.get_ref(index)?;
+                if value != ValueRef::Null {
+                    *flags[index].get_or_insert(false) |= convert_stored_value(value, column)
+                        .with_context(describe)?
+                        .is_some();
+                }
             }
         }
         Ok(flags)
@@ -97,12 +126,11 @@ impl TableConversion {
 
     /// Fails if one of `objects` relies on the form that the values have before the conversion.
     pub fn check_literals(&self, objects: &[SchemaObject]) -> anyhow::Result<()> {
-        let table_name = self.table_name.to_ascii_lowercase();
-        for object in objects
-            .iter()
-            .filter(|object| object.sql.to_ascii_lowercase().contains(&table_name))
-        {
-            for column in &self.columns {
+        if self.reformatted_columns.is_empty() {
+            return Ok(());
+        }
+        for object in list_possible_readers(objects, &self.table_name) {
+            for column in &self.reformatted_columns {
                 if let Some(literal) = find_stale_literal(&object.sql, column) {
                     bail!(
                         "the values of column {:?} of table {:?} need conversion to the stored form of {}, \
@@ -120,13 +148,26 @@ impl TableConversion {
     /// Converts all columns of a row together, because a check may compare them.
     pub fn apply_to(self, connection: &Connection) -> anyhow::Result<()> {
         let names = Vec::from_iter(self.columns.iter().map(|column| quote_name(&column.name)));
-        let assign = |(index, name)| {
-            format!(
-                "{name} = convert_value({index}, {name}, {})",
-                self.row_label
-            )
+        let assign = |name: &String| {
+            let quoted_name = quote_name(name);
+            match self.columns.iter().position(|it| it.name == *name) {
+                Some(index) => Some(format!(
+                    "{quoted_name} = convert_value({index}, {quoted_name}, {})",
+                    self.row_label
+                )),
+                // SQLite updates the indexes on a generated column only if one of its operands is assigned.
+                None => self
+                    .columns
+                    .iter()
+                    .any(|it| it.is_generated)
+                    .then(|| format!("{quoted_name} = {quoted_name}")),
+            }
         };
-        let assignments = Vec::from_iter(names.iter().enumerate().map(assign));
+        let ordinary_names: Vec<String> = (connection
+            .prepare("SELECT name FROM pragma_table_info(?1)")?)
+        .query_map([&self.table_name], |row| row.get(0))?
+        .collect::<Result<_, _>>()?;
+        let assignments = Vec::from_iter(ordinary_names.iter().filter_map(assign));
         let sql = format!(
             "UPDATE OR ABORT {} SET {}",
             quote_name(&self.table_name),
@@ -155,6 +196,58 @@ impl TableConversion {
             let (table, columns, row) = (self.table_name, names.join(", "), last_label.borrow());
             anyhow!("table {table:?}, column {columns}, {}: after conversion to the stored form, {error}", *row)
         })
+    }
+}
+
+/// Returns what the default of `column` stores. One that fails here also fails in an `INSERT`.
+fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<SqliteValue> {
+    // A comparison with a cast applies that affinity to the other operand, as storing it would.
+    let value = match column.affinity {
+        "BLOB" => "value",
+        "TEXT" => "iif(typeof(value) = 'blob', value, CAST(value AS TEXT))",
+        _ => {
+            "CASE value WHEN CAST(value AS INTEGER) THEN CAST(value AS INTEGER) \
+              WHEN CAST(value AS REAL) THEN CAST(value AS REAL) ELSE value END"
+        }
+    };
+    let sql = format!(
+        "WITH sample (value) AS MATERIALIZED (SELECT {}) SELECT {value} FROM sample",
+        column.default_sql.as_ref()?
+    );
+    connection.query_row(&sql, [], |row| row.get(0)).ok()
+}
+
+/// Returns the objects whose text contains the name of the table, or of a view that is one of them.
+fn list_possible_readers<'a>(
+    objects: &'a [SchemaObject],
+    table_name: &str,
+) -> Vec<&'a SchemaObject> {
+    let mut others = Vec::from_iter(objects.iter().map(|it| (it, it.sql.to_ascii_lowercase())));
+    let (mut names, mut readers) = (vec![table_name.to_ascii_lowercase()], Vec::new());
+    while let Some(name) = names.pop() {
+        for (object, _) in others.extract_if(.., |(_, sql)| sql.contains(&name)) {
+            names.extend((object.kind == "view").then(|| object.name.to_ascii_lowercase()));
+            readers.push(object);
+        }
+    }
+    readers
+}
+
+/// Fails if `table` has a row that the engine could neither read in full nor update.
+pub fn check_row_sizes(connection: &Connection, table: &SchemaObject) -> anyhow::Result<()> {
+    let Ok(Some(definition)) = TypedTable::parse(&table.sql) else {
+        return Ok(());
+    };
+    let max_size = Limits::default().max_value_size_bytes;
+    let query = definition.render_large_row_query(max_size);
+    match connection
+        .query_row(&query, [], |row| row.get::<_, String>(0))
+        .optional()?
+    {
+        Some(row_label) => {
+            bail!("{table}, {row_label}: the row exceeds the limit of {max_size} bytes")
+        }
+        None => Ok(()),
     }
 }
 

@@ -2,11 +2,16 @@
 
 mod export;
 mod import;
+mod imported_indexes;
 mod imported_schema;
 mod imported_values;
+mod old_parser;
 mod portable_schema;
 mod schema_edit;
 mod source_file;
+
+use std::io::ErrorKind;
+use std::path::Path;
 
 use anyhow::anyhow;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
@@ -17,6 +22,28 @@ pub use self::import::import_database;
 
 const PROGRESS_TEMPLATE: &str =
     "{msg} [{wide_bar}] {bytes}/{total_bytes}, {bytes_per_sec}, {eta} left";
+
+/// An export has this in the header's field for the version of the SQLite library that last wrote the
+/// file. Any write by SQLite replaces it.
+const EXPORT_STAMP: &[u8; 4] = b"TENU";
+const EXPORT_STAMP_OFFSET: usize = 96;
+
+/// A temporary directory, in which the thread of an interrupted transfer may still create files.
+struct WorkDirectory(tempfile::TempDir);
+
+impl WorkDirectory {
+    fn get_path(&self) -> &Path {
+        self.0.path()
+    }
+}
+
+impl Drop for WorkDirectory {
+    fn drop(&mut self) {
+        while std::fs::remove_dir_all(self.get_path())
+            .is_err_and(|error| error.kind() == ErrorKind::DirectoryNotEmpty)
+        {}
+    }
+}
 
 /// It is drawn only if stderr is a terminal.
 fn create_progress_bar(message: &'static str, size: u64) -> anyhow::Result<ProgressBar> {
@@ -45,4 +72,26 @@ async fn run_in_thread<T: Send + 'static>(
     let (sender, receiver) = tokio::sync::oneshot::channel();
     std::thread::Builder::new().spawn(move || sender.send(work()).is_ok())?;
     receiver.await?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_work_directory_is_removed_while_a_thread_creates_files() {
+        let parent = tempfile::tempdir().unwrap();
+        for _ in 0..100 {
+            let directory = WorkDirectory(tempfile::tempdir_in(&parent).unwrap());
+            let path = directory.get_path().join("export");
+            std::thread::scope(|scope| {
+                scope.spawn(|| (0..1000).all(|_| std::fs::File::create(&path).is_ok()));
+                while !path.exists() {
+                    std::thread::yield_now();
+                }
+                drop(directory);
+            });
+            assert_eq!(std::fs::read_dir(&parent).unwrap().count(), 0);
+        }
+    }
 }

@@ -13,7 +13,8 @@ use rusqlite::types::FromSql;
 use rusqlite::{Connection, OpenFlags, ffi};
 use tenure_protocol::page::PAGE_SIZE;
 
-use super::imported_schema::Conversion;
+use super::imported_schema::{Conversion, Scope};
+use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
 
 const HEADER_SIZE: usize = 100;
 /// The header's write and read versions: 1 for a rollback journal, 2 for WAL.
@@ -26,6 +27,8 @@ pub struct SourceFile {
     connection: Connection,
     pages: PageReader,
     has_wal: bool,
+    /// No SQLite library has written to the file since Tenure exported it, or this is a copy of such a file.
+    pub is_unchanged_export: bool,
 }
 
 /// Reads the main file. Closing any descriptor of a file ends the process's locks on it, so clones
@@ -81,6 +84,7 @@ impl SourceFile {
             connection,
             pages,
             has_wal,
+            is_unchanged_export: header[EXPORT_STAMP_OFFSET..] == *EXPORT_STAMP,
         })
     }
 
@@ -92,7 +96,7 @@ impl SourceFile {
 
     /// Writes a consistent copy that needs no conversion, and opens it.
     pub fn write_converted_copy(self, output_path: &Path) -> anyhow::Result<Self> {
-        self.check_integrity()?;
+        self.check_integrity("quick_check")?;
         let sql = format!("COMMIT; PRAGMA page_size = {PAGE_SIZE}; PRAGMA auto_vacuum = NONE");
         self.connection.execute_batch(&sql)?;
         let parameters = [output_path.to_str().context("TMPDIR is not UTF-8")?];
@@ -109,28 +113,50 @@ impl SourceFile {
             std::fs::remove_file(output_path)?;
             return copy;
         }
-        Self::open(output_path)
+        Ok(Self {
+            is_unchanged_export: self.is_unchanged_export,
+            ..Self::open(output_path)?
+        })
     }
 
-    pub fn plan_conversion(&self) -> anyhow::Result<Conversion> {
+    pub fn plan_conversion(&self, scope: Scope) -> anyhow::Result<Conversion> {
         // Corruption would explain any other failure.
-        Conversion::plan(&self.connection).or_else(|error| self.check_integrity().and(Err(error)))
+        Conversion::plan(&self.connection, scope, self.is_unchanged_export)
+            .or_else(|error| self.check_integrity("quick_check").and(Err(error)))
     }
 
     /// Changes the file, which must be a temporary copy.
-    pub fn apply_conversion(self, conversion: Conversion) -> anyhow::Result<Self> {
-        let path = self.path.clone();
+    pub fn convert_in_place(self, scope: Scope) -> anyhow::Result<Self> {
+        let (path, is_unchanged_export) = (self.path.clone(), self.is_unchanged_export);
+        let conversion = self.plan_conversion(scope)?;
         drop(self);
         conversion.apply_to(&path)?;
-        Self::open(&path)
+        Ok(Self {
+            is_unchanged_export,
+            ..Self::open(&path)?
+        })
     }
 
-    pub fn check_integrity(&self) -> anyhow::Result<()> {
-        let sql = "PRAGMA quick_check(1)";
-        let result = self.connection.query_row(sql, [], |row| row.get(0));
+    /// Fails unless the engine can open the file, and its indexes match its tables.
+    pub fn check_usability(&self) -> anyhow::Result<()> {
+        tenure_engine::load_schema_with_limits(&self.connection)
+            .map_err(|error| anyhow!("its schema exceeds Tenure's limits: {error}"))?;
+        // The plan has compared the indexes of an export.
+        self.check_integrity(if self.is_unchanged_export {
+            "quick_check"
+        } else {
+            "integrity_check"
+        })
+    }
+
+    fn check_integrity(&self, pragma: &str) -> anyhow::Result<()> {
+        let result = self
+            .connection
+            .query_row(&format!("PRAGMA {pragma}(1)"), [], |row| row.get(0));
         let problem: String = result.map_err(explain_error)?;
+        // Damaged pages are reported before a value that contradicts its column.
         ensure!(
-            problem == "ok",
+            problem == "ok" || self.is_unchanged_export && problem.contains(" value in "),
             "it is corrupt: {}",
             problem.replace(char::is_control, " ")
         );

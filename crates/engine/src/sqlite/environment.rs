@@ -8,14 +8,14 @@ use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
 use crate::config::create_limit_error;
 use crate::coroutine::{record_work, with_current_task};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
-use crate::task::Task;
+use crate::task::{Task, get_unix_time_us};
 
-/// The current task, or UTC without limits outside one.
+/// The current task, or the system clock in UTC without limits outside one.
 pub struct SystemEnvironment;
 
 impl Environment for SystemEnvironment {
     fn get_unix_time_micros(&self) -> i64 {
-        with_current_task(Task::get_step_time_us).unwrap_or_default() as i64
+        with_current_task(Task::get_step_time_us).unwrap_or_else(get_unix_time_us) as i64
     }
 
     fn get_transaction_time_micros(&self) -> i64 {

@@ -2,12 +2,14 @@
 //!
 //! SQLite compiles a stored definition without the authorizer, and none of them has been translated.
 
-use rusqlite::ffi;
+use rusqlite::limits::Limit;
+use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
 use tenure_sql::portable::{apply_call_limits, find_module_name, list_called_functions};
 
 use super::authorizer::Authorizer;
 use super::handle::MAX_FUNCTION_ARGUMENT_COUNT;
+use crate::config::Limits;
 
 /// Returns the text to store for the definition `sql`, or the error that creating it would give.
 pub fn confine_definition(sql: &str) -> Result<String, SqlError> {
@@ -22,4 +24,19 @@ pub fn confine_definition(sql: &str) -> Result<String, SqlError> {
     (list_called_functions(sql).iter())
         .try_for_each(|name| authorize(ffi::SQLITE_FUNCTION, name))?;
     apply_call_limits(sql, MAX_FUNCTION_ARGUMENT_COUNT)
+}
+
+/// Parses the schema of `connection` again under the limits that the engine parses it with.
+pub fn load_schema_with_limits(connection: &Connection) -> rusqlite::Result<()> {
+    let max_size = Limits::default().max_value_size_bytes as i32;
+    connection.set_limit(
+        Limit::SQLITE_LIMIT_FUNCTION_ARG,
+        MAX_FUNCTION_ARGUMENT_COUNT as i32,
+    )?;
+    let previous_size = connection.set_limit(Limit::SQLITE_LIMIT_LENGTH, max_size)?;
+    connection
+        .execute_batch("PRAGMA writable_schema = RESET; SELECT 1 FROM sqlite_schema WHERE 0")?;
+    connection
+        .set_limit(Limit::SQLITE_LIMIT_LENGTH, previous_size)
+        .map(drop)
 }

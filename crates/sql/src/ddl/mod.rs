@@ -22,6 +22,7 @@ mod view;
 
 use tenure_protocol::SqlError;
 
+pub(crate) use self::expressions::render_conversion;
 pub(crate) use self::names::find_object;
 use self::script::Script;
 pub use self::script::is_schema_edit;

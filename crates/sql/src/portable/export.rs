@@ -55,6 +55,18 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
             name: NUMERIC_COLLATION | JSONB_COLLATION | INTERVAL_COLLATION,
             operand,
         } => Some(operand.unwrap_or_default().to_owned()),
+        // Before 3.47, the message must be a literal.
+        Node::Call {
+            name: "raise",
+            arguments: [action, message],
+        } if Lexer::for_stored(message).nth(1).is_some() => {
+            has_substitutes = true;
+            let literal = Lexer::for_stored(message).find(|it| it.is_string());
+            Some(format!(
+                "RAISE({action}, {})",
+                literal.map_or("'a trigger refused the change'", |it| it.text)
+            ))
+        }
         Node::Call { name, arguments } if is_added_function(name, arguments.len()) => {
             find_substitute(name, arguments).inspect(|_| has_substitutes |= name != "pg_check")
         }

@@ -5,11 +5,13 @@ use std::collections::BTreeSet;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::calls::{Node, rewrite_nodes};
+use crate::ddl::render_conversion;
 use crate::environment::NoEnvironment;
+use crate::errors::abbreviate_text;
 use crate::functions::{CHECK_JSON_SIZE_FUNCTION, cast_value};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
-use crate::routines::{CastContext, find_cast};
+
 use crate::schema::definition::{ConstraintKind, Parser, TableDefinition};
 use crate::types::Type;
 use crate::value::Value;
@@ -20,11 +22,14 @@ const MAX_PATHS_PER_CALL: usize = 4;
 /// An ordinary table of a file that is being imported.
 pub struct TypedTable(TableDefinition);
 
-/// A column that stores values and has a type.
+/// A column that has a type.
+#[derive(Clone)]
 pub struct TypedColumn {
     pub name: String,
     pub data_type: Type,
     pub default_sql: Option<String>,
+    pub affinity: &'static str,
+    pub is_generated: bool,
     is_legacy: bool,
 }
 
@@ -35,15 +40,17 @@ impl TypedTable {
     }
 
     pub fn list_columns(&self) -> Vec<TypedColumn> {
-        let columns = self
-            .0
-            .columns
-            .iter()
-            .filter(|column| column.data_type != Type::Any && column.generated.is_none());
+        let columns = self.0.columns.iter().filter(|column| {
+            column.data_type != Type::Any
+                && (column.generated.is_none()
+                    || column.is_legacy && has_several_forms(column.data_type))
+        });
         Vec::from_iter(columns.map(|column| TypedColumn {
             name: column.name.clone(),
             data_type: column.data_type,
             default_sql: column.default.as_ref().map(|default| default.sql.clone()),
+            affinity: column.type_name.get_affinity(),
+            is_generated: column.generated.is_some(),
             is_legacy: column.is_legacy,
         }))
     }
@@ -63,6 +70,7 @@ impl TypedTable {
     }
 
     /// Returns the name of each translated check, and the query for the labels of the rows that violate it.
+    /// A check that reads the clock or the time zone is left out, since it held only when a row was written.
     pub fn list_violation_queries(&self) -> Vec<(&str, String)> {
         let (label, table) = (self.render_row_label(), quote_name(&self.0.name));
         Vec::from_iter(
@@ -70,7 +78,9 @@ impl TypedTable {
                 .constraints
                 .iter()
                 .filter_map(|constraint| match &constraint.kind {
-                    ConstraintKind::Check { condition, .. } if condition.source.is_some() => {
+                    ConstraintKind::Check { condition, .. }
+                        if condition.source.is_some() && !condition.is_volatile() =>
+                    {
                         let query =
                             format!("SELECT {label} FROM {table} WHERE NOT ({})", condition.sql);
                         Some((&*constraint.name, query))
@@ -80,30 +90,97 @@ impl TypedTable {
         )
     }
 
-    /// Makes the column's default yield the stored form. `stored_value` is one of its values in that form.
-    pub fn convert_default(&mut self, column_name: &str, stored_value: &Value<'_>) {
-        let column = self
+    /// Returns the query for the labels of the rows whose values exceed `max_size` bytes.
+    pub fn render_large_row_query(&self, max_size: usize) -> String {
+        let columns = self
             .0
             .columns
-            .iter_mut()
-            .find(|column| column.name == column_name);
-        let Some((data_type, Some(default))) =
-            column.map(|column| (column.data_type, &mut column.default))
-        else {
-            return;
+            .iter()
+            .filter(|it| it.generated.is_none() || it.is_stored);
+        let sizes = Vec::from_iter(
+            columns.map(|it| format!("ifnull(octet_length({}), 0)", quote_name(&it.name))),
+        );
+        // The groups bound the depth of the expression.
+        let groups = Vec::from_iter(sizes.chunks(100).map(|it| format!("({})", it.join(" + "))));
+        format!(
+            "SELECT {} FROM {} WHERE {} > {max_size}",
+            self.render_row_label(),
+            quote_name(&self.0.name),
+            groups.join(" + ")
+        )
+    }
+
+    /// Makes the column's default or generation expression yield the stored form, and returns whether it
+    /// changed. `stored_default` is present if a sample of the default needed conversion, and
+    /// `has_other_forms` is true if a row does.
+    pub fn convert_expression(
+        &mut self,
+        column_name: &str,
+        stored_default: Option<&Value<'_>>,
+        has_other_forms: bool,
+    ) -> bool {
+        let Some(column) = self.0.columns.iter_mut().find(|it| it.name == column_name) else {
+            return false;
         };
-        let is_constant = Lexer::for_stored(&default.sql).all(|token| !token.is_name());
-        default.sql = match find_cast(Type::Any, data_type, CastContext::Assignment)
-            .filter(|_| !is_constant)
-        {
-            Some(cast) => format!("({})", cast.render(&[&default.sql])),
-            None => stored_value.to_sql_literal(),
+        let has_other_forms =
+            stored_default.is_some() || has_other_forms && column.generated.is_some();
+        let Some(expression) = column.default.as_mut().or(column.generated.as_mut()) else {
+            return false;
         };
+        let is_constant = Lexer::for_stored(&expression.sql)
+            .all(|it| !it.is_name() || it.is_any(&["NULL", "TRUE", "FALSE"]));
+        let may_vary = column.is_legacy
+            && !is_constant
+            && has_several_forms(column.data_type)
+            && !yields_stored_form(&expression.sql, column.data_type);
+        expression.sql = match stored_default {
+            Some(value) if is_constant => value.to_sql_literal(),
+            _ if has_other_forms || may_vary => {
+                format!("({})", render_conversion(&expression.sql, column.data_type))
+            }
+            _ => return false,
+        };
+        true
     }
 
     pub fn render_definition(&self) -> String {
         self.0.render_statement("")
     }
+}
+
+/// Returns whether applications of SQLite spell one value of `data_type` in several ways.
+fn has_several_forms(data_type: Type) -> bool {
+    data_type.is_temporal() || matches!(data_type, Type::Uuid | Type::Bool)
+}
+
+/// Returns whether `sql` is one call of a function that yields only the stored form of `data_type`.
+fn yields_stored_form(sql: &str, data_type: Type) -> bool {
+    let names: &[&str] = match data_type {
+        Type::Date => &["current_date", "date"],
+        Type::Time(_) => &["current_time", "time"],
+        Type::Uuid => &["gen_random_uuid", "uuid_generate_v4"],
+        Type::Bool => return !sql.contains('\''),
+        _ => &["current_timestamp", "datetime", "now"],
+    };
+    let mut tokens = Lexer::for_stored(sql).skip_while(|it| it.matches_text("("));
+    let has_fraction = sql.to_ascii_lowercase().contains("subsec");
+    let mut depth = 0;
+    tokens.next().is_some_and(|it| {
+        it.is_any(&["pg_cast", "tenure_cast"]) || it.is_any(names) && !has_fraction
+    }) && tokens.all(|token| {
+        depth += i32::from(token.matches_text("(")) - i32::from(token.matches_text(")"));
+        depth > 0 || token.matches_text(")")
+    })
+}
+
+/// Returns whether the time in `text` is finer than microseconds.
+fn has_nanoseconds(text: &str) -> bool {
+    let fraction = text.split_once('.').unwrap_or_default().1;
+    fraction
+        .bytes()
+        .take_while(u8::is_ascii_digit)
+        .skip(6)
+        .any(|digit| digit != b'0')
 }
 
 /// Returns the stored form of `value`, or `None` if it has that form already. A foreign value is never
@@ -121,6 +198,13 @@ pub fn convert_imported_value(
         | (Value::Real(_), Type::Float8)
         | (Value::Text(_), Type::Text)
         | (Value::Blob(_), Type::Bytea) => return Ok(None),
+        (Value::Text(text), data_type) if data_type.is_temporal() && has_nanoseconds(text) => {
+            let message = format!(
+                "the time \"{}\" is finer than microseconds",
+                abbreviate_text(text)
+            );
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+        }
         _ if !column.is_legacy => convert(value, column.data_type)?,
         // The affinity of these declarations has converted every value that is such a number.
         (
@@ -184,6 +268,16 @@ pub fn find_module_name(sql: &str) -> Option<String> {
     parser.take_until(&["USING"]).ok()?;
     parser.advance();
     parser.take_name().ok().map(|name| name.text)
+}
+
+/// Returns the table or view that holds the content of the FTS5 table with the definition `sql`.
+pub fn find_content_table(sql: &str) -> Option<String> {
+    find_module_name(sql)?;
+    let tokens = Vec::from_iter(Lexer::for_stored(sql));
+    let option = tokens
+        .windows(3)
+        .find(|it| it[0].matches_text("content") && it[1].matches_text("="))?;
+    Some(unquote_text(option[2].text).into_owned())
 }
 
 /// Returns the lowercase names that a parenthesis follows.

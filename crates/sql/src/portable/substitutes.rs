@@ -64,12 +64,22 @@ fn expand_template(template: &str, arguments: &[&str]) -> Option<String> {
         let argument = arguments
             .get(index.parse::<usize>().ok()?)
             .filter(|it| it.len() <= MAX_OPERAND_SIZE)?;
-        match Lexer::for_stored(argument).nth(1) {
-            None => sql.extend([argument, text]),
-            Some(_) => sql.extend(["(", argument, ")", text]),
+        match is_single_operand(argument) {
+            true => sql.extend([argument, text]),
+            false => sql.extend(["(", argument, ")", text]),
         }
     }
     Some(sql + ")")
+}
+
+/// Returns whether `sql` is one token, or is enclosed in one pair of parentheses.
+fn is_single_operand(sql: &str) -> bool {
+    let mut depth = 0;
+    Lexer::for_stored(sql).enumerate().all(|(index, token)| {
+        let is_enclosed = index == 0 || depth > 0;
+        depth += i32::from(token.matches_text("(")) - i32::from(token.matches_text(")"));
+        is_enclosed
+    })
 }
 
 fn find_aggregate(name: &str) -> Option<&'static str> {
@@ -188,8 +198,13 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
         "gen_random_uuid" | "uuid_generate_v4" => RANDOM_UUID,
         "pg_add_days" => "date($0, $1 || ' days')",
         "pg_subtract_dates" => "CAST(julianday($0) - julianday($1) AS INTEGER)",
-        "pg_json_get" => "$0 -> $1",
-        "pg_json_get_text" => "iif(json_type($0 -> $1) IN ('text', 'null'), $0 ->> $1, $0 -> $1)",
+        "pg_json_get" => return Some(format!("$0 -> {}", find_path_template(arguments.get(1)?)?)),
+        "pg_json_get_text" => {
+            let path = find_path_template(arguments.get(1)?)?;
+            return Some(format!(
+                "iif(json_type($0 -> {path}) IN ('text', 'null'), $0 ->> {path}, $0 -> {path})"
+            ));
+        }
         "pg_json_array_length" => "json_array_length($0)",
         "pg_greatest" if arguments.len() == 3 => return find_extreme_template(get_type(0)?, ">"),
         "pg_least" if arguments.len() == 3 => return find_extreme_template(get_type(0)?, "<"),
@@ -202,14 +217,31 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
     Some(template.to_owned())
 }
 
-/// `printf` prints NULL as 0.
+/// Returns the JSON path for the key or index in `$1`. SQLite's operators read some keys as paths.
+fn find_path_template(key: &str) -> Option<&'static str> {
+    Some(match parse_constant(key) {
+        Some(Value::Integer(0..)) => "$1",
+        // SQLite 3.44 has no escapes in a path.
+        Some(Value::Text(key))
+            if key.contains(|it: char| it.is_control() || "\"\\".contains(it)) =>
+        {
+            return None;
+        }
+        Some(Value::Text(_)) => "(char(36) || '.\"' || $1 || '\"')",
+        _ => {
+            "(char(36) || iif(typeof($1) = 'text', '.\"' || $1 || '\"', iif($1 < 0, '[#', '[') || $1 || ']'))"
+        }
+    })
+}
+
+/// `printf` prints NULL as 0. The empty suffix restores it with less nesting than a condition would need.
 fn format_number(format: &str, number: &str) -> String {
-    format!("iif(({number}) IS NULL, NULL, printf('{format}', {number}))")
+    format!("printf('{format}', {number}) || substr({number}, 1, 0)")
 }
 
 fn find_operator_template(operator: &str) -> Option<String> {
     Some(match operator {
-        "+" | "-" | "*" | "/" => format!("CAST($0 AS REAL) {operator} $2"),
+        "+" | "-" | "*" | "/" => format!("$0 * 1.0 {operator} $2"),
         "%" => "$0 - $2 * CAST(CAST($0 AS REAL) / $2 AS INTEGER)".to_owned(),
         "^" => "pow($0, $2)".to_owned(),
         _ => return None,
@@ -252,6 +284,10 @@ fn find_cast_template(source: Type, target: Type) -> Option<String> {
                 &format!("round($0, {scale})"),
             ));
         }
+        Type::Text | Type::Varchar(None) if source == Type::Bytea => {
+            "iif($0 IS NULL, NULL, '\\x' || lower(hex($0)))"
+        }
+        _ if source == Type::Bytea && target.is_string() => return None,
         _ if source == Type::Bool && target.is_string() => BOOLEAN_TEXT,
         Type::Varchar(Some(length)) => return Some(format!("substr($0, 1, {length})")),
         Type::Char(Some(length)) => {

@@ -9,7 +9,7 @@ const TABLE: &str = "CREATE TABLE t (n int, x float8, price numeric(6, 2), s tex
 /// In stored form.
 const ROWS: &str = r#"INSERT INTO t VALUES
     (7, 2.25, '10.50', '2024-05-06T23:00:00-05:00', 'ab  ', 1, '2021-01-03 23:59:10.5', '{"a": "x", "b": true}', '-1 years -2 mons +3 days -00:05:06.5'),
-    (-3, -1.75, '9.10', '2024-12-30', 'c   ', 0, '2024-12-30 00:00:00', '{"a": 1}', '2 mons'),
+    (-3, -1.75, '9.10', '2024-12-30', 'c   ', 0, '2024-12-30 00:00:00', '{"0": 2, "a": 1, "e": [4, 5], "c.d": 3}', '2 mons'),
     (NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)"#;
 
 /// A view's `numeric` column is text in Tenure and a number in plain SQLite.
@@ -39,7 +39,8 @@ fn substitutes_have_the_values_of_tenures_functions() {
         "s::date", "at::date", "at::time", "at::date + n", "at::date - '2020-01-01'", "at::date::timestamp", "at > date '2022-01-01'",
         "extract(year FROM at)", "extract(week FROM at)", "date_part('epoch', at)", "date_part('quarter', at)",
         "at + d", "at - d", "at::date + interval '100:00'",
-        "j ->> 'a'", "j ->> 'b'", "j -> 'a'", "(SELECT n FROM t WHERE b)", "(SELECT string_agg(s, ',') FROM t)",
+        "j ->> 'a'", "j ->> 'b'", "j -> 'a'", "j ->> 'c.d'", "j ->> '$.a'", "j ->> '0'", "j -> 'e' ->> (n / 3)", "s::bytea::text",
+        "(SELECT n FROM t WHERE b)", "(SELECT string_agg(s, ',') FROM t)",
         "(SELECT n FROM t ORDER BY price LIMIT 1)", "(SELECT sum(x) FILTER (WHERE b) FROM t)",
     ];
     let mut differences = Vec::new();

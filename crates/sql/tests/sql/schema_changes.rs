@@ -88,6 +88,10 @@ fn unrelated_legacy_objects_stay() {
             ("INSERT INTO t (n) VALUES (-1)", "23514"),
             ("TABLE v", "1"),
             ("ALTER TABLE u ALTER price TYPE numeric(10, 2)", "0A000"),
+            (
+                "DROP VIEW w; ALTER TABLE u ALTER price SET DEFAULT '1.5'; ALTER TABLE u ALTER price TYPE numeric",
+                "",
+            ),
         ],
     );
 }

@@ -50,7 +50,11 @@ pub(super) fn retype_default(
     }
     let is_textual = |data_type| matches!(data_type, Type::Text | Type::Varchar(_));
     if is_literal && old_type != Type::Any && !(is_textual(old_type) && is_textual(new_type)) {
-        *source = format!("{source}::{}", encode_type(old_type.without_modifier()));
+        let literal_type = match old_type {
+            Type::LegacyNumeric => Type::NUMERIC,
+            other => other.without_modifier(),
+        };
+        *source = format!("{source}::{}", encode_type(literal_type));
     }
     Ok(())
 }

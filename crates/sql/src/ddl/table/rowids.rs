@@ -5,6 +5,7 @@ use tenure_protocol::SqlError;
 use super::TableEditor;
 use crate::ddl::dependencies::list_dependents;
 use crate::lexer::Lexer;
+use crate::portable::find_content_table;
 use crate::quoting::unquote_text;
 use crate::schema::{ObjectKind, StoredObject};
 use crate::tree::ROWID_NAMES;
@@ -15,13 +16,9 @@ impl TableEditor<'_, '_> {
         let schema = self.script.schema;
         let mut tables = schema.list_objects("type = 'table' AND rootpage = 0", &[])?;
         tables.retain(|table| {
-            let tokens = Vec::from_iter(Lexer::for_stored(&table.sql));
             table.namespace == self.get_namespace()
-                && tokens.windows(3).any(|option| {
-                    option[0].matches_text("content")
-                        && option[1].matches_text("=")
-                        && unquote_text(option[2].text).eq_ignore_ascii_case(&self.object.name)
-                })
+                && find_content_table(&table.sql)
+                    .is_some_and(|it| it.eq_ignore_ascii_case(&self.object.name))
         });
         let mut triggers = list_dependents(schema, ObjectKind::Trigger, &self.object)?;
         triggers.retain(|trigger| {

@@ -31,6 +31,8 @@ pub(crate) use self::table::TableDefinition;
 pub(crate) use self::trigger::{Rename, TriggerDefinition};
 pub(crate) use self::type_name::{TypeName, encode_type};
 pub(crate) use self::view::ViewDefinition;
+use crate::functions::FUNCTIONS;
+use crate::lexer::Lexer;
 use crate::quoting::quote_name;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -42,6 +44,15 @@ pub(crate) struct Expression {
 }
 
 impl Expression {
+    /// Returns whether it calls one of Tenure's functions that read the clock or the session.
+    pub fn is_volatile(&self) -> bool {
+        Lexer::for_stored(&self.sql).any(|token| {
+            FUNCTIONS
+                .iter()
+                .any(|it| !it.is_deterministic && it.name == token.text)
+        })
+    }
+
     /// Returns the text that the catalog shows.
     pub fn get_display_text(&self) -> &str {
         self.source.as_ref().unwrap_or(&self.sql)

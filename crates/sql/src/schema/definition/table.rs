@@ -9,7 +9,7 @@ use super::{
     KeyKind, Marker, Parser, generate_names, join_items, join_names, list_operand_indexes,
 };
 use crate::errors::create_unsupported_error;
-use crate::functions::FUNCTIONS;
+
 use crate::identifier::Identifier;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, unquote_text};
@@ -193,14 +193,8 @@ impl TableDefinition {
         let ConstraintKind::Check { condition, .. } = &constraint.kind else {
             return None;
         };
-        let is_volatile = |name: &str| {
-            FUNCTIONS
-                .iter()
-                .any(|it| !it.is_deterministic && it.name == name)
-        };
-        let mut tokens = Lexer::for_stored(&condition.sql);
         let names = self.columns.iter().map(|column| &column.name);
-        (condition.source.is_some() && tokens.any(|token| is_volatile(token.text))).then(|| {
+        (condition.source.is_some() && condition.is_volatile()).then(|| {
             format!(
                 "CONSTRAINT {} CHECK (CASE WHEN 1 THEN {} ELSE 0 IN ({}) END)",
                 quote_name(&format!("{RECHECK_PREFIX}{}", constraint.name)),

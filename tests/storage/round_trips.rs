@@ -1,0 +1,109 @@
+//! Every database is exported, and every export is imported.
+
+use tokio_postgres::SimpleQueryMessage;
+
+use super::exported_schemas::import_copy;
+use super::imported_values::create_foreign_file;
+use super::transfer::export_database;
+use super::*;
+
+/// Returns the result as text, with `|` between values and `; ` between rows.
+pub async fn query_rows(client: &Client, sql: &str) -> String {
+    let messages = client
+        .simple_query(sql)
+        .await
+        .unwrap_or_else(|error| panic!("{sql}: {error:?}"));
+    let rows = messages.iter().filter_map(|message| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some(Vec::from_iter((0..row.len()).map(|it| row.get(it).unwrap_or("NULL"))).join("|"))
+        }
+        _ => None,
+    });
+    Vec::from_iter(rows).join("; ")
+}
+
+/// Asserts that both kinds of export come back with the same definitions and the same result of `query`.
+pub async fn check_round_trips(cluster: &TestCluster, name: &str, client: &Client, query: &str) {
+    let query = format!("{query}; SELECT name, sql FROM sqlite_schema ORDER BY name");
+    for (kind, flags) in [("portable", &[][..]), ("exact", &["--exact-schema"])] {
+        let copy_name = format!("{name}-{kind}");
+        let path = cluster.get_data_path().join(&copy_name);
+        export_database(cluster, name, &path, flags).await;
+        let copy = import_copy(cluster, &copy_name, &path).await;
+        assert_eq!(
+            query_rows(&copy, &query).await,
+            query_rows(client, &query).await,
+            "{copy_name}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn rows_that_no_longer_satisfy_a_check_or_a_substitute_come_back() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    let sql = "CREATE TABLE past (at timestamptz CHECK (at <= now())); INSERT INTO past VALUES ('1990-05-06');
+        CREATE TABLE future (at timestamptz CHECK (at >= now())); INSERT INTO future VALUES (now());
+        CREATE TABLE days (at timestamptz CHECK (at::date = '2024-01-01')); SET TIME ZONE 'Asia/Tokyo';
+        INSERT INTO days VALUES ('2024-01-01'); RESET TimeZone;
+        CREATE TABLE amounts (n numeric); CREATE UNIQUE INDEX ON amounts ((n + 1));
+        INSERT INTO amounts VALUES (100000000000000000001), (100000000000000000002)";
+    client.batch_execute(sql).await.unwrap();
+    check_round_trips(
+        &cluster,
+        "shop",
+        &client,
+        "TABLE past; TABLE future; TABLE days; TABLE amounts",
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn values_that_contradict_a_legacy_column_come_back_until_sqlite_writes_the_file() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let sql = "CREATE TABLE t (n integer, at time);
+        CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET n = 1.5, at = '2024-05-06 07:08:09'; END";
+    let path = create_foreign_file(&cluster, "foreign.db", sql);
+    let client = import_copy(&cluster, "shop", Path::new(&path)).await;
+    client
+        .batch_execute("INSERT INTO t DEFAULT VALUES")
+        .await
+        .unwrap();
+    check_round_trips(
+        &cluster,
+        "shop",
+        &client,
+        "SELECT quote(n), quote(at) FROM t",
+    )
+    .await;
+    let path = create_foreign_file(&cluster, "shop-exact", "CREATE TABLE other (a)");
+    assert_refusal(
+        &cluster.run_cli(&["db", "import", "new", &path]).await,
+        "column \"n\", rowid 1",
+    );
+}
+
+#[tokio::test]
+async fn an_export_fits_the_parser_of_older_versions_of_sqlite() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    let [short_sum, long_sum] = [7, 14].map(|count| vec!["n"; count].join(" + "));
+    let sql = format!("CREATE TABLE t (n numeric); INSERT INTO t VALUES (1.5); CREATE VIEW short AS SELECT {short_sum} FROM t;
+        CREATE VIEW long AS SELECT {long_sum} FROM t; CREATE TRIGGER deep AFTER DELETE ON t BEGIN SELECT {long_sum} FROM t; END;
+        CREATE TRIGGER g BEFORE UPDATE ON t BEGIN SELECT RAISE(ABORT, 'frozen at ' || old.n); END");
+    client.batch_execute(&sql).await.unwrap();
+    check_round_trips(&cluster, "shop", &client, "TABLE long").await;
+    let plain = rusqlite::Connection::open(cluster.get_data_path().join("shop-portable")).unwrap();
+    plain
+        .set_limit(rusqlite::limits::Limit::SQLITE_LIMIT_PARSER_DEPTH, 100)
+        .unwrap();
+    assert_eq!(
+        plain.query_row("SELECT * FROM short", [], |row| row.get(0)),
+        Ok(10.5)
+    );
+    assert_eq!(
+        plain
+            .execute("UPDATE t SET n = n", [])
+            .unwrap_err()
+            .to_string(),
+        "frozen at "
+    );
+}
