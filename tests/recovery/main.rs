@@ -11,6 +11,7 @@ mod epochs;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod ledger;
+mod node_identity;
 mod nodes;
 mod operator;
 mod rehearsal;

@@ -78,6 +78,27 @@ impl TestCluster {
         self.restarted_nodes.lock().unwrap().insert(node.id, child);
     }
 
+    /// Starts a second process of node `id`, with its own data directory. `name` names that and its log.
+    pub fn start_duplicate(&self, id: &str, name: &str, edit_argv: impl FnOnce(&mut Vec<String>)) {
+        let mut argv = self.get_node(id).argv;
+        for index in 1..argv.len() {
+            match argv[index - 1].as_str() {
+                "--data-dir" => argv[index] = self.get_data_path().join(name).display().to_string(),
+                "--listen" | "--sql-listen" | "--admin-listen" | "--monitoring-listen" => {
+                    argv[index] = "127.0.0.1:0".into();
+                }
+                _ => {}
+            }
+        }
+        edit_argv(&mut argv);
+        let mut command = Command::new(&argv[0]);
+        let child = self.spawn_logged(command.args(&argv[1..]).stdin(Stdio::null()), name);
+        self.restarted_nodes
+            .lock()
+            .unwrap()
+            .insert(name.into(), child);
+    }
+
     /// Kills the node and starts it again at once. It does not wait for the node.
     pub async fn restart_node(&self, id: &str) {
         self.kill_node(id).await;

@@ -51,6 +51,8 @@ pub struct Acceptor {
     pub log_removed: Notify,
     /// Set while a batch waits for disk space.
     pub is_write_blocked: Cell<bool>,
+    /// The newest registration of this process.
+    pub node_incarnation: Cell<Revision>,
     /// For a log that is created now. The node has forgotten no term that was issued after it.
     incarnation: Cell<Revision>,
     journal_synced: Notify,
@@ -85,6 +87,7 @@ impl Acceptor {
             compaction_needed: Notify::new(),
             recovery_finished: Notify::new(),
             is_write_blocked: Cell::new(false),
+            node_incarnation: incarnation.into(),
             incarnation: incarnation.into(),
             log_removed: Notify::new(),
             journal_synced: Notify::new(),
@@ -122,6 +125,14 @@ impl Acceptor {
             self.stop_awaiting(log, &mut state.awaited_count);
         }
         (result, log.stored.get_newest_entry())
+    }
+
+    /// Makes every log recover, as if the process had started at `incarnation`.
+    pub fn restart_logs(&self, incarnation: Revision) {
+        self.incarnation.set(incarnation);
+        for log in self.state.borrow_mut().logs.values_mut() {
+            log.machine = AcceptorLog::new(incarnation, log.machine.get_metadata().clone());
+        }
     }
 
     pub fn raise_incarnation(&self, revision: Revision) {

@@ -4,23 +4,23 @@
 //! none of the logs here. So would the controllers that a restore has replaced, should they return.
 //! An acceptor with logs registers with neither.
 
-use std::fs::{self, File};
-use std::io::Write;
+use std::fs;
 use std::path::Path;
 use std::time::Duration;
 
 use tenure_node::{ControllerClient, Node};
-use tenure_protocol::Epoch;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
+use tenure_protocol::{CatalogId, Epoch};
+
+use crate::disk_identity::{mark_incomplete, replace_file};
 
 const FILE_NAME: &str = "cluster.id";
 const FORMAT_VERSION: u32 = 1;
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
-/// Waits until the catalog is the one that `directory` belongs to. Returns false if the directory
-/// has only now been assigned to this catalog, as an empty one is. `log_epoch` is the highest epoch
-/// of its logs, if it has any.
-pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch>) -> bool {
+/// Waits until the catalog is one that `directory` may belong to, and assigns the directory to it.
+/// `log_epoch` is the highest epoch of its logs, if it has any.
+pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch>) -> CatalogId {
     let stored_id = read_cluster_id(directory);
     let client = node.create_controller_client();
     let mut report_refusal = std::pin::pin!(node.report_refusal(format!(
@@ -28,19 +28,19 @@ pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch
          discard them instead, restart with an empty directory",
         directory.display()
     )));
-    let id = loop {
+    let catalog = loop {
         match fetch_own_cluster_id(node, &client, stored_id, log_epoch).await {
-            Some(id) => break id,
+            Some(catalog) => break catalog,
             None => _ = tokio::time::timeout(RETRY_INTERVAL, &mut report_refusal).await,
         }
     };
     // Without the file the next start only skips this check, so a full disk may go on.
-    if stored_id != Some(id)
-        && let Err(error) = write_cluster_id(directory, id)
+    if stored_id != Some(catalog.cluster_id)
+        && let Err(error) = write_cluster_id(directory, catalog.cluster_id)
     {
         tracing::warn!(%error, "cannot write {FILE_NAME}");
     }
-    stored_id == Some(id)
+    catalog
 }
 
 /// Returns `None` unless the logs may belong to the catalog.
@@ -49,7 +49,7 @@ async fn fetch_own_cluster_id(
     client: &ControllerClient,
     stored_id: Option<u64>,
     log_epoch: Option<Epoch>,
-) -> Option<u64> {
+) -> Option<CatalogId> {
     let Ok(ControllerResponse::CatalogId(catalog)) =
         client.call(&ControllerRequest::GetCatalogId).await
     else {
@@ -68,7 +68,7 @@ async fn fetch_own_cluster_id(
                 .is_ok()
         }
     };
-    is_own_catalog.then_some(catalog.cluster_id)
+    is_own_catalog.then_some(catalog)
 }
 
 fn format_cluster_id(id: u64) -> String {
@@ -77,15 +77,13 @@ fn format_cluster_id(id: u64) -> String {
 }
 
 /// Returns `None` if the file is missing or damaged.
-fn read_cluster_id(directory: &Path) -> Option<u64> {
+pub fn read_cluster_id(directory: &Path) -> Option<u64> {
     let text = fs::read_to_string(directory.join(FILE_NAME)).ok()?;
     let id = u64::from_str_radix(text.split(' ').nth(1)?, 16).ok()?;
     (text == format_cluster_id(id)).then_some(id)
 }
 
 fn write_cluster_id(directory: &Path, id: u64) -> std::io::Result<()> {
-    let mut file = File::create(directory.join(FILE_NAME))?;
-    file.write_all(format_cluster_id(id).as_bytes())?;
-    file.sync_all()?;
-    File::open(directory)?.sync_all()
+    mark_incomplete(directory)?;
+    replace_file(directory, FILE_NAME, &format_cluster_id(id))
 }

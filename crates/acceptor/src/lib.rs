@@ -10,8 +10,10 @@
 mod acceptor;
 mod cluster_id;
 mod compaction;
+mod disk_identity;
 mod group_sync;
 mod journal;
+mod obsolete_logs;
 mod recovery;
 mod services;
 mod store;
@@ -23,7 +25,7 @@ use std::rc::Rc;
 use std::time::{Duration, Instant};
 
 use tenure_node::{Node, NodeError, NodeListener, NodeOptions};
-use tenure_protocol::{Epoch, Revision, Role};
+use tenure_protocol::{Epoch, NodeId, Revision, Role};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
@@ -53,6 +55,14 @@ pub enum Error {
     Node(#[from] NodeError),
     #[error(transparent)]
     Journal(#[from] JournalError),
+    #[error(
+        "{} has the logs of {stored_id}; pass that as --node-id, or use another --data-dir",
+        directory.display()
+    )]
+    OtherNode {
+        directory: PathBuf,
+        stored_id: NodeId,
+    },
 }
 
 /// Runs an acceptor on the current thread. Returns only on an error.
@@ -73,6 +83,8 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
     let (store, logs, writer) = Store::open(&options.data_dir, segment_size)?;
     tracing::info!(log_count = logs.len(), elapsed = ?started_at.elapsed(), "replayed the journal");
 
+    let id = NodeId::from(options.node.node_id.as_str());
+    disk_identity::claim_directory(&options.data_dir, &id, !logs.is_empty())?;
     let (node, mut listener) = Node::bind(&options.node, Role::Acceptor).await?;
     let log_epoch = logs
         .iter()
@@ -82,7 +94,6 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
         result = register_acceptor(&node, &options.data_dir, log_epoch) => result?,
         never = refuse_connections(&mut listener) => match never {},
     };
-    let id = node.get_peer().id.clone();
     let acceptor = Rc::new(Acceptor::new(id, registration.incarnation, store, logs));
     let mut tasks = JoinSet::new();
     let shared = acceptor.clone();
@@ -118,14 +129,20 @@ async fn register_acceptor(
     directory: &Path,
     log_epoch: Option<Epoch>,
 ) -> Result<Registration, Error> {
-    Ok(Registration {
-        is_cluster_verified: cluster_id::join_cluster(node, directory, log_epoch).await,
-        incarnation: node.register(node.create_registration()).await?,
-    })
+    let stored_id = cluster_id::read_cluster_id(directory);
+    loop {
+        let catalog = cluster_id::join_cluster(node, directory, log_epoch).await;
+        let registration = node.register_with_catalog(node.create_registration(), catalog);
+        if let Some(incarnation) = registration.await? {
+            return Ok(Registration {
+                incarnation,
+                is_cluster_verified: stored_id == Some(catalog.cluster_id),
+            });
+        }
+    }
 }
 
-/// Recovers the logs after each registration. They keep the first incarnation, because that is
-/// the revision after which this process has forgotten nothing.
+/// Recovers the logs after each registration.
 async fn follow_catalog(
     acceptor: &Acceptor,
     node: &Node,
@@ -134,11 +151,25 @@ async fn follow_catalog(
 ) -> Result<Infallible, Error> {
     loop {
         let recover = async {
-            recovery::recover_logs(acceptor, node, registration.is_cluster_verified).await;
-            match tombstones::forget_tombstones(acceptor, node).await {}
+            let is_verified = registration.is_cluster_verified;
+            let is_trustable = is_verified && disk_identity::is_complete(directory);
+            // Another catalog would know other databases under the same ids.
+            let ((), has_unlisted_log) = tokio::join!(
+                recovery::recover_logs(acceptor, node, is_trustable),
+                async { is_verified && obsolete_logs::remove_obsolete_logs(acceptor, node).await },
+            );
+            let path = directory.to_owned();
+            let id = (!has_unlisted_log && is_verified).then(|| acceptor.id.clone());
+            let _ =
+                tokio::task::spawn_blocking(move || disk_identity::mark_complete(&path, id)).await;
+            node.set_recovering(false);
+            tokio::join!(
+                tombstones::forget_tombstones(acceptor, node),
+                obsolete_logs::retry_removal(acceptor, node, has_unlisted_log),
+            )
         };
         tokio::select! {
-            () = recover => {}
+            (never, ()) = recover => match never {},
             () = node.wait_until_superseded(registration.incarnation) => {}
         }
         node.set_recovering(true);
@@ -146,6 +177,13 @@ async fn follow_catalog(
             .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
             .max();
         registration = register_acceptor(node, directory, log_epoch).await?;
+        let previous = acceptor.node_incarnation.replace(registration.incarnation);
+        // Within one epoch, another process may have counted as this node meanwhile. A restore has
+        // fenced the logs instead.
+        if previous.get_epoch() == registration.incarnation.get_epoch() {
+            acceptor.restart_logs(registration.incarnation);
+            node.get_secret().close_connections();
+        }
     }
 }
 

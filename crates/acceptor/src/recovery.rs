@@ -1,17 +1,15 @@
 //! Adopts the catalog's view of this node's logs after a start, and reports when they all count.
 //!
 //! The catalog, not the disk, says which logs this node has: the disk may be empty or outdated. A
-//! sealed log counts at once. Any other is *awaited* until a writer has caught it up. A log that
-//! the catalog does not list was deleted or moved while this disk was away, and is dropped.
+//! sealed log counts at once. Any other is *awaited* until a writer has caught it up.
 
 use std::time::Duration;
 
 use rustc_hash::FxHashSet;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::acceptor_control::CatalogLog;
-use tenure_protocol::messages::append::LogExtent;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::{DatabaseId, Revision, Term};
+use tenure_protocol::{DatabaseId, Revision};
 use tenure_rpc::Backoff;
 
 use crate::acceptor::Acceptor;
@@ -20,16 +18,10 @@ use crate::services::adopt_logs;
 const MIN_RELIST_DELAY: Duration = Duration::from_millis(250);
 const MAX_RELIST_DELAY: Duration = Duration::from_secs(10);
 
-/// `is_cluster_verified` says that the data directory is not new to this catalog. Otherwise it is
-/// never trusted, and its unlisted logs are kept, since another catalog would list none.
-pub async fn recover_logs(acceptor: &Acceptor, node: &Node, is_cluster_verified: bool) {
+/// `is_trustable` says that the data directory has caught up with this catalog before.
+pub async fn recover_logs(acceptor: &Acceptor, node: &Node, is_trustable: bool) {
     let client = node.create_controller_client();
-    let stored_logs = list_stored_logs(acceptor);
     let (_, catalog) = list_logs(&client, node).await;
-    if is_cluster_verified {
-        remove_unlisted_logs(acceptor, stored_logs, &catalog);
-        acceptor.log_removed.notify_one();
-    }
     adopt_logs(acceptor, &catalog).await;
     let awaited = mark_awaited_logs(acceptor, &catalog);
     tracing::info!(
@@ -48,37 +40,12 @@ pub async fn recover_logs(acceptor: &Acceptor, node: &Node, is_cluster_verified:
         tokio::select! {
             () = wait_for_writers => {}
             () = follow_catalog(acceptor, &client, node, awaited) => {}
-            () = operator.wait_for_trust(), if is_cluster_verified => trust_logs(acceptor),
-            never = operator.report_wait(|| describe_wait(acceptor, node, is_cluster_verified)) => match never {},
+            () = operator.wait_for_trust(), if is_trustable => trust_logs(acceptor),
+            never = operator.report_wait(|| describe_wait(acceptor, node, is_trustable)) => match never {},
         }
         acceptor.sync_journal().await;
     }
     tracing::info!("every log counts");
-    node.set_recovering(false);
-}
-
-/// Returns each log that has not been removed, with its promised term.
-fn list_stored_logs(acceptor: &Acceptor) -> Vec<(DatabaseId, Term)> {
-    let logs = &acceptor.state.borrow().logs;
-    logs.iter()
-        .map(|(database, log)| (*database, log.machine.get_metadata()))
-        .filter(|(_, metadata)| metadata.log != LogExtent::default())
-        .map(|(database, metadata)| (database, metadata.promised_term))
-        .collect()
-}
-
-/// `stored_logs` must have been taken before `catalog` was read. A log that this node has joined
-/// since then has promised a higher term, which makes the removal do nothing.
-fn remove_unlisted_logs(
-    acceptor: &Acceptor,
-    mut stored_logs: Vec<(DatabaseId, Term)>,
-    catalog: &[CatalogLog],
-) {
-    stored_logs.retain(|(database, _)| !is_listed(catalog, *database));
-    for (database, term) in stored_logs {
-        tracing::debug!(%database, "dropping a log that the catalog does not list");
-        acceptor.update_log(database, |log| (log.remove(term), ()));
-    }
 }
 
 fn mark_awaited_logs(acceptor: &Acceptor, catalog: &[CatalogLog]) -> FxHashSet<DatabaseId> {
@@ -103,13 +70,13 @@ fn trust_logs(acceptor: &Acceptor) {
     }
 }
 
-fn describe_wait(acceptor: &Acceptor, node: &Node, is_cluster_verified: bool) -> String {
+fn describe_wait(acceptor: &Acceptor, node: &Node, is_trustable: bool) -> String {
     let count = acceptor.state.borrow().awaited_count;
     let wait = format!(
         "waiting for the writers of {count} logs, whose election needs a majority of acceptors \
          that are up, or all of them"
     );
-    match is_cluster_verified {
+    match is_trustable {
         true => format!(
             "{wait}; if one cannot return and this disk is current, run `tenure node trust-disk {}`",
             node.get_peer().id

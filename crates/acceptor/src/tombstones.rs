@@ -20,6 +20,8 @@ const BATCH_DELAY: Duration = Duration::from_secs(5);
 
 pub async fn forget_tombstones(acceptor: &Acceptor, node: &Node) -> Infallible {
     let client = node.create_controller_client();
+    // The journal may have replayed some.
+    acceptor.log_removed.notify_one();
     loop {
         acceptor.log_removed.notified().await;
         tokio::time::sleep(BATCH_DELAY).await;

@@ -99,9 +99,10 @@ impl HostedWriter {
         match action {
             Action::ConnectAcceptors(membership) => self.connect_acceptors(&membership),
             Action::SendToAcceptor(acceptor, message) => {
-                self.context
-                    .acceptors
-                    .send(&acceptor, self.handle.database, message)
+                let peers = self.handle.acceptors.borrow();
+                if let Some(peer) = peers.iter().find(|peer| peer.id == acceptor) {
+                    (self.context.acceptors).send(peer, self.handle.database, message);
+                }
             }
             Action::SendToGateway(link, message) => {
                 self.context.gateways.send(link, self.handle.id, message)
@@ -195,10 +196,11 @@ impl HostedWriter {
             .acceptors
             .replace(membership.iter_peers().cloned().collect());
         for peer in membership.iter_peers() {
-            if self.context.acceptors.connect(peer) {
-                self.handle
-                    .update(|machine, _| machine.handle_acceptor_connected(&peer.id));
-            }
+            let is_open = self.context.acceptors.connect(peer);
+            self.handle.update(|machine, _| match is_open {
+                true => machine.handle_acceptor_connected(&peer.id),
+                false => machine.handle_acceptor_disconnected(&peer.id),
+            });
         }
     }
 

@@ -161,7 +161,7 @@ impl PageClient {
         let path = self.links.get_path(&peer.address);
         let result = tokio::select! {
             biased;
-            result = clients.call(&path, 0, &call, timeout) => result,
+            result = clients.call(peer.into(), path.relay.clone(), &call, timeout) => result,
             () = self.links.wait_for_other_path(&path) => Err(RpcError::Closed),
         };
         match result {

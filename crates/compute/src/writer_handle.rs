@@ -9,7 +9,7 @@ use tenure_engine::{Database, EngineError};
 use tenure_protocol::messages::compute_control::WriterSpec;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::statement::Request;
-use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, NodeId, Peer, SessionId, WriterId};
+use tenure_protocol::{ConcurrencyControl, DatabaseId, Lsn, Peer, SessionId, WriterId};
 use tokio::task::spawn_local;
 
 use crate::scheduler::Scheduler;
@@ -121,8 +121,8 @@ impl WriterHandle {
         (self.machine.borrow_mut()).update_oldest_snapshot(engine_lsn, self.scheduler.get_time())
     }
 
-    pub fn uses_acceptor(&self, acceptor: &NodeId) -> bool {
-        (self.acceptors.borrow().iter()).any(|peer| peer.id == *acceptor)
+    pub fn uses_acceptor(&self, acceptor: &Peer) -> bool {
+        self.acceptors.borrow().contains(acceptor)
     }
 
     pub fn get_log_source(&self) -> LogSource {

@@ -26,6 +26,7 @@ fn handle_replies(replies: Vec<(u8, AcceptorMessage)>) -> bool {
     let grant = TermGrant {
         term: TERM,
         issued_at: Revision(2),
+        acceptor_incarnations: Default::default(),
         membership: Membership {
             members: members.to_vec(),
             new_members: None,
@@ -62,6 +63,7 @@ fn create_replies() -> Vec<(u8, AcceptorMessage)> {
             is_recovering,
             log,
             stored_size: 0,
+            node_incarnation: Revision::ZERO,
         })
     };
     let acknowledge = |flush_lsn| {

@@ -87,8 +87,11 @@ async fn maintain_registration(
             None => node.register(create_registration()).await?,
         };
         (shards.broadcast(|| ShardCommand::SetIncarnation(Some(incarnation)))).await;
-        // The wait fails only without a sender, which `node` holds.
-        let _ = (live_gateways.wait_for(|live| live.is_revoked(incarnation))).await;
+        tokio::select! {
+            // The wait fails only without a sender, which `node` holds.
+            _ = live_gateways.wait_for(|live| live.is_revoked(incarnation)) => {}
+            () = node.wait_until_superseded(incarnation) => {}
+        }
         tracing::warn!(%incarnation, "the controller revoked this gateway; closing all sessions");
         process.terminate_sessions(Termination::Revocation).await;
     }

@@ -10,7 +10,7 @@ use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, ControllerService,
 };
 use tenure_protocol::messages::links::NetworkPath;
-use tenure_rpc::{Backoff, ClientPool, ClusterSecret, RpcError};
+use tenure_rpc::{Backoff, ClientPool, ClusterSecret, Endpoint, RpcError};
 
 use crate::links::{LeaderSearch, Links};
 
@@ -69,7 +69,13 @@ impl ControllerClient {
                     search.choose_path(self.links.as_ref().and_then(|it| it.get_leader_path()));
                 *self.latest_path.lock() = Some(path.clone());
                 let call = (*self.catalog_id.lock(), request.clone());
-                match self.clients.call(&path, 0, &call, ATTEMPT_TIMEOUT).await {
+                let (endpoint, relay) =
+                    (Endpoint::new(path.address.clone(), 0), path.relay.clone());
+                match self
+                    .clients
+                    .call(endpoint, relay, &call, ATTEMPT_TIMEOUT)
+                    .await
+                {
                     Ok(Err(ControllerError::Unavailable(reason))) => {
                         tracing::debug!(reason, "the controller cannot decide yet");
                         break;

@@ -1,16 +1,13 @@
 //! One process's identity in the cluster.
 
-use std::convert::Infallible;
+mod registration;
+
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
-use std::time::Duration;
 
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::messages::controller::{
-    ControllerRequest, ControllerResponse, Refusal, Registration,
-};
 use tenure_protocol::messages::links::{LinkCheckService, NetworkPath, PingService};
 use tenure_protocol::messages::probe::{
     LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
@@ -28,8 +25,6 @@ use crate::monitoring::{install_recorder, serve_monitoring};
 use crate::{
     ControllerClient, NodeError, NodeOptions, NodeSockets, OperatorChannel, register_listener,
 };
-
-const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Clones share their state, on any thread.
 #[derive(Clone, Debug)]
@@ -55,6 +50,8 @@ struct Shared {
     operator_channel: OperatorChannel,
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
+    /// Set while another process has this node's id.
+    has_successor: AtomicBool,
     /// The build of a replaced process that still serves sessions, if it is older than this one.
     predecessor_build: Mutex<Option<Build>>,
     load_source: OnceLock<Arc<dyn LoadSource>>,
@@ -121,6 +118,7 @@ impl Node {
             is_recovering: AtomicBool::new(role == Role::Acceptor),
             is_draining: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            has_successor: AtomicBool::new(false),
             predecessor_build: Mutex::default(),
             load_source: OnceLock::new(),
             recorder: recorder.transpose()?,
@@ -165,7 +163,7 @@ impl Node {
         *self.shared.catalog_id.lock() = state.catalog_id;
         let is_older = |build: &Build| build.versions.newest < get_build().versions.newest;
         *self.shared.predecessor_build.lock() = state.build.filter(is_older);
-        self.shared.incarnation.send_replace(state.incarnation);
+        self.set_incarnation(state.incarnation);
         self.shared.live_gateways.send_replace(state.live_gateways);
         (self.shared.is_draining).store(state.is_draining, Ordering::SeqCst);
         Ok(())
@@ -204,93 +202,19 @@ impl Node {
         *self.shared.catalog_id.lock()
     }
 
-    /// Returns this node's registration with a fresh nonce, for the role to complete.
-    pub fn create_registration(&self) -> Registration {
-        Registration {
-            peer: self.shared.peer.clone(),
-            role: self.shared.role,
-            size: None,
-            shard_count: 1,
-            max_writer_count: None,
-            sql_address: None,
-            failure_domain: self.shared.options.failure_domain.clone(),
-            nonce: rand::random(),
-            replaced_incarnation: Revision::ZERO,
-            build: get_build().clone(),
-        }
-    }
-
-    /// Waits until a controller has recorded `registration`, and returns the new incarnation.
-    pub async fn register(&self, mut registration: Registration) -> Result<Revision, NodeError> {
-        let client = self.create_controller_client();
-        let reason = loop {
-            let request = ControllerRequest::Register(registration.clone());
-            match client.call(&request).await {
-                Ok(ControllerResponse::Registered {
-                    incarnation,
-                    cluster_id,
-                }) => {
-                    self.shared.secret.set_cluster_id(cluster_id);
-                    let epoch = incarnation.get_epoch();
-                    *self.shared.catalog_id.lock() = Some(CatalogId { cluster_id, epoch });
-                    tracing::info!(%incarnation, address = %self.shared.peer.address, "registered");
-                    self.shared.incarnation.send_replace(Some(incarnation));
-                    return Ok(incarnation);
-                }
-                Ok(ControllerResponse::NotRegistered { incarnation }) => {
-                    registration.replaced_incarnation = incarnation;
-                }
-                Ok(response) => break format!("unexpected {response:?}"),
-                Err(error) => break error.to_string(),
-            }
-        };
-        Err(NodeError::RegistrationRefused(reason))
-    }
-
-    /// Ends the incarnation, so that the node counts as down, and keeps telling the controllers
-    /// and through them the operator why it does not register.
-    pub async fn report_refusal(&self, reason: String) -> Infallible {
-        tracing::error!("{reason}");
-        self.shared.incarnation.send_replace(None);
-        let request = ControllerRequest::ReportRefusal(Refusal {
-            peer: self.shared.peer.clone(),
-            role: self.shared.role,
-            reason,
-        });
-        let client = self.create_controller_client();
-        loop {
-            // The next report takes the place of one that failed.
-            let _ = client.call(&request).await;
-            tokio::time::sleep(REFUSAL_REPORT_INTERVAL).await;
-        }
-    }
-
-    /// Returns once a probe shows that the catalog has replaced `incarnation`. That happens when
-    /// the catalog is restored.
-    pub async fn wait_until_superseded(&self, incarnation: Revision) {
-        let mut probed = self.shared.probed_incarnation.subscribe();
-        // The wait fails only without a sender, which `self` holds.
-        while probed.changed().await.is_ok() && *probed.borrow_and_update() <= incarnation {}
-        tracing::warn!(%incarnation, "the catalog has replaced this incarnation");
-    }
-
-    /// Registers, and does so again whenever the incarnation is superseded.
-    pub async fn maintain_registration(
-        &self,
-        create_registration: impl Fn() -> Registration,
-    ) -> Result<Infallible, NodeError> {
-        loop {
-            let incarnation = self.register(create_registration()).await?;
-            self.wait_until_superseded(incarnation).await;
-        }
-    }
-
     pub fn get_operator_channel(&self) -> &OperatorChannel {
         &self.shared.operator_channel
     }
 
     pub fn get_incarnation(&self) -> Option<Revision> {
         *self.shared.incarnation.borrow()
+    }
+
+    fn set_incarnation(&self, incarnation: Option<Revision>) {
+        self.shared
+            .secret
+            .set_incarnation(incarnation.unwrap_or_default());
+        self.shared.incarnation.send_replace(incarnation);
     }
 
     pub fn watch_incarnation(&self) -> watch::Receiver<Option<Revision>> {
@@ -336,6 +260,8 @@ impl Node {
     pub(crate) fn check_readiness(&self) -> Result<(), &'static str> {
         if self.get_incarnation().is_none() {
             Err("not registered")
+        } else if self.has_successor() {
+            Err("superseded by another process")
         } else if self.shared.is_recovering.load(Ordering::Relaxed) {
             Err("recovering")
         } else if self.is_stopping() {
@@ -349,7 +275,8 @@ impl Node {
         }
     }
 
-    fn answer_probe(
+    /// Ignores a probe for a node that had this address before.
+    fn apply_probe(
         &self,
         Probe {
             live_gateways,
@@ -357,8 +284,11 @@ impl Node {
             recipient,
             link_plan,
         }: Probe,
-    ) -> ProbeResponse {
-        if let Some((_, incarnation)) = recipient.filter(|(id, _)| *id == self.shared.peer.id) {
+    ) {
+        if let Some((id, incarnation)) = recipient {
+            if id != self.shared.peer.id {
+                return;
+            }
             self.shared.probed_incarnation.send_replace(incarnation);
             if let Some(plan) = link_plan {
                 self.get_links().set_plan(plan);
@@ -372,6 +302,10 @@ impl Node {
             }
             is_newer
         });
+    }
+
+    fn answer_probe(&self, probe: Probe) -> ProbeResponse {
+        self.apply_probe(probe);
         ProbeResponse {
             incarnation: self.get_incarnation(),
             is_recovering: self.shared.is_recovering.load(Ordering::Relaxed),
@@ -429,6 +363,19 @@ impl NodeListener {
                     connections.spawn(incoming.serve_calls::<LinkCheckService, _>(check_links));
                 }
                 ServiceKind::Relay => drop(connections.spawn(incoming.serve_relay())),
+                // A restore calls the other services across clusters, so they check each request.
+                service @ (ServiceKind::Append
+                | ServiceKind::LogFeed
+                | ServiceKind::Session
+                | ServiceKind::Handoff
+                | ServiceKind::ComputeControl
+                | ServiceKind::GatewayControl)
+                    if incoming.is_from_other_cluster() =>
+                {
+                    tracing::debug!(?service, "refused a node of another cluster");
+                }
+                // Raft decides by itself which process is a member.
+                service if service != ServiceKind::Raft && node.has_successor() => {}
                 _ => return incoming,
             }
         }

@@ -1,10 +1,12 @@
 //! Facts that the controller records in the catalog and passes to other nodes.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
+use crate::version::FieldSince;
 use crate::{Lsn, NodeId, Revision, Term, WriterId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -182,6 +184,10 @@ pub struct TermGrant {
     pub membership: Membership,
     /// `None` only for a log that a restored catalog found open.
     pub consumed_seal: Option<ConsumedSeal>,
+    /// Each acceptor's incarnation at `issued_at`. Its earlier processes do not count in this term,
+    /// since the current one may have recovered without it.
+    #[serde(with = "FieldSince::<4>")]
+    pub acceptor_incarnations: BTreeMap<NodeId, Revision>,
 }
 
 impl TermGrant {

@@ -3,7 +3,7 @@
 use sha2::{Digest, Sha256};
 use tenure_protocol::NodeId;
 
-/// A digest of the connecting node's id, which the handshake sends before any encryption. It
+/// A digest of a node's id, which the handshake sends before any encryption. It
 /// grants nothing: every holder of the cluster secret is trusted alike.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct CallerId(pub(crate) [u8; 8]);

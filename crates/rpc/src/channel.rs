@@ -191,8 +191,12 @@ async fn write_frames(write_half: &mut WriteHalf, shared: &Shared) -> std::io::R
 async fn run_keepalive(shared: Arc<Shared>) {
     let mut interval = tokio::time::interval(KEEPALIVE_INTERVAL);
     interval.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let generation = shared.secret.get_connection_generation();
     loop {
         interval.tick().await;
+        if shared.secret.get_connection_generation() != generation {
+            return shared.close();
+        }
         shared.queue_frame(&(), &[]);
         if shared.is_receiver_waiting.load(Ordering::Relaxed)
             && shared.silent_interval_count.fetch_add(1, Ordering::Relaxed)

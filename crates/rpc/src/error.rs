@@ -23,6 +23,10 @@ pub enum RpcError {
     },
     #[error("the peer has a different cluster secret")]
     Unauthenticated,
+    #[error("another node listens at its address")]
+    OtherNode,
+    #[error("its address leads to a process that has been superseded")]
+    SupersededProcess,
     #[error("malformed message: {0}")]
     Malformed(String),
     #[error(transparent)]

@@ -3,30 +3,35 @@
 //! ```text
 //! client: the preamble: magic, version range, cluster, service, shard, caller
 //! client: hello (whether it requires TLS, and a nonce)
-//! server: version range, hello, HMAC(secret, "server", preamble, both hellos)
+//! server: version range, hello, identity, HMAC(secret, "server", preamble, both hellos)
 //! both:   a TLS handshake, if either hello requires it
 //! client: HMAC(secret, "client", preamble, both hellos)
 //! ```
 //!
 //! Both proofs cover both hellos and both ranges, so changing one in transit fails the handshake. The
 //! client's proof travels inside TLS, which ties the session to the client and to the preamble.
+//!
+//! The proofs also cover the server's identity, and the client sends its own only to the process
+//! that it means. So no message reaches any other.
 
 use std::io;
 use std::time::Duration;
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
-use smol_str::SmolStr;
-use tenure_protocol::{Peer, Service, ServiceKind, VersionRange, WriterLocation};
+use tenure_protocol::{ClusterVersion, Revision, Service, ServiceKind, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::channel::{Receiver, Sender, open_channel};
+use crate::resolver::resolve_address;
 use crate::socket::Socket;
-use crate::{CallerId, ClusterSecret, RpcError};
+use crate::{CallerId, ClusterSecret, Endpoint, ProcessIdentity, RpcError};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAGIC: [u8; 4] = *b"TNUR";
+/// A server identifies itself if both ends support this version, even before it is committed.
+pub(crate) const IDENTITY_VERSION: ClusterVersion = ClusterVersion(4);
 
 /// One byte that is nonzero if the sender requires TLS, and a nonce.
 type Hello = [u8; 17];
@@ -66,6 +71,7 @@ struct Transcript {
     server_versions: VersionRange,
     /// The client's, then the server's.
     hellos: [Hello; 2],
+    server: Option<ProcessIdentity>,
 }
 
 impl Transcript {
@@ -77,6 +83,11 @@ impl Transcript {
         let mac = secret.compute_mac(side, &self.preamble.encode());
         mac.chain_update(self.hellos.as_flattened())
             .chain_update(encode_versions(self.server_versions))
+            .chain_update(self.encode_server())
+    }
+
+    fn encode_server(&self) -> Vec<u8> {
+        self.server.map(ProcessIdentity::encode).unwrap_or_default()
     }
 
     fn compute_proof(&self, secret: &ClusterSecret, side: &str) -> Proof {
@@ -84,34 +95,6 @@ impl Transcript {
             .finalize()
             .into_bytes()
             .into()
-    }
-}
-
-/// A node's `host:port` and one of its shards. A role with one thread has only shard 0.
-#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Endpoint {
-    pub address: SmolStr,
-    pub shard: u16,
-}
-
-impl Endpoint {
-    pub fn new(address: impl Into<SmolStr>, shard: u16) -> Self {
-        Self {
-            address: address.into(),
-            shard,
-        }
-    }
-}
-
-impl From<&Peer> for Endpoint {
-    fn from(peer: &Peer) -> Self {
-        Self::new(peer.address.clone(), 0)
-    }
-}
-
-impl From<&WriterLocation> for Endpoint {
-    fn from(location: &WriterLocation) -> Self {
-        Self::new(location.node.address.clone(), location.shard)
     }
 }
 
@@ -165,6 +148,14 @@ async fn read_array<const N: usize>(
     Ok(bytes)
 }
 
+async fn read_identity(socket: &mut TcpStream) -> Result<ProcessIdentity, RpcError> {
+    Ok(ProcessIdentity {
+        node: CallerId(read_array(socket).await?),
+        cluster_id: socket.read_u64_le().await?,
+        incarnation: Revision(socket.read_u64_le().await?),
+    })
+}
+
 /// Opens a connection for the stream service `S`.
 pub async fn connect<S: Service>(
     endpoint: &Endpoint,
@@ -189,7 +180,8 @@ pub(crate) async fn connect_socket(
         caller: secret.caller,
     };
     let handshake = async {
-        let mut socket = TcpStream::connect(endpoint.address.as_str()).await?;
+        let addresses = resolve_address(&endpoint.address).await?;
+        let mut socket = TcpStream::connect(&addresses[..]).await?;
         socket.set_nodelay(true)?;
         let client_hello = create_hello(&socket, secret)?;
         socket
@@ -198,12 +190,25 @@ pub(crate) async fn connect_socket(
         let server_versions = read_versions(&mut socket).await?;
         let versions = negotiate_versions(secret, server_versions)?;
         let hellos = [client_hello, read_array(&mut socket).await?];
+        let server = match versions.newest >= IDENTITY_VERSION {
+            true => Some(read_identity(&mut socket).await?),
+            false => None,
+        };
         let transcript = Transcript {
             preamble,
             server_versions,
             hellos,
+            server,
         };
         verify_proof(&mut socket, transcript.compute_mac(secret, "server")).await?;
+        match server {
+            Some(server) => endpoint.check_server(server, service, preamble.cluster_id)?,
+            // Every current process supports the committed version.
+            None if endpoint.node.is_some() && secret.get_cluster_version() >= IDENTITY_VERSION => {
+                return Err(RpcError::SupersededProcess);
+            }
+            None => {}
+        }
         let mut socket = if transcript.requires_tls() {
             Socket::from_tls(
                 Box::pin(secret.tls_identity.connect(socket)).await?,
@@ -229,14 +234,17 @@ pub(crate) async fn authenticate_client(
         socket.set_nodelay(true)?;
         let server_hello = create_hello(&socket, secret)?;
         let hellos = [read_array(&mut socket).await?, server_hello];
+        let has_identity = preamble.versions.newest.min(secret.versions.newest) >= IDENTITY_VERSION;
         let transcript = Transcript {
             preamble,
             server_versions: secret.versions,
             hellos,
+            server: has_identity.then(|| secret.get_identity()),
         };
         let proof = transcript.compute_proof(secret, "server");
+        let (range, identity) = (encode_versions(secret.versions), transcript.encode_server());
         socket
-            .write_all(&[&encode_versions(secret.versions)[..], &server_hello, &proof].concat())
+            .write_all(&[&range[..], &server_hello, &identity, &proof].concat())
             .await?;
         let versions = negotiate_versions(secret, preamble.versions)?;
         let expected = transcript.compute_mac(secret, "client");

@@ -95,8 +95,10 @@ impl Incoming {
         self.preamble.shard
     }
 
+    /// Returns false if either end has not registered.
     pub fn is_from_other_cluster(&self) -> bool {
-        ![0, self.secret.get_cluster_id()].contains(&self.preamble.cluster_id)
+        let cluster_ids = [self.secret.get_cluster_id(), self.preamble.cluster_id];
+        cluster_ids[0] != cluster_ids[1] && !cluster_ids.contains(&0)
     }
 
     /// Authenticates the peer and opens the stream service `S` on the current runtime.

@@ -4,16 +4,18 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
+use smol_str::SmolStr;
 use tenure_protocol::Service;
-use tenure_protocol::messages::links::NetworkPath;
 
 use crate::{Client, ClusterSecret, Endpoint, RpcError};
 
-/// Has one connection for each path and shard.
+type ClientKey = (Endpoint, Option<SmolStr>);
+
+/// Has one connection for each endpoint and relay.
 #[derive(Debug)]
 pub struct ClientPool<S: Service> {
     secret: ClusterSecret,
-    clients: Mutex<FxHashMap<(NetworkPath, u16), Client<S>>>,
+    clients: Mutex<FxHashMap<ClientKey, Client<S>>>,
 }
 
 impl<S: Service> ClientPool<S> {
@@ -27,27 +29,32 @@ impl<S: Service> ClientPool<S> {
     /// See [`Client::call`].
     pub async fn call(
         &self,
-        path: &NetworkPath,
-        shard: u16,
+        endpoint: Endpoint,
+        relay: Option<SmolStr>,
         request: &S::Request,
         timeout: Duration,
     ) -> Result<S::Response, RpcError> {
-        let create_client = || {
-            let endpoint = Endpoint::new(path.address.clone(), shard);
-            Client::with_relay(endpoint, path.relay.clone(), self.secret.clone())
-        };
-        let key = (path.clone(), shard);
-        let client = self
-            .clients
-            .lock()
-            .entry(key)
-            .or_insert_with(create_client)
-            .clone();
-        client.call(request, timeout).await
+        self.get_client((endpoint, relay))
+            .call(request, timeout)
+            .await
     }
 
-    /// Closes the connections on the other paths, once their calls have ended.
-    pub fn retain_paths(&self, is_needed: impl Fn(&NetworkPath) -> bool) {
-        self.clients.lock().retain(|(path, _), _| is_needed(path));
+    fn get_client(&self, key: ClientKey) -> Client<S> {
+        let mut clients = self.clients.lock();
+        if let Some(client) = clients.get(&key) {
+            return client.clone();
+        }
+        let (endpoint, relay) = key.clone();
+        clients.retain(|(other, _), _| {
+            other.node != endpoint.node || other.min_incarnation >= endpoint.min_incarnation
+        });
+        let client = Client::with_relay(endpoint, relay, self.secret.clone());
+        clients.insert(key, client.clone());
+        client
+    }
+
+    /// Closes the connections to the other endpoints, once their calls have ended.
+    pub fn retain_endpoints(&self, is_needed: impl Fn(&Endpoint) -> bool) {
+        (self.clients.lock()).retain(|(endpoint, _), _| is_needed(endpoint));
     }
 }

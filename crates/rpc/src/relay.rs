@@ -1,7 +1,7 @@
 //! Connects through another node, when the direct link is cut or slow.
 //!
 //! ```text
-//! caller: a handshake with the relay, then the target's address, shard and service
+//! caller: a handshake with the relay, then the target's address, shard, service and identity
 //! relay:  a handshake with the target, then the versions that all three support, or a refusal
 //! ```
 //!
@@ -12,10 +12,11 @@ use std::io;
 use std::time::Duration;
 
 use bytes::BytesMut;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::{ServiceKind, VersionRange};
+use tenure_protocol::version::{FieldSince, with_message_version};
+use tenure_protocol::{NodeId, Revision, ServiceKind, VersionRange};
 use tokio::time::timeout;
 
 use crate::handshake::{HANDSHAKE_TIMEOUT, connect_socket};
@@ -27,7 +28,17 @@ const COPY_SIZE: usize = 64 << 10;
 /// Both ends send a keepalive every second, and each gives up on the other sooner than this.
 const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
-type Target = (SmolStr, u16, ServiceKind);
+#[derive(Serialize, Deserialize)]
+struct Target {
+    address: SmolStr,
+    shard: u16,
+    service: ServiceKind,
+    #[serde(with = "FieldSince::<4>")]
+    node: Option<NodeId>,
+    #[serde(with = "FieldSince::<4>")]
+    min_incarnation: Revision,
+}
+
 /// `None` if the target refused the connection.
 type Outcome = Option<VersionRange>;
 
@@ -43,9 +54,15 @@ pub(crate) async fn connect_through_relay(
         Err(RpcError::Refused) => return Err(RpcError::Closed),
         result => result?,
     };
-    let target: Target = (endpoint.address.clone(), endpoint.shard, service);
-    write_value(&mut socket.write_half, &target).await?;
-    let outcome: Outcome = timeout(HANDSHAKE_TIMEOUT, read_value(&mut socket.read_half)).await??;
+    let target = Target {
+        address: endpoint.address.clone(),
+        shard: endpoint.shard,
+        service,
+        node: endpoint.node.clone(),
+        min_incarnation: endpoint.min_incarnation,
+    };
+    write_value(&mut socket, &target).await?;
+    let outcome: Outcome = timeout(HANDSHAKE_TIMEOUT, read_value(&mut socket)).await??;
     socket.versions = outcome.ok_or(RpcError::Refused)?;
     Ok(socket)
 }
@@ -55,19 +72,21 @@ pub(crate) async fn serve_relay(
     mut caller: Socket,
     secret: &ClusterSecret,
 ) -> Result<(), RpcError> {
-    let target = timeout(
-        HANDSHAKE_TIMEOUT,
-        read_value::<Target>(&mut caller.read_half),
-    );
-    let (address, shard, service) = target.await??;
+    let target: Target = timeout(HANDSHAKE_TIMEOUT, read_value(&mut caller)).await??;
+    let endpoint = Endpoint {
+        address: target.address,
+        shard: target.shard,
+        node: target.node,
+        min_incarnation: target.min_incarnation,
+    };
     let secret = &secret.clone().with_versions(caller.versions);
-    let mut target = match connect_socket(&Endpoint::new(address, shard), service, secret).await {
+    let mut target = match connect_socket(&endpoint, target.service, secret).await {
         Err(RpcError::Refused) => {
-            return Ok(write_value(&mut caller.write_half, &Outcome::None).await?);
+            return Ok(write_value(&mut caller, &Outcome::None).await?);
         }
         result => result?,
     };
-    write_value(&mut caller.write_half, &Some(target.versions)).await?;
+    write_value(&mut caller, &Some(target.versions)).await?;
     // The caller must have read the outcome before a frame follows it.
     let mut buffer = BytesMut::new();
     copy_chunk(&mut caller.read_half, &mut target.write_half, &mut buffer).await?;
@@ -78,18 +97,20 @@ pub(crate) async fn serve_relay(
     Ok(())
 }
 
-async fn write_value(writer: &mut WriteHalf, value: &impl Serialize) -> io::Result<()> {
-    let bytes = postcard::to_vec(value).expect("targets and outcomes have a postcard encoding");
-    writer.write_all(&bytes).await
+async fn write_value(socket: &mut Socket, value: &impl Serialize) -> io::Result<()> {
+    let bytes = with_message_version(socket.versions.newest, || postcard::to_vec(value));
+    let bytes = bytes.expect("targets and outcomes have a postcard encoding");
+    socket.write_half.write_all(&bytes).await
 }
 
-async fn read_value<T: DeserializeOwned>(reader: &mut ReadHalf) -> Result<T, RpcError> {
+async fn read_value<T: DeserializeOwned>(socket: &mut Socket) -> Result<T, RpcError> {
     let mut buffer = BytesMut::new();
     while buffer.len() < MAX_VALUE_SIZE {
-        if reader.read_into(&mut buffer).await? == 0 {
+        if socket.read_half.read_into(&mut buffer).await? == 0 {
             return Err(RpcError::Closed);
         }
-        if let Ok(value) = postcard::from_bytes_exact(&buffer) {
+        let decode_value = || postcard::from_bytes_exact(&buffer);
+        if let Ok(value) = with_message_version(socket.versions.newest, decode_value) {
             return Ok(value);
         }
     }

@@ -6,10 +6,10 @@ use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
-use tenure_protocol::{ClusterVersion, VersionRange};
+use tenure_protocol::{ClusterVersion, Revision, VersionRange};
 
-use crate::CallerId;
 use crate::tls::TlsIdentity;
+use crate::{CallerId, ProcessIdentity};
 
 /// Which connections a node requires to use TLS. A connection uses it if either end requires it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -28,8 +28,11 @@ pub struct ClusterSecret {
     pub(crate) tls_identity: TlsIdentity,
     tls_policy: TlsPolicy,
     pub(crate) caller: CallerId,
-    /// Clones share it. It is 0 until the node has registered.
+    /// Clones share these two. They are 0 until the node has registered.
     cluster_id: Arc<AtomicU64>,
+    incarnation: Arc<AtomicU64>,
+    /// A connection closes once this has changed. Clones share it.
+    connection_generation: Arc<AtomicU64>,
     pub(crate) versions: VersionRange,
     /// The newest version that is known to be committed. Clones share it.
     cluster_version: Arc<AtomicU16>,
@@ -40,6 +43,8 @@ impl ClusterSecret {
         let seed = start_mac(secret.as_ref(), "tls key").finalize();
         Self {
             cluster_id: Arc::default(),
+            incarnation: Arc::default(),
+            connection_generation: Arc::default(),
             versions: VersionRange::SUPPORTED,
             cluster_version: Arc::new(ClusterVersion::FIRST_NEGOTIATED.0.into()),
             key: secret.as_ref().into(),
@@ -77,6 +82,28 @@ impl ClusterSecret {
 
     pub(crate) fn get_cluster_id(&self) -> u64 {
         self.cluster_id.load(Ordering::Relaxed)
+    }
+
+    /// Sets the incarnation that later callers see.
+    pub fn set_incarnation(&self, incarnation: Revision) {
+        self.incarnation.store(incarnation.0, Ordering::Relaxed);
+    }
+
+    /// Closes every open connection at its next keepalive.
+    pub fn close_connections(&self) {
+        self.connection_generation.fetch_add(1, Ordering::Relaxed);
+    }
+
+    pub(crate) fn get_connection_generation(&self) -> u64 {
+        self.connection_generation.load(Ordering::Relaxed)
+    }
+
+    pub(crate) fn get_identity(&self) -> ProcessIdentity {
+        ProcessIdentity {
+            node: self.caller,
+            cluster_id: self.get_cluster_id(),
+            incarnation: Revision(self.incarnation.load(Ordering::Relaxed)),
+        }
     }
 
     /// Makes every connection, also an open one, use the committed `version` if its peer can.

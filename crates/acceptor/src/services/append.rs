@@ -93,6 +93,7 @@ impl Connection<'_> {
                 if let AcceptorMessage::Vote(vote) = &mut message {
                     let state = self.acceptor.state.borrow();
                     vote.stored_size = state.logs[&database].stored.get_records_size();
+                    vote.node_incarnation = self.acceptor.node_incarnation.get();
                 }
                 self.acceptor
                     .send_reply(entry, &self.sender, (database, message));

@@ -2,15 +2,35 @@
 
 use tenure_protocol::Term;
 use tenure_protocol::messages::acceptor_control::{
-    AcceptorRequest, AcceptorResponse, CatalogLog, FencedLog,
+    AcceptorControlService, AcceptorRequest, AcceptorResponse, CatalogLog, FencedLog,
 };
+use tenure_rpc::Incoming;
+use tokio::sync::Notify;
 
 use crate::acceptor::Acceptor;
 
 /// Other connections get a turn after this many logs.
 const LOGS_PER_STEP: usize = 512;
 
-pub async fn handle_request(acceptor: &Acceptor, request: AcceptorRequest) -> AcceptorResponse {
+/// The controller of another cluster has other databases under the same ids. It may only fence,
+/// as the first step of a restore. Any other request closes the connection, so that the controller
+/// names its cluster again after the restore.
+pub async fn serve_control(acceptor: &Acceptor, incoming: Incoming) {
+    let (is_other_cluster, request_refused) = (incoming.is_from_other_cluster(), &Notify::new());
+    let handler = |request| async move {
+        if is_other_cluster && !matches!(request, AcceptorRequest::Fence { .. }) {
+            request_refused.notify_one();
+            return std::future::pending().await;
+        }
+        handle_request(acceptor, request).await
+    };
+    tokio::select! {
+        () = incoming.serve_calls::<AcceptorControlService, _>(handler) => {}
+        () = request_refused.notified() => tracing::debug!("refused a controller of another cluster"),
+    }
+}
+
+async fn handle_request(acceptor: &Acceptor, request: AcceptorRequest) -> AcceptorResponse {
     match request {
         AcceptorRequest::GetLogStatus(database) => {
             let found = (acceptor.state.borrow().logs.get(&database))

@@ -8,7 +8,6 @@ mod feed;
 use std::rc::Rc;
 
 use tenure_protocol::ServiceKind;
-use tenure_protocol::messages::acceptor_control::AcceptorControlService;
 use tenure_rpc::{Incoming, RpcError};
 
 pub use self::control::adopt_logs;
@@ -41,17 +40,10 @@ pub async fn serve_connection(
 ) -> Result<(), JournalError> {
     let service = incoming.get_service();
     let Err(error) = match service {
-        ServiceKind::Append | ServiceKind::LogFeed if incoming.is_from_other_cluster() => {
-            tracing::debug!(?service, "refused a node of another cluster");
-            return Ok(());
-        }
         ServiceKind::Append => append::serve_appends(&acceptor, incoming).await,
         ServiceKind::LogFeed => feed::serve_feed(&acceptor, incoming).await,
         ServiceKind::AcceptorControl => {
-            let handler = |request| control::handle_request(&acceptor, request);
-            incoming
-                .serve_calls::<AcceptorControlService, _>(handler)
-                .await;
+            control::serve_control(&acceptor, incoming).await;
             return Ok(());
         }
         _ => Err(RpcError::UnknownProtocol.into()),

@@ -6,10 +6,10 @@ use std::sync::{Arc, Mutex};
 
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::controller::{
-    ControllerRequest, ControllerResponse, ControllerService,
+    ControllerRequest, ControllerResponse, ControllerService, IncarnationStatus,
 };
 use tenure_protocol::{
-    CatalogId, DatabaseId, Epoch, Membership, Peer, Revision, Seal, Term, TermGrant,
+    CatalogId, ClusterVersion, DatabaseId, Epoch, Membership, Peer, Revision, Seal, Term, TermGrant,
 };
 use tenure_rpc::Listener;
 
@@ -19,6 +19,9 @@ const PAGE_LIMIT: usize = 1000;
 struct Catalog {
     cluster_id: u64,
     revision: Revision,
+    /// Answers the next registration, as empty controllers that have just started would.
+    other_cluster_id: Option<u64>,
+    registration_count: usize,
     nodes: BTreeMap<String, Peer>,
     logs: BTreeMap<DatabaseId, (Term, Option<Seal>)>,
 }
@@ -28,11 +31,12 @@ impl Catalog {
         match request {
             ControllerRequest::Register(registration) => {
                 self.revision = self.revision.next();
+                self.registration_count += 1;
                 self.nodes
                     .insert(registration.peer.id.to_string(), registration.peer);
                 ControllerResponse::Registered {
                     incarnation: self.revision,
-                    cluster_id: self.cluster_id,
+                    cluster_id: self.other_cluster_id.take().unwrap_or(self.cluster_id),
                 }
             }
             ControllerRequest::GetCatalogId => ControllerResponse::CatalogId(CatalogId {
@@ -50,6 +54,14 @@ impl Catalog {
                     revision: self.revision,
                     logs: page.collect(),
                 }
+            }
+            ControllerRequest::CheckIncarnation(_) => {
+                ControllerResponse::IncarnationStatus(IncarnationStatus::Current)
+            }
+            ControllerRequest::FindObsoleteLogs(logs) => {
+                let databases = logs.into_iter().map(|(database, _)| database);
+                let deleted = databases.filter(|database| !self.logs.contains_key(database));
+                ControllerResponse::ObsoleteLogs(deleted.collect())
             }
             request => panic!("an acceptor sent {request:?}"),
         }
@@ -73,9 +85,9 @@ pub struct MockController {
 
 impl MockController {
     pub async fn start() -> Self {
-        let mut listener = Listener::bind("127.0.0.1:0", super::get_secret())
-            .await
-            .unwrap();
+        let secret = super::get_secret();
+        secret.raise_cluster_version(ClusterVersion::NEWEST);
+        let mut listener = Listener::bind("127.0.0.1:0", secret).await.unwrap();
         let controller = Self {
             address: listener.get_local_address().unwrap(),
             catalog: Arc::default(),
@@ -120,6 +132,7 @@ impl MockController {
         TermGrant {
             term: *term,
             issued_at: catalog.revision,
+            acceptor_incarnations: Default::default(),
             membership,
             consumed_seal: seal.take().map(|seal| tenure_protocol::ConsumedSeal {
                 seal,
@@ -133,6 +146,14 @@ impl MockController {
         catalog.revision = catalog.revision.next();
         catalog.logs.insert(database, (seal.term, Some(seal)));
         catalog.describe_log(database)
+    }
+
+    pub fn answer_next_registration_as(&self, cluster_id: u64) {
+        self.catalog.lock().unwrap().other_cluster_id = Some(cluster_id);
+    }
+
+    pub fn count_registrations(&self) -> usize {
+        self.catalog.lock().unwrap().registration_count
     }
 
     pub fn begin_epoch(&self, epoch: Epoch) {

@@ -8,7 +8,10 @@ use super::*;
 async fn silent_page_server_is_asked_last_once_a_hedge_has_won() {
     let secret = ClusterSecret::new("the secret of this test");
     let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
-    let mut responsive = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
+    let server_secret = secret
+        .clone()
+        .with_caller((&NodeId::from("responsive")).into());
+    let mut responsive = Listener::bind("127.0.0.1:0", server_secret).await.unwrap();
     let addresses = [
         ("silent", silent.local_addr().unwrap()),
         ("responsive", responsive.get_local_address().unwrap()),

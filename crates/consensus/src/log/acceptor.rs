@@ -201,6 +201,7 @@ impl AcceptorLog {
             is_recovering: self.is_recovering(),
             log: self.metadata.log.clone(),
             stored_size: 0,
+            node_incarnation: self.incarnation,
         };
         Output {
             entry,

@@ -5,7 +5,7 @@
 
 use bytes::Bytes;
 use tenure_protocol::messages::append::{LogExtent, LogPosition, ProposerMessage};
-use tenure_protocol::{Lsn, Seal, Term};
+use tenure_protocol::{Lsn, Revision, Seal, Term};
 
 /// No log gets this far, and adding a record count to it cannot overflow.
 const MAX_LSN: Lsn = Lsn(1 << 62);
@@ -19,6 +19,12 @@ pub enum MessageError {
     CommitConflict { start: LogPosition, commit_lsn: Lsn },
     #[error("a message of term {term} has an impossible `{field}`")]
     InvalidField { term: Term, field: &'static str },
+    /// The host must close the connection, so that the next one can reach the newer process.
+    #[error("incarnation {actual} of the acceptor voted, and {expected} has superseded it")]
+    SupersededAcceptor {
+        actual: Revision,
+        expected: Revision,
+    },
 }
 
 pub(super) fn validate_request(message: &ProposerMessage) -> Result<(), MessageError> {

@@ -53,7 +53,7 @@ use sessions::Sessions;
 use stall::Stall;
 pub use tombstones::Tombstones;
 
-use crate::log::{Backlog, ElectionMode, Proposer, ProposerEvent};
+use crate::log::{Backlog, ElectionMode, MessageError, Proposer, ProposerEvent};
 
 /// Ticks fall on multiples of this interval, so that a shard's writers share one wakeup.
 const TICK_INTERVAL_MS: u64 = 10;
@@ -199,11 +199,11 @@ impl Writer {
         }
     }
 
-    pub fn handle_acceptor_message(&mut self, acceptor: &NodeId, message: AcceptorMessage) {
-        if let Some(proposer) = &mut self.proposer {
-            // An invalid reply is reported as a refusal, which renews the term.
-            let _ = proposer.handle_message(acceptor, message);
-        }
+    /// Returns false if the sender is a superseded process, whose connection the host must close.
+    pub fn handle_acceptor_message(&mut self, acceptor: &NodeId, message: AcceptorMessage) -> bool {
+        let result = (self.proposer.as_mut()).map(|it| it.handle_message(acceptor, message));
+        // An invalid reply is reported as a refusal, which renews the term.
+        !matches!(result, Some(Err(MessageError::SupersededAcceptor { .. })))
     }
 
     /// The engine committed `record` locally, at the next LSN.

@@ -76,6 +76,7 @@ impl Catalog {
         TermGrant {
             term: self.newest_term,
             issued_at: self.revision,
+            acceptor_incarnations: Default::default(),
             membership: self.build_membership(),
             consumed_seal: self.consumed_seal,
         }

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tenure_consensus::log::MessageError;
 use tenure_protocol::Term;
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage};
@@ -130,7 +131,11 @@ impl Cluster {
             Delayed::Reply(writer, acceptor, message) => {
                 let id = build_acceptor_id(acceptor);
                 return self.update_writer(writer, |writer| {
-                    writer.proposer.handle_message(&id, message).unwrap()
+                    match writer.proposer.handle_message(&id, message) {
+                        // A vote from before a restart can arrive after one from after it.
+                        Err(MessageError::SupersededAcceptor { .. }) => {}
+                        result => result.unwrap(),
+                    }
                 });
             }
             Delayed::Request(writer, acceptor, message) => {

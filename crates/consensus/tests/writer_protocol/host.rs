@@ -277,6 +277,7 @@ impl Cluster {
         TermGrant {
             term,
             issued_at,
+            acceptor_incarnations: Default::default(),
             membership: build_membership(),
             consumed_seal: None,
         }

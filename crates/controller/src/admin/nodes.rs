@@ -169,7 +169,7 @@ async fn count_databases(controller: &Controller, node: &NodeEntry) -> u32 {
         return node.database_count;
     }
     let counts = (0..node.registration.shard_count).map(async |shard| {
-        let endpoint = Endpoint::new(node.registration.peer.address.clone(), shard);
+        let endpoint = Endpoint::from_peer(&node.registration.peer, shard);
         let clients = &controller.clients.compute;
         match clients
             .call(endpoint, &ComputeRequest::CountLateReaders, STATUS_TIMEOUT)

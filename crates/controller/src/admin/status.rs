@@ -89,7 +89,7 @@ pub(super) async fn send_to_writer(
         (!catalog.get_nodes().is_lost(writer)).then(|| writer.location.clone())
     });
     let writer = writer.ok()??;
-    let endpoint = Endpoint::new(writer.node.address, writer.shard);
+    let endpoint = Endpoint::from(&writer);
     let request = ComputeRequest::Writer(writer.id, command);
     let clients = &controller.clients.compute;
     clients.call(endpoint, &request, STATUS_TIMEOUT).await.ok()

@@ -2,7 +2,9 @@
 
 use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::usage::DataSize;
-use tenure_protocol::{ConsumedSeal, Membership, Revision, Term, TermGrant, WriterId};
+use tenure_protocol::{
+    ClusterVersion, ConsumedSeal, Membership, Revision, Term, TermGrant, WriterId,
+};
 
 use super::{
     Assignment, CatalogError, Cleanup, Database, DatabaseCommand, Effect, Instance, Lifecycle,
@@ -14,6 +16,7 @@ pub(super) type EditResult<T = ()> = Result<T, CatalogError>;
 pub(super) struct Editor<'a> {
     pub nodes: &'a Nodes,
     pub revision: Revision,
+    pub version: ClusterVersion,
     pub time_us: u64,
     pub database: Database,
 }
@@ -144,7 +147,13 @@ impl Editor<'_> {
             None => (self.database.get_seal()).map(|seal| ConsumedSeal { seal, consumed_at }),
         };
         self.database.newest_term = self.database.newest_term.next();
+        let acceptors = membership
+            .iter_peers()
+            .filter(|_| self.version >= ClusterVersion(4));
+        let incarnations =
+            acceptors.map(|peer| (peer.id.clone(), self.nodes[&peer.id].incarnation));
         TermGrant {
+            acceptor_incarnations: incarnations.collect(),
             term: self.database.newest_term,
             issued_at: self.revision,
             membership,

@@ -168,6 +168,7 @@ impl Catalog {
                 // No acceptor has heard of it.
                 database.acceptors.clear();
                 let mut editor = Editor {
+                    version: self.get_version(),
                     time_us: self.time_us,
                     nodes: &self.nodes,
                     revision: self.revision,

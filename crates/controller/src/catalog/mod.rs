@@ -16,6 +16,7 @@ mod history;
 mod lifecycle;
 mod links;
 mod nodes;
+mod obsolescence;
 mod placement;
 mod restoration;
 mod storage;
@@ -288,6 +289,7 @@ impl Catalog {
     ) -> Result<(Database, Effect), CatalogError> {
         let database = self.get_entry(id).ok_or(CatalogError::UnknownDatabase)?;
         let mut editor = Editor {
+            version: self.get_version(),
             nodes: &self.nodes,
             revision,
             time_us: self.time_us,

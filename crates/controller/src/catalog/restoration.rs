@@ -215,6 +215,7 @@ impl Catalog {
         database.history.borrowed_objects = restored.borrowed_objects;
         database.history.changed_at = Some(self.revision);
         let mut editor = Editor {
+            version: self.get_version(),
             time_us: self.time_us,
             nodes: &self.nodes,
             revision: self.revision,

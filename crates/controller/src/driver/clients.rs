@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use smol_str::SmolStr;
 use tenure_protocol::messages::acceptor_control::AcceptorControlService;
 use tenure_protocol::messages::compute_control::ComputeControlService;
 use tenure_protocol::messages::controller::ControllerService;
@@ -19,24 +20,46 @@ use tenure_rpc::{Client, ClientPool, ClusterSecret, Endpoint, RpcError};
 use super::Controller;
 use crate::catalog::Catalog;
 use crate::planner::{Call, Reply};
+use crate::raft::Replica;
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 /// For the calls that wait on the object store.
 pub(crate) const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 
-/// The paths that the failure detector has chosen instead of the direct one.
-type RelayedPaths = Arc<Mutex<Vec<NetworkPath>>>;
+/// Tells which process a call to a node is for, and how to reach it.
+struct Directory {
+    replica: Replica<Catalog>,
+    /// The paths that the failure detector has chosen instead of the direct one.
+    relayed_paths: Mutex<Vec<NetworkPath>>,
+}
+
+impl Directory {
+    /// Restricts `endpoint` to its node's newest process, and returns it with its relay.
+    fn resolve_endpoint(&self, mut endpoint: Endpoint) -> (Endpoint, Option<SmolStr>) {
+        let (_, incarnation) = (self.replica).read(|catalog| {
+            Some(
+                catalog
+                    .get_nodes()
+                    .get(endpoint.node.as_ref()?)?
+                    .incarnation,
+            )
+        });
+        endpoint.min_incarnation = incarnation.unwrap_or_default();
+        let path = NetworkPath::choose(&self.relayed_paths.lock(), &endpoint.address);
+        (endpoint, path.relay)
+    }
+}
 
 pub(crate) struct ServiceClients<S: Service> {
     pub pool: ClientPool<S>,
-    relayed_paths: RelayedPaths,
+    directory: Arc<Directory>,
 }
 
 impl<S: Service> ServiceClients<S> {
-    fn new(secret: &ClusterSecret, relayed_paths: &RelayedPaths) -> Self {
+    fn new(secret: &ClusterSecret, directory: &Arc<Directory>) -> Self {
         Self {
             pool: ClientPool::new(secret),
-            relayed_paths: Arc::clone(relayed_paths),
+            directory: Arc::clone(directory),
         }
     }
 
@@ -46,9 +69,8 @@ impl<S: Service> ServiceClients<S> {
         request: &S::Request,
         timeout: Duration,
     ) -> Result<S::Response, RpcError> {
-        let Endpoint { address, shard } = endpoint.into();
-        let path = NetworkPath::choose(&self.relayed_paths.lock(), &address);
-        self.pool.call(&path, shard, request, timeout).await
+        let (endpoint, relay) = self.directory.resolve_endpoint(endpoint.into());
+        self.pool.call(endpoint, relay, request, timeout).await
     }
 }
 
@@ -61,35 +83,38 @@ pub(crate) struct NodeClients {
     page_servers: ServiceClients<PageServerService>,
     pub probes: ServiceClients<ProbeService>,
     pub trust: ServiceClients<TrustDiskService>,
-    relayed_paths: RelayedPaths,
+    directory: Arc<Directory>,
 }
 
 impl NodeClients {
-    pub fn new(secret: &ClusterSecret) -> Self {
-        let relayed_paths = RelayedPaths::default();
+    pub fn new(secret: &ClusterSecret, replica: &Replica<Catalog>) -> Self {
+        let directory = Arc::new(Directory {
+            replica: replica.clone(),
+            relayed_paths: Mutex::default(),
+        });
         Self {
-            acceptors: ServiceClients::new(secret, &relayed_paths),
-            compute: ServiceClients::new(secret, &relayed_paths),
-            controllers: ServiceClients::new(secret, &relayed_paths),
-            gateways: ServiceClients::new(secret, &relayed_paths),
-            link_checks: ServiceClients::new(secret, &relayed_paths),
-            page_servers: ServiceClients::new(secret, &relayed_paths),
-            probes: ServiceClients::new(secret, &relayed_paths),
-            trust: ServiceClients::new(secret, &relayed_paths),
-            relayed_paths,
+            acceptors: ServiceClients::new(secret, &directory),
+            compute: ServiceClients::new(secret, &directory),
+            controllers: ServiceClients::new(secret, &directory),
+            gateways: ServiceClients::new(secret, &directory),
+            link_checks: ServiceClients::new(secret, &directory),
+            page_servers: ServiceClients::new(secret, &directory),
+            probes: ServiceClients::new(secret, &directory),
+            trust: ServiceClients::new(secret, &directory),
+            directory,
         }
     }
 
     pub fn set_relayed_paths(&self, paths: Vec<NetworkPath>) {
-        *self.relayed_paths.lock() = paths;
+        *self.directory.relayed_paths.lock() = paths;
     }
 }
 
 impl Controller {
     /// Returns a client with a connection of its own, which reaches the node's newest process.
     pub fn create_client<S: Service>(&self, peer: &Peer) -> Client<S> {
-        let path = NetworkPath::choose(&self.clients.relayed_paths.lock(), &peer.address);
-        Client::with_relay(peer.into(), path.relay, self.node.get_secret().clone())
+        let (endpoint, relay) = self.clients.directory.resolve_endpoint(peer.into());
+        Client::with_relay(endpoint, relay, self.node.get_secret().clone())
     }
 
     pub async fn call_page_server(

@@ -74,8 +74,8 @@ impl Controller {
     pub fn new(replica: Replica<Catalog>, node: &Node, options: &Options) -> Self {
         let replace_after = Duration::from_millis(options.replace_after_ms);
         Self {
+            clients: NodeClients::new(node.get_secret(), &replica),
             replica,
-            clients: NodeClients::new(node.get_secret()),
             node: node.clone(),
             acceptors_per_database: options.acceptors_per_database.into(),
             refusals: refusals::Refusals::default(),

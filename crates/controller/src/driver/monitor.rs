@@ -9,7 +9,6 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use tenure_node::links::PING_TIMEOUT;
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse, WriterCommand};
-use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::probe::Probe;
 use tenure_protocol::{Revision, Role};
 use tenure_rpc::{Endpoint, RpcError};
@@ -96,7 +95,7 @@ impl Monitor {
         for (target, probe) in self.update_detector(FailureDetector::take_due_probes) {
             let controller = Arc::clone(&self.controller);
             self.probes.spawn(async move {
-                let result = probe_node(&controller, &target.path, &probe).await;
+                let result = probe_node(&controller, &target, &probe).await;
                 (target, result)
             });
         }
@@ -152,13 +151,15 @@ fn log_changes(command: Command) {
     }
 }
 
-async fn probe_node(controller: &Controller, path: &NetworkPath, probe: &Probe) -> ProbeResult {
+async fn probe_node(controller: &Controller, target: &ProbeTarget, probe: &Probe) -> ProbeResult {
+    let pool = &controller.clients.probes.pool;
     let send_probe = || {
-        controller
-            .clients
-            .probes
-            .pool
-            .call(path, 0, probe, PING_TIMEOUT)
+        pool.call(
+            target.get_endpoint(),
+            target.path.relay.clone(),
+            probe,
+            PING_TIMEOUT,
+        )
     };
     let sent_at = Instant::now();
     // A process that dies closes the connection first. Only the next attempt is refused.
@@ -183,7 +184,7 @@ async fn sweep_node(controller: Arc<Controller>, node: NodeEntry) {
     loop {
         tokio::time::sleep(SWEEP_DELAY).await;
         let sweeps = (0..node.registration.shard_count).map(|shard| {
-            let endpoint = Endpoint::new(node.registration.peer.address.clone(), shard);
+            let endpoint = Endpoint::from_peer(&node.registration.peer, shard);
             sweep_shard(&controller, endpoint)
         });
         if (try_join_all(sweeps).await).is_ok_and(|results| !results.contains(&false)) {

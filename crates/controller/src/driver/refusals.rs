@@ -5,8 +5,8 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use tenure_protocol::NodeId;
-use tenure_protocol::messages::controller::Refusal;
+use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
+use tenure_protocol::{NodeId, Role};
 
 /// A node repeats its report much more often than this.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -17,6 +17,20 @@ pub(crate) struct Refusals(Mutex<BTreeMap<NodeId, (Instant, Refusal)>>);
 impl Refusals {
     pub fn record_refusal(&self, refusal: Refusal) {
         (self.0.lock()).insert(refusal.peer.id.clone(), (Instant::now(), refusal));
+    }
+
+    /// `request` is from a node of another catalog. A restore must find it if it is an acceptor.
+    pub fn record_other_catalog(&self, request: &ControllerRequest) {
+        if let ControllerRequest::CheckIncarnation(check) = request
+            && check.role == Role::Acceptor
+        {
+            self.record_refusal(Refusal {
+                peer: check.peer.clone(),
+                role: check.role,
+                reason: "its logs belong to another catalog; waiting for `tenure catalog restore`"
+                    .into(),
+            });
+        }
     }
 
     pub fn remove_refusal(&self, node: &NodeId) {

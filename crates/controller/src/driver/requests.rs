@@ -34,6 +34,7 @@ impl Controller {
                     return Ok(ControllerResponse::Done);
                 }
                 self.read_catalog(|catalog| catalog.check_caller(caller, &request))
+                    .inspect_err(|_| self.refusals.record_other_catalog(&request))
                     .map_err(RequestError::from)?;
                 return requests::answer_request(self, request).await;
             }

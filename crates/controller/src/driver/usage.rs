@@ -119,7 +119,7 @@ impl Controller {
             }
         });
         let responses = join_all(calls.into_iter().map(|(peer, shard, request)| async move {
-            let endpoint = Endpoint::new(peer.address, shard);
+            let endpoint = Endpoint::from_peer(&peer, shard);
             let response = self.clients.compute.call(endpoint, &request, POLL_TIMEOUT);
             Some(((peer.id, shard), response.await.ok()?))
         }));

@@ -104,7 +104,6 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
         _ if leader.read_catalog(Catalog::is_restoring) => Err(CatalogError::Restoring.into()),
         ControllerRequest::ListLogs { acceptor, after } => {
             leader.confirm_leadership().await?;
-            // An empty list tells the acceptor to drop its records.
             leader.read_catalog(|catalog| match catalog.get_nodes().get(&acceptor) {
                 _ if catalog.is_restoring() => Err(CatalogError::Restoring.into()),
                 None => Err(CatalogError::UnknownNode(acceptor.clone()).into()),
@@ -116,6 +115,17 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
                     })
                 }
             })
+        }
+        ControllerRequest::CheckIncarnation(check) => {
+            leader.confirm_leadership().await?;
+            let status = leader
+                .read_catalog(|it| it.get_incarnation_status(&check.peer.id, check.incarnation));
+            Ok(ControllerResponse::IncarnationStatus(status))
+        }
+        ControllerRequest::FindObsoleteLogs(mut logs) => {
+            leader.read_catalog(|it| logs.retain(|(id, term)| it.is_log_obsolete(*id, *term)));
+            let databases = logs.into_iter().map(|(database, _)| database);
+            Ok(ControllerResponse::ObsoleteLogs(databases.collect()))
         }
         ControllerRequest::GetCredentials {
             database_name,

@@ -176,7 +176,7 @@ impl From<&WriterLocation> for Recipient {
     fn from(location: &WriterLocation) -> Self {
         Self {
             writer: location.id,
-            endpoint: Endpoint::new(location.node.address.clone(), location.shard),
+            endpoint: Endpoint::from_peer(&location.node, location.shard),
         }
     }
 }

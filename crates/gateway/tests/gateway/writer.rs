@@ -57,13 +57,17 @@ pub struct State {
 
 impl Writer {
     pub async fn start(id: u64) -> Self {
-        let mut listener = Listener::bind("127.0.0.1:0", create_secret())
-            .await
-            .unwrap();
+        let node_id = tenure_protocol::NodeId::from("compute");
+        let mut listener = Listener::bind(
+            "127.0.0.1:0",
+            create_secret().with_caller((&node_id).into()),
+        )
+        .await
+        .unwrap();
         let location = WriterLocation {
             id: WriterId(id),
             node: Peer {
-                id: "compute".into(),
+                id: node_id,
                 address: listener.get_local_address().unwrap().to_string().into(),
             },
             shard: 0,

@@ -142,7 +142,7 @@ impl World {
                 writer.to_writer.clear();
                 writer.to_gateway.clear();
                 (writer.is_attached, writer.is_watched) = (false, false);
-                let endpoint = Endpoint::new(create_location(index as u64).node.address, 0);
+                let endpoint = Endpoint::from(&create_location(index as u64));
                 self.router.handle_disconnect(&endpoint, self.now);
             }
             Event::AdvanceHandoff => self.advance_handoff(current),

@@ -169,7 +169,7 @@ impl Script {
     }
 
     pub fn disconnect_writer(&mut self, writer: u64) -> String {
-        let endpoint = Endpoint::new(create_location(writer).node.address, 0);
+        let endpoint = Endpoint::from(&create_location(writer));
         self.router.handle_disconnect(&endpoint, self.now);
         self.drain_actions()
     }

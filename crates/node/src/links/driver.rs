@@ -14,7 +14,7 @@ use tenure_protocol::messages::links::{
     LINK_CHECK_TIMEOUT, LinkPlan, LinkStatus, NetworkPath, PingService,
 };
 use tenure_protocol::{NodeId, Peer};
-use tenure_rpc::{ClientPool, ClusterSecret, Sender};
+use tenure_rpc::{ClientPool, ClusterSecret, Endpoint, Sender};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep_until};
@@ -105,7 +105,7 @@ impl Links {
     }
 
     pub(crate) async fn check_links(self: Arc<Self>, peers: Vec<Peer>) -> Vec<Option<Duration>> {
-        let send_ping = |peer: Peer| self.send_ping(peer.address, LINK_CHECK_TIMEOUT);
+        let send_ping = |peer: Peer| self.send_ping((&peer).into(), LINK_CHECK_TIMEOUT);
         let round_trips = join_all(peers.into_iter().map(send_ping)).await.into_iter();
         round_trips
             .map(|it| it.map(RoundTrip::get_network_delay))
@@ -117,10 +117,11 @@ impl Links {
         loop {
             let now = Instant::now();
             while pings.try_join_next().is_some() {}
-            for address in self.monitor.lock().begin_round(now - self.created_at) {
-                let links = Arc::clone(&self);
+            let addresses = self.monitor.lock().begin_round(now - self.created_at);
+            for address in addresses {
+                let (links, endpoint) = (Arc::clone(&self), self.find_endpoint(&address));
                 pings.spawn(async move {
-                    let round_trip = links.send_ping(address.clone(), PING_TIMEOUT).await;
+                    let round_trip = links.send_ping(endpoint, PING_TIMEOUT).await;
                     links.monitor.lock().record_ping(&address, round_trip);
                 });
             }
@@ -134,10 +135,20 @@ impl Links {
 
     fn publish_plan(&self, plan: &LinkPlan) {
         if *self.plan.borrow() != *plan {
-            let peers = || plan.peers.iter().chain(&plan.leader).chain(&plan.followers);
-            self.clients
-                .retain_paths(|path| peers().any(|peer| peer.address == path.address));
+            self.clients.retain_endpoints(|endpoint| {
+                iter_peers(plan).any(|peer| Endpoint::from(peer) == *endpoint)
+            });
             self.plan.send_replace(plan.clone());
+        }
+    }
+
+    fn find_endpoint(&self, address: &SmolStr) -> Endpoint {
+        let plan = self.plan.borrow();
+        let mut peers = iter_peers(&plan).filter(|peer| peer.address == *address);
+        match (peers.next(), peers.next()) {
+            (Some(peer), None) => peer.into(),
+            // Two nodes share an address only until the leader finds that one of them is down.
+            _ => Endpoint::new(address.clone(), 0),
         }
     }
 
@@ -148,19 +159,23 @@ impl Links {
 
     async fn send_hedged_ping(self: Arc<Self>, address: SmolStr) {
         let clients = ClientPool::<PingService>::new(&self.secret);
-        let path = NetworkPath::from(address);
-        if clients.call(&path, 0, &(), PING_TIMEOUT).await.is_ok() {
-            self.monitor.lock().record_hedged_answer(&path.address);
+        let endpoint = self.find_endpoint(&address);
+        if clients
+            .call(endpoint, None, &(), PING_TIMEOUT)
+            .await
+            .is_ok()
+        {
+            self.monitor.lock().record_hedged_answer(&address);
         }
     }
 
-    async fn send_ping(&self, address: SmolStr, timeout: Duration) -> Option<RoundTrip> {
+    async fn send_ping(&self, endpoint: Endpoint, timeout: Duration) -> Option<RoundTrip> {
         let sent_at = Instant::now();
-        let remote_delay = self
-            .clients
-            .call(&address.into(), 0, &(), timeout)
-            .await
-            .ok()?;
+        let remote_delay = self.clients.call(endpoint, None, &(), timeout).await.ok()?;
         Some(self.measure_round_trip(sent_at, remote_delay))
     }
+}
+
+fn iter_peers(plan: &LinkPlan) -> impl Iterator<Item = &Peer> {
+    plan.peers.iter().chain(&plan.leader).chain(&plan.followers)
 }

@@ -16,6 +16,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Term};
 
 define_service! {
@@ -160,6 +161,10 @@ pub struct Vote {
     pub log: LogExtent,
     /// The bytes that the records of `log` occupy. The acceptor's host fills it in.
     pub stored_size: u64,
+    /// The process's newest registration, which its host fills in. `incarnation` is the log's own,
+    /// and differs from it after a restore, or once the process has forgotten a removed log.
+    #[serde(with = "FieldSince::<4>")]
+    pub node_incarnation: Revision,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

@@ -10,7 +10,7 @@ use super::acceptor_control::CatalogLog;
 use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus};
 use crate::service::define_service;
-use crate::version::FieldSince;
+use crate::version::{FieldSince, VariantSince};
 use crate::{
     Build, CatalogId, DatabaseId, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term,
     TermGrant, WriterId,
@@ -42,6 +42,25 @@ pub struct Registration {
     /// the catalog, so a dead predecessor's late registration cannot replace a live process.
     pub replaced_incarnation: Revision,
     pub build: Build,
+}
+
+/// A registered process that gets no probes asks whether it is still its node's current one.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IncarnationCheck {
+    pub peer: Peer,
+    pub role: Role,
+    pub incarnation: Revision,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IncarnationStatus {
+    Current,
+    /// It was revoked, its node was removed, or the catalog was restored. The process registers again.
+    Ended,
+    /// Another process has registered with the same id.
+    Superseded {
+        address: SmolStr,
+    },
 }
 
 /// Why a running node stays out of the catalog.
@@ -97,6 +116,12 @@ pub enum ControllerRequest {
         path_and_query: String,
         body: Bytes,
     },
+    /// The read is linearizable.
+    #[serde(with = "VariantSince::<4>")]
+    CheckIncarnation(IncarnationCheck),
+    /// Returns those of the logs, each with its last announced term, that an acceptor may drop.
+    #[serde(with = "VariantSince::<4>")]
+    FindObsoleteLogs(Vec<(DatabaseId, Term)>),
 }
 
 /// A writer repeats each of these until it is answered, so the controller may see one late or twice.
@@ -213,6 +238,10 @@ pub enum ControllerResponse {
         body: Bytes,
     },
     Done,
+    #[serde(with = "VariantSince::<4>")]
+    IncarnationStatus(IncarnationStatus),
+    #[serde(with = "VariantSince::<4>")]
+    ObsoleteLogs(Vec<DatabaseId>),
 }
 
 /// What tells the catalog's object store from a copy of it.

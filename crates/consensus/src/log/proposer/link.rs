@@ -15,6 +15,9 @@ pub(super) struct Link {
     /// Bit `n` is set if the acceptor is in set `n` of the membership.
     pub set_mask: u8,
     pub is_connected: bool,
+    /// The acceptor's newest known process. It may have recovered from this writer, and would lack
+    /// what an earlier process acknowledged after that.
+    pub node_incarnation: Revision,
     pub state: LinkState,
 }
 

@@ -14,7 +14,7 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tenure_protocol::messages::append::{AcceptorMessage, LogPosition, Round};
-use tenure_protocol::{Lsn, Membership, NodeId, Term, TermGrant};
+use tenure_protocol::{Lsn, NodeId, Term, TermGrant};
 
 use super::MessageError;
 use election::Lineage;
@@ -113,7 +113,7 @@ impl Proposer {
     pub fn with_limits(grant: TermGrant, mode: ElectionMode, limits: ProposerLimits) -> Self {
         Self {
             limits,
-            links: build_links(&grant.membership, &[]),
+            links: build_links(&grant, &[]),
             grant,
             phase: Phase::Campaigning,
             final_position: match mode {
@@ -144,7 +144,7 @@ impl Proposer {
         if grant.term <= self.grant.term || self.phase == Phase::Diverged {
             return;
         }
-        self.links = build_links(&grant.membership, &self.links);
+        self.links = build_links(&grant, &self.links);
         self.grant = grant;
         self.phase = Phase::Campaigning;
         self.is_start_committed = false;
@@ -162,7 +162,8 @@ impl Proposer {
         self.reset_link(acceptor, false);
     }
 
-    /// After an error, `acceptor` takes no part in the term, which is reported as refused.
+    /// After an error, `acceptor` takes no part in the term, which is reported as refused. After
+    /// [`MessageError::SupersededAcceptor`], it only needs a new connection.
     pub fn handle_message(
         &mut self,
         acceptor: &NodeId,
@@ -181,6 +182,13 @@ impl Proposer {
             self.links[index].state = LinkState::Fenced;
             self.report_refusal();
         })?;
+        if let AcceptorMessage::Vote(vote) = &message {
+            let (actual, expected) = (vote.node_incarnation, self.links[index].node_incarnation);
+            if actual < expected {
+                return Err(MessageError::SupersededAcceptor { actual, expected });
+            }
+            self.links[index].node_incarnation = actual;
+        }
         self.dispatch_message(index, message);
         self.assert_invariants();
         Ok(())
@@ -295,19 +303,21 @@ impl Proposer {
     }
 }
 
-fn build_links(membership: &Membership, previous: &[Link]) -> Vec<Link> {
+fn build_links(grant: &TermGrant, previous: &[Link]) -> Vec<Link> {
     let mut links: Vec<Link> = Vec::new();
-    for (set_index, set) in membership.iter_sets().enumerate() {
+    for (set_index, set) in grant.membership.iter_sets().enumerate() {
         for peer in set {
             let set_mask = 1 << set_index;
+            let previous = previous.iter().find(|link| link.id == peer.id);
+            let incarnation = grant.acceptor_incarnations.get(&peer.id).copied();
+            let incarnation = incarnation.max(previous.map(|link| link.node_incarnation));
             match links.iter_mut().find(|link| link.id == peer.id) {
                 Some(link) => link.set_mask |= set_mask,
                 None => links.push(Link {
                     id: peer.id.clone(),
                     set_mask,
-                    is_connected: previous
-                        .iter()
-                        .any(|link| link.id == peer.id && link.is_connected),
+                    is_connected: previous.is_some_and(|link| link.is_connected),
+                    node_incarnation: incarnation.unwrap_or_default(),
                     state: LinkState::VoteRequestDue,
                 }),
             }

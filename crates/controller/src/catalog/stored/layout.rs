@@ -145,7 +145,7 @@ store_structs! {
     Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }
     Instance { location, node_incarnation, is_marked_lost }
     WriterLocation { id, node, shard }
-    TermGrant { term, issued_at, membership, consumed_seal }
+    TermGrant { term, issued_at, membership, consumed_seal, acceptor_incarnations since 4 }
     Membership { members, new_members }
     ConsumedSeal { seal, consumed_at }
     Seal { term, lsn }

@@ -373,6 +373,7 @@ fn build_grant(term: Term) -> TermGrant {
     TermGrant {
         term,
         issued_at: Revision(62),
+        acceptor_incarnations: Default::default(),
         membership: Membership {
             members: vec![build_peer("a1")],
             new_members: Some(vec![build_peer("a3")]),

@@ -17,6 +17,7 @@ use tenure_node::links::{ROUND_INTERVAL, RoundTrip};
 use tenure_protocol::messages::links::{LinkStatus, NetworkPath};
 use tenure_protocol::messages::probe::{NodeLoad, Probe, ProbeResponse};
 use tenure_protocol::{NodeId, Peer, Revision, Role};
+use tenure_rpc::Endpoint;
 
 use self::link_plans::build_link_plan;
 pub use self::link_table::grade_round_trip;
@@ -42,12 +43,23 @@ pub struct ProbeTarget {
     pub path: NetworkPath,
 }
 
+impl ProbeTarget {
+    pub fn get_endpoint(&self) -> Endpoint {
+        Endpoint {
+            node: Some(self.node.clone()),
+            min_incarnation: self.incarnation,
+            ..Endpoint::new(self.path.address.clone(), 0)
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ProbeResult {
     Answered(ProbeResponse, RoundTrip),
     /// No process listens at the node's address.
     Refused,
-    /// The probe timed out or its connection broke.
+    /// The probe timed out, its connection broke, or another node has the address. The probed
+    /// process may still be running.
     Failed,
 }
 

@@ -92,9 +92,9 @@ impl State {
 
 impl ScriptedAcceptor {
     pub async fn start(number: usize) -> Self {
-        let mut listener = Listener::bind("127.0.0.1:0", super::create_secret())
-            .await
-            .unwrap();
+        let id = tenure_protocol::NodeId::from(format!("acceptor-{number}").as_str());
+        let secret = super::create_secret().with_caller((&id).into());
+        let mut listener = Listener::bind("127.0.0.1:0", secret).await.unwrap();
         let address = listener.get_local_address().unwrap().to_string().into();
         let state = Arc::<Mutex<State>>::default();
         let task_state = Arc::clone(&state);
@@ -104,10 +104,7 @@ impl ScriptedAcceptor {
             }
         });
         Self {
-            peer: Peer {
-                id: format!("acceptor-{number}").as_str().into(),
-                address,
-            },
+            peer: Peer { id, address },
             state,
         }
     }

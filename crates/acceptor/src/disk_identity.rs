@@ -1,0 +1,73 @@
+//! Records in a data directory which node it belongs to, and whether it has ever caught up.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::path::Path;
+
+use tenure_protocol::NodeId;
+
+use crate::Error;
+
+const NODE_FILE_NAME: &str = "node.id";
+/// An empty file. It exists from the directory's first use until all of the node's logs count.
+const INCOMPLETE_FILE_NAME: &str = "logs.incomplete";
+
+/// Fails if `directory` has the logs of another node. Under `id` they would count for nobody.
+pub fn claim_directory(directory: &Path, id: &NodeId, has_logs: bool) -> Result<(), Error> {
+    if !has_logs {
+        record_node_id(directory, id);
+    } else if let Some(stored_id) = read_node_id(directory).filter(|stored_id| stored_id != id) {
+        let directory = directory.to_owned();
+        return Err(Error::OtherNode {
+            directory,
+            stored_id,
+        });
+    }
+    Ok(())
+}
+
+fn read_node_id(directory: &Path) -> Option<NodeId> {
+    let text = fs::read_to_string(directory.join(NODE_FILE_NAME)).ok()?;
+    text.lines().next().map(NodeId::from)
+}
+
+/// Without the file the next start only skips its check, so a full disk may go on.
+fn record_node_id(directory: &Path, id: &NodeId) {
+    if read_node_id(directory).as_ref() != Some(id)
+        && let Err(error) = replace_file(directory, NODE_FILE_NAME, &format!("{id}\n"))
+    {
+        tracing::warn!(%error, "cannot write {NODE_FILE_NAME}");
+    }
+}
+
+pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
+    replace_file(directory, INCOMPLETE_FILE_NAME, "")
+}
+
+/// `confirmed_id` is set if the catalog lists every log here for that node. It names a directory
+/// that an earlier release wrote.
+pub fn mark_complete(directory: &Path, confirmed_id: Option<NodeId>) {
+    if let Some(id) = confirmed_id {
+        record_node_id(directory, &id);
+    }
+    // If the removal fails, the next start only refuses `trust-disk`.
+    let result = fs::remove_file(directory.join(INCOMPLETE_FILE_NAME));
+    if let Err(error) = result.and_then(|()| File::open(directory)?.sync_all())
+        && error.kind() != io::ErrorKind::NotFound
+    {
+        tracing::warn!(%error, "cannot remove {INCOMPLETE_FILE_NAME}");
+    }
+}
+
+pub fn is_complete(directory: &Path) -> bool {
+    matches!(directory.join(INCOMPLETE_FILE_NAME).try_exists(), Ok(false))
+}
+
+pub fn replace_file(directory: &Path, name: &str, text: &str) -> io::Result<()> {
+    let temporary_path = directory.join(format!("{name}.tmp"));
+    let mut file = File::create(&temporary_path)?;
+    file.write_all(text.as_bytes())?;
+    file.sync_all()?;
+    fs::rename(temporary_path, directory.join(name))?;
+    File::open(directory)?.sync_all()
+}

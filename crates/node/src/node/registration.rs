@@ -1,0 +1,178 @@
+//! Obtains an incarnation, and finds out when it has ended.
+
+use std::convert::Infallible;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use tenure_protocol::messages::controller::{
+    ControllerRequest, ControllerResponse, IncarnationCheck, IncarnationStatus, Refusal,
+    Registration,
+};
+use tenure_protocol::{CatalogId, ClusterVersion, Revision};
+
+use super::Node;
+use crate::{NodeError, get_build};
+
+const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// A process that gets no probe for this long asks the leader whether it is still current.
+const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Node {
+    /// Returns this node's registration with a fresh nonce, for the role to complete.
+    pub fn create_registration(&self) -> Registration {
+        Registration {
+            peer: self.shared.peer.clone(),
+            role: self.shared.role,
+            size: None,
+            shard_count: 1,
+            max_writer_count: None,
+            sql_address: None,
+            failure_domain: self.shared.options.failure_domain.clone(),
+            nonce: rand::random(),
+            replaced_incarnation: Revision::ZERO,
+            build: get_build().clone(),
+        }
+    }
+
+    /// Waits until a controller has recorded `registration`, and returns the new incarnation.
+    pub async fn register(&self, registration: Registration) -> Result<Revision, NodeError> {
+        let (catalog, incarnation) = self.request_incarnation(registration).await?;
+        self.adopt_incarnation(catalog, incarnation);
+        Ok(incarnation)
+    }
+
+    /// Like [`Self::register`], but returns `None` instead of joining another catalog than `expected`.
+    pub async fn register_with_catalog(
+        &self,
+        registration: Registration,
+        expected: CatalogId,
+    ) -> Result<Option<Revision>, NodeError> {
+        let (catalog, incarnation) = self.request_incarnation(registration).await?;
+        if catalog != expected {
+            return Ok(None);
+        }
+        self.adopt_incarnation(catalog, incarnation);
+        Ok(Some(incarnation))
+    }
+
+    fn adopt_incarnation(&self, catalog: CatalogId, incarnation: Revision) {
+        self.shared.secret.set_cluster_id(catalog.cluster_id);
+        *self.shared.catalog_id.lock() = Some(catalog);
+        tracing::info!(%incarnation, address = %self.shared.peer.address, "registered");
+        self.set_incarnation(Some(incarnation));
+        self.shared.has_successor.store(false, Ordering::SeqCst);
+    }
+
+    async fn request_incarnation(
+        &self,
+        mut registration: Registration,
+    ) -> Result<(CatalogId, Revision), NodeError> {
+        // Two processes would otherwise take the id from each other without end. A probe shows that
+        // the successor's address leads here.
+        if self.has_successor() {
+            // The wait fails only without a sender, which `self` holds.
+            let _ = self.shared.probed_incarnation.subscribe().changed().await;
+        }
+        let client = self.create_controller_client();
+        let reason = loop {
+            let request = ControllerRequest::Register(registration.clone());
+            match client.call(&request).await {
+                Ok(ControllerResponse::Registered {
+                    incarnation,
+                    cluster_id,
+                }) => {
+                    let epoch = incarnation.get_epoch();
+                    return Ok((CatalogId { cluster_id, epoch }, incarnation));
+                }
+                Ok(ControllerResponse::NotRegistered { incarnation }) => {
+                    registration.replaced_incarnation = incarnation;
+                }
+                Ok(response) => break format!("unexpected {response:?}"),
+                Err(error) => break error.to_string(),
+            }
+        };
+        Err(NodeError::RegistrationRefused(reason))
+    }
+
+    /// Ends the incarnation, so that the node counts as down, and keeps telling the controllers
+    /// and through them the operator why it does not register.
+    pub async fn report_refusal(&self, reason: String) -> Infallible {
+        tracing::error!("{reason}");
+        self.set_incarnation(None);
+        let request = ControllerRequest::ReportRefusal(Refusal {
+            peer: self.shared.peer.clone(),
+            role: self.shared.role,
+            reason,
+        });
+        let client = self.create_controller_client();
+        loop {
+            // The next report takes the place of one that failed.
+            let _ = client.call(&request).await;
+            tokio::time::sleep(REFUSAL_REPORT_INTERVAL).await;
+        }
+    }
+
+    /// Returns once `incarnation` has ended. If another process has taken the id, this one closes its
+    /// connections, and its next registration waits.
+    pub async fn wait_until_superseded(&self, incarnation: Revision) {
+        let mut probed = self.shared.probed_incarnation.subscribe();
+        loop {
+            tokio::select! {
+                biased;
+                // The wait fails only without a sender, which `self` holds.
+                _ = probed.changed() => if *probed.borrow_and_update() > incarnation {
+                    break;
+                },
+                () = self.poll_incarnation(incarnation) => break,
+            }
+        }
+        tracing::warn!(%incarnation, "the catalog has replaced this incarnation");
+    }
+
+    /// Returns once the leader says that `incarnation` is not current.
+    async fn poll_incarnation(&self, incarnation: Revision) {
+        loop {
+            tokio::time::sleep(PROBE_TIMEOUT).await;
+            match self.fetch_incarnation_status(incarnation).await {
+                None | Some(IncarnationStatus::Current) => {}
+                Some(IncarnationStatus::Ended) => return,
+                Some(IncarnationStatus::Superseded { address }) => {
+                    let id = &self.shared.peer.id;
+                    tracing::error!("a process at {address} has registered as {id}; stop this one");
+                    self.shared.has_successor.store(true, Ordering::SeqCst);
+                    return self.shared.secret.close_connections();
+                }
+            }
+        }
+    }
+
+    async fn fetch_incarnation_status(&self, incarnation: Revision) -> Option<IncarnationStatus> {
+        if self.shared.secret.get_cluster_version() < ClusterVersion(4) {
+            return None;
+        }
+        let request = ControllerRequest::CheckIncarnation(IncarnationCheck {
+            peer: self.shared.peer.clone(),
+            role: self.shared.role,
+            incarnation,
+        });
+        match self.create_controller_client().call(&request).await {
+            Ok(ControllerResponse::IncarnationStatus(status)) => Some(status),
+            _ => None,
+        }
+    }
+
+    pub(super) fn has_successor(&self) -> bool {
+        self.shared.has_successor.load(Ordering::SeqCst)
+    }
+
+    /// Registers, and does so again whenever the incarnation is superseded.
+    pub async fn maintain_registration(
+        &self,
+        create_registration: impl Fn() -> Registration,
+    ) -> Result<Infallible, NodeError> {
+        loop {
+            let incarnation = self.register(create_registration()).await?;
+            self.wait_until_superseded(incarnation).await;
+        }
+    }
+}

@@ -1,0 +1,163 @@
+//! Nodes at each other's addresses, two processes with one id, and disks under the wrong id.
+
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::{TestCluster, get_sqlstate, wait_until};
+
+async fn is_ready(cluster: &TestCluster, id: &str) -> bool {
+    let url = format!("{}/ready", cluster.get_node(id).monitoring_url.unwrap());
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    client
+        .get(url)
+        .send()
+        .await
+        .is_ok_and(|response| response.status().is_success())
+}
+
+fn start_at_address_of(cluster: &TestCluster, id: &str, other_id: &str) {
+    let address = get_flag(cluster, other_id, "--listen");
+    cluster.start_node_with(id, |argv| set_flag(argv, "--listen", &address));
+}
+
+#[tokio::test]
+async fn acceptor_at_the_address_of_another_is_no_majority() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let session = ledger.connect(&cluster).await;
+    for id in ["acceptor-1", "acceptor-2"] {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    start_at_address_of(&cluster, "acceptor-2", "acceptor-1");
+    wait_for_node_list(&cluster, "acceptor-2: waiting for the writers").await;
+    cluster.kill_node("acceptor-3").await;
+    let result = ledger.insert_row(&session).await;
+    assert!(
+        matches!(get_sqlstate(&result), Some("08007" | "57P03")),
+        "{result:?}"
+    );
+
+    start_at_address_of(&cluster, "acceptor-1", "acceptor-3");
+    start_at_address_of(&cluster, "acceptor-3", "acceptor-2");
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn superseded_acceptor_stops_counting_and_does_not_take_its_id_back() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    cluster.start_duplicate("acceptor-2", "successor", |_| {});
+    wait_for_log(&cluster, "successor", "every log counts").await;
+    cluster.kill_node("acceptor-3").await;
+    let session = ledger.connect(&cluster).await;
+    ledger.insert_rows(&session, 5).await;
+    let log = cluster
+        .get("/v1/databases/ledger/log")
+        .await
+        .expect_status(200);
+    let get_flush_lsn = |id: &str| {
+        let mut acceptors = log["acceptors"].as_array().unwrap().iter();
+        acceptors.find(|it| it["id"] == id).unwrap()["flush_lsn"]
+            .as_u64()
+            .unwrap()
+    };
+    assert_eq!(get_flush_lsn("acceptor-2"), get_flush_lsn("acceptor-1"));
+
+    wait_for_log(&cluster, "acceptor-2", "has registered as acceptor-2").await;
+    wait_until("the predecessor is not ready", async || {
+        !is_ready(&cluster, "acceptor-2").await
+    })
+    .await;
+    ledger.assert_complete(&cluster).await;
+    assert_eq!(
+        cluster
+            .read_log("acceptor-2")
+            .matches("registered incarnation")
+            .count(),
+        1
+    );
+}
+
+#[tokio::test]
+async fn acceptor_under_another_id_keeps_its_logs() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    cluster.kill_node("compute-small-1").await;
+    for id in &acceptors {
+        cluster.kill_node(id).await;
+    }
+    for id in &acceptors {
+        let other_id = format!("renamed-{id}");
+        let start_renamed =
+            || cluster.start_node_with(id, |argv| set_flag(argv, "--node-id", &other_id));
+        start_renamed();
+        wait_for_log(&cluster, id, &format!("has the logs of {id}")).await;
+        cluster.kill_node(id).await;
+        // A directory of an earlier release does not name its node.
+        std::fs::remove_file(cluster.get_node(id).data_dir.unwrap().join("node.id")).unwrap();
+        start_renamed();
+        wait_for_log(&cluster, id, "keeping logs that the catalog does not list").await;
+        cluster.kill_node(id).await;
+    }
+    acceptors.iter().for_each(|id| cluster.start_node(id));
+    cluster.start_node("compute-small-1");
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn empty_acceptor_is_not_trusted_after_another_restart() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    cluster.kill_node("compute-small-1").await;
+    for is_wiped in [true, false] {
+        cluster.kill_node("acceptor-1").await;
+        cluster.wait_for_node_state("acceptor-1", "down").await;
+        if is_wiped {
+            cluster.wipe_node("acceptor-1");
+        }
+        cluster.start_node("acceptor-1");
+        wait_for_node_list(&cluster, "acceptor-1: waiting for the writers").await;
+        expect_failure(&cluster, &["node", "trust-disk", "acceptor-1"], "was empty").await;
+    }
+    cluster.start_node("compute-small-1");
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn gateway_at_the_address_of_another_gets_none_of_its_calls() {
+    let cluster = start_cluster(&["--gateways", "2"]).await;
+    expect_success(&cluster, &["node", "drain", "gateway-2"]).await;
+    for id in ["gateway-1", "gateway-2"] {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    start_at_address_of(&cluster, "gateway-1", "gateway-2");
+    cluster.wait_for_node_state("gateway-1", "up").await;
+    expect_failure(
+        &cluster,
+        &["node", "replace", "gateway-2"],
+        "did not answer",
+    )
+    .await;
+    // A drain would arrive with a change of the catalog.
+    for index in 0..10 {
+        Ledger::create(&cluster, &format!("ledger-{index}")).await;
+        assert!(is_ready(&cluster, "gateway-1").await);
+    }
+}
+
+#[tokio::test]
+async fn gateway_that_was_removed_while_paused_closes_its_sessions_and_rejoins() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let session = ledger.connect(&cluster).await;
+    cluster.pause_node("gateway-1");
+    cluster.wait_for_node_state("gateway-1", "down").await;
+    expect_success(&cluster, &["node", "remove", "gateway-1"]).await;
+    cluster.resume_node("gateway-1");
+    wait_until("the session closes", async || session.is_closed()).await;
+    ledger.assert_complete(&cluster).await;
+}
