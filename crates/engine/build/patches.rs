@@ -1,6 +1,6 @@
 //! Corrections to SQLite 3.55.0. Unlike a workaround in the translator, they also apply to the text of
-//! stored views, checks and triggers. None changes the file format. `tests/postgres/cases/planner.sql`
-//! has the statements that need them.
+//! stored views, checks and triggers. None changes the file format. `planner.sql` and `rare_forms.sql`
+//! in `tests/postgres/cases` have the statements that need them.
 
 /// Pairs of a text that `sqlite3.c` has once and its replacement, in which `$0` is that text.
 pub const PATCHES: &[(&str, &str)] = &[
@@ -41,6 +41,47 @@ pub const PATCHES: &[(&str, &str)] = &[
     (
         "OP_Add, regVal, regArith, regArith",
         "subtracts ? OP_Subtract : $0",
+    ),
+    // The next three patches draw a random value as often as PostgreSQL does. They search with this.
+    (
+        "static int resolveFromTermToCte(",
+        "static int findRandomCall(Walker *finder, Expr *part){ \
+           const char *name = part->op==TK_FUNCTION ? part->u.zToken : \"\"; \
+           return sqlite3_strnicmp(name, \"random\", 6)==0 || sqlite3_stricmp(name, \"gen_random_uuid\")==0 \
+             ? WRC_Abort : WRC_Continue; \
+         }\n\
+         #define RANDOM_FINDER(visitSelect) \
+           (&(Walker){.xExprCallback = findRandomCall, .xSelectCallback = visitSelect})\n$0",
+    ),
+    // A random condition bounds no index search, and one without a column applies to each joined row.
+    (
+        "pTerm->iParent = -1;\n  pTerm->eOperator = 0;",
+        "$0 if( (op!=TK_FUNCTION || prereqAll==0) && !(pExpr->pLeft && ExprIsVtab(pExpr->pLeft)) \
+           && ExprHasProperty(pExpr, EP_HasFunc) && sqlite3WalkExpr(RANDOM_FINDER(0), pExpr) ){ \
+           int hasColumn = sqlite3WhereExprUsageNN(pMaskSet, pExpr)!=0; \
+           for(int i=0; i<pSrc->nSrc && !hasColumn; i++){ \
+             int cursor = pSrc->a[i].iCursor; \
+             if( !pSrc->a[i].fg.fromExists ) pTerm->prereqAll |= sqlite3WhereGetMask(pMaskSet, cursor); \
+             if( ExprHasProperty(pExpr, EP_OuterON|EP_InnerON) && cursor==pExpr->w.iJoin ) break; \
+           } \
+           return; \
+         }",
+    ),
+    // A `LATERAL` subquery is the argument of a function. No later table may repeat a random one.
+    (
+        "mPrior |= pNew->maskSelf;",
+        "$0 if( pItem->fg.isTabFunc \
+           && sqlite3WalkExprList(RANDOM_FINDER(sqlite3SelectWalkNoop), pItem->u1.pFuncArg) ){ \
+           for(SrcItem *later=pItem+1; later<pEnd; later++) later->fg.jointype |= JT_CROSS; \
+         }",
+    ),
+    // A client's common table, which the translator numbers, is evaluated once if it reads a random view.
+    (
+        "if( selectExpanderWalk(pWalker, pSel) ){\n        pParse->pWith = pSavedWith;\n        return 2;\n      }",
+        "$0 if( pCteUse->nUse==1 && sqlite3_strglob(\"tenure_[0-9]*\", pCte->zName)==0 \
+           && sqlite3WalkSelect(RANDOM_FINDER(sqlite3SelectWalkNoop), pSel) ){ \
+           pCteUse->eM10d = M10d_Yes; \
+         }",
     ),
     // A `VALUES` list that mixes constant and other rows is compiled recursively, and was exempt from the
     // limit on the terms of a compound query.

@@ -28,6 +28,8 @@ pub(crate) struct CompiledQuery {
     /// Each result column has its name as an alias.
     pub sql: String,
     pub columns: Vec<(Identifier, Type)>,
+    /// The indexes of the columns that have the `"C"` collation.
+    pub ascii_columns: Vec<usize>,
     /// The tables and views that it names, once for each use.
     pub relations: Vec<Arc<Relation>>,
 }
@@ -98,6 +100,9 @@ pub(crate) fn compile_stored_query(
             .iter()
             .map(|it| (it.get_identifier(), it.data_type)))
         .collect(),
+        ascii_columns: (0..query.columns.len())
+            .filter(|index| query.columns[*index].has_ascii_collation)
+            .collect(),
         relations: resolver.read_relations,
     })
 }

@@ -5,8 +5,10 @@
 
 /// The keywords that an operand can follow.
 const PREFIX_KEYWORDS: &str = "all and asymmetric between both by case default distinct else escape \
-    first for from glob groups having ilike in into is leading like limit match next not offset on or \
-    placing range regexp returning rows select symmetric then to trailing values when where zone";
+    for from glob having ilike in into is leading like limit match not offset on or \
+    placing regexp returning select symmetric then to trailing values when where";
+/// The keywords that a row count can follow. Elsewhere they are names.
+const COUNT_KEYWORDS: &str = "first groups next range rows";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Kind {
@@ -106,11 +108,20 @@ impl<'a> Lexer<'a> {
 
     #[cold]
     fn is_after_operand(&self) -> bool {
+        let is_among = |keywords: &str, text: &str| {
+            (keywords.split(' ')).any(|keyword| keyword.eq_ignore_ascii_case(text))
+        };
         match self.previous {
             (Kind::Symbol, text) => matches!(text, ")" | "]"),
-            (Kind::Word, text) => {
-                !(PREFIX_KEYWORDS.split(' ')).any(|keyword| keyword.eq_ignore_ascii_case(text))
+            (Kind::Word, text) if is_among(COUNT_KEYWORDS, text) => {
+                let next = Self::new(&self.sql[self.offset + 1..]).next();
+                !next.is_some_and(|it| is_among("row rows preceding following ::", it.text))
             }
+            (Kind::Word, text) if is_among("zone", text) => {
+                let word = self.sql[..self.offset].split_whitespace().nth_back(1);
+                !word.is_some_and(|word| is_among("time", word))
+            }
+            (Kind::Word, text) => !is_among(PREFIX_KEYWORDS, text),
             _ => true,
         }
     }

@@ -44,14 +44,7 @@ pub(crate) fn unquote_text(text: &str) -> Cow<'_, str> {
 pub(crate) fn decode_string<'a>(token: &Token<'a>) -> Result<Cow<'a, str>, SqlError> {
     let text = token.text;
     match token.kind {
-        Kind::EscapeString => decode_escapes(&text[2..text.len() - 1])
-            .map(Cow::Owned)
-            .ok_or_else(|| {
-                SqlError::new(
-                    SqlState::CHARACTER_NOT_IN_REPERTOIRE,
-                    "an escape in an E'...' string denotes NUL or invalid UTF-8",
-                )
-            }),
+        Kind::EscapeString => decode_escapes(&text[2..text.len() - 1]).map(Cow::Owned),
         Kind::DollarString => {
             let delimiter_length = text[1..].find('$').map_or(0, |index| index + 2);
             Ok(Cow::Borrowed(
@@ -62,7 +55,11 @@ pub(crate) fn decode_string<'a>(token: &Token<'a>) -> Result<Cow<'a, str>, SqlEr
     }
 }
 
-fn decode_escapes(body: &str) -> Option<String> {
+fn decode_escapes(body: &str) -> Result<String, SqlError> {
+    let create_encoding_error = || {
+        let message = "an escape in an E'...' string denotes NUL or invalid UTF-8";
+        SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+    };
     let mut output = Vec::with_capacity(body.len());
     let mut rest = body.as_bytes();
     while let [byte, tail @ ..] = rest {
@@ -75,16 +72,27 @@ fn decode_escapes(body: &str) -> Option<String> {
             (b'\\', [marker @ (b'u' | b'U'), tail @ ..]) => {
                 rest = tail;
                 let digit_count = if *marker == b'u' { 4 } else { 8 };
-                let character = char::from_u32(take_digits(&mut rest, 16, digit_count))?;
+                let code_point = take_digits(&mut rest, 16, digit_count);
+                if tail.len() - rest.len() < digit_count {
+                    let message =
+                        format!("a Unicode escape must have {digit_count} hexadecimal digits");
+                    return Err(SqlError::new(SqlState::INVALID_ESCAPE_SEQUENCE, message));
+                }
+                let character = char::from_u32(code_point).ok_or_else(create_encoding_error)?;
                 output.extend_from_slice(character.encode_utf8(&mut [0; 4]).as_bytes());
             }
-            (b'\\', _) => output.push(take_escaped_byte(&mut rest)?),
+            // Only `COPY` has this escape.
+            (b'\\', [b'v', ..]) => {}
+            (b'\\', _) => {
+                output.push(take_escaped_byte(&mut rest).ok_or_else(create_encoding_error)?)
+            }
             _ => output.push(*byte),
         }
     }
     String::from_utf8(output)
         .ok()
         .filter(|value| !value.contains('\0'))
+        .ok_or_else(create_encoding_error)
 }
 
 /// Consumes what follows a backslash in an `E'...'` string or in COPY's text format.

@@ -9,8 +9,8 @@ use crate::codec::format_value;
 use crate::cursor::Cursor;
 use crate::environment::Environment;
 use crate::functions::FunctionResult;
-use crate::lexer::Lexer;
-use crate::quoting::quote_string;
+use crate::lexer::{Kind, Lexer};
+use crate::quoting::{decode_string, quote_string};
 use crate::routines::{CastContext, convert_literal};
 use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, KeyOperand,
@@ -103,15 +103,27 @@ fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Optio
         .as_ref()
         .or(column.generated.as_ref())?
         .get_display_text();
-    if !Lexer::new(text).all(|token| token.is_string()) {
-        return Some(text.to_owned());
-    }
+    // ORMs parse a constant, and expect PostgreSQL's spelling.
+    let tokens = Vec::from_iter(Lexer::new(text).filter(|token| !token.is_any(&["(", ")"])));
+    let value = match tokens[..] {
+        [token] if token.matches_text("NULL") && column.default.is_some() => return None,
+        [token] if token.is_any(&["TRUE", "FALSE"]) || token.kind == Kind::Number => {
+            return Some(token.text.to_ascii_lowercase());
+        }
+        [token]
+            if token.is_string()
+                && let Ok(value) = decode_string(&token) =>
+        {
+            value
+        }
+        _ => return Some(text.to_owned()),
+    };
     // PostgreSQL omits the quotes and the cast if the constant has its type without them.
     let data_type = column.data_type.without_modifier();
     Some(
         match (
             data_type,
-            convert_literal(text.trim_matches('\''), data_type, CastContext::Implicit),
+            convert_literal(&value, data_type, CastContext::Implicit),
         ) {
             (Type::Bool, Ok(Some(Value::Integer(flag)))) => (flag != 0).to_string(),
             (Type::Int4, Ok(Some(Value::Integer(number @ 0..)))) => number.to_string(),
@@ -120,7 +132,7 @@ fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Optio
             {
                 number.into()
             }
-            _ => format!("{text}::{data_type}"),
+            _ => format!("{}::{data_type}", quote_string(&value)),
         },
     )
 }

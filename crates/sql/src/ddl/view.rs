@@ -51,23 +51,20 @@ pub(super) fn create_view(
     } else if !new_name.check_available(schema)? {
         return Ok(());
     }
-    let columns = query
-        .columns
-        .iter()
-        .cloned()
-        .map(|(name, data_type)| Column::from_identifier(name, data_type));
+    let columns = Column::list_for_view(query.columns.iter().cloned(), &query.ascii_columns);
     let kind = RelationKind::View {
         query_sql: query.sql.clone(),
     };
     let relation = Relation {
         ignores_case: new_name.name.ignores_case,
-        ..Relation::new(namespace, &new_name.name, kind, columns.collect())
+        ..Relation::new(namespace, &new_name.name, kind, columns)
     };
     let (column_names, column_types) = query.columns.into_iter().unzip();
     let view = ViewDefinition {
         name: new_name.name,
         column_names,
         column_types: Some(column_types),
+        ascii_columns: query.ascii_columns,
         query: Expression {
             sql: query.sql,
             source: Some(source.to_owned()),

@@ -35,7 +35,13 @@ impl Generator<'_> {
             ExpressionKind::Or => format!("({})", self.render_each(operands).join(" OR ")),
             ExpressionKind::InList => {
                 let candidates = self.render_list(&operands[1..]);
-                format!("({} IN ({candidates}))", self.render_key(&operands[0]))
+                // SQLite would search the rows of a lone subquery.
+                let is_lone = operands.len() == 2 && operands[1].has_subquery();
+                let sign = if is_lone { "+" } else { "" };
+                format!(
+                    "({} IN ({sign}{candidates}))",
+                    self.render_key(&operands[0])
+                )
             }
             ExpressionKind::Row => format!("({})", self.render_keys(operands)),
             ExpressionKind::Case { has_subject } => self.render_case(*has_subject, operands),

@@ -248,13 +248,17 @@ impl Generator<'_> {
 
     /// Both columns hold the value: the second is SQLite's name for it.
     fn render_series(&self, arguments: &[Expression], addition: &Routine) -> String {
-        let data_type = addition.result_type;
+        let (data_type, step_type) = (addition.result_type, addition.argument_types[1]);
         let (zero, next) = match data_type.is_integer() {
             // A sum beyond the type's range is beyond `stop` too, and must not fail.
             true => ("0", "(value + step)".to_owned()),
+            false if step_type == Type::Interval => {
+                ("'00:00:00'", addition.render(&["value", "step"]))
+            }
             false => ("'0'", addition.render(&["value", "step"])),
         };
-        let [stop, step] = ["stop", "step"].map(|name| data_type.collate(name.to_owned()));
+        let stop = data_type.collate("stop".to_owned());
+        let step = step_type.collate("step".to_owned());
         let error = self.render_expression(&Expression::from_error(
             SqlState::INVALID_PARAMETER_VALUE,
             "step size cannot equal zero",

@@ -121,7 +121,7 @@ impl Tokenizer<'_> {
                 && !token.is_any(&["AS", "SELECT", "FROM", "WHERE", "BY", "TABLE"])
         };
         let is_value =
-            name.starts_with(|first: char| first.is_ascii_digit() || "'$".contains(first));
+            name.starts_with(|first: char| first.is_ascii_digit() || "'$-+(".contains(first));
         if self.find_adjacent_token(source).is_some_and(is_operand)
             || (is_value && self.previous.is_some_and(is_operand))
         {

@@ -6,7 +6,6 @@ use sqlparser::ast::{
 };
 use tenure_protocol::SqlState;
 
-use super::casts::refuse_ascii_collation;
 use super::coercion::{check_comparable, list_types};
 use super::expressions::{ARRAY_HINT, refuse_expression};
 use super::names::fold_builtin_name;
@@ -49,6 +48,13 @@ impl Resolver<'_> {
         let sources = list_plain_arguments(call)?;
         if name == "raise" {
             return self.resolve_raise(&sources);
+        }
+        // PostgreSQL has this cast only in quotes or with its schema. The bare name is SQLite's function.
+        if let ("time", [source]) = (&*name, &sources[..])
+            && !call.name.to_string().eq_ignore_ascii_case("time")
+        {
+            let operand = self.resolve_converted(source, true)?;
+            return self.cast_expression(operand, Type::TIME, CastContext::Explicit);
         }
         let arguments = match &*name {
             "jsonb_set" => self.resolve_operands(sources)?,
@@ -185,8 +191,9 @@ impl Resolver<'_> {
             {
                 arguments[1].data_type = Type::Text;
             }
-            ("lower" | "upper", _) => refuse_ascii_collation(&arguments)?,
-            ("json_object" | "jsonb_object", [keys] | [keys, _]) if matches!(keys.as_constant(), Some(Value::Text(text)) if text.starts_with('{')) =>
+            ("json_object" | "jsonb_object", [keys] | [keys, _])
+                if matches!(keys.data_type, Type::Array(_))
+                    || matches!(keys.as_constant(), Some(Value::Text(text)) if text.starts_with('{')) =>
             {
                 return refuse(
                     &format!("{name} on arrays"),
@@ -241,7 +248,7 @@ impl Resolver<'_> {
         if name == "like" && call.operands.len() == 3 && self.stored_in.is_none() {
             call.kind = ExpressionKind::Syntax(&["tenure_session_like(", ", ", ", ", ")"]);
         }
-        Ok(call)
+        self.apply_ascii_rules(name, call)
     }
 
     /// Resolves the functions whose arguments are separated by keywords.

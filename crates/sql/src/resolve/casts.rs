@@ -3,15 +3,13 @@
 use sqlparser::ast::{self, Expr};
 use tenure_protocol::SqlState;
 
+use super::ascii_collation::{ASCII_COLLATION, UNICODE_COLLATION};
 use super::names::fold_builtin_name;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::routines::CastContext;
-use crate::tree::{Expression, ExpressionKind, Query};
-use crate::types::{CatalogType, Type};
-
-/// PostgreSQL's `"C"` collation. The quotes tell it from SQLite's `BINARY`.
-const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];
+use crate::tree::{Expression, Query};
+use crate::types::{CatalogType, Type, is_ascii_collation};
 
 impl Resolver<'_> {
     pub(super) fn resolve_cast(
@@ -70,8 +68,11 @@ impl Resolver<'_> {
             return fail(SqlState::DATATYPE_MISMATCH, message);
         }
         let syntax: &[&str] = match &*fold_builtin_name(collation).to_ascii_lowercase() {
-            "c" | "posix" | "ucs_basic" => ASCII_COLLATION,
-            "default" | "c.utf8" | "c.utf-8" => return Ok(operand),
+            name if is_ascii_collation(name) => ASCII_COLLATION,
+            "default" | "c.utf8" | "c.utf-8" => match self.has_ascii_collation(&operand) {
+                true => UNICODE_COLLATION,
+                false => return Ok(operand),
+            },
             "binary" => &["(", " COLLATE binary)"],
             "nocase" => &["(", " COLLATE nocase)"],
             "rtrim" => &["(", " COLLATE rtrim)"],
@@ -84,21 +85,6 @@ impl Resolver<'_> {
     }
 }
 
-/// Under the `"C"` collation PostgreSQL converts the case of ASCII letters only.
-pub(super) fn refuse_ascii_collation(operands: &[Expression]) -> Result<()> {
-    let is_collation = |part: &Expression| part.kind == ExpressionKind::Syntax(ASCII_COLLATION);
-    match operands
-        .iter()
-        .any(|operand| operand.contains(is_collation))
-    {
-        true => refuse(
-            "a case conversion under COLLATE \"C\"",
-            "Apply the collation to the result.",
-        ),
-        false => Ok(()),
-    }
-}
-
 /// Returns the name with its modifiers, in lower case and without its schema. Only `"char"` keeps quotes.
 fn format_type_name(data_type: &ast::DataType) -> String {
     let text = data_type.to_string().to_ascii_lowercase();
@@ -106,7 +92,14 @@ fn format_type_name(data_type: &ast::DataType) -> String {
     let name = unquoted.strip_prefix("pg_catalog.").unwrap_or(&unquoted);
     match name {
         "char" | "char[]" if name != text => name.replace("char", "\"char\""),
-        _ => name.to_owned(),
+        _ => {
+            let name = (name
+                .strip_prefix('n')
+                .filter(|rest| rest.starts_with("char")))
+            .unwrap_or(name);
+            let element = name.split_once(" array").map(|(element, _)| element);
+            element.map_or_else(|| name.to_owned(), |element| format!("{element}[]"))
+        }
     }
 }
 

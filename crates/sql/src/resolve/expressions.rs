@@ -82,6 +82,16 @@ impl Resolver<'_> {
             {
                 Err(create_syntax_error(Some(&typed.value.to_string())))
             }
+            // Unlike in a cast, this type has no length here.
+            Expr::TypedString(typed)
+                if matches!(
+                    typed.data_type,
+                    ast::DataType::Char(None) | ast::DataType::Character(None)
+                ) =>
+            {
+                let literal = self.resolve_literal(&typed.value.value)?;
+                self.coerce_expression(literal, Type::Char(None))
+            }
             Expr::TypedString(typed) => {
                 self.resolve_cast(&Expr::Value(typed.value.clone()), &typed.data_type)
             }
@@ -285,20 +295,21 @@ impl Resolver<'_> {
         conditions: &[Expression],
         branches: &[Expression],
     ) {
-        let Some(types) = &mut self.foldable_branch_types else {
+        if self.foldable_branch_types.is_none() {
             return;
-        };
-        let is_constant = |part: &Expression| !part.contains(|it| it.as_column().is_some());
+        }
         let decides_result = |part: &Expression| match part.as_constant() {
             Some(value) => *value == Value::Null || part.data_type == Type::Bool,
+            None if part.as_column().is_some() => self.is_constant(part),
             None => {
                 !part.operands.is_empty()
                     && part.operands.iter().all(|it| it.as_constant().is_some())
             }
         };
-        if conditions.first().is_some_and(is_constant)
+        if conditions.first().is_some_and(|it| self.is_constant(it))
             || conditions.iter().any(|it| it.contains(decides_result))
         {
+            let types = self.foldable_branch_types.get_or_insert_default();
             types.extend(branches.iter().map(|branch| branch.data_type));
         }
     }

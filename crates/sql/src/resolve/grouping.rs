@@ -58,7 +58,10 @@ impl Resolver<'_> {
         if let ExpressionKind::Aggregate(aggregate) = &mut call.kind {
             aggregate.level = level;
         }
-        Ok(call)
+        Ok(match level < self.get_level() {
+            true => wrap_in_select(call),
+            false => call,
+        })
     }
 
     fn check_clause(&self, level: usize, is_window: bool) -> Result<()> {
@@ -179,6 +182,13 @@ impl Resolver<'_> {
             .create_rowid_reference(source)
             .is_some_and(|rowid| keys.contains(&rowid))
     }
+}
+
+/// SQLite finds an outer query's aggregate only in a select list. Each aggregate of `value` must read a
+/// column, which tells SQLite its query.
+pub(super) fn wrap_in_select(value: Expression) -> Expression {
+    let data_type = value.data_type;
+    Expression::from_syntax(&["(SELECT ", ")"], [value], data_type)
 }
 
 /// Returns whether `expression` calls a window function, or else an aggregate, of the query at `level`.

@@ -7,6 +7,7 @@ use super::casts::resolve_type;
 use super::coercion::list_types;
 use super::comparisons::{check_field_counts, find_comparable_types};
 use super::expressions::ARRAY_HINT;
+use super::grouping::{is_call_at, wrap_in_select};
 use super::names::strip_parentheses;
 use super::{NODE_WORK, Resolver, Result, fail, refuse};
 use crate::codec::array::visit_elements;
@@ -234,6 +235,11 @@ impl Resolver<'_> {
             }
             return self.search_list(subject, elements, element_type);
         }
+        let is_aggregate = is_call_at(&array, self.get_level(), false);
+        let array = match is_aggregate && self.reads_current_level(&array) {
+            true => wrap_in_select(array),
+            false => array,
+        };
         let array = Expression::from_syntax(&["ifnull(", ", '[null]')"], [array], array_type);
         let [subject_type, candidate_type] =
             find_comparable_types(subject.data_type, element_type)?;

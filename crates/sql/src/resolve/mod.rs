@@ -5,6 +5,7 @@
 //! not handled here is refused.
 
 mod advisory;
+mod ascii_collation;
 mod assignments;
 mod calls;
 mod cascades;

@@ -9,6 +9,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::routines::CastContext;
 use crate::tree::Expression;
 use crate::types::Type;
+use crate::value::Value;
 
 impl Resolver<'_> {
     /// Also accepts an `ARRAY[...]` of strings, and `INTERVAL '1' DAY`, whose type modifier does not
@@ -79,6 +80,25 @@ impl Resolver<'_> {
             }
             _ => return refuse_expression(source),
         };
+        if let (Type::Array(element), [AccessExpr::Subscript(Subscript::Index { index })]) =
+            (document.data_type, accesses)
+            && document.as_column().is_some()
+            && let Some(&Value::Integer(position @ 0..)) =
+                self.resolve_expression(index)?.as_constant()
+        {
+            let index = (position > 0).then(|| Value::Integer(position - 1));
+            let [index, code] = [
+                index.unwrap_or(Value::Null),
+                Value::Integer(element.get_code()),
+            ]
+            .map(|value| Expression::from_constant(value, Type::Int8));
+            let syntax = &["pg_array_element(", ", ", ", ", ")"];
+            return Ok(Expression::from_syntax(
+                syntax,
+                [document, index, code],
+                *element,
+            ));
+        }
         if document.data_type != Type::Jsonb {
             let feature = format!("a subscript on type {}", document.data_type);
             return refuse(&feature, ARRAY_HINT);

@@ -2,7 +2,6 @@
 
 use sqlparser::ast::{self, BinaryOperator, Expr, UnaryOperator};
 
-use super::casts::refuse_ascii_collation;
 use super::expressions::{is_keyword, resolve_number};
 use super::names::strip_parentheses;
 use super::scope::Clause;
@@ -155,10 +154,8 @@ impl Resolver<'_> {
         escape: Option<&Expr>,
     ) -> Result<Expression> {
         let operands = self.resolve_operands(operands.into_iter().chain(escape))?;
-        if symbol.ends_with("~*") {
-            refuse_ascii_collation(&operands)?;
-        }
         let call = self.call_operator(symbol, operands)?;
+        let call = self.apply_ascii_rules(symbol, call)?;
         let terminators = match (symbol, call.operands.get(2).map(Expression::as_constant)) {
             _ if is_negated => return Ok(call.negate_if(true)),
             ("GLOB", _) => "*?[".to_owned(),

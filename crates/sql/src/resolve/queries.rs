@@ -228,10 +228,21 @@ impl Resolver<'_> {
             return fail(SqlState::SYNTAX_ERROR, message);
         }
         let recursive_types = definition.and_then(|index| self.find_recursive_types(index));
+        // SQLite runs the recursive term for one row at a time, and PostgreSQL for a whole level.
+        if recursive_types.is_some()
+            && operator == "UNION ALL"
+            && matches!(&right.body, QueryBody::Select(select) if select.is_distinct)
+        {
+            return refuse(
+                "DISTINCT in a recursive term after UNION ALL",
+                "Use UNION, with a column that counts the levels.",
+            );
+        }
         let mut columns = left.columns.clone();
         for (index, (column, other)) in columns.iter_mut().zip(&right.columns).enumerate() {
             let common_type = find_common_type(operator, &[column.data_type, other.data_type])?;
             column.is_not_null &= other.is_not_null;
+            column.has_ascii_collation |= other.has_ascii_collation;
             column.data_type = match &recursive_types {
                 Some(types) => check_recursive_type(types[index], common_type)?,
                 None => common_type,
@@ -284,13 +295,14 @@ impl Resolver<'_> {
         let mut columns = Vec::new();
         for fields in fields_by_column {
             let (fields, data_type) = self.unify_types("VALUES", fields)?;
+            let has_ascii_collation = fields.iter().any(|it| self.has_ascii_collation(it));
             rows.iter_mut()
                 .zip(fields)
                 .for_each(|(row, field)| row.push(field));
-            columns.push(Column::new(
-                format!("column{}", columns.len() + 1),
-                data_type,
-            ));
+            columns.push(Column {
+                has_ascii_collation,
+                ..Column::new(format!("column{}", columns.len() + 1), data_type)
+            });
         }
         Ok(Query::new(QueryBody::Values(rows), columns))
     }

@@ -250,7 +250,17 @@ impl Resolver<'_> {
     pub(super) fn create_output(&self, name: &str, value: Expression) -> Output {
         let mut column = Column::new(name, value.data_type);
         column.is_not_null = self.is_never_null(&value);
+        column.has_ascii_collation = self.has_ascii_collation(&value);
+        column.is_constant = self.foldable_branch_types.is_some() && self.is_constant(&value);
         Output { column, value }
+    }
+
+    /// Returns whether `value` reads no column, other than the constants of a subquery.
+    pub(super) fn is_constant(&self, value: &Expression) -> bool {
+        !value.contains(|part| {
+            (part.as_column())
+                .is_some_and(|it| !self.find_definition(it).is_some_and(|it| it.is_constant))
+        })
     }
 
     pub(super) fn is_never_null(&self, expression: &Expression) -> bool {
@@ -322,10 +332,22 @@ impl Resolver<'_> {
     }
 
     fn find_unqualified_column(&mut self, name: &Identifier) -> Result<Option<Output>> {
+        // SQLite's name for the column of `generate_series` yields to a column of an outer query.
+        let mut series_column = None;
         for level in (0..self.scopes.len()).rev() {
-            if let Some(column) = self.find_column_at(level, name)? {
-                return self.read_column(&column).map(Some);
+            match self.find_column_at(level, name)? {
+                Some(column @ ScopeColumn::Source(reference))
+                    if self.sources[reference.source].is_derived
+                        && self.get_definition(&column).is_hidden =>
+                {
+                    series_column.get_or_insert(column);
+                }
+                Some(column) => return self.read_column(&column).map(Some),
+                None => {}
             }
+        }
+        if let Some(column) = series_column {
+            return self.read_column(&column).map(Some);
         }
         if self.resolve_qualifier(std::slice::from_ref(name)).is_ok() {
             return refuse("a reference to a whole row", "List the columns.");

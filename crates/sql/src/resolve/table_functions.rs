@@ -12,7 +12,7 @@ use crate::errors::abbreviate_text;
 use crate::identifier::{Identifier, join_path};
 use crate::routines::{RoutineKind, find_common_type, resolve_function, resolve_operator};
 use crate::schema::{Column, Relation, RelationKind};
-use crate::tree::{Expression, FromItem, Origin, Query, Select};
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -64,8 +64,12 @@ impl Resolver<'_> {
             );
         }
         self.read_relations.push(relation.clone());
-        if name == "json_each" && matches!(list_types(&arguments)[..], [Type::Json | Type::Unknown])
-        {
+        // A parameter is described as text, and then executed with that type.
+        let may_be_json = |argument: &Expression| match argument.data_type {
+            Type::Text => matches!(argument.kind, ExpressionKind::Parameter(_)),
+            other => matches!(other, Type::Json | Type::Unknown),
+        };
+        if name == "json_each" && matches!(&arguments[..], [argument] if may_be_json(argument)) {
             let document = arguments.remove(0);
             if matches!(document.as_constant(), Some(Value::Text(text)) if text.trim_start().starts_with('{'))
             {
@@ -108,8 +112,12 @@ impl Resolver<'_> {
             let feature = "generate_series on a column of the same FROM clause";
             return refuse(feature, "Join a series with fixed bounds, and filter it.");
         }
-        let types = list_types(&arguments);
+        let mut types = list_types(&arguments);
+        let has_interval = types.len() == 3 && types[..2].iter().any(|it| it.is_temporal());
+        types.truncate(if has_interval { 2 } else { 3 });
         let data_type = match find_common_type(SERIES_FUNCTION, &types)? {
+            Type::Timestamp(_) if has_interval => Type::TIMESTAMP,
+            Type::Date | Type::Timestamptz(_) if has_interval => Type::TIMESTAMPTZ,
             _ if types.iter().all(|it| *it == Type::Unknown) => Type::Int8,
             Type::Int2 | Type::Int4 => Type::Int4,
             Type::Int8 | Type::Any => Type::Int8,
@@ -122,7 +130,14 @@ impl Resolver<'_> {
             }
         };
         arguments.resize(3, Expression::from_constant(Value::Integer(1), Type::Int4));
-        let arguments = self.coerce_each(arguments, data_type)?;
+        let step_type = if has_interval {
+            Type::Interval
+        } else {
+            data_type
+        };
+        let step = self.coerce_expression(arguments.remove(2), step_type)?;
+        let mut arguments = self.coerce_each(arguments, data_type)?;
+        arguments.push(step);
         let name = alias.map_or(SERIES_FUNCTION.to_owned(), |alias| {
             fold_alias(&alias.name).text
         });
@@ -133,7 +148,7 @@ impl Resolver<'_> {
                 ..Column::new("value", data_type)
             });
         }
-        let origin = Origin::Series(arguments, resolve_operator("+", &[data_type; 2])?);
+        let origin = Origin::Series(arguments, resolve_operator("+", &[data_type, step_type])?);
         self.add_derived_item(
             origin,
             columns,
@@ -223,9 +238,9 @@ impl Resolver<'_> {
     /// an array, and the document's kind is not known until the statement runs.
     fn refuse_json_object(&mut self, document: Expression) -> Result<Expression> {
         let document = self.apply_default_type(document)?;
-        let error = Expression::from_error(
-            SqlState::FEATURE_NOT_SUPPORTED,
-            "json_each of a json object is not supported; json_each(document, '$') is SQLite's function",
+        let error = Expression::from_refusal(
+            "json_each of a json object",
+            "Use json_each(document, '$'), which is SQLite's function.",
         );
         let operands = [self.copy_expression(&document)?, error, document];
         let syntax = &[

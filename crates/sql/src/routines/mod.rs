@@ -81,6 +81,12 @@ impl Routine {
         self.template == IDENTITY_TEMPLATE
     }
 
+    /// Replaces each case conversion with SQLite's, which changes only ASCII letters.
+    pub fn use_ascii_case(&mut self) {
+        self.template =
+            (self.template.replace("pg_lower(", "lower(")).replace("pg_upper(", "upper(");
+    }
+
     /// Returns SQLite's text for a call. Neither `arguments` nor the result need parentheses.
     pub fn render(&self, arguments: &[impl AsRef<str>]) -> String {
         let sql = expand_template(&self.template, |placeholder| {

@@ -14,7 +14,7 @@ const fn define_extremes(parameters: &'static [Pattern]) -> Signature {
 
 #[rustfmt::skip]
 pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
-    define("coalesce", &[Common], Common, "{0}"),
+    define("coalesce", &[Common], Common, "coalesce({0}, NULL)"),
     define_native("coalesce", &[Common, Common, Common], Common).variadic(),
     define("greatest least", &[Common, Common], Common, "pg_{name}({type0}, {*})").variadic(),
     define("array", &[Common], CommonArray, "pg_array({*})").variadic(),

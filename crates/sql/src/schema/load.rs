@@ -135,10 +135,10 @@ impl Schema<'_> {
             return Ok(relation);
         };
         let columns = view.column_names.into_iter().zip(types);
-        let columns = columns.map(|(name, data_type)| Column::from_identifier(name, data_type));
+        let columns = Column::list_for_view(columns, &view.ascii_columns);
         Ok(Relation {
             ignores_case: view.name.ignores_case,
-            ..Relation::new(object.namespace, &object.name, kind, columns.collect())
+            ..Relation::new(object.namespace, &object.name, kind, columns)
         })
     }
 

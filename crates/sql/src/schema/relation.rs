@@ -54,10 +54,14 @@ pub struct Column {
     pub is_rowid: bool,
     /// A statement may rely on that: the column is legacy, or was declared with `AUTOINCREMENT`.
     pub is_generated_from_null: bool,
+    /// It is a query's result, and the same in every row.
+    pub is_constant: bool,
     /// `*` omits it.
     pub is_hidden: bool,
     /// A declared collation, other than that of `data_type`.
     pub collation: Option<String>,
+    /// It has PostgreSQL's `"C"` collation, which sorts like the default one.
+    pub has_ascii_collation: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -101,8 +105,10 @@ impl Column {
             generation: Generation::None,
             is_rowid: false,
             is_generated_from_null: false,
+            is_constant: false,
             is_hidden: false,
             collation: None,
+            has_ascii_collation: false,
         }
     }
 
@@ -116,6 +122,16 @@ impl Column {
     /// Returns the name by which SQLite knows the column.
     pub(crate) fn get_stored_name(&self) -> &str {
         self.stored_name.as_ref().unwrap_or(&self.name)
+    }
+
+    pub(crate) fn list_for_view(
+        columns: impl Iterator<Item = (Identifier, Type)>,
+        ascii_columns: &[usize],
+    ) -> Vec<Self> {
+        Vec::from_iter(columns.enumerate().map(|(index, (name, data_type))| Self {
+            has_ascii_collation: ascii_columns.contains(&index),
+            ..Self::from_identifier(name, data_type)
+        }))
     }
 
     pub(crate) fn get_identifier(&self) -> Identifier {
@@ -255,6 +271,7 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
                 && (column.is_legacy
                     || (column.identity == Some(Identity::Rowid) && table.is_autoincrement())),
             collation: column.collation.clone(),
+            has_ascii_collation: column.has_ascii_collation,
             ..Column::new(&column.name, column.data_type)
         }
     });

@@ -340,6 +340,13 @@ impl Type {
     }
 }
 
+/// Returns whether `name` is PostgreSQL's `"C"` collation or a synonym.
+pub(crate) fn is_ascii_collation(name: &str) -> bool {
+    ["c", "posix", "ucs_basic"]
+        .iter()
+        .any(|it| it.eq_ignore_ascii_case(name))
+}
+
 impl fmt::Display for Type {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let name = get_type_name(self.get_oid());

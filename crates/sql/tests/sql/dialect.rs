@@ -253,7 +253,7 @@ fn refuses_with_a_hint() {
         ("SELECT ARRAY[1, 2]", "JSON"),
         ("SELECT DISTINCT ON (id) * FROM t", "row_number"),
         ("SELECT * FROM t, LATERAL (SELECT datetime(t.at)) s", "Cast"),
-        ("SELECT upper('é' COLLATE \"C\")", "result"),
+        ("SELECT 'é' ~* 'e' COLLATE \"C\"", "default"),
         (
             "SELECT 1 FROM t a LEFT JOIN t b CROSS JOIN t c ON false",
             "Add",

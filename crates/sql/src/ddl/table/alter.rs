@@ -320,11 +320,12 @@ fn take_column_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {
             .peek()
             .filter(|token| token.is_name())
             .ok_or_else(|| parser.create_error())?;
+        let (type_name, has_collation) = (parser.take_type_name()?, parser.accept("COLLATE"));
         return Ok(Action::ChangeType(TypeChange {
             column_name,
-            type_name: parser.take_type_name()?,
-            collation: parser
-                .accept("COLLATE")
+            type_name,
+            has_ascii_collation: has_collation && parser.is_at_ascii_collation(),
+            collation: has_collation
                 .then(|| parser.take_collation())
                 .transpose()?
                 .flatten(),

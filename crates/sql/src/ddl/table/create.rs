@@ -82,9 +82,10 @@ fn create_table_from_query(
         let mut type_name = TypeName::from_type(query_type)?;
         let data_type = type_name.resolve_type()?;
         type_name.adjust_affinity(data_type);
-        table
-            .columns
-            .push(ColumnDefinition::new(name, type_name, data_type));
+        table.columns.push(ColumnDefinition {
+            has_ascii_collation: query.ascii_columns.contains(&table.columns.len()),
+            ..ColumnDefinition::new(name, type_name, data_type)
+        });
         values.push(match has_legacy_source {
             true => render_conversion(alias, data_type),
             false => alias.clone(),

@@ -25,6 +25,7 @@ pub(super) struct TypeChange {
     pub column_name: Identifier,
     pub type_name: TypeName,
     pub collation: Option<String>,
+    pub has_ascii_collation: bool,
     pub using: Option<Expression>,
 }
 
@@ -81,8 +82,10 @@ impl TableEditor<'_, '_> {
                 "Its expression has SQLite's meaning. Drop the column and add it again.",
             ));
         }
-        self.needs_rebuild |=
-            change.using.is_some() || column.is_legacy || !is_widening(column.data_type, data_type);
+        self.needs_rebuild |= change.using.is_some()
+            || column.is_legacy
+            || column.has_ascii_collation != change.has_ascii_collation
+            || !is_widening(column.data_type, data_type);
         let (sql, source) = (quote_name(name), None);
         let mut value = change.using.unwrap_or(Expression { sql, source });
         translate_source(
@@ -115,6 +118,7 @@ impl TableEditor<'_, '_> {
         column.is_legacy = false;
         column.data_type = data_type;
         column.collation = change.collation;
+        column.has_ascii_collation = change.has_ascii_collation;
         column.type_name = change.type_name;
         column.type_name.adjust_affinity(data_type);
         Ok(index)

@@ -35,6 +35,8 @@ pub(crate) struct ColumnDefinition {
     pub is_stored: bool,
     /// A declared collation, other than that of `data_type`.
     pub collation: Option<String>,
+    /// It has PostgreSQL's `"C"` collation, which sorts like the default one.
+    pub has_ascii_collation: bool,
 }
 
 /// How the column that gets the next id was declared.
@@ -64,6 +66,7 @@ impl ColumnDefinition {
             generated: None,
             is_stored: false,
             collation: None,
+            has_ascii_collation: false,
         }
     }
 
@@ -104,6 +107,7 @@ impl fmt::Display for ColumnDefinition {
                 identity: self.identity,
                 sequence: self.sequence.clone(),
                 is_added: self.is_added,
+                has_ascii_collation: self.has_ascii_collation,
                 ignores_case: self.ignores_case,
                 ..Marker::default()
             };
@@ -178,6 +182,7 @@ impl Parser<'_> {
             is_legacy,
             ignores_case: is_legacy || marker.ignores_case || name.ignores_case,
             is_added: marker.is_added,
+            has_ascii_collation: marker.has_ascii_collation,
             sequence: marker.sequence,
             identity: marker.identity.or(is_serial.then_some(Identity::Serial)),
             ..ColumnDefinition::new(name, type_name, data_type)
@@ -207,6 +212,7 @@ impl Parser<'_> {
                 .data_type
                 .get_collation()
                 .filter(|_| !column.is_legacy);
+            column.has_ascii_collation |= self.is_at_ascii_collation();
             column.collation = self
                 .take_collation()?
                 .filter(|name| Some(&**name) != implied);

@@ -19,6 +19,12 @@ pub(crate) struct Marker {
     /// After a view's name: the indexes of the columns whose names match in any letter case.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub case_insensitive_columns: Vec<usize>,
+    /// After a column's name: it has the `"C"` collation.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_ascii_collation: bool,
+    /// After a view's name: the indexes of the columns that have the `"C"` collation.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub ascii_columns: Vec<usize>,
     /// After a column's name: its PostgreSQL type.
     #[serde(rename = "type", skip_serializing_if = "Option::is_none")]
     pub type_name: Option<String>,

@@ -11,6 +11,7 @@ use crate::identifier::Identifier;
 use crate::lexer::Kind;
 use crate::quoting::{decode_string, unquote_text};
 use crate::schema::{Namespace, split_stored_name};
+use crate::types::is_ascii_collation;
 
 /// SQLite's limit on columns, which also bounds every other list.
 const MAX_LIST_LENGTH: usize = 2000;
@@ -197,13 +198,20 @@ impl<'a> Parser<'a> {
         })
     }
 
+    pub fn is_at_ascii_collation(&self) -> bool {
+        let mut lookahead = self.clone();
+        lookahead.accept("pg_catalog .");
+        (lookahead.take_name()).is_ok_and(|name| is_ascii_collation(&name))
+    }
+
     /// Consumes the name after `COLLATE`. Returns `None` for PostgreSQL's names of the byte order.
     pub fn take_collation(&mut self) -> Result<Option<String>, SqlError> {
         self.accept("pg_catalog .");
         let name = self.take_name()?.text;
         match name.to_ascii_lowercase().as_str() {
             _ if self.is_stored => Ok(Some(name)),
-            "c" | "posix" | "default" | "ucs_basic" | "c.utf8" | "c.utf-8" => Ok(None),
+            _ if is_ascii_collation(&name) => Ok(None),
+            "default" | "c.utf8" | "c.utf-8" => Ok(None),
             "binary" | "nocase" | "rtrim" => Ok(Some(name.to_ascii_uppercase())),
             _ => {
                 let message = format!("collation \"{}\" does not exist", abbreviate_text(&name));

@@ -15,6 +15,8 @@ pub(crate) struct ViewDefinition {
     pub column_names: Vec<Identifier>,
     /// `None` for a legacy view.
     pub column_types: Option<Vec<Type>>,
+    /// The indexes of the columns that have the `"C"` collation.
+    pub ascii_columns: Vec<usize>,
     pub query: Expression,
 }
 
@@ -36,6 +38,7 @@ impl ViewDefinition {
             name,
             column_names,
             column_types: marker.type_names.map(decode_types).transpose()?,
+            ascii_columns: marker.ascii_columns,
             query: parser.take_expression(&[";"])?,
         })
     }
@@ -48,6 +51,7 @@ impl ViewDefinition {
             case_insensitive_columns: (0..self.column_names.len())
                 .filter(|index| self.column_names[*index].ignores_case)
                 .collect(),
+            ascii_columns: self.ascii_columns.clone(),
             type_names: self.column_types.as_ref().map(encode_types),
             ..Marker::default()
         };
