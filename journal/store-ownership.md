@@ -75,8 +75,7 @@ acknowledged commits, had the other two, and passed `integrity_check`. Page chec
 A restore now refuses a log with untrimmed records whose term is of an earlier epoch than the last layer. The index's
 generation would not do: a rehearsal that only reads writes an index too, and the log then still continues it.
 
-## Not solved
+## Later changes
 
-- A copy is accepted if no other page server answers, and it lacks only tombstones or up to two whole databases.
-- A copy that is mounted under a running page server is checked only at its next registration.
-- The opposite order of two histories: a restore onto a copy, then another onto the original with a backup from before the first.
+[Store copies](bug-store-copies.md), [two histories](bug-two-histories.md), [rehearsals](bug-rehearsal-on-live-store.md) and
+[the upgrade](bug-upgrade-foreign-store.md) replace several of these rules, and list what is still not solved.

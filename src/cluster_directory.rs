@@ -8,8 +8,8 @@
 //! nodes/ID/         logs/ID.log         object-store/
 //! ```
 
-use std::fs::{self, File};
-use std::io::{ErrorKind, Write};
+use std::fs::{self, DirBuilder, File};
+use std::io::{self, ErrorKind, Write};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
@@ -116,11 +116,23 @@ pub fn read_json<T: DeserializeOwned>(path: &Path) -> anyhow::Result<Option<T>> 
         .with_context(|| format!("cannot parse {}", path.display()))
 }
 
+/// Creates the absolute `path` and its missing ancestors, and syncs the parent of each.
+pub fn create_durable_directory(path: &Path, builder: &DirBuilder) -> io::Result<()> {
+    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else {
+        return Ok(());
+    };
+    create_durable_directory(parent, builder)?;
+    match builder.create(path) {
+        Err(error) if !path.is_dir() => Err(error),
+        _ => File::open(parent)?.sync_all(),
+    }
+}
+
 /// Replaces the file atomically and durably. It has mode 0600.
 pub fn write_text(path: &Path, text: &str) -> anyhow::Result<()> {
     let write_file = || {
         let parent = path.parent().unwrap_or(path);
-        fs::create_dir_all(parent)?;
+        create_durable_directory(parent, &DirBuilder::new())?;
         let mut file = tempfile::NamedTempFile::new_in(parent)?;
         writeln!(file, "{text}")?;
         file.as_file().sync_all()?;

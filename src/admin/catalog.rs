@@ -2,8 +2,10 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use serde::Deserialize;
 use serde_json::{Value, json};
+use tenure_controller::Backup;
 
 use super::output::{Column, Output, format_fields};
 use super::{AdminClient, Cluster, Invocation};
@@ -52,6 +54,7 @@ pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyh
     match invocation.command {
         CatalogCommand::Backup { file } => {
             let backup = client.post(&["catalog", "backup"], &json!({})).await?;
+            check_replacement(&file, &backup)?;
             write_json(&std::path::absolute(&file)?, &backup)?;
             let count = &backup["database_count"];
             let text = format!(
@@ -64,6 +67,22 @@ pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyh
             restore_catalog(&client, &file, &options, output).await
         }
     }
+}
+
+/// Fails if `file` holds a backup that `backup` does not supersede, as when the controllers have
+/// started over or are those that a restore has replaced.
+fn check_replacement(file: &Path, backup: &Value) -> anyhow::Result<()> {
+    let existing = read_json::<Backup>(file).ok().flatten();
+    let ids = [existing, Backup::deserialize(backup).ok()].map(|it| it?.get_catalog_id());
+    if let [Some(existing), Some(new)] = ids {
+        ensure!(
+            existing.cluster_id == new.cluster_id && existing.epoch <= new.epoch,
+            "{} is a backup of {existing}, and these controllers have {new}. If they have lost their \
+             catalog, restore that backup. Otherwise move it, or choose another file",
+            file.display()
+        );
+    }
+    Ok(())
 }
 
 pub async fn restore_catalog(

@@ -12,6 +12,8 @@ use serde_json::Value;
 /// How long calls are repeated while no controller answers or there is no leader.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELAY: Duration = Duration::from_millis(25);
+/// How often each controller is tried with a call that only the leader takes.
+const LEADER_SEARCH_ROUND_COUNT: usize = 3;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const PAGE_READ_TIMEOUT: Duration = Duration::from_secs(30);
@@ -119,9 +121,28 @@ impl AdminClient {
         path: &[&str],
         body: Option<&Value>,
     ) -> anyhow::Result<Value> {
-        self.get_with_query(&["databases"], &[("limit", "1".into())])
-            .await?;
+        for _ in 1..self.urls.len() * LEADER_SEARCH_ROUND_COUNT {
+            self.find_responsive_controller().await?;
+            match self.call_api(method.clone(), path, &[], body).await {
+                Err(error) if get_error_status(&error) == Some(StatusCode::MISDIRECTED_REQUEST) => {
+                    self.switch_controller().await;
+                }
+                result => return result,
+            }
+        }
+        self.find_responsive_controller().await?;
         self.call_api(method, path, &[], body).await
+    }
+
+    async fn find_responsive_controller(&self) -> anyhow::Result<()> {
+        let query = [("limit", "1".into())];
+        self.get_with_query(&["databases"], &query).await.map(drop)
+    }
+
+    async fn switch_controller(&self) {
+        self.url_index
+            .set((self.url_index.get() + 1) % self.urls.len());
+        tokio::time::sleep(RETRY_DELAY).await;
     }
 
     async fn call_api(
@@ -206,8 +227,7 @@ impl AdminClient {
             let (error, is_retryable) = match send_request(request).await {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(error)) => {
-                    let is_retryable = error.status == StatusCode::MISDIRECTED_REQUEST
-                        || (is_read && error.status == StatusCode::SERVICE_UNAVAILABLE);
+                    let is_retryable = is_read && error.status == StatusCode::SERVICE_UNAVAILABLE;
                     (error.into(), is_retryable)
                 }
                 Err(error) => {
@@ -228,9 +248,7 @@ impl AdminClient {
             if is_refusal {
                 refusal = Some(error);
             }
-            self.url_index
-                .set((self.url_index.get() + 1) % self.urls.len());
-            tokio::time::sleep(RETRY_DELAY).await;
+            self.switch_controller().await;
         }
     }
 }

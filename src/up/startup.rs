@@ -89,7 +89,7 @@ impl Settings {
 /// Creates the directory and locks it for as long as the returned handle is open.
 pub fn lock_directory(directory: &ClusterDirectory) -> anyhow::Result<File> {
     let path = directory.get_path();
-    let created = DirBuilder::new().recursive(true).mode(0o700).create(path);
+    let created = cluster_directory::create_durable_directory(path, DirBuilder::new().mode(0o700));
     let handle = created
         .and_then(|()| File::open(path))
         .with_context(|| format!("cannot use {} as the data directory", path.display()))?;

@@ -2,9 +2,7 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fs;
 use std::ops::Deref;
-use std::path::PathBuf;
 use std::sync::LazyLock;
 
 use tenure_bench::{LocalNodes, Proxies, Target};
@@ -34,11 +32,6 @@ pub struct FaultCluster {
     /// For each restarted node, the registrations of its earlier processes.
     past_registration_counts: RefCell<BTreeMap<String, usize>>,
     _permit: SemaphorePermit<'static>,
-}
-
-/// Holds the first task that reaches it, until it is dropped.
-pub struct Failpoint {
-    armed_path: PathBuf,
 }
 
 impl Deref for FaultCluster {
@@ -153,27 +146,5 @@ impl FaultCluster {
         for id in ids {
             self.inject_fault(Fault::Kill, id.as_ref()).await;
         }
-    }
-
-    /// See `wait_at_failpoint` in `crates/node`.
-    pub fn arm_failpoint(&self, name: &str) -> Failpoint {
-        let armed_path = self.get_data_path().join(name);
-        fs::write(&armed_path, "").unwrap();
-        Failpoint { armed_path }
-    }
-}
-
-impl Failpoint {
-    pub async fn wait_until_reached(&self) {
-        let reached_path = self.armed_path.with_extension("reached");
-        let description = format!("{} exists", reached_path.display());
-        wait_until(&description, async || reached_path.exists()).await;
-    }
-}
-
-impl Drop for Failpoint {
-    fn drop(&mut self) {
-        let _ = fs::remove_file(&self.armed_path);
-        let _ = fs::remove_file(self.armed_path.with_extension("reached"));
     }
 }

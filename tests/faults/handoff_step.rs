@@ -2,9 +2,9 @@
 
 use serde_json::json;
 
-use crate::cluster::Failpoint;
 use crate::observers::Session;
 use crate::run::Run;
+use crate::support::Failpoint;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Step {

@@ -1,6 +1,7 @@
 //! All three controllers lose their disks, and the catalog is restored from a backup.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -206,4 +207,64 @@ async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
     .await;
     wipe_nodes(&cluster, "page-server").await;
     branch.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_includes_running_acceptors_that_the_operator_has_not_named() {
+    let cluster = start_cluster(&["--acceptors", "6"]).await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    let (original_ids, added_ids) = acceptors.split_at(3);
+    cluster
+        .delete("/v1/databases/demo")
+        .await
+        .expect_status(204);
+    for id in added_ids {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+        expect_success(&cluster, &["node", "remove", id]).await;
+    }
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    for (original_id, added_id) in original_ids.iter().zip(added_ids) {
+        cluster.start_node(added_id);
+        cluster.wait_for_node_state(added_id, "up").await;
+        expect_success(&cluster, &["node", "drain", original_id, "--wait"]).await;
+    }
+    ledger.assert_complete(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    for id in added_ids {
+        cluster.restart_node(id).await;
+        wait_for_node_list(&cluster, id).await;
+    }
+    // They are paused until the named acceptors have registered, and so register last.
+    let failpoint = cluster.arm_failpoint("restore-claimed");
+    let delay_added_acceptors = async {
+        failpoint.wait_until_reached().await;
+        added_ids.iter().for_each(|id| cluster.pause_node(id));
+        drop(failpoint);
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        added_ids.iter().for_each(|id| cluster.resume_node(id));
+    };
+    let (report, ()) = tokio::join!(restore_backup(&cluster, ACCEPTORS), delay_added_acceptors);
+    assert_eq!(report["acceptors"], json!(acceptors));
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_takes_neither_a_size_nor_a_drain_from_the_backup() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    expect_success(&cluster, &["node", "drain", "page-server-2"]).await;
+    create_backup(&cluster).await;
+    expect_success(&cluster, &["node", "drain", "page-server-2", "--cancel"]).await;
+    ledger
+        .insert_rows(&ledger.connect(&cluster).await, 50)
+        .await;
+    ledger.stop(&cluster).await;
+    let snapshot = cluster.get("/v1/databases/ledger/snapshot").await.body;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    let size = &cluster.get_database("ledger").await["data_size_bytes"];
+    assert_eq!(*size, snapshot["page_count"].as_u64().unwrap() * 4096);
+    cluster.wait_for_node_state("page-server-2", "up").await;
 }

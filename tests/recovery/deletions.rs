@@ -140,3 +140,19 @@ async fn deletion_is_refused_while_it_cannot_be_recorded() {
         .expect_status(503);
     assert_eq!(list_database_names(&cluster).await, ["demo", "ledger"]);
 }
+
+#[tokio::test]
+async fn objects_that_a_late_write_recreates_are_deleted_again() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0", "--page-servers", "1"]).await;
+    Ledger::create(&cluster, "ledger")
+        .await
+        .stop(&cluster)
+        .await;
+    let directory = get_object_directory(&cluster, "ledger").await;
+    let copy_path = cluster.get_data_path().join("late");
+    copy_directory(&directory, &copy_path);
+    delete_database(&cluster, "ledger").await;
+    wait_until("the objects are deleted", async || !directory.exists()).await;
+    fs::rename(copy_path, &directory).unwrap();
+    wait_until("the late objects are deleted", async || !directory.exists()).await;
+}

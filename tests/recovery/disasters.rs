@@ -85,3 +85,9 @@ pub fn copy_directory(source: &Path, destination: &Path) {
     command.arg("-R").arg(source.join(".")).arg(destination);
     assert!(command.status().unwrap().success());
 }
+
+pub async fn kill_all_nodes(cluster: &TestCluster) {
+    for node in &cluster.manifest.nodes {
+        cluster.kill_node(&node.id).await;
+    }
+}

@@ -3,18 +3,23 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod access_records;
+mod backups;
 mod catalog_restore;
+mod concurrent_restores;
 mod controller_replacement;
 mod deletions;
 mod disasters;
 mod epochs;
 #[cfg(target_os = "linux")]
 mod full_disks;
+mod late_calls;
 mod ledger;
 mod node_identity;
 mod nodes;
 mod operator;
 mod rehearsal;
+mod store_copies;
 mod store_ownership;
 mod suspension;
 mod trusted_disks;

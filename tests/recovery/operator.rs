@@ -78,3 +78,14 @@ pub async fn find_log_status(
         response => panic!("unexpected {response:?}"),
     }
 }
+
+/// Returns the indexes of the controllers, the leader's last.
+pub async fn list_controllers_by_role(cluster: &TestCluster) -> Vec<usize> {
+    let response = cluster.get("/v1/nodes").await.expect_status(200);
+    let mut nodes = response["nodes"].as_array().unwrap().iter();
+    let leader = nodes.find(|node| node["is_leader"] == true).unwrap();
+    let ids = cluster.list_node_ids("controller");
+    let mut indexes = Vec::from_iter(0..ids.len());
+    indexes.sort_by_key(|index| leader["id"] == ids[*index]);
+    indexes
+}

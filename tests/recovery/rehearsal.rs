@@ -11,7 +11,7 @@ use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{PortRange, TestCluster};
 
-async fn start_rehearsal(live: &TestCluster, store_path: &Path) -> TestCluster {
+pub async fn start_rehearsal(live: &TestCluster, store_path: &Path) -> TestCluster {
     let (store, backup) = (store_path.to_str().unwrap(), get_backup_path(live));
     start_cluster(&["--object-store", store, "--restore", &backup]).await
 }
@@ -119,4 +119,57 @@ async fn restore_does_not_append_a_log_to_what_a_rehearsal_wrote_to_the_original
     let report = restore_with_flags(&live, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
     assert_eq!(report["skipped_databases"], json!(["ledger"]));
     only_read.assert_complete(&live).await;
+}
+
+#[tokio::test]
+async fn rehearsal_is_refused_on_the_store_of_a_cluster_without_a_leader() {
+    let live = start_cluster(&[]).await;
+    create_backup(&live).await;
+    for id in ["controller-1", "controller-2"] {
+        live.kill_node(id).await;
+    }
+    let (ports, directory) = (PortRange::reserve(), live.get_data_path().join("second"));
+    let (port, backup, store_path) = (
+        ports.base_port.to_string(),
+        get_backup_path(&live),
+        get_store_path(&live),
+    );
+    let mut command = vec![
+        "up",
+        "--restore",
+        &backup,
+        "--compute",
+        "small=1",
+        "--base-port",
+        &port,
+    ];
+    command.extend([
+        "--data-dir",
+        directory.to_str().unwrap(),
+        "--object-store",
+        store_path.to_str().unwrap(),
+    ]);
+    expect_failure(&live, &command, "a running cluster uses this object store").await;
+}
+
+#[tokio::test]
+async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted() {
+    let live = start_cluster(&[]).await;
+    let mut changed = Ledger::create(&live, "changed").await;
+    changed.stop(&live).await;
+    Ledger::create(&live, "deleted").await.stop(&live).await;
+    create_backup(&live).await;
+    kill_all_nodes(&live).await;
+
+    let mut rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
+    changed.assert_complete(&rehearsal).await;
+    changed.stop(&rehearsal).await;
+    expect_success(&rehearsal, &["db", "delete", "deleted", "--yes"]).await;
+    rehearsal.stop(rustix::process::Signal::TERM).await;
+
+    (live.list_node_ids("controller").iter()).for_each(|id| live.wipe_node(id));
+    (live.manifest.nodes.iter()).for_each(|node| live.start_node(&node.id));
+    live.get("/v1/nodes").await.expect_status(200);
+    let report = restore_with_flags(&live, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
+    assert_eq!(report["skipped_databases"], json!(["changed", "deleted"]));
 }

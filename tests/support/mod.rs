@@ -15,6 +15,7 @@
 mod admin;
 mod cluster;
 mod external_clients;
+mod failpoints;
 mod faults;
 mod ports;
 mod postgres_server;
@@ -29,6 +30,7 @@ use tenure_bench::{Load, LoadResult};
 pub use self::admin::{AdminResponse, TestDatabase};
 pub use self::cluster::{Manifest, NodeManifest, TENURE, TestCluster};
 pub use self::external_clients::{run_client, run_command};
+pub use self::failpoints::Failpoint;
 pub use self::faults::{is_process_alive, send_signal};
 pub use self::ports::PortRange;
 pub use self::postgres_server::PostgresServer;

@@ -288,6 +288,21 @@ async fn fence_reports_each_log_and_makes_it_recover_again() {
 }
 
 #[tokio::test]
+async fn late_fence_spares_a_database_that_is_newer_than_its_restore() {
+    let cluster = TestCluster::start(1, 16).await;
+    let database = DatabaseId(Epoch(2).build_revision(1).0);
+    let mut writer = Writer::win_election(&cluster, database, &[0]).await;
+    writer.commit_records(1, 50).await;
+    let fence = AcceptorRequest::Fence {
+        acceptor: "acceptor-0".into(),
+        term: Epoch(1).get_first_term(),
+    };
+    cluster.call_acceptor(0, fence).await;
+    let status = cluster.get_status(0, database).await.unwrap();
+    assert_eq!(status.promised_term, Term(1));
+}
+
+#[tokio::test]
 async fn second_process_on_a_directory_fails_before_it_registers() {
     let cluster = TestCluster::start(1, 16).await;
     let peer = cluster.find_peer(0);

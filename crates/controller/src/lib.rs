@@ -17,5 +17,6 @@ mod rejoin;
 pub mod requests;
 mod server;
 
+pub use admin::Backup;
 pub use options::{Error, Options};
 pub use server::{run, serve_controller};

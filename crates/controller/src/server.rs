@@ -94,9 +94,13 @@ async fn serve_nodes(
                             method,
                             path_and_query,
                             body,
+                            deadline,
                         } => {
-                            admin::answer_forwarded_call(api, &method, &path_and_query, body).await
+                            let call =
+                                admin::answer_forwarded_call(api, &method, &path_and_query, body);
+                            controller.run_before_deadline(deadline, call).await
                         }
+                        ControllerRequest::GetLeaderTime(()) => controller.answer_time_request(),
                         request => controller.answer_request(caller, request).await,
                     }
                 }

@@ -14,6 +14,7 @@ use crate::read_ahead::ReadAhead;
 use crate::registry::Registry;
 use crate::storage::Storage;
 use crate::validator::Validator;
+use crate::verifier::Verifier;
 
 /// Uploads mostly wait for the object store, so many run at once.
 const MAX_UPLOAD_COUNT: usize = 16;
@@ -28,6 +29,7 @@ pub struct Context {
     pub storage: Arc<Storage>,
     pub feed: Feed,
     pub validator: Validator,
+    pub verifier: Verifier,
     pub registry: Registry,
     pub permits: Permits,
     pub bundle_writer: BundleWriter,

@@ -7,7 +7,7 @@ use tenure_node::NodeError;
 use tenure_protocol::messages::controller::ControllerError;
 use tenure_protocol::messages::page_server::PageServerError;
 use tenure_protocol::record::RecordError;
-use tenure_protocol::{CatalogId, DatabaseId, Lsn, NodeId};
+use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, NodeId};
 
 /// A failure to start the page server.
 #[derive(Debug, thiserror::Error)]
@@ -42,6 +42,40 @@ pub(crate) enum OwnershipError {
          --object-store. To move the store, stop all of them before you copy it"
     )]
     OtherCopy(NodeId),
+    #[error(
+        "the object store is an outdated copy: it has never had database {0}. Mount the store or \
+         correct --object-store. If only this copy is left, restore the catalog onto it. Only if \
+         this is the current store and has lost that database, create its empty object `created/{0}`"
+    )]
+    MissingDatabase(DatabaseId),
+    #[error(
+        "the object store is an outdated copy: it lacks the tombstone `deleted/{0}`. Mount the \
+         store or correct --object-store. If only this copy is left, restore the catalog onto it"
+    )]
+    MissingTombstone(DatabaseId),
+    #[error(
+        "{0} is up but does not answer this page server, so it may use another copy of the object \
+         store. Repair the link between the two"
+    )]
+    SilentPeer(NodeId),
+    #[error(
+        "the object store ignores If-None-Match, so page servers could overwrite each other's \
+         objects. Use an S3 server that supports it"
+    )]
+    UnconditionalWrites,
+}
+
+impl OwnershipError {
+    /// Returns whether the store has been shown to be a copy, as opposed to a check that failed.
+    pub fn is_copy(&self) -> bool {
+        matches!(
+            self,
+            Self::OutdatedCopy { .. }
+                | Self::OtherCopy(_)
+                | Self::MissingDatabase(_)
+                | Self::MissingTombstone(_)
+        )
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,9 +99,14 @@ pub enum StorageError {
     )]
     OtherOwner(CatalogId),
     #[error(
-        "a running cluster uses this object store; to rehearse a restore, use a copy of the store"
+        "a running cluster uses this object store; to rehearse a restore, use a copy of the store. \
+         If that cluster has lost its controllers, restart its page servers with these, or stop them"
     )]
     InUse,
+    #[error("the object store may have been replaced by a copy, and is being checked again")]
+    Replaced,
+    #[error("another restore has claimed epoch {0} of the object store")]
+    LaterClaim(Epoch),
     #[error("database {0} has been deleted")]
     Deleted(DatabaseId),
     #[error("{0} is corrupt")]

@@ -4,10 +4,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_node::get_unix_time_us;
+use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::{
     LogSource, PageServerError, PageServerRequest, PageServerResponse, ReadClass,
 };
-use tenure_protocol::{DatabaseId, StoreOwner};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -23,8 +23,9 @@ use crate::registry::{DatabaseGuard, Registry, open_database, run_ticks};
 use crate::scheduler::Scheduler;
 use crate::snapshot::Snapshot;
 use crate::startup_image::build_startup_image;
-use crate::storage::BundleId;
+use crate::storage::{BundleId, OwnerObject};
 use crate::validator::Validator;
+use crate::verifier::Verifier;
 
 /// A collection may have to delete thousands of objects.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(25);
@@ -38,13 +39,15 @@ pub struct Handler {
 }
 
 impl Handler {
-    pub fn start(server: &PageServer, owner: StoreOwner) -> Self {
+    pub fn start(server: &PageServer, owner_object: OwnerObject) -> Self {
+        let owner = owner_object.owner;
         let (node, config) = (&server.node, server.config.clone());
-        let storage = server.storage.with_owner(owner);
+        let storage = server.storage.with_owner(owner_object);
         let (shutdown_sender, shutdown) = Shutdown::create();
         let context = Arc::new(Context {
             feed: Feed::new(node.get_secret().clone()),
             validator: Validator::start(node, &storage, owner, &shutdown),
+            verifier: Verifier::new(node, &storage, owner),
             owner,
             storage,
             shutdown,
@@ -72,6 +75,10 @@ impl Handler {
     ) -> Result<PageServerResponse, PageServerError> {
         let context = &self.context;
         let storage = &context.storage;
+        if !is_read_only(&request) {
+            let result = context.verifier.ensure_verified().await;
+            result.map_err(|error| PageServerError::Storage(error.to_string()))?;
+        }
         match request {
             PageServerRequest::GetStartupImage { source, lsn } => {
                 let target = ReadTarget {
@@ -236,7 +243,28 @@ impl Handler {
             PageServerRequest::GetStoreUsage => {
                 return Ok(PageServerResponse::StoreUsage(*storage.usage.lock()));
             }
-            PageServerRequest::WriteTombstone { database, name } => {
+            PageServerRequest::WriteAccessRecord(record) => {
+                storage.write_access_record(&record).await?
+            }
+            PageServerRequest::ListAccessRecords(()) => {
+                return Ok(PageServerResponse::StoredIds(
+                    storage.list_access_records().await?,
+                ));
+            }
+            PageServerRequest::ReadAccessRecord(id) => {
+                let record = storage.read_access_record(id).await?;
+                return Ok(PageServerResponse::AccessRecord(record.map(Box::new)));
+            }
+            PageServerRequest::WriteTombstone {
+                database,
+                name,
+                access_record,
+            } => {
+                if let Some(record) = access_record
+                    && !storage.has_tombstone(database).await?
+                {
+                    storage.write_access_record(&record).await?;
+                }
                 storage.ensure_tombstone(database, &name).await?;
             }
             PageServerRequest::Delete {
@@ -278,4 +306,19 @@ impl Handler {
         context.storage.delete_database(id, pinned_nonces).await?;
         Ok(bundles::purge_database(context, id).await?)
     }
+}
+
+/// Returns whether `request` writes nothing, and has the same result or fails on an outdated store.
+fn is_read_only(request: &PageServerRequest) -> bool {
+    matches!(
+        request,
+        PageServerRequest::GetStartupImage { .. }
+            | PageServerRequest::GetPages { .. }
+            | PageServerRequest::FindLsn { .. }
+            | PageServerRequest::GetProgress(_)
+            | PageServerRequest::SetWriterHints(..)
+            | PageServerRequest::Preload(_)
+            | PageServerRequest::Detach { .. }
+            | PageServerRequest::GetStoreUsage
+    )
 }

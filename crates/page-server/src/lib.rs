@@ -26,6 +26,7 @@ mod handler;
 mod index;
 mod layer;
 mod memory;
+mod objections;
 mod options;
 mod policy;
 mod read_ahead;
@@ -39,6 +40,7 @@ mod startup_image;
 mod storage;
 mod store_copies;
 mod validator;
+mod verifier;
 
 pub use config::Config;
 pub use error::{Error, StorageError};

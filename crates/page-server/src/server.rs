@@ -2,11 +2,12 @@
 //!
 //! Database ids repeat across clusters, and a restore can give an LSN another record. So all that
 //! is known about databases belongs to one [`Handler`], which is replaced when the store's owner
-//! changes. Each call names its catalog, so this check needs no controller.
+//! changes, or a copy takes the store's place. Each call names its catalog, so this check needs no
+//! controller.
 
+use std::convert::Infallible;
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use object_store::ObjectStore;
@@ -36,8 +37,8 @@ pub struct PageServer {
     pub(crate) storage: Arc<Storage>,
     /// The handler for the last owner that the store was seen to have.
     pub(crate) handler: watch::Sender<Option<Handler>>,
-    /// Set once the catalog has accepted the store, and until it or another page server refuses it.
-    pub(crate) is_store_accepted: AtomicBool,
+    /// When a restore last asked for a description of the store.
+    pub(crate) described_at: parking_lot::Mutex<Option<Instant>>,
     /// Held during each read of the owner, so that an older result never replaces a newer one.
     refreshed_at: Mutex<Option<Instant>>,
 }
@@ -61,7 +62,7 @@ impl PageServer {
             config,
             scheduler,
             handler: watch::Sender::default(),
-            is_store_accepted: AtomicBool::new(false),
+            described_at: parking_lot::Mutex::default(),
             refreshed_at: Mutex::default(),
         }))
     }
@@ -86,17 +87,17 @@ impl PageServer {
     ) -> Result<PageServerResponse, PageServerError> {
         match request {
             PageServerRequest::DescribeStore => {
+                *self.described_at.lock() = Some(Instant::now());
                 let status = self.storage.describe_store(self.refresh_owner().await?);
                 Ok(PageServerResponse::Store(status.await?))
             }
             PageServerRequest::FindProbe { owner, nonce } => {
-                let is_accepted = self.is_store_accepted.load(Ordering::SeqCst);
-                Ok(
-                    match self.storage.with_owner(owner).has_probe(nonce).await? {
-                        true => PageServerResponse::Done,
-                        false => PageServerResponse::MissingProbe { is_accepted },
-                    },
-                )
+                let is_accepted = (self.handler.borrow().as_ref())
+                    .is_some_and(|handler| handler.context.verifier.is_accepted());
+                Ok(match self.storage.has_probe(owner, nonce).await? {
+                    true => PageServerResponse::Done,
+                    false => PageServerResponse::MissingProbe { is_accepted },
+                })
             }
             PageServerRequest::TakeOverStore {
                 owner,
@@ -151,6 +152,21 @@ impl PageServer {
             .map_err(|_| PageServerError::Storage("timed out reading the store's owner".into()))?
     }
 
+    /// Refreshes the owner whenever a check has found another than the handler's.
+    pub(crate) async fn follow_owner(&self) -> Infallible {
+        loop {
+            self.storage.wait_for_owner_mismatch().await;
+            // The next check repeats the notification.
+            let _ = self.refresh_owner().await;
+            tokio::time::sleep(MIN_REFRESH_INTERVAL).await;
+        }
+    }
+
+    /// Ends every upload. The next handler writes only once it has verified the store.
+    pub(crate) fn discard_handler(&self) {
+        self.handler.send_replace(None);
+    }
+
     /// Reads the store's owner, and replaces the handler if that has changed.
     pub(crate) async fn refresh_owner(&self) -> Result<Option<StoreOwner>, StorageError> {
         self.update_handler(self.refreshed_at.lock().await).await
@@ -160,16 +176,20 @@ impl PageServer {
         &self,
         mut refreshed_at: MutexGuard<'_, Option<Instant>>,
     ) -> Result<Option<StoreOwner>, StorageError> {
-        let result = self.storage.read_owner().await;
+        let result = self.storage.read_owner_object().await;
         *refreshed_at = Some(Instant::now());
-        let current = (self.handler.borrow().as_ref()).map(|handler| handler.context.owner);
         // A store without an owner may only be unmounted, which the handler treats as an outage.
-        if let Ok(Some(owner)) = result
-            && current != Some(owner)
-        {
+        let Some(object) = result? else {
+            return Ok(None);
+        };
+        let owner = object.owner;
+        let is_current = (self.handler.borrow().as_ref())
+            .is_some_and(|handler| handler.context.storage.has_owner_object(&object));
+        if !is_current {
             tracing::info!("the object store belongs to {}", owner.catalog);
-            self.handler.send_replace(Some(Handler::start(self, owner)));
+            self.handler
+                .send_replace(Some(Handler::start(self, object)));
         }
-        result
+        Ok(Some(owner))
     }
 }

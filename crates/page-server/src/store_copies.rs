@@ -1,24 +1,24 @@
 //! Tells the object store from a copy of it, which has the same owner.
 //!
 //! Two page servers share a store if one finds the *probe*, an empty object, that the other has just
-//! written. A page server that is alone can only check that its store lacks no recent upload.
+//! written. A page server that is alone can only check that its store lacks no recent change.
 
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use tenure_node::Node;
+use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::{
     PageServerRequest, PageServerResponse, PageServerService, StoredDatabase,
 };
 use tenure_protocol::{DatabaseId, Lsn, Peer, StoreOwner};
-use tenure_rpc::Client;
+use tenure_rpc::{Client, RpcError};
 
 use crate::error::OwnershipError;
 use crate::storage::Storage;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
-/// Fewer databases without an index count as damaged, and must not keep every page server out.
-const MIN_MISSING_COUNT: usize = 3;
+const PEER_POLL_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Which page servers must share the store.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -28,54 +28,116 @@ pub enum PeerFilter {
     Accepted,
 }
 
-pub async fn check_recent_uploads(
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum ProbeResult {
+    Missing {
+        is_accepted: bool,
+    },
+    Unanswered,
+    /// The peer has the probe, is not running, or has no store of that owner.
+    NoConflict,
+}
+
+pub async fn check_recent_changes(
     storage: &Storage,
-    uploads: &[(DatabaseId, Lsn)],
+    evidence: &StoreEvidence,
 ) -> Result<(), OwnershipError> {
-    let mut missing_count = 0;
-    for &(database, lsn) in uploads {
-        let is_outdated = match storage.describe_database(database).await? {
-            StoredDatabase::Indexed(index) => index.end_lsn < lsn,
-            StoredDatabase::NoIndex | StoredDatabase::Unreadable(_) => {
-                missing_count += 1;
-                missing_count >= MIN_MISSING_COUNT && missing_count * 2 > uploads.len()
-            }
-        };
-        if is_outdated {
-            return Err(OwnershipError::OutdatedCopy { database, lsn });
+    let uploads = evidence.recent_uploads.iter();
+    let checks = Vec::from_iter(uploads.map(|&(id, lsn)| check_upload(storage, id, lsn)));
+    try_join_all(checks).await?;
+    for &database in &evidence.recent_deletions {
+        if !storage.has_tombstone(database).await? {
+            return Err(OwnershipError::MissingTombstone(database));
         }
     }
     Ok(())
 }
 
-/// Fails if one of `peers` answers that it has another store of `owner`.
+/// A database that the store once had is damaged, which must not keep every page server out.
+async fn check_upload(
+    storage: &Storage,
+    database: DatabaseId,
+    lsn: Lsn,
+) -> Result<(), OwnershipError> {
+    match storage.describe_database(database).await? {
+        StoredDatabase::Indexed(index) if index.end_lsn < lsn => {
+            Err(OwnershipError::OutdatedCopy { database, lsn })
+        }
+        StoredDatabase::NoIndex if !storage.has_ever_stored(database).await? => {
+            Err(OwnershipError::MissingDatabase(database))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Fails if one of `peers` may have another store of `owner`. Returns those that did not answer.
 pub async fn check_store_is_shared(
     node: &Node,
     storage: &Storage,
     owner: StoreOwner,
     peers: &[Peer],
     filter: PeerFilter,
-) -> Result<(), OwnershipError> {
-    let peers = Vec::from_iter(peers.iter().filter(|peer| peer.id != node.get_peer().id));
-    let nonce = rand::random();
-    // A full store takes no probe, and needs a page server to free its space.
-    if peers.is_empty() || storage.write_probe(nonce).await.is_err() {
-        return Ok(());
+) -> Result<Vec<Peer>, OwnershipError> {
+    let mut peers = peers.to_vec();
+    peers.retain(|peer| peer.id != node.get_peer().id);
+    if peers.is_empty() {
+        return Ok(peers);
     }
-    let call = (None, PageServerRequest::FindProbe { owner, nonce });
-    let clients =
-        Vec::from_iter(peers.iter().map(|peer| {
-            Client::<PageServerService>::new((*peer).into(), node.get_secret().clone())
-        }));
-    let calls = Vec::from_iter(clients.iter().map(|it| it.call(&call, PEER_TIMEOUT)));
-    let responses = join_all(calls).await;
-    storage.delete_probe(nonce).await?;
-    for (peer, response) in peers.into_iter().zip(responses) {
-        if let Ok(Ok(PageServerResponse::MissingProbe { is_accepted })) = response
-            && (is_accepted || filter == PeerFilter::All)
-        {
-            return Err(OwnershipError::OtherCopy(peer.id.clone()));
+    let nonce = rand::random();
+    // A full store takes no probe, and needs one page server to free its space.
+    let write_result = storage.write_probe(nonce).await;
+    let results = find_probe(node, owner, &peers, nonce).await;
+    if write_result.is_ok() {
+        storage.delete_probe(nonce).await?;
+    }
+    let mut silent_peers = Vec::new();
+    for (peer, result) in peers.into_iter().zip(results) {
+        match result {
+            ProbeResult::Missing { is_accepted } if is_accepted || filter == PeerFilter::All => {
+                write_result?;
+                return Err(OwnershipError::OtherCopy(peer.id));
+            }
+            ProbeResult::Unanswered => silent_peers.push(peer),
+            _ => {}
         }
     }
-    Ok(())
+    Ok(silent_peers)
+}
+
+/// Returns once one of `peers` answers or has stopped running.
+pub async fn wait_for_any_peer(node: &Node, owner: StoreOwner, peers: &[Peer]) {
+    if peers.is_empty() {
+        return std::future::pending().await;
+    }
+    loop {
+        tokio::time::sleep(PEER_POLL_INTERVAL).await;
+        let results = find_probe(node, owner, peers, 0).await;
+        if results.iter().any(|it| *it != ProbeResult::Unanswered) {
+            return;
+        }
+    }
+}
+
+async fn find_probe(
+    node: &Node,
+    owner: StoreOwner,
+    peers: &[Peer],
+    nonce: u64,
+) -> Vec<ProbeResult> {
+    let call = &(None, PageServerRequest::FindProbe { owner, nonce });
+    let call_peer = |peer: &Peer| {
+        let client = Client::<PageServerService>::new(peer.into(), node.get_secret().clone());
+        async move {
+            match client.call(call, PEER_TIMEOUT).await {
+                Ok(Ok(PageServerResponse::MissingProbe { is_accepted })) => {
+                    ProbeResult::Missing { is_accepted }
+                }
+                Err(RpcError::Timeout | RpcError::Closed | RpcError::Io(_)) => {
+                    ProbeResult::Unanswered
+                }
+                _ => ProbeResult::NoConflict,
+            }
+        }
+    };
+    join_all(Vec::from_iter(peers.iter().map(call_peer))).await
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::messages::page_server::{Pins, StoreStatus};
+use tenure_protocol::messages::page_server::Pins;
 use tenure_protocol::{DatabaseId, Revision, StoreOwner};
 use tenure_rpc::Backoff;
 use tokio::sync::{mpsc, oneshot};
@@ -15,7 +15,6 @@ use crate::StorageError;
 use crate::context::Shutdown;
 use crate::error::OwnershipError;
 use crate::storage::Storage;
-use crate::store_copies::{PeerFilter, check_recent_uploads, check_store_is_shared};
 
 const MAX_BATCH_SIZE: usize = 1024;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
@@ -39,7 +38,6 @@ impl Validator {
             node: node.clone(),
             controller: node.create_controller_client().with_catalog(owner.catalog),
             storage: Arc::clone(storage),
-            unconfirmed_owner: Some(owner),
         };
         tokio::spawn(shutdown.clone().run_until(task.run_validations(receiver)));
         Self { requests }
@@ -63,13 +61,10 @@ struct ValidationTask {
     node: Node,
     controller: ControllerClient,
     storage: Arc<Storage>,
-    /// A page server serves calls before it has registered, but releases nothing until the catalog
-    /// has accepted its store.
-    unconfirmed_owner: Option<StoreOwner>,
 }
 
 impl ValidationTask {
-    async fn run_validations(mut self, mut receiver: mpsc::Receiver<Validation>) {
+    async fn run_validations(self, mut receiver: mpsc::Receiver<Validation>) {
         let mut batch = Vec::new();
         while receiver.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
             let generations = Vec::from_iter(batch.iter().map(|(entry, _)| *entry));
@@ -91,20 +86,9 @@ impl ValidationTask {
     }
 
     async fn validate_batch(
-        &mut self,
+        &self,
         generations: &[(DatabaseId, Revision)],
     ) -> Result<Vec<Option<Pins>>, OwnershipError> {
-        if let Some(owner) = self.unconfirmed_owner {
-            let request = ControllerRequest::CheckObjectStore(StoreStatus::Owned(owner));
-            let response = self.controller.call(&request).await?;
-            let ControllerResponse::StoreAccepted { evidence, .. } = response else {
-                return Err(OwnershipError::Undecided);
-            };
-            check_recent_uploads(&self.storage, &evidence.recent_uploads).await?;
-            let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
-            check_store_is_shared(&self.node, &self.storage, owner, peers, filter).await?;
-            self.unconfirmed_owner = None;
-        }
         let request = ControllerRequest::ValidateGenerations(generations.to_vec());
         match self.controller.call(&request).await? {
             ControllerResponse::Validity(validity) if validity.len() == generations.len() => {

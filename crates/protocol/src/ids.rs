@@ -98,6 +98,11 @@ impl Revision {
 }
 
 impl DatabaseId {
+    /// Returns the epoch in which this database was created.
+    pub const fn get_epoch(self) -> Epoch {
+        Revision(self.0).get_epoch()
+    }
+
     /// Returns the epoch in which this database was given `term`.
     pub fn get_term_epoch(self, term: Term) -> Epoch {
         Epoch(self.0.max(term.0) >> EPOCH_SHIFT)

@@ -12,7 +12,8 @@ use std::ops::Deref;
 use serde_json::json;
 use tokio_postgres::{Client, SimpleQueryMessage};
 
-use crate::cluster::{Failpoint, FaultCluster};
+use crate::cluster::FaultCluster;
+use crate::support::Failpoint;
 use crate::support::{TestDatabase, get_sqlstate, wait_until};
 
 const NAME: &str = "bank";

@@ -70,7 +70,9 @@ fn fence_logs(acceptor: &Acceptor, term: Term) -> Vec<FencedLog> {
                 position: metadata.log.get_position(),
                 trim_lsn: metadata.log.trim_lsn,
             };
-            (log.fence(term), report)
+            // A newer database has terms from 1, which the late fence of an abandoned restore exceeds.
+            let is_older = database.get_epoch().get_first_term() < term;
+            (is_older.then(|| log.fence(term)).flatten(), report)
         })
     };
     databases

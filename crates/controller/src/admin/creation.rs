@@ -218,6 +218,7 @@ pub(super) async fn abandon_import(
 }
 
 async fn check_import(controller: &Controller, id: DatabaseId) -> ApiResult<()> {
+    controller.admit_call()?;
     controller.confirm_leadership().await?;
     let ancestor = controller.read_catalog(|catalog| Some(catalog.get_creation(id)?.ancestor));
     if ancestor == Some(None) {

@@ -2,6 +2,7 @@
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::Json;
 use axum::extract::State;
@@ -9,6 +10,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use tenure_protocol::messages::compute_control::WriterCommand;
 use tenure_protocol::{ConcurrencyControl, DatabaseId, DatabaseSettings, SessionStatePolicy, Size};
+use tokio::time::Instant;
 
 use super::creation::{Ancestor, create_branch};
 use super::credentials::{build_uri, generate_password};
@@ -17,6 +19,7 @@ use super::{ApiError, ApiResult, JsonBody, NamedDatabase};
 use crate::catalog::{Catalog, Command, Database, DatabaseCommand, NewDatabase, SettingsPatch};
 use crate::driver::Controller;
 
+const ACCESS_RECORD_TIMEOUT: Duration = Duration::from_secs(3);
 /// PostgreSQL's limit for an identifier.
 const MAX_NAME_LENGTH: usize = 63;
 /// Up to ten years.
@@ -156,8 +159,29 @@ pub(super) async fn rotate_password(
 ) -> ApiResult<Json<DatabaseView>> {
     let (password, verifier) = generate_password().await?;
     let command = DatabaseCommand::SetVerifier(verifier);
-    controller.propose_edit(id, command).await?;
+    change_access(&controller, id, command).await?;
     describe_with_password(&controller, id, password).await
+}
+
+/// Commits `command`, and waits until no restore can undo it. A revocation must work while the
+/// object store is down, so after a timeout the record follows later.
+pub(super) async fn change_access(
+    controller: &Arc<Controller>,
+    id: DatabaseId,
+    command: DatabaseCommand,
+) -> ApiResult<()> {
+    controller.propose_edit(id, command).await?;
+    let deadline = Instant::now() + ACCESS_RECORD_TIMEOUT;
+    let is_recorded =
+        |_: &Catalog, database: &Database| (!database.needs_access_record()).then_some(());
+    let description = "the object store to record a change of access";
+    if let Err(error) = controller
+        .wait_until(id, deadline, description, is_recorded)
+        .await
+    {
+        tracing::warn!(database = %id, "{error}");
+    }
+    Ok(())
 }
 
 pub(super) async fn describe_with_password(

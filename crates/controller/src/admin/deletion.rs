@@ -23,6 +23,7 @@ pub(super) async fn delete_database(
     State(controller): State<Arc<Controller>>,
     NamedDatabase(id): NamedDatabase,
 ) -> ApiResult<StatusCode> {
+    controller.admit_call()?;
     let has_page_server =
         |catalog: &Catalog| (catalog.get_nodes().iter_role(Role::PageServer)).any(NodeEntry::is_up);
     if !controller.read_catalog(has_page_server) {

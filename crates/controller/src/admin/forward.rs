@@ -6,32 +6,40 @@ use std::time::Duration;
 use axum::Router;
 use axum::body::{Body, to_bytes};
 use axum::extract::{Request, State};
-use axum::http::{StatusCode, header};
+use axum::http::{Method, StatusCode, header};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
+use tenure_node::wait_at_failpoint;
+use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::controller::{
-    ControllerError, ControllerRequest, ControllerResponse,
+    ControllerError, ControllerRequest, ControllerResponse, LeaderTime,
 };
 use tenure_rpc::Endpoint;
+use tokio::time::{Instant, sleep_until};
 use tower::ServiceExt;
 
 use super::error::build_body_size_error;
 use super::stop::STOP_TIMEOUT;
 use super::{ApiError, ApiResult, get_max_body_size};
+use crate::catalog::Catalog;
 use crate::driver::Controller;
 use crate::raft::Leadership;
 
 /// Longer than the slowest handler.
 const FORWARD_TIMEOUT: Duration = STOP_TIMEOUT.saturating_mul(2);
+/// How long a change may take to reach the leader and begin to act. Each repetition doubles it.
+const MIN_START_TIMEOUT: Duration = Duration::from_secs(1);
+/// Covers the drift between two clocks, and the time from a call's admission to its proposal.
+const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
+const FIRST_VERSION_WITH_DEADLINES: ClusterVersion = ClusterVersion(4);
 
 pub(super) async fn forward_call(
     State(controller): State<Arc<Controller>>,
     request: Request,
     next: Next,
 ) -> ApiResult<Response> {
-    let mut leadership = controller.replica.watch_leadership();
-    let current = leadership.borrow_and_update().clone();
+    let current = controller.replica.watch_leadership().borrow().clone();
     if current.local_term.is_some() {
         return Ok(next.run(request).await);
     }
@@ -40,21 +48,19 @@ pub(super) async fn forward_call(
     let (parts, body) = request.into_parts();
     let max_size = get_max_body_size(&parts.method, &parts.uri);
     let body = to_bytes(body, max_size).await;
-    let request = ControllerRequest::ForwardAdminCall {
+    let body = body.map_err(|_| build_body_size_error(max_size))?;
+    let build_request = |deadline| ControllerRequest::ForwardAdminCall {
         method: parts.method.to_string(),
         path_and_query: parts.uri.to_string(),
-        body: body.map_err(|_| build_body_size_error(max_size))?,
+        body: body.clone(),
+        deadline,
     };
-    let (endpoint, request) = (Endpoint::new(&leader_address, 0), (None, request));
-    let clients = &controller.clients.controllers;
-    let wait_for_other_leader = async {
-        let has_changed =
-            |current: &Leadership| current.leader_address.as_ref() != Some(&leader_address);
-        drop(leadership.wait_for(has_changed).await);
-    };
-    let result = tokio::select! {
-        result = clients.call(endpoint, &request, FORWARD_TIMEOUT) => result.ok(),
-        () = wait_for_other_leader => None,
+    // Only the pages of an import are sent with PUT. They name its id, and may take long to arrive.
+    let is_harmless = parts.method.is_safe() || parts.method == Method::PUT;
+    let version = controller.read_catalog(Catalog::get_version);
+    let result = match is_harmless || version < FIRST_VERSION_WITH_DEADLINES {
+        true => call_leader(&controller, &leader_address, build_request(None)).await,
+        false => forward_change(&controller, &leader_address, build_request).await,
     };
     let Some(Ok(ControllerResponse::AdminResult {
         status,
@@ -71,12 +77,62 @@ pub(super) async fn forward_call(
     Ok((status, headers, Body::from(body)).into_response())
 }
 
+/// Returns `None` only once the call can no longer begin to act.
+async fn forward_change(
+    controller: &Controller,
+    leader_address: &str,
+    build_request: impl Fn(Option<LeaderTime>) -> ControllerRequest,
+) -> Option<Result<ControllerResponse, ControllerError>> {
+    let mut start_timeout = MIN_START_TIMEOUT;
+    while start_timeout < STOP_TIMEOUT {
+        let request = ControllerRequest::GetLeaderTime(());
+        let response = call_leader(controller, leader_address, request).await?;
+        let Ok(ControllerResponse::LeaderTime(mut deadline)) = response else {
+            return None;
+        };
+        deadline.uptime += start_timeout;
+        let local_deadline = Instant::now() + start_timeout + DEADLINE_MARGIN;
+        match call_leader(controller, leader_address, build_request(Some(deadline))).await {
+            Some(Err(ControllerError::Unavailable(_))) => start_timeout *= 2,
+            Some(result) => return Some(result),
+            None => {
+                sleep_until(local_deadline).await;
+                break;
+            }
+        }
+    }
+    None
+}
+
+/// Returns `None` if the call fails, or the controller at `leader_address` stops leading.
+async fn call_leader(
+    controller: &Controller,
+    leader_address: &str,
+    request: ControllerRequest,
+) -> Option<Result<ControllerResponse, ControllerError>> {
+    let (endpoint, request) = (Endpoint::new(leader_address, 0), (None, request));
+    let clients = &controller.clients.controllers;
+    let wait_for_other_leader = async {
+        let has_changed =
+            |current: &Leadership| current.leader_address.as_deref() != Some(leader_address);
+        let mut leadership = controller.replica.watch_leadership();
+        drop(leadership.wait_for(has_changed).await);
+    };
+    tokio::select! {
+        result = clients.call(endpoint, &request, FORWARD_TIMEOUT) => result.ok(),
+        () = wait_for_other_leader => None,
+    }
+}
+
 pub(crate) async fn answer_forwarded_call(
     api: Router,
     method: &str,
     path_and_query: &str,
     body: Bytes,
 ) -> Result<ControllerResponse, ControllerError> {
+    if method != "GET" {
+        wait_at_failpoint("change-forwarded").await;
+    }
     let request = Request::builder().method(method).uri(path_and_query);
     let request = request.body(Body::from(body));
     let request = request.map_err(|error| ControllerError::Conflict(error.to_string()))?;
@@ -90,6 +146,6 @@ pub(crate) async fn answer_forwarded_call(
             content_type,
             body,
         }),
-        Err(error) => Err(ControllerError::Unavailable(error.to_string())),
+        Err(error) => Err(ControllerError::Conflict(error.to_string())),
     }
 }

@@ -19,6 +19,7 @@ mod listing;
 mod nodes;
 mod public;
 mod recovery;
+mod restore;
 mod snapshots;
 mod status;
 mod stop;
@@ -43,6 +44,7 @@ use sha2::{Digest, Sha256};
 use tenure_protocol::DatabaseId;
 
 use crate::driver::Controller;
+pub use backup::Backup;
 use error::ApiError;
 pub(crate) use forward::answer_forwarded_call;
 pub(crate) use listener::serve_api;
@@ -129,7 +131,7 @@ pub(crate) fn protect_api(api: Router, controller: &Arc<Controller>, token: &str
     let local_api = Router::new()
         .route("/v1/nodes/{id}/trust-disk", post(recovery::trust_disk))
         .route("/v1/catalog/backup", post(backup::create_backup))
-        .route("/v1/catalog/restore", post(backup::restore_backup))
+        .route("/v1/catalog/restore", post(restore::restore_backup))
         .route_layer(middleware::from_fn(unknown_input::refuse_unknown_input))
         .route_layer(DefaultBodyLimit::max(backup::MAX_BACKUP_SIZE))
         .route_layer(middleware::map_response(error::convert_rejection))

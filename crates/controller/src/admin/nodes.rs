@@ -87,8 +87,9 @@ pub(super) async fn replace_process(
     State(controller): State<Arc<Controller>>,
     Path(id): Path<NodeId>,
 ) -> ApiResult<Json<Value>> {
-    let node = controller.read_catalog(|catalog| catalog.get_nodes().get(&id).cloned());
-    let node = node.ok_or_else(|| CatalogError::UnknownNode(id.clone()))?;
+    controller.confirm_leadership().await?;
+    controller.admit_call()?;
+    let node = find_node(&controller, &id)?;
     if node.registration.role != Role::Gateway {
         return Err(ApiError::invalid(format!(
             "{id} is not a gateway; restart it instead"
@@ -157,8 +158,13 @@ async fn set_draining(
             policy,
         })
         .await?;
-    let node = controller.read_catalog(|catalog| catalog.get_nodes()[&id].clone());
+    let node = find_node(controller, &id)?;
     Ok(Json(describe_node(controller, &node).await))
+}
+
+fn find_node(controller: &Controller, id: &NodeId) -> Result<NodeEntry, CatalogError> {
+    let node = controller.read_catalog(|catalog| catalog.get_nodes().get(id).cloned());
+    node.ok_or_else(|| CatalogError::UnknownNode(id.clone()))
 }
 
 /// A draining compute node is not empty while it finishes the long reads of moved databases. A

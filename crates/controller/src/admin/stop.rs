@@ -25,6 +25,7 @@ pub(super) async fn stop_database(
     State(controller): State<Arc<Controller>>,
     NamedDatabase(id): NamedDatabase,
 ) -> ApiResult<Json<DatabaseView>> {
+    controller.admit_call()?;
     stop_writer(&controller, id, Instant::now() + STOP_TIMEOUT).await?;
     describe_database(&controller, id).await.map(Json)
 }

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse, StoreUsage};
 use tenure_protocol::{NodeId, Role};
 
+use super::ApiResult;
 use super::snapshots::call_page_server;
 use crate::catalog::NodeEntry;
 use crate::driver::Controller;
@@ -19,7 +20,8 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(1);
 /// The usage is `None` for a page server that does not answer.
 pub(super) async fn list_store_usage(
     State(controller): State<Arc<Controller>>,
-) -> Json<BTreeMap<NodeId, Option<StoreUsage>>> {
+) -> ApiResult<Json<BTreeMap<NodeId, Option<StoreUsage>>>> {
+    controller.confirm_leadership().await?;
     let peers: Vec<_> = controller.read_catalog(|catalog| {
         let page_servers = catalog.get_nodes().iter_role(Role::PageServer);
         page_servers.map(NodeEntry::get_peer).collect()
@@ -31,5 +33,5 @@ pub(super) async fn list_store_usage(
             _ => (peer.id, None),
         }
     });
-    Json(BTreeMap::from_iter(join_all(calls).await))
+    Ok(Json(BTreeMap::from_iter(join_all(calls).await)))
 }

@@ -6,6 +6,7 @@ use axum::Json;
 use axum::extract::State;
 use tokio::time::Instant;
 
+use super::databases::change_access;
 use super::status::{DatabaseView, describe_database};
 use super::stop::STOP_TIMEOUT;
 use super::{ApiResult, NamedDatabase};
@@ -18,7 +19,7 @@ pub(super) async fn suspend_database(
     NamedDatabase(id): NamedDatabase,
 ) -> ApiResult<Json<DatabaseView>> {
     let command = DatabaseCommand::SetSuspended(true);
-    controller.propose_edit(id, command).await?;
+    change_access(&controller, id, command).await?;
     let description = "the suspended database to stop. It refuses logins, and stops once every \
                        gateway has answered or been revoked and its log is uploaded";
     let is_settled = |_: &Catalog, database: &Database| {
@@ -36,6 +37,6 @@ pub(super) async fn resume_database(
     NamedDatabase(id): NamedDatabase,
 ) -> ApiResult<Json<DatabaseView>> {
     let command = DatabaseCommand::SetSuspended(false);
-    controller.propose_edit(id, command).await?;
+    change_access(&controller, id, command).await?;
     describe_database(&controller, id).await.map(Json)
 }

@@ -191,6 +191,11 @@ pub enum Cleanup {
         page_server: NodeId,
         revision: Revision,
     },
+    /// The first page server to answer finishes it for all.
+    RecordAccess {
+        page_server: NodeId,
+        revision: Revision,
+    },
 }
 
 impl Cleanup {
@@ -200,9 +205,9 @@ impl Cleanup {
                 &writer.location.node.id
             }
             Self::AdoptSeal { acceptor, .. } | Self::RemoveLog { acceptor, .. } => acceptor,
-            Self::Detach { page_server, .. } | Self::DeleteLayers { page_server, .. } => {
-                page_server
-            }
+            Self::Detach { page_server, .. }
+            | Self::DeleteLayers { page_server, .. }
+            | Self::RecordAccess { page_server, .. } => page_server,
         }
     }
 }

@@ -7,6 +7,7 @@
 //!
 //! A command's revision supplies the incarnation, generation or id that it creates.
 
+mod access;
 mod command;
 mod database;
 mod deletion;
@@ -258,9 +259,11 @@ impl Catalog {
                 .cleanups
                 .retain_mut(|cleanup| match (cleanup, substitute) {
                     // The node may have written objects after the others deleted the database.
-                    (Cleanup::DeleteLayers { page_server, .. }, Some(substitute))
-                        if page_server == node =>
-                    {
+                    (
+                        Cleanup::DeleteLayers { page_server, .. }
+                        | Cleanup::RecordAccess { page_server, .. },
+                        Some(substitute),
+                    ) if page_server == node => {
                         page_server.clone_from(substitute.get_id());
                         true
                     }
@@ -303,6 +306,7 @@ impl Catalog {
     fn store_database(&mut self, mut database: Database) -> Option<Effect> {
         database.inherit_session_state(self.default_session_state, self.revision);
         self.update_usage(&mut database);
+        self.schedule_access_record(&mut database);
         let effect = self.update_pins(&database);
         if let Some(previous) = self.databases.remove(&database.id) {
             self.nodes.add_load(&previous, -1);

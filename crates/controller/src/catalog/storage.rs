@@ -206,7 +206,7 @@ impl Editor<'_> {
 
     fn detach_page_server(&mut self, page_server: NodeId) {
         let cleanups = &mut self.database.cleanups;
-        cleanups.retain(|cleanup| cleanup.get_node() != &page_server);
+        cleanups.retain(|cleanup| cleanup.get_node() != &page_server || cleanup.is_access_record());
         cleanups.push(Cleanup::Detach {
             page_server,
             // A wake in this same command attaches at `self.revision`, and must stay attached.

@@ -80,7 +80,7 @@ pub(crate) struct NodeClients {
     pub controllers: ServiceClients<ControllerService>,
     pub gateways: ServiceClients<GatewayControlService>,
     pub link_checks: ServiceClients<LinkCheckService>,
-    page_servers: ServiceClients<PageServerService>,
+    pub(super) page_servers: ServiceClients<PageServerService>,
     pub probes: ServiceClients<ProbeService>,
     pub trust: ServiceClients<TrustDiskService>,
     directory: Arc<Directory>,
@@ -171,6 +171,7 @@ pub(super) fn is_storage_call(call: &Call) -> bool {
             _,
             PageServerRequest::Flush { .. }
                 | PageServerRequest::CollectGarbage { .. }
+                | PageServerRequest::WriteAccessRecord(_)
                 | PageServerRequest::WriteTombstone { .. }
                 | PageServerRequest::Delete { .. }
         )

@@ -3,16 +3,19 @@
 //! Every command is proposed by the leader, so [`Controller::propose_command`] knows which entries
 //! change and schedules exactly those for planning. Nothing polls the catalog.
 
+mod call_deadline;
 mod clients;
 mod collector;
 mod gauges;
 mod inventory;
 mod monitor;
+mod orphans;
 mod reconciler;
 mod refusals;
 mod requests;
 mod scaling;
 mod state_machine;
+mod store_takeover;
 mod usage;
 mod versions;
 mod wakes;
@@ -38,7 +41,7 @@ use crate::raft::{Replica, ReplicaError};
 use crate::requests::{RequestError, Watchers};
 use clients::NodeClients;
 pub(crate) use clients::STORAGE_CALL_TIMEOUT;
-pub(crate) use inventory::InventoryError;
+pub(crate) use inventory::{InventoryError, StoreEndpoint};
 use reconciler::WorkQueue;
 use state_machine::Proposal;
 pub(crate) use usage::LoadSample;
@@ -53,6 +56,10 @@ pub(crate) struct Controller {
     pub clients: NodeClients,
     pub acceptors_per_database: usize,
     pub refusals: refusals::Refusals,
+    /// Held by the restore that is running.
+    pub restore_lock: tokio::sync::Mutex<()>,
+    process_nonce: u64,
+    started_at: Instant,
     deletion_grace_period: Duration,
     node: Node,
     replace_after: Duration,
@@ -79,6 +86,9 @@ impl Controller {
             node: node.clone(),
             acceptors_per_database: options.acceptors_per_database.into(),
             refusals: refusals::Refusals::default(),
+            restore_lock: tokio::sync::Mutex::default(),
+            process_nonce: rand::random(),
+            started_at: Instant::now(),
             deletion_grace_period: Duration::from_secs(options.deletion_grace_seconds.into()),
             replace_after,
             scale_down_after: Duration::from_secs(options.scale_down_after_seconds.into()),
@@ -121,6 +131,7 @@ impl Controller {
                 tasks.spawn(reconciler::reconcile_databases(Arc::clone(self)));
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
                 tasks.spawn(collector::run_collections(Arc::clone(self)));
+                tasks.spawn(orphans::run_sweeps(Arc::clone(self)));
                 tasks.spawn(gauges::update_gauges(Arc::clone(self)));
                 tasks.spawn(wakes::admit_wakes(Arc::clone(self)));
                 tasks.spawn(scaling::scale_databases(Arc::clone(self)));
@@ -190,6 +201,7 @@ impl Controller {
         self: &Arc<Self>,
         command: Command,
     ) -> Result<(Revision, Effect), RequestError> {
+        self.admit_call()?;
         let version = self.read_catalog(|catalog| {
             (catalog.check_command_version(&command)).map(|()| catalog.get_version())
         })?;
@@ -281,6 +293,24 @@ impl Controller {
                 }
                 () = self.wait_for_lost_leadership() => return Err(ReplicaError::Unavailable.into()),
             }
+        }
+    }
+
+    /// Drops `future` once this controller no longer leads in the current Raft term.
+    pub async fn run_in_term<T>(&self, future: impl Future<Output = T>) -> Result<T, RequestError> {
+        let mut leadership = self.replica.watch_leadership();
+        let term = leadership.borrow_and_update().local_term;
+        let wait_for_other_term = async {
+            drop(
+                leadership
+                    .wait_for(|current| current.local_term != term)
+                    .await,
+            );
+        };
+        tokio::select! {
+            biased;
+            () = wait_for_other_term => Err(ReplicaError::NotLeader { leader_address: None }.into()),
+            value = future => Ok(value),
         }
     }
 

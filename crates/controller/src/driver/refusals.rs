@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
-use tenure_protocol::{NodeId, Role};
+use tenure_protocol::{NodeId, Peer, Role};
 
 /// A node repeats its report much more often than this.
 const REPORT_LIFETIME: Duration = Duration::from_secs(2);
@@ -35,6 +35,11 @@ impl Refusals {
 
     pub fn remove_refusal(&self, node: &NodeId) {
         self.0.lock().remove(node);
+    }
+
+    pub fn list_peers(&self, role: Role) -> Vec<Peer> {
+        let refusals = self.list_refusals().into_iter();
+        Vec::from_iter(refusals.filter(|it| it.role == role).map(|it| it.peer))
     }
 
     pub fn list_refusals(&self) -> Vec<Refusal> {

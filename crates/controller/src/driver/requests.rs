@@ -6,7 +6,7 @@ use std::time::Duration;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse,
 };
-use tenure_protocol::{CatalogId, DatabaseId, NodeId, Peer};
+use tenure_protocol::{CatalogId, DatabaseId, NodeId, Peer, Revision};
 
 use super::Controller;
 use super::clients::CALL_TIMEOUT;
@@ -54,6 +54,11 @@ impl requests::Leader for Arc<Controller> {
 
     async fn commit_command(&self, command: Command) -> Result<Effect, RequestError> {
         Ok(self.propose_command(command).await?.1)
+    }
+
+    fn find_command(&self, revision: Revision) -> Option<(Command, u64)> {
+        let proposal = self.replica.find_command(revision.get_index())?;
+        Some((proposal.command, proposal.time_us))
     }
 
     fn get_watchers(&self) -> &Watchers {

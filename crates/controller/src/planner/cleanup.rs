@@ -16,13 +16,15 @@ use crate::catalog::{Cleanup, DatabaseCommand};
 const RETIREMENT_DELAY: Duration = Duration::from_secs(3);
 /// How long finished cleanups wait for the others, so that one command usually records them all.
 const BATCH_DELAY: Duration = Duration::from_millis(500);
-/// How long one page server has to write a tombstone before all are asked.
+/// How long one page server has to write a tombstone or an access record before all are asked.
 const TOMBSTONE_HEDGE_DELAY: Duration = Duration::from_millis(500);
 
 impl Pass<'_> {
     pub(super) fn plan_cleanups(&mut self) {
         if self.database.needs_tombstone() {
-            self.plan_tombstone();
+            self.plan_single_write(|cleanup| matches!(cleanup, Cleanup::DeleteLayers { .. }));
+        } else if self.database.needs_access_record() {
+            self.plan_single_write(Cleanup::is_access_record);
         }
         let mut finished = Vec::new();
         let mut is_call_pending = false;
@@ -44,21 +46,17 @@ impl Pass<'_> {
     }
 
     /// The first answer finishes the cleanups of all page servers.
-    fn plan_tombstone(&mut self) {
+    fn plan_single_write(&mut self, is_included: fn(&Cleanup) -> bool) {
         let mut cleanups = self.database.cleanups.clone();
-        cleanups.retain(|cleanup| matches!(cleanup, Cleanup::DeleteLayers { .. }));
+        cleanups.retain(is_included);
         let call_count = match self.has_elapsed(Timer::TombstoneHedge, TOMBSTONE_HEDGE_DELAY) {
             true => cleanups.len(),
             false => 1,
         };
         let (nodes, mut is_written) = (self.nodes, false);
-        let page_servers = cleanups.iter().map(|cleanup| &nodes[cleanup.get_node()]);
-        for page_server in page_servers.filter(|node| node.is_up()).take(call_count) {
-            let request = PageServerRequest::WriteTombstone {
-                database: self.database.id,
-                name: self.database.name.clone(),
-            };
-            let call = Call::PageServer(page_server.get_peer(), request);
+        let is_up = |cleanup: &&Cleanup| nodes[cleanup.get_node()].is_up();
+        for cleanup in cleanups.iter().filter(is_up).take(call_count) {
+            let call = self.build_cleanup_call(cleanup);
             is_written |= self.call_node(Revision::ZERO, call).is_some();
         }
         if is_written {
@@ -83,6 +81,7 @@ impl Pass<'_> {
                     is_retiring: true,
                 } => self.has_elapsed(Timer::Retirement(writer.location.id), RETIREMENT_DELAY),
                 Cleanup::DeleteLayers { .. } => !self.database.is_in_grace_period(),
+                Cleanup::RecordAccess { .. } => false,
                 _ => true,
             }
     }
@@ -111,6 +110,18 @@ impl Pass<'_> {
             }
             Cleanup::Detach { revision, .. } => {
                 Call::PageServer(peer, PageServerRequest::Detach { database, revision })
+            }
+            Cleanup::RecordAccess { revision, .. } => {
+                let record = self.database.build_access_record(revision);
+                Call::PageServer(peer, PageServerRequest::WriteAccessRecord(record))
+            }
+            Cleanup::DeleteLayers { revision, .. } if self.database.is_in_grace_period() => {
+                let request = PageServerRequest::WriteTombstone {
+                    database,
+                    name: self.database.name.clone(),
+                    access_record: Some(self.database.build_access_record(revision)),
+                };
+                Call::PageServer(peer, request)
             }
             Cleanup::DeleteLayers { .. } => {
                 let pinned_nonces = self.catalog.get_pins(database).nonces;

@@ -35,7 +35,9 @@ pub use calls::{Call, CallId, Reply};
 pub use failure_detector::{
     FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget, grade_round_trip,
 };
-pub use ownership::{StoreMismatch, StoreProblem, check_backup_store, check_store};
+pub use ownership::{
+    StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_store,
+};
 pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
 
 use crate::catalog::{Catalog, Database, DatabaseCommand};

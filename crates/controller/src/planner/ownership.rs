@@ -10,10 +10,12 @@ use tenure_protocol::messages::page_server::{
 };
 use tenure_protocol::{CatalogId, DatabaseId, Lsn, Revision, StoreOwner};
 
-use crate::catalog::{Catalog, Database};
+use crate::catalog::{Catalog, Command, Database};
 
 /// At most one in this many databases may disagree, so that a damaged one blocks no upgrade.
 const DATABASES_PER_MISMATCH: usize = 10;
+/// The tolerated difference between the clocks of a writer and the controllers' leader.
+const MAX_CLOCK_SKEW_US: u64 = 100_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum StoreMismatch {
@@ -74,6 +76,37 @@ pub fn check_store(
         }
         _ => Ok(()),
     }
+}
+
+/// Two clusters that ran the same script agree in every id and LSN, but not in their times.
+/// `find_command` returns the command at a revision with its Unix time, if the Raft log still has it.
+pub fn check_commit_times(
+    catalog: &Catalog,
+    id: CatalogId,
+    status: &StoreStatus,
+    find_command: impl Fn(Revision) -> Option<(Command, u64)>,
+) -> Result<(), StoreMismatch> {
+    let find_command =
+        |revision: Revision| find_command(revision).filter(|_| revision.get_epoch() == id.epoch);
+    let compare_time = |(id, stored): &(DatabaseId, StoredDatabase)| {
+        let StoredDatabase::Indexed(index) = stored else {
+            return None;
+        };
+        let (database, commit_us) = (catalog.get_database(*id)?, index.end_timestamp_us?);
+        // The last commit of a branch may be its ancestor's.
+        let is_early = find_command(Revision(id.0)).is_some_and(|(command, created_us)| {
+            matches!(command, Command::CreateDatabase(_))
+                && created_us.saturating_sub(commit_us) > MAX_CLOCK_SKEW_US
+        });
+        let sealed_at = database.get_seal().and(database.history.changed_at);
+        let is_late = (sealed_at.and_then(find_command))
+            .is_some_and(|(_, sealed_us)| commit_us.saturating_sub(sealed_us) > MAX_CLOCK_SKEW_US);
+        Some((*id, !is_early && !is_late))
+    };
+    check_status(catalog, id, status, |sample| {
+        let results = sample.databases.iter().filter_map(compare_time);
+        find_excess_mismatch(results).map(StoreProblem::ForeignDatabase)
+    })
 }
 
 /// Like [`check_store`], for a store that may have changed in any way since `backup`.

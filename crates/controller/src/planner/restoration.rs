@@ -1,7 +1,8 @@
 //! Decides what a restored catalog says about each database.
 //!
 //! The backup supplies names, passwords and settings. Which databases exist, where their logs are
-//! and how far they go comes from the acceptors, all fenced first, and from the object store.
+//! and how far they go comes from the acceptors, all fenced first, and from the object store. That
+//! also has the passwords and suspensions that are newer than the backup.
 //!
 //! Only a tombstone or the backup shows that a database was deleted. Missing data is damage.
 
@@ -10,8 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_protocol::messages::acceptor_control::FencedLog;
 use tenure_protocol::messages::append::LogPosition;
-use tenure_protocol::messages::page_server::{StoredDatabase, StoredIndex};
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision};
+use tenure_protocol::messages::page_server::{AccessRecord, StoredDatabase, StoredIndex};
+use tenure_protocol::messages::usage::DataSize;
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Term};
 
 use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
 
@@ -22,9 +24,16 @@ pub struct Inventory {
     /// Read after the acceptors were fenced, so it covers everything that they have trimmed.
     pub stored_databases: BTreeMap<DatabaseId, StoredDatabase>,
     pub tombstones: BTreeSet<DatabaseId>,
+    pub access_records: BTreeMap<DatabaseId, AccessRecord>,
 }
 
 impl Inventory {
+    /// Iterates in id order over the deleted databases whose tombstones the operator has removed.
+    fn iter_undeleted(&self) -> impl Iterator<Item = &AccessRecord> {
+        let records = self.access_records.values();
+        records.filter(|record| record.is_deleted && !self.tombstones.contains(&record.database))
+    }
+
     pub fn get_index(&self, id: DatabaseId) -> Option<&StoredIndex> {
         match self.stored_databases.get(&id)? {
             StoredDatabase::Indexed(index) => Some(index),
@@ -64,6 +73,12 @@ pub enum Damage {
         log_epoch: Epoch,
         stored_epoch: Epoch,
     },
+    #[error(
+        "it has two histories: the acceptors' log continues a restore in epoch {log_epoch} that used \
+         another copy of the object store. Use that copy. To keep this one's data instead, restore \
+         with empty acceptors"
+    )]
+    OtherStoreCopy { log_epoch: Epoch },
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
@@ -74,28 +89,43 @@ pub fn plan_restoration(
     template: &NewDatabase,
 ) -> Restoration {
     let mut restoration = Restoration::default();
+    let epochs = KnownEpochs::new(backup, inventory);
     for id in list_databases(backup, inventory) {
         let entry = backup.get_entry(id);
-        let definition = build_definition(id, entry, template);
+        let mut definition = build_definition(id, entry, template);
+        let mut is_suspended = entry.is_some_and(|entry| entry.is_suspended);
+        if let Some(record) = inventory.access_records.get(&id)
+            && record.revision > backup.get_revision()
+        {
+            (definition.verifier, is_suspended) = (record.verifier.clone(), record.is_suspended);
+        }
         let mut logs = Vec::from_iter(inventory.logs.get(&id).into_iter().flatten());
         logs.retain(|(_, log)| log.position != LogPosition::default());
         logs.sort_by_key(|(_, log)| Reverse(log.position));
-        let result = match evaluate_deletion(id, entry, inventory) {
-            Some(log) => Ok(log),
-            None => {
-                let newest_log = logs.first().map(|(_, log)| log);
-                evaluate_log(entry, newest_log, inventory.stored_databases.get(&id))
-            }
+        let (newest_log, index) = (logs.first().map(|(_, log)| log), inventory.get_index(id));
+        let is_deleted = entry.is_some_and(|entry| entry.lifecycle == Lifecycle::Deleted);
+        let result = match newest_log.filter(|_| !is_deleted) {
+            Some(log) => epochs.check_same_history(log, index, inventory.tombstones.contains(&id)),
+            None => Ok(()),
         };
+        let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
+            Some(log) => Ok(log),
+            None => evaluate_log(entry, newest_log, inventory.stored_databases.get(&id)),
+        });
+        let mut usage = (entry.map(|entry| backup.get_usage(entry))).unwrap_or_default();
+        if let Some(page_count) = index.and_then(|index| index.page_count) {
+            let term = Term::ZERO;
+            usage.reported.data_size = Some(DataSize { term, page_count });
+        }
         match result {
             Ok(log) => restoration.databases.push(RestoredDatabase {
                 id,
                 definition,
-                is_suspended: entry.is_some_and(|entry| entry.is_suspended),
-                usage: (entry.map(|entry| backup.get_usage(entry))).unwrap_or_default(),
+                is_suspended,
+                usage,
                 log,
                 holders: logs.iter().map(|(node, _)| node.clone()).collect(),
-                borrowed_objects: (inventory.get_index(id))
+                borrowed_objects: index
                     .filter(|_| log != RestoredLog::Deleted)
                     .map_or_else(Vec::new, |index| index.borrowed_objects.clone()),
             }),
@@ -106,8 +136,32 @@ pub fn plan_restoration(
             }),
         }
     }
+    name_undeleted_databases(&mut restoration, inventory, template);
     (restoration.databases).sort_by_key(|database| database.log == RestoredLog::Deleted);
     restoration
+}
+
+/// A name that was reused goes to the last of the restored databases that had it.
+fn name_undeleted_databases(
+    restoration: &mut Restoration,
+    inventory: &Inventory,
+    template: &NewDatabase,
+) {
+    for record in inventory.iter_undeleted() {
+        let databases = restoration.databases.iter_mut();
+        let mut databases = Vec::from_iter(databases.filter(|it| !it.log.is_deleted()));
+        databases.retain(|it| it.id == record.database || it.definition.name == record.name);
+        let last_id = databases
+            .iter()
+            .map(|it| it.id)
+            .fold(record.database, Ord::max);
+        for database in databases {
+            database.definition.name = match database.id == last_id {
+                true => record.name.clone(),
+                false => build_definition(database.id, None, template).name,
+            };
+        }
+    }
 }
 
 /// Returns the databases that need an entry. The objects of any other are left as they are.
@@ -129,6 +183,7 @@ fn list_databases(backup: &Catalog, inventory: &Inventory) -> BTreeSet<DatabaseI
     };
     (inventory.logs.keys().filter(has_records))
         .chain(inventory.stored_databases.keys().filter(is_database))
+        .chain(inventory.iter_undeleted().map(|record| &record.database))
         .filter(is_unknown_to_backup)
         .chain(backup.iter_entries().map(|entry| &entry.id))
         .copied()
@@ -156,10 +211,7 @@ fn evaluate_log(
     let (end_lsn, trim_lsn) =
         log.map_or_else(Default::default, |log| (log.position.lsn, log.trim_lsn));
     let stored_lsn = match stored {
-        Some(StoredDatabase::Indexed(index)) => {
-            log.map_or(Ok(()), |log| check_same_history(log, index))?;
-            index.end_lsn
-        }
+        Some(StoredDatabase::Indexed(index)) => index.end_lsn,
         Some(StoredDatabase::Unreadable(reason)) => {
             return Err(Damage::UnreadableIndex(reason.clone()));
         }
@@ -180,19 +232,63 @@ fn evaluate_log(
     }
 }
 
-/// A writer of the index's epoch would have given this log a term of that epoch.
-fn check_same_history(log: &FencedLog, index: &StoredIndex) -> Result<(), Damage> {
-    let (log_epoch, stored_epoch) = (
-        log.database.get_term_epoch(log.position.term),
-        index.end_epoch,
-    );
-    match log.trim_lsn < log.position.lsn && log_epoch < stored_epoch {
-        true => Err(Damage::DivergedLog {
-            log_epoch,
-            stored_epoch,
-        }),
-        false => Ok(()),
+#[derive(Clone, Copy)]
+struct KnownEpochs {
+    backup: Epoch,
+    /// The newest epoch of the backup or of any log. A later one ran without these acceptors.
+    newest: Epoch,
+}
+
+impl KnownEpochs {
+    fn new(backup: &Catalog, inventory: &Inventory) -> Self {
+        let backup = backup.get_revision().get_epoch();
+        let logs = inventory.logs.values().flatten();
+        let newest = logs
+            .map(|(_, log)| get_log_epoch(log))
+            .fold(backup, Ord::max);
+        Self { backup, newest }
     }
+
+    /// `log` is the database's most advanced one.
+    fn check_same_history(
+        self,
+        log: &FencedLog,
+        index: Option<&StoredIndex>,
+        has_tombstone: bool,
+    ) -> Result<(), Damage> {
+        let log_epoch = get_log_epoch(log);
+        // A restore gives the index of every database that it keeps a generation of its epoch.
+        let index_epoch = index.map_or(Epoch::ZERO, |index| index.version.0.get_epoch());
+        let stored_epoch = match index {
+            // The database was still alive in the epoch of its index.
+            _ if has_tombstone => Some(index_epoch).filter(|epoch| *epoch > self.newest),
+            // A writer of the layer's epoch would have given this log a term of that epoch.
+            Some(index) if log.trim_lsn < log.position.lsn => {
+                Some(index.end_epoch).filter(|epoch| *epoch > log_epoch)
+            }
+            Some(index) if log.position.lsn < index.end_lsn => {
+                Some(index.end_epoch).filter(|epoch| *epoch > self.newest)
+            }
+            _ => None,
+        };
+        if let Some(stored_epoch) = stored_epoch {
+            return Err(Damage::DivergedLog {
+                log_epoch,
+                stored_epoch,
+            });
+        }
+        let has_had_writer = log.position.term > log_epoch.get_first_term();
+        // The store has the backup's epoch, although version 0.1.0 changed no index in a restore.
+        let store_epoch = index_epoch.max(self.backup).max(log.database.get_epoch());
+        match has_had_writer && log_epoch > store_epoch && !has_tombstone {
+            true => Err(Damage::OtherStoreCopy { log_epoch }),
+            false => Ok(()),
+        }
+    }
+}
+
+fn get_log_epoch(log: &FencedLog) -> Epoch {
+    log.database.get_term_epoch(log.position.term)
 }
 
 fn build_definition(

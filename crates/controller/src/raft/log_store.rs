@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use super::log_file::{Change, Log, WriteRequest};
 use super::restart::MemberState;
-use super::types::{Entry, LogId, Types, Vote};
+use super::types::{EncodedCommand, Entry, LogId, Types, Vote};
 
 /// A replication message stops growing at this many bytes of commands.
 const REPLICATION_BATCH_BYTES: usize = 1 << 20;
@@ -27,6 +27,13 @@ impl LogReader {
         MemberState {
             vote: log.vote,
             last_log_id: log.get_last_log_id(),
+        }
+    }
+
+    pub fn find_command(&self, index: u64) -> Option<EncodedCommand> {
+        match &self.lock_log().entries.get(&index)?.payload {
+            EntryPayload::Normal(command) => Some(command.clone()),
+            _ => None,
         }
     }
 

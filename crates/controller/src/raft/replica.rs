@@ -176,6 +176,11 @@ impl<S: StateMachine> Replica<S> {
         self.0.applied.read(reader)
     }
 
+    /// Returns the command at `index` of the local log, unless it is purged.
+    pub fn find_command(&self, index: u64) -> Option<S::Command> {
+        S::Command::decode(&self.0.log_reader.find_command(index)?.0).ok()
+    }
+
     /// The linearizable read barrier: on success, the local state holds every command that was
     /// committed before this call.
     pub async fn confirm_leadership(&self) -> Result<(), ReplicaError> {

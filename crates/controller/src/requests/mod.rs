@@ -17,7 +17,7 @@ use futures::future::{Either, select};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
 };
-use tenure_protocol::{DatabaseId, NodeId, Peer};
+use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
 
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
@@ -44,6 +44,11 @@ pub trait Leader {
 
     /// Commits `command`, and notifies the watchers of the entries that it may have changed.
     fn commit_command(&self, command: Command) -> impl Future<Output = Decision<Effect>>;
+
+    /// Returns the command at `revision` of the current epoch and its Unix time, unless it is purged.
+    fn find_command(&self, _revision: Revision) -> Option<(Command, u64)> {
+        None
+    }
 
     fn get_watchers(&self) -> &Watchers;
 
@@ -169,6 +174,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             result => result,
         },
         ControllerRequest::ReportRefusal(_) => unreachable!("the driver records refusals"),
+        ControllerRequest::GetLeaderTime(()) => unreachable!("the server reads the clock"),
         ControllerRequest::ForwardAdminCall { .. } => {
             unreachable!("the server routes forwarded calls to the Admin API")
         }

@@ -10,11 +10,11 @@ use tenure_protocol::messages::page_server::StoreStatus;
 use tenure_protocol::{CatalogId, DatabaseId, Lsn, Role};
 
 use super::{Decision, Leader, RequestError, read_database, run_until};
-use crate::catalog::{Catalog, CatalogError, Command, Database, NodeEntry};
-use crate::planner::{Call, Reply, check_store};
+use crate::catalog::{Catalog, CatalogError, Command, Database, Health, NodeEntry};
+use crate::planner::{Call, Reply, check_commit_times, check_store};
 
 const MAX_CHECKED_LOG_COUNT: usize = 32;
-const RECENT_DATABASE_COUNT: usize = 3;
+const RECENT_DATABASE_COUNT: usize = 16;
 const ACCEPTOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId> {
@@ -26,7 +26,12 @@ pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId>
 pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatus) -> Decision {
     let id = read_catalog_id(leader).await?;
     let trimmed_ids = find_missing_trimmed_logs(leader, status).await?;
-    leader.read_catalog(|catalog| check_store(catalog, id, status, &trimmed_ids))?;
+    leader.read_catalog(|catalog| {
+        check_store(catalog, id, status, &trimmed_ids)?;
+        check_commit_times(catalog, id, status, |revision| {
+            leader.find_command(revision)
+        })
+    })?;
     if let StoreStatus::Owned(owner) = status
         && leader.read_catalog(Catalog::get_store_id).is_none()
     {
@@ -34,36 +39,68 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
             .commit_command(Command::BindObjectStore(*owner))
             .await?;
     }
-    let page_servers = leader.read_catalog(|catalog| {
-        let nodes = catalog.get_nodes().iter_role(Role::PageServer);
-        nodes.map(NodeEntry::get_peer).collect()
+    let recent_uploads = list_recent_uploads(leader).await?;
+    let evidence = leader.read_catalog(|catalog| {
+        let iter_nodes = || catalog.get_nodes().iter_role(Role::PageServer);
+        let up_nodes = iter_nodes().filter(|node| node.is_up());
+        StoreEvidence {
+            recent_uploads,
+            page_servers: iter_nodes().map(NodeEntry::get_peer).collect(),
+            up_page_servers: up_nodes.map(|node| node.get_id().clone()).collect(),
+            recent_deletions: list_recent_ids(catalog, |database| {
+                (database.history.deleted_at_us).filter(|_| !database.needs_tombstone())
+            }),
+        }
     });
     Ok(ControllerResponse::StoreAccepted {
         catalog: id,
-        evidence: StoreEvidence {
-            recent_uploads: list_recent_uploads(leader).await,
-            page_servers,
-        },
+        evidence,
     })
 }
 
-/// Returns the released LSNs of the databases that were sealed last, and of those that woke last.
-async fn list_recent_uploads(leader: &impl Leader) -> Vec<(DatabaseId, Lsn)> {
-    let list_recent_ids = |is_included: fn(&Database) -> bool| {
-        let mut changes = leader.read_catalog(|catalog| {
-            let databases = catalog.iter_entries().filter(|it| is_included(it));
-            Vec::from_iter(databases.map(|database| (database.history.changed_at, database.id)))
-        });
-        changes.sort_unstable();
-        let recent = changes.into_iter().rev().take(RECENT_DATABASE_COUNT);
-        Vec::from_iter(recent.map(|(_, id)| id))
-    };
-    let mut ids = list_recent_ids(|it| it.get_seal().is_some_and(|seal| seal.lsn > Lsn::ZERO));
-    ids.extend(list_recent_ids(|it| it.get_assignment().is_some()));
+/// Returns the databases for which `get_time` returns the greatest values.
+fn list_recent_ids<T: Ord>(
+    catalog: &Catalog,
+    get_time: impl Fn(&Database) -> Option<T>,
+) -> Vec<DatabaseId> {
+    let databases = catalog.iter_entries();
+    let mut changes = Vec::from_iter(databases.filter_map(|it| Some((get_time(it)?, it.id))));
+    changes.sort_unstable();
+    let recent = changes.into_iter().rev().take(RECENT_DATABASE_COUNT);
+    recent.map(|(_, id)| id).collect()
+}
+
+/// Returns the released LSNs of the databases that were sealed, created and woken last.
+async fn list_recent_uploads(leader: &impl Leader) -> Decision<Vec<(DatabaseId, Lsn)>> {
+    let has_sealed_data = |it: &Database| it.get_seal().is_some_and(|seal| seal.lsn > Lsn::ZERO);
+    let get_generation = |it: &Database| it.uploader.as_ref().map(|uploader| uploader.generation);
+    let ids = leader.read_catalog(|catalog| {
+        [
+            list_recent_ids(catalog, |it| {
+                has_sealed_data(it).then(|| it.history.changed_at.or(get_generation(it)))
+            }),
+            list_recent_ids(catalog, |it| has_sealed_data(it).then_some(it.id)),
+            list_recent_ids(catalog, |it| {
+                it.get_assignment().map(|_| get_generation(it))
+            }),
+        ]
+    });
+    let ids = BTreeSet::from_iter(ids.concat());
     let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
-    (ids.into_iter().zip(join_all(fetches).await))
-        .filter_map(|(id, lsn)| Some((id, lsn.ok().filter(|lsn| *lsn > Lsn::ZERO)?)))
-        .collect()
+    let mut uploads = Vec::new();
+    for (id, result) in ids.into_iter().zip(join_all(fetches).await) {
+        // Only a log whose acceptors are all gone is checked without them.
+        let lsn = result.or_else(|error| {
+            let fallback = read_database(leader, id, |catalog, database| {
+                let is_gone = |id| catalog.get_nodes()[id].health == Health::Expired;
+                let are_all_gone = database.acceptors.iter().all(is_gone);
+                Some(are_all_gone.then(|| database.get_last_sealed_lsn()))
+            });
+            fallback.unwrap_or(Some(Lsn::ZERO)).ok_or(error)
+        })?;
+        uploads.extend((lsn > Lsn::ZERO).then_some((id, lsn)));
+    }
+    Ok(uploads)
 }
 
 /// The catalog does not know whether a database that has never stopped has uploaded anything.

@@ -1,13 +1,15 @@
 //! Which object stores a catalog accepts.
 
 use tenure_controller::catalog::{CatalogError, Command};
-use tenure_controller::planner::{StoreMismatch, StoreProblem, check_backup_store, check_store};
+use tenure_controller::planner::{
+    StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_store,
+};
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, Revision, StoreOwner};
 
-use crate::script::Script;
+use crate::script::{Script, build_create_command};
 
 /// Takes each database's id, and the generation and end of its index.
 fn build_unowned_store(indexes: &[(DatabaseId, Revision, u64)]) -> StoreStatus {
@@ -15,8 +17,7 @@ fn build_unowned_store(indexes: &[(DatabaseId, Revision, u64)]) -> StoreStatus {
         let index = StoredIndex {
             version: (generation, 1),
             end_lsn: Lsn(lsn),
-            end_epoch: Epoch::ZERO,
-            borrowed_objects: Vec::new(),
+            ..StoredIndex::default()
         };
         (id, StoredDatabase::Indexed(index))
     };
@@ -135,4 +136,31 @@ fn bound_catalog_accepts_only_its_store_in_its_epoch() {
             ..
         })
     ));
+}
+
+#[test]
+fn store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits() {
+    const SECOND_US: u64 = 1_000_000;
+    let mut script = Script::create_running();
+    script.stop_writer(Lsn(7));
+    script.acknowledge_all();
+    let (catalog, id) = (&script.catalog, script.id);
+    let find_command = |revision: Revision| match revision.0 == id.0 {
+        true => Some((build_create_command("main"), 10 * SECOND_US)),
+        false => Some((Command::SetHealth(Vec::new()), 20 * SECOND_US)),
+    };
+    for (commit_seconds, expected) in [(9, false), (10, true), (20, true), (21, false)] {
+        let index = StoredIndex {
+            end_timestamp_us: Some(commit_seconds * SECOND_US),
+            ..StoredIndex::default()
+        };
+        let status = StoreStatus::Unowned(StoreSample {
+            databases: vec![(id, StoredDatabase::Indexed(index))],
+            ..StoreSample::default()
+        });
+        let catalog_id = catalog.get_id().unwrap();
+        let result = check_commit_times(catalog, catalog_id, &status, find_command);
+        assert_eq!(result.is_ok(), expected, "{commit_seconds}");
+        check_commit_times(catalog, catalog_id, &status, |_| None).unwrap();
+    }
 }

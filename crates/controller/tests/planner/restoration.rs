@@ -39,7 +39,7 @@ fn plan_database(
             .map(|lsn| (backup.id, build_stored(lsn)))
             .into_iter()
             .collect(),
-        tombstones: [].into(),
+        ..Inventory::default()
     };
     let mut restoration = plan_inventory(&backup.catalog, &inventory);
     (restoration.databases.pop()).ok_or_else(|| restoration.damaged_databases.remove(0).damage)
@@ -49,8 +49,7 @@ fn build_stored(lsn: u64) -> StoredDatabase {
     StoredDatabase::Indexed(StoredIndex {
         version: Default::default(),
         end_lsn: Lsn(lsn),
-        end_epoch: Epoch::ZERO,
-        borrowed_objects: Vec::new(),
+        ..StoredIndex::default()
     })
 }
 

@@ -63,6 +63,9 @@ pub(super) async fn run_sweeps(context: &Context) {
     let mut failures = operator.track_failures("delete from the object store");
     loop {
         tokio::time::sleep(context.config.get_layer_interval()).await;
+        if !context.verifier.is_verified() {
+            continue;
+        }
         match sweep_bundles(context).await {
             Ok(()) => failures.record_success(),
             Err(error) => failures.record_failure(format!("a bundle: {error}")),

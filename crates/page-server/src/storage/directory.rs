@@ -12,6 +12,7 @@ use bytes::Bytes;
 use tenure_protocol::DatabaseId;
 use tokio::fs;
 
+use super::access_records::get_access_prefix;
 use super::{PartId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
@@ -59,7 +60,12 @@ impl Storage {
             return Vec::new();
         };
         let parent = root.join(database.to_string());
-        vec![parent.join("indexes"), parent.join("layers"), parent]
+        vec![
+            parent.join("indexes"),
+            parent.join("layers"),
+            parent,
+            root.join(get_access_prefix(database)),
+        ]
     }
 }
 

@@ -2,12 +2,16 @@
 //!
 //! A deletion leaves the *tombstone* `deleted/<database id>`, which is never removed, so that no
 //! backup of any age brings the database back.
+//!
+//! The empty *creation marker* `created/<database id>` precedes a database's first index. It tells a
+//! store that has lost the database's objects from a copy that is older than the database.
 
 use std::sync::Arc;
 
+use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutPayload};
+use object_store::{ObjectStoreExt, PutMode, PutPayload};
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
 };
@@ -45,10 +49,21 @@ impl Storage {
 
     /// Returns, in ascending order, the databases that have any object.
     pub async fn list_databases(&self) -> Result<Vec<DatabaseId>, StorageError> {
+        self.list_database_prefixes("").await
+    }
+
+    /// Returns, in ascending order, the ids that name a directory under `prefix`.
+    pub(super) async fn list_database_prefixes(
+        &self,
+        prefix: &str,
+    ) -> Result<Vec<DatabaseId>, StorageError> {
         let mut ids = if self.object_directory.is_some() {
-            self.list_names(String::new(), parse_id).await?
+            self.list_names(prefix.into(), parse_id).await?
         } else {
-            let listing = self.object_store.list_with_delimiter(None).await?;
+            let listing = self
+                .object_store
+                .list_with_delimiter(Some(&prefix.into()))
+                .await?;
             let prefixes = listing.common_prefixes.iter();
             prefixes
                 .filter_map(|path| parse_id(path.filename()?))
@@ -67,11 +82,14 @@ impl Storage {
             let (layers, end_lsn) = (index.load_all_layers(self).await?, index.get_end_lsn());
             let last_layers = layers.as_slice().iter().filter(|it| it.end_lsn == end_lsn);
             let end_generation = last_layers.map(|it| it.object.version.generation).min();
+            let end_commit = layers.as_slice().last().map(|layer| layer.end_commit);
             Ok(StoredDatabase::Indexed(StoredIndex {
                 version: (version.generation, version.sequence),
                 end_lsn,
                 end_epoch: end_generation.unwrap_or_default().get_epoch(),
                 borrowed_objects: layers.list_borrowed_objects(id),
+                page_count: end_commit.map(|commit| commit.page_count),
+                end_timestamp_us: end_commit.map(|commit| commit.timestamp_us),
             }))
         };
         describe_index.await.or_else(|error: StorageError| {
@@ -107,6 +125,25 @@ impl Storage {
         self.write_index(id, &index).await
     }
 
+    pub(super) async fn ensure_creation_marker(
+        self: &Arc<Self>,
+        id: DatabaseId,
+    ) -> Result<(), StorageError> {
+        let path = get_creation_marker_path(id);
+        if self.has_object(&path).await? {
+            return Ok(());
+        }
+        self.start_write(id, path, Bytes::new(), PutMode::Overwrite)?
+            .await?
+    }
+
+    /// A database that an earlier build uploaded has no marker.
+    pub async fn has_ever_stored(&self, id: DatabaseId) -> Result<bool, StorageError> {
+        Ok(self.has_object(&get_creation_marker_path(id)).await?
+            || !self.list_objects(id).await?.is_empty()
+            || self.has_tombstone(id).await?)
+    }
+
     pub async fn list_tombstones(&self) -> Result<Vec<DatabaseId>, StorageError> {
         self.list_names(TOMBSTONE_PREFIX.into(), parse_id).await
     }
@@ -134,6 +171,10 @@ impl Storage {
         }
         self.check_owner().await
     }
+}
+
+pub(super) fn get_creation_marker_path(id: DatabaseId) -> Path {
+    format!("created/{id}").into()
 }
 
 fn get_tombstone_path(id: DatabaseId) -> Path {

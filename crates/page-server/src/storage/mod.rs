@@ -3,6 +3,7 @@
 //! An object is immutable and its name is never reused. It is read in blocks, through pointers that
 //! carry a checksum. So the caches need no invalidation, and a bad copy counts as a miss.
 
+mod access_records;
 mod bundles;
 mod directory;
 mod disk_cache;
@@ -26,8 +27,9 @@ use bytes::Bytes;
 use object_store::{ObjectStore, ObjectStoreExt, coalesce_ranges};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::StoreUsage;
-use tenure_protocol::{DatabaseId, StoreOwner};
+use tokio::sync::Notify;
 
 use crate::{Config, Error, StorageError};
 pub use bundles::{BundleEntry, BundleId, LogRange};
@@ -35,7 +37,7 @@ use disk_cache::DiskCache;
 pub use location::{is_object_store_used, open_object_store};
 pub use objects::ObjectId;
 use objects::PartId;
-pub use ownership::RESTORE_POLL_INTERVAL;
+pub use ownership::{OwnerObject, RESTORE_POLL_INTERVAL};
 use upload_window::UploadWindow;
 use write_barrier::WriteBarrier;
 pub use writer::{ObjectWriter, PART_SIZE};
@@ -109,7 +111,8 @@ pub struct Storage {
     object_store: Arc<dyn ObjectStore>,
     object_directory: Option<PathBuf>,
     /// The owner that the store must have, or `None` for any.
-    owner: Option<StoreOwner>,
+    owner: Option<OwnerObject>,
+    owner_mismatch: Arc<Notify>,
     pub usage: Arc<Mutex<StoreUsage>>,
     pub write_barrier: Arc<WriteBarrier>,
     memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
@@ -139,6 +142,7 @@ impl Storage {
         Ok(Arc::new(Self {
             object_store,
             owner: None,
+            owner_mismatch: Arc::default(),
             usage: Arc::default(),
             write_barrier: Arc::default(),
             object_directory: config.object_directory.clone(),
@@ -149,7 +153,7 @@ impl Storage {
     }
 
     /// The caches are shared, since their keys have the random nonce of each object.
-    pub fn with_owner(&self, owner: StoreOwner) -> Arc<Self> {
+    pub fn with_owner(&self, owner: OwnerObject) -> Arc<Self> {
         Arc::new(Self {
             owner: Some(owner),
             write_barrier: Arc::default(),

@@ -20,6 +20,7 @@ use tokio::task::JoinHandle;
 use super::Storage;
 use super::directory::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
 use super::envelope::{Envelope, encode_envelope};
+use super::inventory::get_creation_marker_path;
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
 
@@ -108,7 +109,7 @@ impl Storage {
         let epochs = versions
             .iter()
             .map(|version| version.generation.get_epoch());
-        match self.owner.zip(epochs.max()) {
+        match (self.owner.as_ref().map(|object| object.owner)).zip(epochs.max()) {
             Some((StoreOwner { catalog, .. }, epoch)) if epoch > catalog.epoch => {
                 Err(StorageError::OtherOwner(CatalogId { epoch, ..catalog }))
             }
@@ -181,6 +182,9 @@ impl Storage {
             FORMAT_VERSION,
             &(index, &index.startup_pages, &index.writer_hints),
         );
+        if index.version.sequence == 1 {
+            self.ensure_creation_marker(database).await?;
+        }
         let path = index.version.get_path(database);
         self.start_write(database, path, bytes.into(), PutMode::Create)?
             .await?
@@ -278,7 +282,10 @@ impl Storage {
         let (indexes, mut parts) =
             tokio::try_join!(self.list_indexes(database), self.list_parts(database))?;
         parts.retain(|part| pinned_nonces.binary_search(&part.object.nonce).is_err());
-        self.delete_paths(list_paths(database, &indexes, &parts))
+        let mut paths = list_paths(database, &indexes, &parts);
+        paths.push(get_creation_marker_path(database));
+        self.delete_paths(paths).await?;
+        self.delete_access_records(database, Revision(u64::MAX))
             .await?;
         self.delete_staged_files(database, None).await?;
         self.delete_empty_directories(database).await;

@@ -1,7 +1,9 @@
 //! Reads, creates and replaces the object that names the store's owner.
 //!
 //! A restore replaces the owner with one of a new epoch, which it first claims by creating the
-//! empty object `epochs/<number>`. So restoring one backup twice never yields the same epoch.
+//! empty object `epochs/<number>`. So restoring one backup twice never yields the same epoch. Of
+//! two concurrent restores, the later claim wins. Only the claim is conditional, since a directory
+//! cannot replace a file conditionally, so the winner's page servers undo a late write of the loser.
 //!
 //! Two clusters may share nothing but the store. So a restore announces itself there, and the page
 //! servers of a cluster that is still running *object* by deleting the announcement.
@@ -9,7 +11,8 @@
 use std::time::Duration;
 
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode, PutPayload};
+use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutPayload};
+use tenure_node::wait_at_failpoint;
 use tenure_protocol::{CatalogId, Epoch, StoreOwner};
 
 use super::Storage;
@@ -19,14 +22,32 @@ pub const RESTORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const OBJECTION_TIMEOUT: Duration = RESTORE_POLL_INTERVAL.saturating_mul(5);
 const RESTORE_REQUEST_NAME: &str = "restore-request";
 
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct OwnerObject {
+    pub owner: StoreOwner,
+    /// A copy of the store has the same `owner`, but another inode or modification time.
+    metadata: ObjectMeta,
+}
+
 impl Storage {
-    pub async fn read_owner(&self) -> Result<Option<StoreOwner>, StorageError> {
-        let bytes = match self.object_store.get(&StoreOwner::OBJECT_NAME.into()).await {
+    pub async fn read_owner_object(&self) -> Result<Option<OwnerObject>, StorageError> {
+        let response = match self.object_store.get(&StoreOwner::OBJECT_NAME.into()).await {
             Err(object_store::Error::NotFound { .. }) => return Ok(None),
-            result => result?.bytes().await?,
+            result => result?,
         };
-        let owner = StoreOwner::parse(&String::from_utf8_lossy(&bytes));
-        owner.map(Some).ok_or(StorageError::UnreadableOwner)
+        let metadata = response.meta.clone();
+        let owner = StoreOwner::parse(&String::from_utf8_lossy(&response.bytes().await?));
+        let owner = owner.ok_or(StorageError::UnreadableOwner)?;
+        Ok(Some(OwnerObject { owner, metadata }))
+    }
+
+    pub fn has_owner_object(&self, object: &OwnerObject) -> bool {
+        self.owner.as_ref() == Some(object)
+    }
+
+    /// Returns once [`Self::check_owner`] has found another owner object, on any clone.
+    pub async fn wait_for_owner_mismatch(&self) {
+        self.owner_mismatch.notified().await;
     }
 
     /// Fails unless the store still has the owner that this storage was made for, if any.
@@ -34,14 +55,19 @@ impl Storage {
     /// A restore reads the store after it has replaced the owner. So it sees all that was written
     /// before a successful check, and relies on nothing that those writes made unnecessary.
     pub async fn check_owner(&self) -> Result<(), StorageError> {
-        let Some(expected) = self.owner else {
+        let Some(expected) = &self.owner else {
             return Ok(());
         };
-        match self.read_owner().await? {
-            Some(owner) if owner == expected => Ok(()),
-            Some(owner) => Err(StorageError::OtherOwner(owner.catalog)),
-            None => Err(StorageError::MissingOwner),
+        let actual = self.read_owner_object().await?;
+        if actual.as_ref() == Some(expected) {
+            return Ok(());
         }
+        self.owner_mismatch.notify_one();
+        compare_owners(actual, Some(expected.owner)).and(Err(StorageError::Replaced))
+    }
+
+    async fn require_owner(&self, expected: Option<StoreOwner>) -> Result<(), StorageError> {
+        compare_owners(self.read_owner_object().await?, expected)
     }
 
     /// Does nothing if the store has an owner.
@@ -58,25 +84,69 @@ impl Storage {
         previous: Option<StoreOwner>,
         above: CatalogId,
     ) -> Result<StoreOwner, StorageError> {
-        let claimed = self.list_names("epochs".into(), |name| name.parse().ok().map(Epoch));
-        let epochs = (claimed.await?.into_iter()).chain(previous.map(|owner| owner.catalog.epoch));
-        let epoch = epochs.fold(above.epoch, Ord::max).next();
-        match self.read_owner().await? {
-            owner if owner == previous => {}
-            Some(owner) => return Err(StorageError::OtherOwner(owner.catalog)),
-            None => return Err(StorageError::MissingOwner),
-        }
-        let (path, options) = (format!("epochs/{epoch}").into(), PutMode::Create.into());
-        (self
-            .object_store
-            .put_opts(&path, PutPayload::new(), options))
-        .await?;
+        let previous_epoch = previous.map_or(Epoch::ZERO, |owner| owner.catalog.epoch);
+        let epoch = self.find_newest_claim().await?;
+        let epoch = epoch.max(previous_epoch).max(above.epoch).next();
+        self.require_owner(previous).await?;
+        self.create_empty_object(&get_claim_path(epoch)).await?;
+        // A concurrent restore has either replaced the owner by now, or will see this claim.
+        self.require_owner(previous).await?;
         let owner = StoreOwner {
             catalog: CatalogId { epoch, ..above },
-            store_id: previous.map_or_else(rand::random, |owner| owner.store_id),
+            // Concurrent restores of a store without an owner must agree on its id.
+            store_id: previous.map_or(above.cluster_id, |owner| owner.store_id),
         };
+        wait_at_failpoint("restore-claimed").await;
         self.write_owner(owner, PutMode::Overwrite).await?;
-        Ok(owner)
+        match self.find_newest_claim().await? {
+            newest if newest > epoch => {
+                self.owner_mismatch.notify_one();
+                Err(StorageError::LaterClaim(newest))
+            }
+            _ => Ok(owner),
+        }
+    }
+
+    /// Gives the store back to `catalog`, if that has claimed it and `owner` is an earlier restore's.
+    pub async fn repair_owner(
+        &self,
+        owner: StoreOwner,
+        catalog: CatalogId,
+    ) -> Result<(), StorageError> {
+        if owner.catalog.cluster_id == catalog.cluster_id
+            && (Epoch(1)..catalog.epoch).contains(&owner.catalog.epoch)
+            && self.has_object(&get_claim_path(catalog.epoch)).await?
+        {
+            tracing::warn!("undoing the late write of the owner {}", owner.catalog);
+            let owner = StoreOwner { catalog, ..owner };
+            self.write_owner(owner, PutMode::Overwrite).await?;
+        }
+        Ok(())
+    }
+
+    async fn find_newest_claim(&self) -> Result<Epoch, StorageError> {
+        let epochs = self.list_names("epochs".into(), |name| name.parse().ok().map(Epoch));
+        Ok(epochs.await?.into_iter().max().unwrap_or_default())
+    }
+
+    async fn create_empty_object(&self, path: &Path) -> object_store::Result<()> {
+        let write = (self.object_store).put_opts(path, PutPayload::new(), PutMode::Create.into());
+        write.await.map(drop)
+    }
+
+    /// Returns whether the store refuses to create an object that exists.
+    pub async fn supports_conditional_writes(&self) -> Result<bool, StorageError> {
+        if self.object_directory.is_some() {
+            return Ok(true);
+        }
+        let nonce = rand::random();
+        self.write_probe(nonce).await?;
+        let result = self.create_empty_object(&get_probe_path(nonce)).await;
+        self.delete_probe(nonce).await?;
+        match result {
+            Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
+            result => Ok(result.map(|()| false)?),
+        }
     }
 
     async fn write_owner(&self, owner: StoreOwner, mode: PutMode) -> object_store::Result<()> {
@@ -110,9 +180,9 @@ impl Storage {
         Ok(())
     }
 
-    pub async fn has_probe(&self, nonce: u64) -> Result<bool, StorageError> {
+    pub async fn has_probe(&self, owner: StoreOwner, nonce: u64) -> Result<bool, StorageError> {
         let is_found = self.has_object(&get_probe_path(nonce)).await?;
-        self.check_owner().await.map(|()| is_found)
+        self.require_owner(Some(owner)).await.map(|()| is_found)
     }
 
     pub async fn delete_probe(&self, nonce: u64) -> Result<(), StorageError> {
@@ -126,6 +196,21 @@ impl Storage {
             Err(error) => Err(error.into()),
         }
     }
+}
+
+fn compare_owners(
+    actual: Option<OwnerObject>,
+    expected: Option<StoreOwner>,
+) -> Result<(), StorageError> {
+    match actual.map(|object| object.owner) {
+        owner if owner == expected => Ok(()),
+        Some(owner) => Err(StorageError::OtherOwner(owner.catalog)),
+        None => Err(StorageError::MissingOwner),
+    }
+}
+
+fn get_claim_path(epoch: Epoch) -> Path {
+    format!("epochs/{epoch}").into()
 }
 
 fn get_probe_path(nonce: u64) -> Path {

@@ -7,7 +7,7 @@ use std::net::TcpListener;
 
 use object_store::aws::AmazonS3Builder;
 use tempfile::TempDir;
-use tenure_protocol::{CatalogId, Epoch};
+use tenure_protocol::{CatalogId, Epoch, StoreOwner};
 
 use super::*;
 use crate::index::{Index, IndexVersion};
@@ -86,7 +86,7 @@ async fn missing_or_replaced_root_fails_listings_writes_and_deletions() {
         store_id: 0,
     };
     storage.create_owner(build_owner(1)).await.unwrap();
-    let storage = storage.with_owner(build_owner(1));
+    let storage = storage.with_owner(storage.read_owner_object().await.unwrap().unwrap());
     fs::rename(&store_path, &moved_path).unwrap();
     let assert_refusals = async |expected: &str| {
         for result in [
@@ -175,8 +175,7 @@ fn serve_short_range(listener: TcpListener) {
     socket.write_all(response.as_bytes()).unwrap();
 }
 
-#[tokio::test]
-async fn truncated_s3_object_is_reported_as_corrupt() {
+fn open_s3_storage(root: &TempDir, serve: fn(TcpListener)) -> Arc<Storage> {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let object_store = AmazonS3Builder::new()
         .with_endpoint(format!("http://{}", listener.local_addr().unwrap()))
@@ -184,9 +183,46 @@ async fn truncated_s3_object_is_reported_as_corrupt() {
         .with_access_key_id("key")
         .with_secret_access_key("secret")
         .with_allow_http(true);
-    std::thread::spawn(|| serve_short_range(listener));
-    let (root, object_store) = (TempDir::new().unwrap(), object_store.build().unwrap());
-    let storage = Storage::open(Arc::new(object_store), root.path(), &Config::default()).unwrap();
+    std::thread::spawn(move || serve(listener));
+    Storage::open(
+        Arc::new(object_store.build().unwrap()),
+        root.path(),
+        &Config::default(),
+    )
+    .unwrap()
+}
+
+/// Reports success for two writes and a deletion, whatever their conditions.
+fn serve_without_conditions(listener: TcpListener) {
+    let body = "<DeleteResult><Deleted><Key>probe</Key></Deleted></DeleteResult>";
+    for socket in listener.incoming().take(3) {
+        let mut socket = socket.unwrap();
+        BufReader::new(&socket)
+            .lines()
+            .find(|line| line.as_ref().unwrap().is_empty());
+        let head = "HTTP/1.1 200 OK\r\nETag: \"1\"\r\nConnection: close";
+        write!(
+            socket,
+            "{head}\r\nContent-Length: {}\r\n\r\n{body}",
+            body.len()
+        )
+        .unwrap();
+        // Closing with unread input would reset the connection.
+        let _ = std::io::copy(&mut socket, &mut std::io::sink());
+    }
+}
+
+#[tokio::test]
+async fn a_server_that_ignores_conditions_is_detected() {
+    let root = TempDir::new().unwrap();
+    let storage = open_s3_storage(&root, serve_without_conditions);
+    assert!(!storage.supports_conditional_writes().await.unwrap());
+}
+
+#[tokio::test]
+async fn truncated_s3_object_is_reported_as_corrupt() {
+    let root = TempDir::new().unwrap();
+    let storage = open_s3_storage(&root, serve_short_range);
     let object = ObjectId {
         owner: DATABASE,
         version: IndexVersion::default(),

@@ -12,3 +12,4 @@ mod retries;
 mod startup_image;
 mod support;
 mod uploads;
+mod verification;

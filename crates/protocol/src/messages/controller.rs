@@ -1,6 +1,7 @@
 //! Nodes call the controller's leader to register, find writers and obtain terms.
 
 use std::num::NonZeroU32;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -115,6 +116,9 @@ pub enum ControllerRequest {
         method: String,
         path_and_query: String,
         body: Bytes,
+        /// A call that has not begun to act by then gets [`ControllerError::Unavailable`].
+        #[serde(with = "FieldSince::<4>")]
+        deadline: Option<LeaderTime>,
     },
     /// The read is linearizable.
     #[serde(with = "VariantSince::<4>")]
@@ -122,6 +126,16 @@ pub enum ControllerRequest {
     /// Returns those of the logs, each with its last announced term, that an acceptor may drop.
     #[serde(with = "VariantSince::<4>")]
     FindObsoleteLogs(Vec<(DatabaseId, Term)>),
+    #[serde(with = "VariantSince::<4>")]
+    GetLeaderTime(()),
+}
+
+/// A reading of the monotonic clock of one controller process, while it leads in the Raft `term`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeaderTime {
+    pub process_nonce: u64,
+    pub term: u64,
+    pub uptime: Duration,
 }
 
 /// A writer repeats each of these until it is answered, so the controller may see one late or twice.
@@ -242,6 +256,7 @@ pub enum ControllerResponse {
     IncarnationStatus(IncarnationStatus),
     #[serde(with = "VariantSince::<4>")]
     ObsoleteLogs(Vec<DatabaseId>),
+    LeaderTime(LeaderTime),
 }
 
 /// What tells the catalog's object store from a copy of it.
@@ -250,6 +265,12 @@ pub struct StoreEvidence {
     /// LSNs that were sealed or trimmed lately.
     pub recent_uploads: Vec<(DatabaseId, Lsn)>,
     pub page_servers: Vec<Peer>,
+    /// Those of `page_servers` that get writes.
+    #[serde(with = "FieldSince::<4>")]
+    pub up_page_servers: Vec<NodeId>,
+    /// The databases whose tombstones were written last.
+    #[serde(with = "FieldSince::<4>")]
+    pub recent_deletions: Vec<DatabaseId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
+use crate::version::{FieldSince, VariantSince};
 use crate::{CatalogId, DatabaseId, Epoch, Lsn, Peer, Revision, StoreOwner};
 
 define_service! {
@@ -133,6 +135,9 @@ pub enum PageServerRequest {
     WriteTombstone {
         database: DatabaseId,
         name: String,
+        /// It names the database if the operator removes the tombstone from a copy of the store.
+        #[serde(with = "FieldSince::<4>")]
+        access_record: Option<Box<AccessRecord>>,
     },
     /// Writes the tombstone, and removes the database's objects except those that branches pin.
     Delete {
@@ -148,6 +153,23 @@ pub enum PageServerRequest {
     ListBundles,
     /// Adds the records of the named bundle to their databases' indexes, for a restore.
     RecoverBundle(String),
+    #[serde(with = "VariantSince::<4>")]
+    WriteAccessRecord(Box<AccessRecord>),
+    #[serde(with = "VariantSince::<4>")]
+    ListAccessRecords(()),
+    #[serde(with = "VariantSince::<4>")]
+    ReadAccessRecord(DatabaseId),
+}
+
+/// Who may log in to a database as of `revision`. The object store has it in this encoding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessRecord {
+    pub database: DatabaseId,
+    pub revision: Revision,
+    pub name: String,
+    pub verifier: ScramVerifier,
+    pub is_suspended: bool,
+    pub is_deleted: bool,
 }
 
 /// A page server's use of the object store since its process started. Sizes are in bytes.
@@ -195,7 +217,7 @@ pub enum StoredDatabase {
 }
 
 /// What a database's newest index says.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoredIndex {
     /// Its generation and sequence.
     pub version: (Revision, u64),
@@ -203,6 +225,12 @@ pub struct StoredIndex {
     /// The epoch in which the record at `end_lsn` was uploaded, or a later one once it has expired.
     pub end_epoch: Epoch,
     pub borrowed_objects: Vec<BorrowedObject>,
+    /// The size of the database at `end_lsn`, if it has a commit.
+    #[serde(with = "FieldSince::<4>")]
+    pub page_count: Option<u32>,
+    /// The Unix time of the commit at `end_lsn`, by its writer's clock.
+    #[serde(with = "FieldSince::<4>")]
+    pub end_timestamp_us: Option<u64>,
 }
 
 /// An object that one database wrote and that a branch of it refers to.
@@ -261,6 +289,8 @@ pub enum PageServerResponse {
     /// The objects that a new branch refers to.
     Branched(Vec<BorrowedObject>),
     Done,
+    #[serde(with = "VariantSince::<4>")]
+    AccessRecord(Option<Box<AccessRecord>>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -151,6 +151,7 @@ impl Call for PageServerRequest {
             Self::WriteTombstone { database, .. } | Self::Delete { database, .. } => {
                 server.update_log(database, |log| log.generation = None)
             }
+            Self::WriteAccessRecord(_) => {}
             request => unreachable!("the simulated controller never sends {request:?}"),
         }
         Some(PageServerResponse::Done)

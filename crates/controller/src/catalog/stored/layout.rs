@@ -88,6 +88,7 @@ store_enums! {
         3 => RemoveLog { acceptor, term },
         4 => Detach { page_server, revision },
         5 => DeleteLayers { page_server, revision },
+        6 since 4 => RecordAccess { page_server, revision },
     }
 
     HandoffRequester { 0 => Operator, 1 => Drain, 2 => Autoscaler, 3 => LinkFault }
@@ -139,7 +140,9 @@ store_structs! {
     DatabaseSettings { idle_timeout_ms, session_state, max_sessions, concurrency_control }
     SettingsPatch {
         idle_timeout_ms, session_state, max_sessions, concurrency_control, is_autoscaled,
-        retention_ms, resets_session_state since 2,
+        retention_ms,
+        // Applying it must yield what `has_initial_policy` reads from a later snapshot.
+        resets_session_state since 2 = session_state == Some(SessionStatePolicy::Pin),
     }
 
     Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }

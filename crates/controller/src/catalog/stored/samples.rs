@@ -117,6 +117,10 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
         ("catalog", build_catalog()),
         ("suspended_catalog", build_suspended_catalog()),
         ("catalog_with_usage", build_catalog_with_usage()),
+        (
+            "catalog_with_access_record",
+            build_catalog_with_access_record(),
+        ),
     ]
 }
 
@@ -128,6 +132,18 @@ fn build_suspended_catalog() -> Catalog {
         version: Some(ClusterVersion(3)),
         databases: [(database.id, database)].into(),
         restored_databases: Some(vec![restored]),
+        ..Catalog::default()
+    }
+}
+
+fn build_catalog_with_access_record() -> Catalog {
+    let mut database = build_database(110, Lifecycle::Stopped { lsn: Lsn(111) });
+    database.cleanups = vec![Cleanup::RecordAccess {
+        page_server: "p1".into(),
+        revision: Revision(112),
+    }];
+    Catalog {
+        databases: [(database.id, database)].into(),
         ..Catalog::default()
     }
 }

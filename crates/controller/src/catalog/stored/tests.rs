@@ -9,7 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use tenure_golden::{assert_golden, get_golden_path};
 
 use super::*;
-use crate::catalog::{Catalog, Command};
+use crate::catalog::{Catalog, Command, SettingsPatch};
 
 const NEWEST: ClusterVersion = ClusterVersion::NEWEST;
 const PROPOSAL_TIME_US: u64 = 1_700_000_000_000_000;
@@ -123,4 +123,13 @@ fn a_newer_version_and_an_unknown_tag_are_refused() {
     bytes[VERSION_PREFIX.len()] += 1;
     let result = decode_value::<Command>(&bytes, NEWEST);
     assert!(matches!(result, Err(DecodeError::UnknownVersion { .. })));
+}
+
+#[test]
+fn a_version_1_update_to_pin_follows_the_default_as_a_version_1_snapshot_does() {
+    for (policy_tag, expected) in [(0, true), (1, false)] {
+        let bytes = [0, 1, policy_tag, 0, 0, 0, 0];
+        let patch: SettingsPatch = decode_value(&bytes, NEWEST).unwrap();
+        assert_eq!(patch.resets_session_state, expected);
+    }
 }

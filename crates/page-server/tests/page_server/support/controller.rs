@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tenure_protocol::messages::controller::{
-    ControllerError, ControllerRequest, ControllerResponse, ControllerService,
+    ControllerError, ControllerRequest, ControllerResponse, ControllerService, StoreEvidence,
 };
 use tenure_protocol::messages::page_server::Pins;
 use tenure_protocol::{DatabaseId, Revision};
@@ -21,6 +21,7 @@ struct State {
     generation: Revision,
     pins: BTreeMap<DatabaseId, Pins>,
     is_down: bool,
+    evidence: StoreEvidence,
 }
 
 impl ScriptedController {
@@ -57,6 +58,10 @@ impl ScriptedController {
         self.state.lock().pins.insert(database, pins);
     }
 
+    pub fn set_evidence(&self, evidence: StoreEvidence) {
+        self.state.lock().evidence = evidence;
+    }
+
     pub fn set_down(&self, is_down: bool) {
         self.state.lock().is_down = is_down;
     }
@@ -77,7 +82,7 @@ fn answer_request(
         }
         ControllerRequest::CheckObjectStore(_) => Ok(ControllerResponse::StoreAccepted {
             catalog: super::OWNER.catalog,
-            evidence: Default::default(),
+            evidence: state.evidence.clone(),
         }),
         request => panic!("a page server sent {request:?}"),
     }

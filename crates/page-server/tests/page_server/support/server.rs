@@ -11,7 +11,7 @@ use tenure_protocol::messages::page_server::{
     PageServerService, Progress, ReadClass,
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{CatalogId, Lsn, Revision, Role};
+use tenure_protocol::{CatalogId, Lsn, Peer, Revision, Role};
 use tenure_rpc::Client;
 use tokio::runtime::Runtime;
 
@@ -41,7 +41,7 @@ impl TestServer {
     pub async fn start(cluster: &Cluster, store: Arc<FaultyStore>, config: Config) -> Self {
         let data_directory = tempfile::tempdir_in(&cluster.directory).unwrap();
         let options = NodeOptions {
-            node_id: "page-server".into(),
+            node_id: format!("page-server-{}", rand::random::<u32>()),
             listen: "127.0.0.1:0".into(),
             advertise: None,
             controllers: vec![cluster.controller.address.clone()],
@@ -85,6 +85,10 @@ impl TestServer {
             .call(&(Some(self.catalog), request), TEST_TIMEOUT * 2)
             .await
             .unwrap()
+    }
+
+    pub fn get_peer(&self) -> Peer {
+        self.node.get_peer().clone()
     }
 
     pub fn list_notices(&self) -> Vec<String> {

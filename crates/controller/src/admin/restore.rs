@@ -1,0 +1,181 @@
+//! Restores the catalog from a [backup](super::backup), the acceptors and the object store.
+
+use std::sync::Arc;
+
+use axum::Json;
+use axum::extract::State;
+use axum::http::StatusCode;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tenure_protocol::{NodeId, Role};
+
+use super::backup::{Backup, require_leadership};
+use super::databases::{RETENTION_RANGE_MS, build_new_database};
+use super::{ApiError, ApiResult, JsonBody};
+use crate::catalog::{Catalog, CatalogError, Command, RestoreStep};
+use crate::driver::{Controller, InventoryError, StoreEndpoint};
+use crate::planner::{DamagedDatabase, Restoration, plan_restoration};
+
+/// A step ends at this many databases, or at one that refers to objects of another.
+const DATABASES_PER_STEP: usize = 1024;
+const MAX_REPORTED_DAMAGE_COUNT: usize = 10;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(super) struct RestoreBody {
+    backup: Backup,
+    #[serde(default)]
+    acceptors: Vec<NodeId>,
+    #[serde(default)]
+    skip_damaged: bool,
+    #[serde(default)]
+    ignore_backup_nodes: bool,
+}
+
+/// A restore that fails leaves the catalog closed to everything but another restore.
+pub(super) async fn restore_backup(
+    State(controller): State<Arc<Controller>>,
+    JsonBody(body): JsonBody<RestoreBody>,
+) -> ApiResult<Json<Value>> {
+    require_leadership(&controller).await?;
+    let Ok(_guard) = controller.restore_lock.try_lock() else {
+        return Err(ApiError::unavailable("another restore is running"));
+    };
+    controller
+        .run_in_term(run_restore(&controller, body))
+        .await?
+}
+
+async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResult<Json<Value>> {
+    let (backup, backup_id) = body.backup.decode_catalog()?;
+    if !controller.read_catalog(Catalog::is_empty) {
+        return Err(CatalogError::NotEmpty.into());
+    }
+    controller.wait_for_cluster_version().await?;
+    let (actual, required) = (
+        controller.read_catalog(Catalog::get_version),
+        backup.get_version(),
+    );
+    if actual < required {
+        return Err(CatalogError::VersionRequired { actual, required }.into());
+    }
+    // Nothing reveals a silent acceptor that is not in the backup, and it may hold the newest commits.
+    let mut acceptors = body.acceptors;
+    if acceptors.is_empty() {
+        let nodes = backup.get_nodes().iter_role(Role::Acceptor);
+        return Err(ApiError::invalid(format!(
+            "list every acceptor that still exists with --acceptors, including any that was added \
+             after the backup, which has {}",
+            Vec::from_iter(nodes.map(|node| node.get_id().as_str())).join(",")
+        )));
+    }
+
+    let backup_nodes = backup
+        .get_nodes()
+        .iter()
+        .filter(|_| !body.ignore_backup_nodes);
+    let backup_nodes = Vec::from_iter(backup_nodes.cloned());
+    let cluster_id = backup_id.cluster_id;
+    let mut waiting_acceptors = controller.refusals.list_peers(Role::Acceptor);
+    let takeover = controller.take_over_store(&backup, backup_id, &backup_nodes, &acceptors);
+    let (page_server, owner) = takeover.await?;
+    let store = StoreEndpoint {
+        page_server,
+        catalog: Some(owner.catalog),
+    };
+    // These stop refusing at the first step, and are then unknown until they have registered.
+    waiting_acceptors.extend(controller.refusals.list_peers(Role::Acceptor));
+    acceptors.extend(waiting_acceptors.into_iter().map(|peer| peer.id));
+    acceptors.sort();
+    acceptors.dedup();
+    let (epoch, store_id) = (owner.catalog.epoch, Some(owner.store_id));
+    let apply_step = |step| controller.propose_command(Command::Restore(epoch, step));
+    apply_step(RestoreStep::Begin {
+        cluster_id,
+        store_id,
+    })
+    .await?;
+    controller
+        .propose_command(Command::SetDefaultSessionState(
+            backup.get_default_session_state(),
+        ))
+        .await?;
+    let current = controller.read_catalog(|catalog| catalog.get_nodes().clone());
+    for node in Vec::from_iter(current.iter().chain(&backup_nodes)) {
+        let step = RestoreStep::AddNode {
+            registration: node.registration.clone(),
+            // A drain in the backup may have been cancelled since.
+            is_draining: current.get(node.get_id()).is_some_and(|it| it.is_draining),
+        };
+        apply_step(step).await?;
+    }
+
+    let inventory = controller.collect_inventory(epoch, &acceptors, &store);
+    let (inventory, fenced_acceptors) = inventory.await?;
+    // Nobody learns this password. The retention is the longest, since the real one is unknown.
+    let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
+    let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
+    let (_, template) = build_new_database(controller, template, None).await?;
+    let Restoration {
+        databases,
+        damaged_databases,
+    } = plan_restoration(&backup, &inventory, &template);
+    report_damage(&damaged_databases, body.skip_damaged)?;
+    (controller.fence_object_store(&store, &inventory, &databases)).await?;
+    let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
+    for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
+        apply_step(RestoreStep::AddDatabases(step.to_vec())).await?;
+    }
+    controller.check_no_late_acceptor(&fenced_acceptors)?;
+    apply_step(RestoreStep::Finish {
+        fenced_acceptors: fenced_acceptors.clone(),
+    })
+    .await?;
+    tracing::warn!(%epoch, "restored the catalog");
+
+    let list_names = |is_deleted, is_in_backup| {
+        let databases = databases.iter().filter(|database| {
+            database.log.is_deleted() == is_deleted
+                && backup.get_database(database.id).is_some() == is_in_backup
+        });
+        Vec::from_iter(databases.map(|database| &database.definition.name))
+    };
+    Ok(Json(json!({
+        "epoch": epoch,
+        "acceptors": fenced_acceptors,
+        "database_count": list_names(false, true).len(),
+        "recovered_databases": list_names(false, false),
+        "deleted_databases": list_names(true, true),
+        "skipped_databases": Vec::from_iter(damaged_databases.iter().map(|damaged| &damaged.name)),
+    })))
+}
+
+fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()> {
+    for database in databases {
+        tracing::error!("cannot restore {database}");
+    }
+    if may_skip || databases.is_empty() {
+        return Ok(());
+    }
+    let examples = databases.iter().take(MAX_REPORTED_DAMAGE_COUNT);
+    let message = format!(
+        "databases with missing or damaged objects: {}. {}. Put the objects back and repeat the \
+         restore, or pass --skip-damaged to restore the other databases. The leader's log lists all",
+        databases.len(),
+        Vec::from_iter(examples.map(ToString::to_string)).join("; "),
+    );
+    Err(ApiError::new(
+        StatusCode::CONFLICT,
+        "databases_damaged",
+        message,
+    ))
+}
+
+impl From<InventoryError> for ApiError {
+    fn from(error: InventoryError) -> Self {
+        match error {
+            InventoryError::Request(error) => error.into(),
+            error => Self::unavailable(error),
+        }
+    }
+}

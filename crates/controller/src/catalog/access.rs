@@ -1,0 +1,53 @@
+//! Has the object store record each change of a password or a suspension, which a restore of an
+//! older backup would otherwise undo.
+
+use tenure_protocol::messages::page_server::AccessRecord;
+use tenure_protocol::{ClusterVersion, Revision, Role};
+
+use super::{Catalog, Cleanup, Database, Lifecycle};
+
+impl Cleanup {
+    pub fn is_access_record(&self) -> bool {
+        matches!(self, Self::RecordAccess { .. })
+    }
+}
+
+impl Database {
+    pub fn needs_access_record(&self) -> bool {
+        self.cleanups.iter().any(Cleanup::is_access_record)
+    }
+
+    pub fn build_access_record(&self, revision: Revision) -> Box<AccessRecord> {
+        Box::new(AccessRecord {
+            database: self.id,
+            revision,
+            name: self.name.clone(),
+            verifier: self.verifier.clone(),
+            is_suspended: self.is_suspended,
+            is_deleted: self.lifecycle == Lifecycle::Deleted,
+        })
+    }
+}
+
+impl Catalog {
+    pub fn has_access_records(&self) -> bool {
+        self.get_version() >= ClusterVersion(4)
+    }
+
+    pub(super) fn schedule_access_record(&self, edited: &mut Database) {
+        let has_changed = self.get_entry(edited.id).is_some_and(|stored| {
+            (&stored.verifier, stored.is_suspended) != (&edited.verifier, edited.is_suspended)
+        });
+        // A deletion writes its record with the tombstone.
+        if has_changed || edited.lifecycle == Lifecycle::Deleted {
+            edited.cleanups.retain(|it| !it.is_access_record());
+        }
+        if has_changed && self.has_access_records() {
+            let page_servers = self.nodes.iter_role(Role::PageServer);
+            (edited.cleanups).extend(page_servers.map(|node| Cleanup::RecordAccess {
+                page_server: node.get_id().clone(),
+                revision: self.revision,
+            }));
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Deletes the objects that a late write has created after the end of their database's deletion.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use rand::seq::IteratorRandom;
+use tenure_protocol::Role;
+use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_rpc::Backoff;
+
+use super::{Controller, InventoryError, StoreEndpoint};
+use crate::catalog::Catalog;
+
+const SWEEP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_hours(1));
+
+pub(super) async fn run_sweeps(controller: Arc<Controller>) -> Infallible {
+    let mut backoff = SWEEP_BACKOFF;
+    loop {
+        backoff.wait().await;
+        if let Err(error) = controller.delete_orphans().await {
+            tracing::debug!(%error, "cannot search for the objects of deleted databases");
+        }
+    }
+}
+
+impl Controller {
+    async fn delete_orphans(&self) -> Result<(), InventoryError> {
+        let store = self.read_catalog(|catalog| {
+            let nodes = catalog.get_nodes().iter_role(Role::PageServer);
+            let node = nodes.filter(|node| node.is_up()).choose(&mut rand::rng())?;
+            (!catalog.is_restoring()).then(|| StoreEndpoint {
+                page_server: node.get_peer(),
+                catalog: catalog.get_id(),
+            })
+        });
+        let store = &store.ok_or(InventoryError::NoPageServer)?;
+        let list_ids = |request| self.list_stored_ids(store, request);
+        let tombstones = BTreeSet::from_iter(list_ids(PageServerRequest::ListTombstones).await?);
+        if tombstones.is_empty() {
+            return Ok(());
+        }
+        let mut ids = list_ids(PageServerRequest::ListStoredDatabases).await?;
+        // A deletion ends by removing the access record. A database that a restore skipped keeps it.
+        if self.read_catalog(Catalog::has_access_records) {
+            let recorded_ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
+            ids.retain(|id| recorded_ids.binary_search(id).is_err());
+        }
+        self.confirm_leadership().await?;
+        // An entry stays through its grace period, and for as long as a branch pins its objects.
+        self.read_catalog(|catalog| {
+            let is_same_catalog = catalog.get_id() == store.catalog;
+            ids.retain(|id| {
+                is_same_catalog
+                    && tombstones.contains(id)
+                    && catalog.get_entry(*id).is_none()
+                    && catalog.get_pins(*id).nonces.is_empty()
+            });
+        });
+        for database in ids {
+            tracing::warn!(%database, "deleting late objects of a deleted database");
+            let request = PageServerRequest::Delete {
+                database,
+                name: String::new(),
+                pinned_nonces: Vec::new(),
+            };
+            self.query_store(store, request, |_| Some(())).await?;
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,118 @@
+//! Stores each database's newest [`AccessRecord`], as `access/<database id>/<revision>`.
+
+use std::sync::Arc;
+
+use object_store::PutMode;
+use object_store::path::Path;
+use tenure_protocol::messages::page_server::AccessRecord;
+use tenure_protocol::{DatabaseId, Revision};
+
+use super::Storage;
+use super::envelope::{Envelope, encode_envelope};
+use crate::StorageError;
+
+const PREFIX: &str = "access";
+const MAGIC: &[u8; 4] = b"TNAC";
+const FORMAT_VERSION: u16 = 1;
+
+impl Storage {
+    /// Returns once every later restore will find `record` or a newer one.
+    pub async fn write_access_record(
+        self: &Arc<Self>,
+        record: &AccessRecord,
+    ) -> Result<(), StorageError> {
+        let (id, contents) = (
+            record.database,
+            encode_envelope(MAGIC, FORMAT_VERSION, record),
+        );
+        let path = get_path(id, record.revision);
+        let write = self.start_write(id, path, contents.into(), PutMode::Overwrite)?;
+        if let Err(error) = write.await? {
+            // The store may be full, and the next attempt needs space.
+            self.shrink_reserve().await;
+            return Err(error);
+        }
+        self.check_owner().await?;
+        self.delete_access_records(id, record.revision).await
+    }
+
+    pub async fn list_access_records(&self) -> Result<Vec<DatabaseId>, StorageError> {
+        self.list_database_prefixes(PREFIX).await
+    }
+
+    pub async fn read_access_record(
+        &self,
+        id: DatabaseId,
+    ) -> Result<Option<AccessRecord>, StorageError> {
+        let Some(revision) = self.list_access_revisions(id).await?.into_iter().max() else {
+            return Ok(None);
+        };
+        let path = get_path(id, revision);
+        let bytes = self.read_object(&path).await?;
+        let envelope = Envelope::parse(&path, &bytes, MAGIC, FORMAT_VERSION)?;
+        envelope.decode_body().map(Some)
+    }
+
+    pub(super) async fn delete_access_records(
+        &self,
+        id: DatabaseId,
+        before: Revision,
+    ) -> Result<(), StorageError> {
+        let revisions = self.list_access_revisions(id).await?.into_iter();
+        let paths = Vec::from_iter(
+            revisions
+                .filter(|it| *it < before)
+                .map(|it| get_path(id, it)),
+        );
+        match paths.is_empty() {
+            true => Ok(()),
+            false => self.delete_paths(paths).await,
+        }
+    }
+
+    async fn list_access_revisions(&self, id: DatabaseId) -> Result<Vec<Revision>, StorageError> {
+        let parse_revision = |name: &str| name.parse().ok().map(Revision);
+        self.list_names(get_access_prefix(id), parse_revision).await
+    }
+}
+
+pub(super) fn get_access_prefix(id: DatabaseId) -> String {
+    format!("{PREFIX}/{id}")
+}
+
+fn get_path(id: DatabaseId, revision: Revision) -> Path {
+    format!("{}/{revision}", get_access_prefix(id)).into()
+}
+
+#[cfg(test)]
+mod tests {
+    use tenure_protocol::messages::controller::ScramVerifier;
+
+    use super::*;
+
+    #[test]
+    fn an_access_record_has_its_golden_bytes() {
+        let record = AccessRecord {
+            database: DatabaseId(1),
+            revision: Revision(2),
+            name: "a".into(),
+            verifier: ScramVerifier {
+                salt: [3; 16],
+                iteration_count: 4,
+                stored_key: [5; 32],
+                server_key: [6; 32],
+            },
+            is_suspended: true,
+            is_deleted: false,
+        };
+        let expected: [&[u8]; _] = [
+            &[1, 2, 1, b'a'],
+            &[3; 16],
+            &[4],
+            &[5; 32],
+            &[6; 32],
+            &[1, 0],
+        ];
+        assert_eq!(postcard::to_vec(&record).unwrap(), expected.concat());
+    }
+}

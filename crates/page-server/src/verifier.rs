@@ -1,0 +1,139 @@
+//! Verifies that the object store is the catalog's current one, before anything is written to it.
+//!
+//! Reads need no verification: objects are immutable, so an outdated copy can only lack them.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use tenure_node::{ControllerClient, Node};
+use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
+use tenure_protocol::messages::page_server::StoreStatus;
+use tenure_protocol::{CatalogId, Peer, StoreOwner};
+use tokio::sync::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::OwnershipError;
+use crate::storage::Storage;
+use crate::store_copies::{
+    PeerFilter, check_recent_changes, check_store_is_shared, wait_for_any_peer,
+};
+
+const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
+/// The catalog marks a page server that has stopped answering as down well within this time.
+const SILENT_PEER_TIMEOUT: Duration = Duration::from_secs(3);
+const SILENT_PEER_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+#[derive(Debug)]
+pub struct Verifier {
+    node: Node,
+    controller: ControllerClient,
+    storage: Arc<Storage>,
+    owner: StoreOwner,
+    is_verified: AtomicBool,
+    /// Held while the other page servers look for this one's probe.
+    probe_lock: Mutex<()>,
+    /// Held during each attempt. The callers that wait for it share a failure.
+    last_failure: Mutex<Option<(Instant, Arc<OwnershipError>)>>,
+    /// The page servers that were down at the last verification, and may only be paused or cut off.
+    silent_peers: parking_lot::Mutex<Vec<Peer>>,
+}
+
+impl Verifier {
+    pub fn new(node: &Node, storage: &Arc<Storage>, owner: StoreOwner) -> Self {
+        Self {
+            node: node.clone(),
+            controller: node.create_controller_client(),
+            storage: Arc::clone(storage),
+            owner,
+            is_verified: AtomicBool::new(false),
+            probe_lock: Mutex::default(),
+            last_failure: Mutex::default(),
+            silent_peers: parking_lot::Mutex::default(),
+        }
+    }
+
+    pub fn is_verified(&self) -> bool {
+        self.is_verified.load(Ordering::SeqCst)
+    }
+
+    /// It is true from before the probe, so that of two page servers that join at once, one sees the other.
+    pub fn is_accepted(&self) -> bool {
+        self.probe_lock.try_lock().is_err() || self.is_verified()
+    }
+
+    pub async fn ensure_verified(&self) -> Result<(), Arc<OwnershipError>> {
+        match self.is_verified() {
+            true => Ok(()),
+            false => self.verify_store().await,
+        }
+    }
+
+    /// Checks the store even if it was verified before. A failure does not undo that verification.
+    pub async fn verify_store(&self) -> Result<(), Arc<OwnershipError>> {
+        let (called_at, was_verified) = (Instant::now(), self.is_verified());
+        let mut last_failure = self.last_failure.lock().await;
+        match &*last_failure {
+            _ if self.is_verified() && !was_verified => return Ok(()),
+            Some((failed_at, error)) if *failed_at > called_at => return Err(Arc::clone(error)),
+            _ => {}
+        }
+        loop {
+            match self.run_checks().await {
+                Ok(()) => return Ok(()),
+                Err(OwnershipError::SilentPeer(_)) if called_at.elapsed() < SILENT_PEER_TIMEOUT => {
+                    sleep(SILENT_PEER_RETRY_DELAY).await;
+                }
+                Err(error) => {
+                    let (_, error) = last_failure.insert((Instant::now(), Arc::new(error)));
+                    return Err(Arc::clone(error));
+                }
+            }
+        }
+    }
+
+    /// Repeats the verification whenever a page server that missed it returns, until it fails
+    /// because that one has another copy.
+    pub async fn wait_for_other_copy(&self) {
+        loop {
+            let peers = self.silent_peers.lock().clone();
+            wait_for_any_peer(&self.node, self.owner, &peers).await;
+            if let Err(error) = self.verify_store().await
+                && error.is_copy()
+            {
+                return;
+            }
+        }
+    }
+
+    async fn run_checks(&self) -> Result<(), OwnershipError> {
+        let status = StoreStatus::Owned(self.owner);
+        let (_, evidence) = request_acceptance(&self.controller, status).await?;
+        check_recent_changes(&self.storage, &evidence).await?;
+        let _guard = self.probe_lock.lock().await;
+        let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
+        let silent_peers =
+            check_store_is_shared(&self.node, &self.storage, self.owner, peers, filter).await?;
+        let is_up = |peer: &&Peer| evidence.up_page_servers.contains(&peer.id);
+        if let Some(peer) = silent_peers.iter().find(is_up) {
+            return Err(OwnershipError::SilentPeer(peer.id.clone()));
+        }
+        self.storage.check_owner().await?;
+        *self.silent_peers.lock() = silent_peers;
+        self.is_verified.store(true, Ordering::SeqCst);
+        Ok(())
+    }
+}
+
+/// Fails unless the catalog accepts a store with `status`.
+pub async fn request_acceptance(
+    controller: &ControllerClient,
+    status: StoreStatus,
+) -> Result<(CatalogId, StoreEvidence), OwnershipError> {
+    let request = ControllerRequest::CheckObjectStore(status);
+    let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
+    match response.ok().transpose()? {
+        Some(ControllerResponse::StoreAccepted { catalog, evidence }) => Ok((catalog, evidence)),
+        _ => Err(OwnershipError::Undecided),
+    }
+}

@@ -1,0 +1,41 @@
+//! A page server writes only to a store that it has verified.
+
+use tenure_protocol::messages::controller::StoreEvidence;
+use tenure_protocol::messages::page_server::PageServerRequest;
+
+use crate::support::server::TestServer;
+use crate::support::store::WriteFault;
+use crate::support::{Cluster, DATABASE, create_config};
+
+async fn write_tombstone(server: &TestServer) -> Result<(), String> {
+    let request = PageServerRequest::WriteTombstone {
+        database: DATABASE,
+        name: "shop".into(),
+        access_record: None,
+    };
+    server
+        .call(request)
+        .await
+        .map(drop)
+        .map_err(|error| error.to_string())
+}
+
+#[tokio::test]
+async fn store_that_takes_no_probe_is_not_accepted_beside_another_page_server() {
+    let (original, copy) = (Cluster::start().await, Cluster::start().await);
+    let accepted = original.start_server(create_config()).await;
+    write_tombstone(&accepted).await.unwrap();
+    copy.controller.set_evidence(StoreEvidence {
+        page_servers: vec![accepted.get_peer()],
+        ..StoreEvidence::default()
+    });
+    let server = copy.start_server(create_config()).await;
+    for (fault, expected) in [
+        (WriteFault::Fail("probe"), "injected failure"),
+        (WriteFault::None, "another copy"),
+    ] {
+        server.store.set_write_fault(fault);
+        let error = write_tombstone(&server).await.unwrap_err();
+        assert!(error.contains(expected), "{error}");
+    }
+}

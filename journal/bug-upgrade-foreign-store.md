@@ -1,0 +1,16 @@
+# An upgraded cluster adopted another's store
+
+**Found by:** an independent tester of the operator's tools (a model).
+
+**Symptom:** Two 0.1.0 clusters ran the same script. One was upgraded with the other's store, and returned the other's
+rows.
+
+**Cause:** Ids, generations and LSNs were all equal, and 0.1.0 stored no random value on both sides.
+
+**Fix:** Both sides do have times. A database's last commit must lie between its creation and its seal in the Raft log.
+
+**Cost and limits:** Clocks that differed by over 100 ms can cause a refusal, whose notice has the override. The check
+needs the log entries, which a snapshot purges, and an awake database has no upper bound. Clusters that ran within 100
+ms of each other still pass.
+
+**Tests:** `store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits` in `crates/controller/tests/planner`.

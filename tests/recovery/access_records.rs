@@ -1,0 +1,73 @@
+//! A restore keeps the passwords, suspensions and reused names that are newer than its backup.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::rehearsal::start_rehearsal;
+use crate::start_cluster;
+use crate::support::{get_sqlstate, wait_until};
+
+#[tokio::test]
+async fn restore_undoes_no_password_reset_suspension_or_resumption() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut rotated = Ledger::create(&cluster, "rotated").await;
+    let suspended = Ledger::create(&cluster, "suspended").await;
+    let mut resumed = Ledger::create(&cluster, "resumed").await;
+    expect_success(&cluster, &["db", "suspend", "resumed"]).await;
+    create_backup(&cluster).await;
+    expect_success(&cluster, &["db", "suspend", "suspended"]).await;
+    expect_success(&cluster, &["db", "resume", "resumed"]).await;
+
+    // A reset needs no page server, and is recorded once one returns.
+    cluster.kill_node("page-server-1").await;
+    let response = cluster
+        .post("/v1/databases/rotated/password", json!({}))
+        .await;
+    let credentials = serde_json::from_value(response.expect_status(200)).unwrap();
+    let replaced_credentials = std::mem::replace(&mut rotated.database, credentials);
+    cluster.start_node("page-server-1");
+    let directory = get_store_path(&cluster).join("access");
+    wait_until("the reset is recorded", async || {
+        count_files(&directory) == 3
+    })
+    .await;
+
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    rotated.assert_complete(&cluster).await;
+    resumed.assert_complete(&cluster).await;
+    for (database, expected) in [
+        (replaced_credentials, "28P01"),
+        (suspended.database, "55000"),
+    ] {
+        assert_eq!(
+            get_sqlstate(&cluster.try_connect(&database, 0).await),
+            Some(expected)
+        );
+    }
+}
+
+#[tokio::test]
+async fn recovery_of_a_reused_name_returns_the_last_database_that_had_it() {
+    let live = start_cluster(&[]).await;
+    let mut first = Ledger::create(&live, "shop").await;
+    let first_id = live.get_database("shop").await["id"].clone();
+    create_backup(&live).await;
+    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+    let mut second = Ledger::create(&live, "shop").await;
+    second.assert_complete(&live).await;
+    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+
+    let copy_path = live.get_data_path().join("copy");
+    copy_directory(&get_store_path(&live), &copy_path);
+    fs::remove_dir_all(copy_path.join("deleted")).unwrap();
+    let rehearsal = start_rehearsal(&live, &copy_path).await;
+    second.assert_complete(&rehearsal).await;
+    first.database.name = format!("recovered-{first_id}");
+    first.database.user.clone_from(&first.database.name);
+    first.assert_complete(&rehearsal).await;
+}

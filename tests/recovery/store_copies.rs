@@ -1,0 +1,146 @@
+//! No page server writes to a copy of the object store, and damage is not taken for a copy.
+
+use std::fs;
+use std::path::PathBuf;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::TestCluster;
+
+const REFUSAL: &str = "the object store is an outdated copy";
+
+/// The page servers are paused, since they delete old indexes in the background.
+fn copy_store(cluster: &TestCluster, name: &str) -> PathBuf {
+    let (ids, path) = (
+        cluster.list_node_ids("page-server"),
+        cluster.get_data_path().join(name),
+    );
+    ids.iter().for_each(|id| cluster.pause_node(id));
+    copy_directory(&get_store_path(cluster), &path);
+    ids.iter().for_each(|id| cluster.resume_node(id));
+    path
+}
+
+async fn create_stopped_ledger(cluster: &TestCluster, name: &str) -> Ledger {
+    let ledger = Ledger::create(cluster, name).await;
+    ledger.stop(cluster).await;
+    ledger
+}
+
+#[tokio::test]
+async fn only_page_server_refuses_a_copy_that_lacks_one_database_branch_or_tombstone() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut copy_path = copy_store(&cluster, "without-database");
+    create_stopped_ledger(&cluster, "ledger").await;
+    let commands: [&[&str]; _] = [
+        &[],
+        &["db", "branch", "ledger", "branch"],
+        &["db", "delete", "branch", "--yes"],
+    ];
+    for command in commands {
+        if !command.is_empty() {
+            copy_path = copy_store(&cluster, command[1]);
+            expect_success(&cluster, command).await;
+        }
+        restart_on_store(&cluster, "page-server-1", &copy_path).await;
+        wait_for_node_list(&cluster, REFUSAL).await;
+        restart_on_store(&cluster, "page-server-1", &get_store_path(&cluster)).await;
+        cluster.wait_for_node_state("page-server-1", "up").await;
+    }
+}
+
+/// A new leader takes every node for up at first.
+#[tokio::test]
+async fn refused_page_server_executes_no_write_of_a_new_leader() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = create_stopped_ledger(&cluster, "ledger").await;
+    let copy_path = copy_store(&cluster, "copy");
+    ledger.assert_complete(&cluster).await;
+    ledger.stop(&cluster).await;
+    kill_all_nodes(&cluster).await;
+    for node in &cluster.manifest.nodes {
+        cluster.start_node_with(&node.id, |argv| {
+            if node.id == "page-server-1" {
+                set_flag(argv, "--object-store", copy_path.to_str().unwrap());
+            }
+        });
+    }
+    wait_for_node_list(&cluster, REFUSAL).await;
+    cluster
+        .delete("/v1/databases/demo")
+        .await
+        .expect_status(204);
+    let tombstone_counts =
+        [get_store_path(&cluster), copy_path].map(|it| count_files(&it.join("deleted")));
+    assert_eq!(tombstone_counts, [1, 0]);
+}
+
+#[tokio::test]
+async fn copy_that_replaces_the_store_of_a_running_page_server_is_refused() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let (store_path, copy_path) = (get_store_path(&cluster), copy_store(&cluster, "copy"));
+    create_stopped_ledger(&cluster, "later").await;
+    let original_path = cluster.get_data_path().join("original");
+    fs::rename(&store_path, &original_path).unwrap();
+    fs::rename(&copy_path, &store_path).unwrap();
+    tokio::select! {
+        () = ledger.stop(&cluster) => panic!("the log was sealed"),
+        () = wait_for_node_list(&cluster, REFUSAL) => {}
+    }
+    assert!(list_stored_ids(&store_path).is_empty());
+
+    fs::rename(&store_path, &copy_path).unwrap();
+    fs::rename(&original_path, &store_path).unwrap();
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    ledger.stop(&cluster).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn damaged_databases_keep_no_page_server_out() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let (names, mut directories) = (["first", "second", "third"], Vec::new());
+    for name in names {
+        create_stopped_ledger(&cluster, name).await;
+        directories.push(get_object_directory(&cluster, name).await);
+    }
+    cluster.kill_node("page-server-1").await;
+    cluster.wait_for_node_state("page-server-1", "down").await;
+    directories
+        .iter()
+        .for_each(|path| fs::remove_dir_all(path).unwrap());
+    cluster.start_node("page-server-1");
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    for name in names {
+        expect_success(&cluster, &["db", "delete", name, "--yes"]).await;
+    }
+}
+
+#[tokio::test]
+async fn repeated_restore_does_not_append_the_log_of_a_copy_to_the_original() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = create_stopped_ledger(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let (mut copied_ledger, copy_path) = (ledger.clone(), copy_store(&cluster, "copy"));
+    ledger.assert_complete(&cluster).await;
+    ledger.stop(&cluster).await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    restart_on_store(&cluster, "page-server-1", &copy_path).await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    copied_ledger
+        .insert_rows(&copied_ledger.connect(&cluster).await, 3)
+        .await;
+
+    wipe_nodes(&cluster, "controller").await;
+    restart_on_store(&cluster, "page-server-1", &get_store_path(&cluster)).await;
+    expect_restore_failure(&cluster, "copy").await;
+    expect_restore_failure(&cluster, "two histories").await;
+    restart_on_store(&cluster, "page-server-1", &copy_path).await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    copied_ledger.assert_complete(&cluster).await;
+}
