@@ -6,6 +6,7 @@
 the engine's limits on function arguments and row size.
 
 **Fix.** The copy gets its own plan. The final file's schema is parsed under the engine's limits, and each row's size is checked.
+The first attempt missed triggers, which SQLite does not parse on a read-only connection; they are parsed in a copy in memory.
 
 **Cost.** A file that needs conversion of its values is scanned twice. Row sizes take one more pass over the tables.
 

@@ -48,15 +48,20 @@ async fn derived_values_have_the_stored_form() {
 #[tokio::test]
 async fn a_schema_beyond_the_engines_limits_is_refused() {
     let cluster = TestCluster::start(&["--compute", "small=1"]).await;
-    let sql = format!(
-        "CREATE VIEW v AS SELECT json_array({})",
-        ["1"; 128].join(", ")
-    );
-    let path = create_foreign_file(&cluster, "foreign.db", &sql);
-    assert_refusal(
-        &cluster.run_cli(&["db", "import", "new", &path]).await,
-        "exceeds Tenure's limits",
-    );
+    let query = format!("SELECT json_array({})", ["1"; 128].join(", "));
+    for (name, sql) in [
+        ("view.db", format!("CREATE VIEW v AS {query}")),
+        (
+            "trigger.db",
+            format!("CREATE TABLE t (a); CREATE TRIGGER g AFTER INSERT ON t BEGIN {query}; END"),
+        ),
+    ] {
+        let path = create_foreign_file(&cluster, name, &sql);
+        assert_refusal(
+            &cluster.run_cli(&["db", "import", "new", &path]).await,
+            "exceeds Tenure's limits",
+        );
+    }
 }
 
 #[tokio::test]

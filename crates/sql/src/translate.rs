@@ -12,7 +12,7 @@ use crate::catalog::adapt_client_query;
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
-use crate::ddl::translate_definition;
+use crate::ddl::{check_temp_triggers, translate_definition};
 use crate::errors::create_unsupported_error;
 use crate::parse::parse_data_statement;
 use crate::pragma::find_pragma_column_type;
@@ -223,7 +223,10 @@ pub(crate) fn translate_data_statement(
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
     let columns = match statement {
         Statement::Query(query) => query.columns,
-        Statement::Change(change) => change.columns,
+        Statement::Change(change) => {
+            check_temp_triggers(schema, resolver.get_relation(change.target.source))?;
+            change.columns
+        }
     };
     let columns = columns.into_iter().map(|column| Column {
         name: column.name,

@@ -28,6 +28,23 @@ pub fn confine_definition(sql: &str) -> Result<String, SqlError> {
 
 /// Parses the schema of `connection` again under the limits that the engine parses it with.
 pub fn load_schema_with_limits(connection: &Connection) -> rusqlite::Result<()> {
+    // A read-only connection parses no trigger, so they are parsed in a copy whose tables share one page.
+    let copy = Connection::open_in_memory()?;
+    copy.execute_batch(
+        "CREATE TABLE t (a); PRAGMA writable_schema = ON; DELETE FROM sqlite_schema",
+    )?;
+    let sql = "SELECT type, name, tbl_name, iif(rootpage, 2, 0), sql FROM sqlite_schema WHERE lower(type) <> 'index' ORDER BY rowid";
+    for row in connection.prepare(sql)?.query_map([], |row| {
+        <(String, String, String, u8, String)>::try_from(row)
+    })? {
+        copy.execute("INSERT INTO sqlite_schema VALUES (?, ?, ?, ?, ?)", row?)?;
+    }
+    [connection, &copy]
+        .into_iter()
+        .try_for_each(reload_with_limits)
+}
+
+fn reload_with_limits(connection: &Connection) -> rusqlite::Result<()> {
     let max_size = Limits::default().max_value_size_bytes as i32;
     connection.set_limit(
         Limit::SQLITE_LIMIT_FUNCTION_ARG,

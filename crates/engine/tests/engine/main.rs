@@ -29,6 +29,7 @@ mod rowids;
 mod session_state;
 mod streaming;
 mod support;
+mod temp_triggers;
 mod transactions;
 mod values;
 mod write_misses;

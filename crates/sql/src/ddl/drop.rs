@@ -51,6 +51,18 @@ pub(super) fn drop_objects(
     {
         add_dependent_views(script.schema, &mut objects, cascades)?;
     }
+    for trigger in objects
+        .iter()
+        .filter(|it| (it.kind, it.namespace) == (ObjectKind::Trigger, Namespace::Temp))
+    {
+        if script
+            .schema
+            .find_sqlite_relation(&trigger.table_name)?
+            .is_none()
+        {
+            script.delete_temp_trigger(&trigger.name)?;
+        }
+    }
     objects
         .iter()
         .rev()

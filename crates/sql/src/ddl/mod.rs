@@ -28,6 +28,7 @@ use self::script::Script;
 pub use self::script::is_schema_edit;
 pub(crate) use self::script::render_error;
 pub(crate) use self::sequence::create_sequence_error;
+pub(crate) use self::trigger::check_temp_triggers;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 

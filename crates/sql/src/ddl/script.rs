@@ -16,7 +16,7 @@ use crate::schema::definition::{
 use crate::schema::{Namespace, ObjectKind, Schema, StoredObject};
 use crate::value::Value;
 
-pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ UPDATE ";
+pub(crate) const SCHEMA_EDIT_PREFIX: &str = "/*schema edit*/ ";
 /// A replaced definition has a constraint of this name. Dropping it makes SQLite change the schema
 /// version and parse the schema again, with the handling of a rollback that any `ALTER TABLE` gets.
 pub(super) const RELOAD_CONSTRAINT_NAME: &str = "tenure_reload";
@@ -140,8 +140,16 @@ impl<'a> Script<'a> {
     pub fn edit_schema(&mut self, namespace: Namespace, assignments: &str) -> Result<(), SqlError> {
         let namespace = namespace.get_sqlite_name();
         self.add_statement(format!(
-            "{SCHEMA_EDIT_PREFIX}{namespace}.sqlite_master SET {assignments}"
+            "{SCHEMA_EDIT_PREFIX}UPDATE {namespace}.sqlite_master SET {assignments}"
         ))
+    }
+
+    /// SQLite does not drop a temp trigger whose table another session has dropped or renamed.
+    pub fn delete_temp_trigger(&mut self, name: &str) -> Result<(), SqlError> {
+        let name = quote_string(name);
+        self.add_statement(format!("{SCHEMA_EDIT_PREFIX}DELETE FROM temp.sqlite_master WHERE type = 'trigger' AND name = {name}"))?;
+        self.request_reload(Namespace::Temp);
+        Ok(())
     }
 
     pub fn edit_definition(

@@ -185,6 +185,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_json_get", 2, strict!(json::get_member)),
     define_deterministic("pg_json_get_text", 2, strict!(json::get_member_text)),
     define_deterministic("tenure_json_alternative", 1, json::get_alternative),
+    define_deterministic("pg_legacy_json", 1, stored_form::check_legacy_json),
     define_deterministic("pg_jsonb_wrap", 1, strict!(json::wrap_scalar)),
     define_deterministic("pg_json_array_length", 1, strict!(json::count_elements)),
     define_deterministic("pg_to_json", 2, json::convert_to_json),

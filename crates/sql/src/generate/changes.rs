@@ -47,11 +47,20 @@ impl Generator<'_> {
             Action::Delete {
                 filter,
                 counts_matches,
+                restriction_check,
             } => {
                 sql += &self.render_target("DELETE", " FROM", &change.target);
                 let mut condition = self.render_list(filter);
+                if let Some(check) = restriction_check {
+                    condition =
+                        self.render_key_filter(source, &condition, &format!("coalesce({check}, "));
+                }
                 if *counts_matches {
-                    condition = self.render_counting_filter(source, &condition);
+                    condition = self.render_key_filter(
+                        source,
+                        &condition,
+                        &format!("{COUNT_MATCH_FUNCTION}("),
+                    );
                 }
                 append_clause(&mut sql, "WHERE", &condition);
             }
@@ -60,7 +69,8 @@ impl Generator<'_> {
         sql
     }
 
-    fn render_counting_filter(&self, source: SourceId, condition: &str) -> String {
+    /// Selects the matches' keys first, and passes each through the call that `call_prefix` opens.
+    fn render_key_filter(&self, source: SourceId, condition: &str, call_prefix: &str) -> String {
         let table = &self.sources[source].relation;
         let key = table
             .get_primary_key()
@@ -69,7 +79,7 @@ impl Generator<'_> {
         let names = self.render_column_names(source, indexes);
         let (first, rest) = names.split_at(self.render_column_names(source, &indexes[..1]).len());
         let mut query = format!(
-            "SELECT {COUNT_MATCH_FUNCTION}({first}){rest} FROM {}",
+            "SELECT {call_prefix}{first}){rest} FROM {}",
             self.render_relation_name(source)
         );
         append_clause(&mut query, "WHERE", condition);

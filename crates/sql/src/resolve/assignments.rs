@@ -139,7 +139,11 @@ impl Resolver<'_> {
         if requires_normalization(column) && self.reads_legacy_column(&value) {
             value = self.normalize_value(value)?;
         }
-        Ok(refuse_null_rowid(value, relation, column))
+        Ok(refuse_null_rowid(
+            self.check_legacy_value(value, column),
+            relation,
+            column,
+        ))
     }
 
     /// Converts the result of `query` for the columns at `indexes`.
@@ -165,10 +169,9 @@ impl Resolver<'_> {
         let query = self.cast_query(query, &types, CastContext::Assignment)?;
         let has_legacy_source = self.sources.iter().any(|source| source.relation.is_legacy);
         let normalizes = |column: &Column| has_legacy_source && requires_normalization(column);
-        if !columns
-            .iter()
-            .any(|column| column.is_rowid || normalizes(column))
-        {
+        if !columns.iter().any(|column| {
+            column.is_rowid || normalizes(column) || self.find_legacy_check(column).is_some()
+        }) {
             return Ok(query);
         }
         let query = self.wrap_query(query)?;
@@ -176,6 +179,7 @@ impl Resolver<'_> {
             if normalizes(columns[index]) {
                 value = resolver.normalize_value(value)?;
             }
+            let value = resolver.check_legacy_value(value, columns[index]);
             Ok(refuse_null_rowid(value, relation, columns[index]))
         })
     }

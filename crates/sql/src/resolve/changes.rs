@@ -16,7 +16,7 @@ use super::select::split_outputs;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::parse::DataStatement;
-use crate::schema::RelationKind;
+use crate::schema::{Relation, RelationKind};
 use crate::tree::{Action, Change, Expression, FromItem, Origin, Query, Select, SourceId, Target};
 
 impl Resolver<'_> {
@@ -53,6 +53,10 @@ impl Resolver<'_> {
                 columns,
             })
         })
+    }
+
+    pub fn get_relation(&self, source: SourceId) -> &Relation {
+        &self.sources[source].relation
     }
 
     pub(super) fn resolve_target(
@@ -187,6 +191,7 @@ impl Resolver<'_> {
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };
+        let restriction_check = self.find_restriction_check(target.source)?;
         let counts_matches = self.stored_in.is_none()
             && !self.is_unique_search(target.source, filter.as_ref())
             && self
@@ -197,6 +202,7 @@ impl Resolver<'_> {
             Action::Delete {
                 filter,
                 counts_matches,
+                restriction_check,
             },
         ))
     }

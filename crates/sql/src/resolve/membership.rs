@@ -87,22 +87,57 @@ impl Resolver<'_> {
         subject: Expression,
         candidates: Vec<Expression>,
     ) -> Result<Expression> {
-        let mut forms = Vec::new();
+        let (mut values, mut alternatives, mut numbers) = (Vec::new(), Vec::new(), Vec::new());
         for candidate in candidates {
             let has_two_forms = candidate.data_type == Type::Unknown
                 || matches!(candidate.kind, ExpressionKind::Parameter(_));
             let candidate = self.coerce_expression(candidate, Type::Any)?;
             if has_two_forms {
-                let syntax = &["tenure_json_alternative(", ")"];
-                forms.push(Expression::from_syntax(
-                    syntax,
-                    [candidate.clone()],
-                    Type::Any,
-                ));
+                let convert =
+                    |syntax| Expression::from_syntax(syntax, [candidate.clone()], Type::Any);
+                alternatives.push(convert(&["tenure_json_alternative(", ")"]));
+                numbers.push(convert(&[
+                    "tenure_json_alternative(nullif(nullif(",
+                    ", 'true'), 'false'))",
+                ]));
             }
-            forms.push(candidate);
+            values.push(candidate);
         }
-        self.search_list(subject, forms, Type::Any)
+        let (Ok(operands), false) = (
+            <[_; 2]>::try_from(self.copy_row(&subject.operands)?),
+            alternatives.is_empty(),
+        ) else {
+            return self.search_list(subject, [alternatives, values].concat(), Type::Any);
+        };
+        let json = Expression::from_syntax(&["(", " -> ", ")"], operands, Type::Any);
+        let mut search = |subject: &Expression, forms: &[Expression]| {
+            let (subject, list) = (
+                self.copy_expression(subject)?,
+                [forms, &self.copy_row(&values)?].concat(),
+            );
+            self.search_list(subject, list, Type::Any)
+        };
+        // `->>` yields 1 for both `true` and `1`, so a match through an alternative must have the right JSON type.
+        let operands = [
+            json.clone(),
+            search(&json, &[])?,
+            search(&subject, &[])?,
+            search(&subject, &numbers)?,
+            search(&subject, &[])?,
+        ];
+        let syntax = &[
+            "CASE WHEN ",
+            " IN ('true', 'false') THEN ",
+            " OR ",
+            " ELSE ",
+            " IS 1 OR ",
+            " END",
+        ];
+        let terms = vec![
+            search(&subject, &alternatives)?,
+            Expression::from_syntax(syntax, operands, Type::Bool),
+        ];
+        Ok(Expression::from_terms(ExpressionKind::And, terms))
     }
 
     /// All `candidates` have `candidate_type`.

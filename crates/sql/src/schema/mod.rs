@@ -235,9 +235,19 @@ impl<'a> Schema<'a> {
         condition: &str,
         parameters: &[&str],
     ) -> Result<Vec<StoredObject>, SqlError> {
+        let mut objects = self.list_objects_in(Namespace::Temp, condition, parameters)?;
+        objects.extend(self.list_objects_in(Namespace::Main, condition, parameters)?);
+        Ok(objects)
+    }
+
+    pub(crate) fn list_objects_in(
+        &self,
+        namespace: Namespace,
+        condition: &str,
+        parameters: &[&str],
+    ) -> Result<Vec<StoredObject>, SqlError> {
         let mut objects = Vec::new();
-        let temp = self.source.has_temp_database().then_some(Namespace::Temp);
-        for namespace in temp.into_iter().chain([Namespace::Main]) {
+        if namespace == Namespace::Main || self.source.has_temp_database() {
             let sql = format!(
                 "SELECT type, name, tbl_name, sql FROM {}.sqlite_schema \
                  WHERE ({condition}) AND sql IS NOT NULL ORDER BY rowid",

@@ -245,6 +245,8 @@ pub(crate) enum Action {
         filter: Option<Expression>,
         /// A cascade can delete a matching row before the statement does, and SQLite would not count it.
         counts_matches: bool,
+        /// An expression in SQLite's dialect that must yield NULL for each match, before any is deleted.
+        restriction_check: Option<String>,
     },
 }
 

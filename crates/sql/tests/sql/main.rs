@@ -15,4 +15,5 @@ mod results;
 mod robustness;
 mod routines;
 mod schema_changes;
+mod stored_values;
 mod triggers;

@@ -2,12 +2,15 @@
 
 mod refresh;
 mod rename;
+mod temp;
 
 use tenure_protocol::{SqlError, SqlState};
 
 pub(super) use self::refresh::refresh_triggers;
 pub(super) use self::rename::{record_rename, replace_conflicting_aliases};
 
+pub(crate) use self::temp::check_temp_triggers;
+use self::temp::find_table_rowid;
 use super::names::{NewName, create_missing_error, get_relation, qualify_name};
 use super::script::Script;
 use crate::compile::{compile_trigger_condition, compile_trigger_statement};
@@ -73,6 +76,10 @@ pub(super) fn create_trigger(
         action: translate_action(&source, &table, namespace, script.schema)?.sql,
         source,
         renames: Vec::new(),
+        table_rowid: match namespace == table.namespace {
+            true => None,
+            false => find_table_rowid(script.schema, &table.name)?,
+        },
     };
     let action = definition.render_action();
     let target = match namespace {

@@ -91,7 +91,7 @@ pub(super) fn retranslate_trigger(
 }
 
 /// Translates the source of `new` under the names that it was written for. `old` is what `trigger` has.
-fn translate_stored_source(
+pub(super) fn translate_stored_source(
     schema: Schema<'_>,
     trigger: &StoredObject,
     old: &TriggerDefinition,

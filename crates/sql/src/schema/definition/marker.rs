@@ -57,6 +57,9 @@ pub(crate) struct Marker {
     /// Before the action of a trigger: the CRC-32 of the text that was generated from `source`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub checksum: Option<u32>,
+    /// Before the action of a temp trigger: see [`super::TriggerDefinition::table_rowid`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub table_rowid: Option<i64>,
 }
 
 /// An object that SQLite lacks. It is stored as a view, which reserves its name.

@@ -13,6 +13,8 @@ pub(crate) struct TriggerDefinition {
     /// What the client wrote for `action`.
     pub source: String,
     pub renames: Vec<Rename>,
+    /// For a temp trigger on a permanent table, that table's row in `sqlite_schema`, which a rename keeps.
+    pub table_rowid: Option<i64>,
 }
 
 /// The names by which the source of a trigger knows a relation that was renamed since, or its columns.
@@ -51,6 +53,7 @@ impl TriggerDefinition {
             action: action.to_owned(),
             source: marker.source?,
             renames: marker.renames,
+            table_rowid: marker.table_rowid,
         })
     }
 
@@ -59,6 +62,7 @@ impl TriggerDefinition {
         let marker = Marker {
             source: Some(self.source.clone()),
             renames: self.renames.clone(),
+            table_rowid: self.table_rowid,
             checksum: Some(crc32fast::hash(self.action.as_bytes())),
             ..Marker::default()
         };

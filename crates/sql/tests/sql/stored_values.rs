@@ -1,0 +1,70 @@
+//! Writes and searches in which SQLite's own rules would store, find or remove another value.
+
+use crate::definitions::check_steps;
+
+#[test]
+fn a_json_number_does_not_match_a_boolean() {
+    check_steps(
+        "",
+        &[
+            (
+                r#"CREATE TABLE t (id int, doc); INSERT INTO t VALUES (1, '{"k": 1}'), (2, '{"k": true}'), (3, '{"k": "true"}'), (4, '{}')"#,
+                "",
+            ),
+            ("SELECT id FROM t WHERE doc ->> 'k' = '1'", "1"),
+            ("SELECT id FROM t WHERE doc ->> 'k' = 'true'", "2; 3"),
+            ("SELECT id FROM t WHERE doc ->> 'k' <> 'true'", "1"),
+            (
+                "SELECT id FROM t WHERE doc ->> 'k' NOT IN ('1', 'false')",
+                "2; 3",
+            ),
+            (
+                "SELECT id FROM t WHERE doc ->> 'k' NOT IN ('true', NULL)",
+                "",
+            ),
+            ("SELECT id FROM t WHERE doc ->> 'k' IN (1, 'x')", "1; 2"),
+        ],
+    );
+}
+
+#[test]
+fn a_legacy_column_refuses_a_number_that_it_would_change() {
+    let schema = "CREATE TABLE t (n integer, j json, b jsonb); CREATE TABLE e (j text); INSERT INTO t (n) VALUES (253402300799);
+        CREATE VIEW v AS SELECT n, n * 1000000000 AS large FROM t";
+    check_steps(
+        schema,
+        &[
+            ("INSERT INTO t (n) SELECT large FROM v", "22003"),
+            ("UPDATE t SET n = (SELECT large FROM v)", "22003"),
+            ("UPDATE t SET j = '12345678901234567890123'", "22003"),
+            ("INSERT INTO t (b) SELECT '1e400'::jsonb", "22003"),
+            (
+                "UPDATE t SET n = (SELECT n FROM v), j = '19.90', b = '[1e400]' RETURNING n, j",
+                "253402300799|19.9",
+            ),
+            (
+                "CREATE TRIGGER g AFTER INSERT ON e BEGIN UPDATE t SET j = new.j::json; END",
+                "",
+            ),
+            ("INSERT INTO e VALUES ('12345678901234567890123')", "22003"),
+            ("INSERT INTO e VALUES ('1e400')", "22003"),
+            (
+                "INSERT INTO e VALUES ('{}'), (NULL), ('1.50'); SELECT j FROM t",
+                "1.5",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn restrict_applies_before_another_keys_action() {
+    check_steps("PRAGMA foreign_keys = ON", &[
+        ("CREATE TABLE p (id int PRIMARY KEY); INSERT INTO p VALUES (1), (2), (3);
+          CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES p ON DELETE CASCADE);
+          INSERT INTO c VALUES (1, 1), (NULL, 2)", ""),
+        ("DELETE FROM p WHERE id = 1", "23503"),
+        ("DELETE FROM p", "23503"),
+        ("DELETE FROM p AS q WHERE q.id > 1 RETURNING id", "2; 3"),
+        ("TABLE c", "1|1"),
+    ]);
+}
