@@ -107,3 +107,36 @@ async fn an_export_fits_the_parser_of_older_versions_of_sqlite() {
         "frozen at "
     );
 }
+
+#[tokio::test]
+async fn a_check_stays_on_a_column_that_sqlite_has_renamed() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    query_rows(&client, "CREATE TABLE t (a int CHECK (a > 0), b int)").await;
+    export_database(
+        &cluster,
+        "shop",
+        &cluster.get_data_path().join("export"),
+        &[],
+    )
+    .await;
+    let path = create_foreign_file(
+        &cluster,
+        "export",
+        "ALTER TABLE t RENAME a TO c; ALTER TABLE t RENAME b TO a",
+    );
+    let copy = import_copy(&cluster, "copy", Path::new(&path)).await;
+    for (sql, expected) in [
+        ("ALTER TABLE t ALTER c TYPE numeric", Some("0A000")),
+        (
+            "ALTER TABLE t ALTER a TYPE numeric; INSERT INTO t VALUES (1, -1)",
+            None,
+        ),
+        ("INSERT INTO t VALUES (-1, 1)", Some("23514")),
+    ] {
+        assert_eq!(
+            support::get_sqlstate(&copy.batch_execute(sql).await),
+            expected,
+            "{sql}"
+        );
+    }
+}

@@ -6,7 +6,9 @@ use std::path::Path;
 use anyhow::{Context, anyhow, bail, ensure};
 use rusqlite::config::DbConfig;
 use rusqlite::{Connection, OptionalExtension};
-use tenure_sql::portable::{TypedTable, restore_exported_sql};
+use tenure_sql::portable::{
+    TypedTable, list_changed_names, remove_outdated_sources, restore_exported_sql,
+};
 use tenure_sql::schema::invalidate_foreign_keys;
 
 use super::imported_indexes::{
@@ -38,8 +40,13 @@ impl Conversion {
     pub fn plan(connection: &Connection, scope: Scope, is_export: bool) -> anyhow::Result<Self> {
         let originals = list_objects(connection)?;
         let mut objects = originals.clone();
+        let changed_names = originals
+            .iter()
+            .flat_map(|it| list_changed_names(&it.sql))
+            .collect();
         for object in &mut objects {
             let sql = restore_exported_sql(&object.sql)
+                .map(|sql| remove_outdated_sources(&sql, &changed_names))
                 .and_then(|sql| tenure_engine::confine_definition(&sql));
             object.sql = sql.map_err(|error| anyhow!("{object}: {}", error.message))?;
         }

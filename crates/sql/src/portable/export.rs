@@ -11,8 +11,9 @@ use super::calls::{Node, rewrite_nodes};
 use super::substitutes::{find_substitute, render_interval_key};
 use crate::functions::{AGGREGATES, FUNCTIONS};
 use crate::lexer::Lexer;
-use crate::quoting::quote_name;
-use crate::schema::definition::TableDefinition;
+use crate::quoting::{quote_name, unquote_text};
+use crate::schema::definition::{MARKER_PREFIX, Marker, TableDefinition};
+use crate::schema::split_stored_name;
 use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION};
 
 /// A JSON array with the checksum and the original text follows. This is a stored format.
@@ -81,7 +82,8 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
         }
         _ => None,
     });
-    if portable != sql {
+    // An import also needs the original to notice the renames that outdate a source.
+    if portable != sql || sql.starts_with("CREATE TABLE") && sql.contains(MARKER_PREFIX) {
         let json = serde_json::json!([crc32fast::hash(portable.as_bytes()), sql]).to_string();
         // `VACUUM` drops what follows the last token.
         let offset = Lexer::for_stored(&portable)
@@ -111,16 +113,7 @@ fn is_added_function(name: &str, argument_count: usize) -> bool {
 /// Reverses [`convert_to_portable_sql`]. A definition that was changed since keeps its expressions as
 /// they are, and regains only the collations and checks of its columns' types.
 pub fn restore_exported_sql(sql: &str) -> Result<String, SqlError> {
-    let parse_comment = || {
-        let (head, rest) = sql.rsplit_once(COMMENT_PREFIX)?;
-        let (json, tail) = rest.split_once("*/")?;
-        let is_in_token = Lexer::for_stored(sql)
-            .any(|token| (token.start..token.get_end_offset()).contains(&head.len()));
-        let (checksum, original): (u32, String) =
-            serde_json::from_str(json).ok().filter(|_| !is_in_token)?;
-        Some(([head, tail].concat(), checksum, original))
-    };
-    Ok(match parse_comment() {
+    Ok(match parse_comment(sql) {
         None => sql.to_owned(),
         Some((portable, checksum, original))
             if crc32fast::hash(portable.as_bytes()) == checksum =>
@@ -133,4 +126,55 @@ pub fn restore_exported_sql(sql: &str) -> Result<String, SqlError> {
         }
         Some((portable, ..)) => portable,
     })
+}
+
+/// Returns `sql` without its comment, and the checksum and the original text from that comment.
+fn parse_comment(sql: &str) -> Option<(String, u32, String)> {
+    let (head, rest) = sql.rsplit_once(COMMENT_PREFIX)?;
+    let (json, tail) = rest.split_once("*/")?;
+    let is_in_token = Lexer::for_stored(sql)
+        .any(|token| (token.start..token.get_end_offset()).contains(&head.len()));
+    let (checksum, original) = serde_json::from_str(json).ok().filter(|_| !is_in_token)?;
+    Some(([head, tail].concat(), checksum, original))
+}
+
+/// Returns the former lowercase names of the exported table `sql` and of its columns, if they may have changed.
+pub fn list_changed_names(sql: &str) -> Vec<String> {
+    let list_names = |sql: &str| {
+        let table = TableDefinition::parse_stored(sql).ok()??;
+        let columns = table.columns.iter().map(|it| &*it.name);
+        let names = std::iter::once(split_stored_name(&table.name).1).chain(columns);
+        Some(Vec::from_iter(names.map(str::to_ascii_lowercase)))
+    };
+    let names = parse_comment(sql)
+        .and_then(|(current, _, original)| list_names(&original).zip(list_names(&current)));
+    let (old_names, new_names) = names.unwrap_or_default();
+    let changes = old_names
+        .into_iter()
+        .enumerate()
+        .filter(|(index, name)| new_names.get(*index) != Some(name));
+    changes.map(|(_, name)| name).collect()
+}
+
+/// Removes each source that has one of `names` from the definition `sql`. SQLite's renames skip comments.
+pub fn remove_outdated_sources(sql: &str, names: &BTreeSet<String>) -> String {
+    let is_outdated = |source: String| {
+        Lexer::new(&source)
+            .any(|it| it.is_name() && names.contains(&unquote_text(it.text).to_ascii_lowercase()))
+    };
+    let (mut output, mut copied_end) = (String::new(), 0);
+    for token in Lexer::for_stored(sql) {
+        let gap = &sql[copied_end..token.start];
+        let source = Marker::find_in(gap).and_then(|marker| marker.source);
+        output.extend([
+            if source.is_some_and(is_outdated) {
+                " "
+            } else {
+                gap
+            },
+            token.text,
+        ]);
+        copied_end = token.get_end_offset();
+    }
+    output + &sql[copied_end..]
 }

@@ -5,7 +5,10 @@ mod export;
 mod import;
 mod substitutes;
 
-pub use self::export::{PortableSql, convert_to_portable_sql, restore_exported_sql};
+pub use self::export::{
+    PortableSql, convert_to_portable_sql, list_changed_names, remove_outdated_sources,
+    restore_exported_sql,
+};
 pub use self::import::{
     TypedColumn, TypedTable, apply_call_limits, convert_imported_value, find_content_table,
     find_module_name, find_stale_literal, list_called_functions,

@@ -68,3 +68,12 @@ fn restrict_applies_before_another_keys_action() {
         ("TABLE c", "1|1"),
     ]);
 }
+
+#[test]
+#[should_panic(expected = "expected: 23503")]
+fn known_issue_restrict_applies_to_a_cascaded_delete() {
+    let sql = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
+        CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES p ON DELETE CASCADE);
+        INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1); DELETE FROM g";
+    check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
+}
