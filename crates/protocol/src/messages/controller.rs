@@ -256,6 +256,7 @@ pub enum ControllerResponse {
     IncarnationStatus(IncarnationStatus),
     #[serde(with = "VariantSince::<4>")]
     ObsoleteLogs(Vec<DatabaseId>),
+    #[serde(with = "VariantSince::<4>")]
     LeaderTime(LeaderTime),
 }
 
