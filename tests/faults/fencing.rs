@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use tokio_postgres::SimpleQueryMessage;
+
 use crate::cluster::{Fault, FaultCluster};
 use crate::quiet_database::QuietDatabase;
 use crate::support::{get_sqlstate, query_integer, wait_until};
@@ -18,6 +20,7 @@ async fn deposed_writer_that_reaches_only_its_gateway_answers_nothing() {
     for client in [&reader, &updater] {
         quiet.check_and_insert(client).await;
     }
+    let locker = quiet.connect().await;
     let old_node = cluster.get_writer_node("quiet").await;
     // The controller sends no route to a gateway that is down.
     for id in ["gateway-1", &old_node] {
@@ -35,11 +38,17 @@ async fn deposed_writer_that_reaches_only_its_gateway_answers_nothing() {
     informed_ids.iter().for_each(|id| cluster.pause_node(id));
     cluster.resume_node(&old_node);
     cluster.resume_node("gateway-1");
-    // Both statements concern the row that only the successor has. On the old writer the update
+    // All statements concern the row that only the successor has. On the old writer the update
     // matches nothing, so it has no record whose refusal could reveal the newer term.
-    let (read, update, ()) = tokio::join!(
+    let (read, update, locking_read, ()) = tokio::join!(
         query_integer(&reader, "SELECT count(*) FROM items WHERE id >= 4"),
         updater.query_typed("UPDATE items SET id = 5 WHERE id = 4 RETURNING id", &[]),
+        async {
+            let sql = "BEGIN; SELECT id FROM items WHERE id >= 4 FOR UPDATE";
+            let result = locker.simple_query(sql).await;
+            locker.batch_execute("ROLLBACK").await.unwrap();
+            result
+        },
         async {
             tokio::time::sleep(ISOLATION_PERIOD).await;
             informed_ids.iter().for_each(|id| cluster.resume_node(id));
@@ -53,5 +62,10 @@ async fn deposed_writer_that_reaches_only_its_gateway_answers_nothing() {
     assert!(
         matches!(read, Ok(1)) || get_sqlstate(&read) == Some("40001"),
         "{read:?}"
+    );
+    let is_row = |message: &SimpleQueryMessage| matches!(message, SimpleQueryMessage::Row(_));
+    assert!(
+        locking_read.iter().flatten().any(is_row) || get_sqlstate(&locking_read) == Some("40001"),
+        "{locking_read:?}"
     );
 }

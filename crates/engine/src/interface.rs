@@ -45,8 +45,8 @@ pub trait OutputSink {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Completion {
     pub reply: Reply,
-    /// Covers everything that the reply could have observed or written. `None` only for a reply
-    /// without rows or error from within one write transaction, whose end is gated instead.
+    /// Covers everything that the reply could have observed or written. `None` only if the request
+    /// has done nothing but change savepoints or close cursors of a write transaction.
     pub gate_lsn: Option<Lsn>,
     /// Set if a freeze suspended the request. The steps before this index have run, and `reply` has
     /// their outputs. The others had no effect, and must be sent again with `reply.state`.

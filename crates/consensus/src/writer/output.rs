@@ -17,8 +17,8 @@ const MAX_TRANSIT_TIME: Duration = Duration::from_secs(15);
 #[derive(Clone, Copy, Debug)]
 pub struct Execution {
     pub session: SessionId,
-    /// The last record that the output could have observed. `None` only for output without rows or
-    /// error inside a write transaction, whose `COMMIT` or `ROLLBACK` passes the gate instead.
+    /// The last record that the output could have observed. `None` only for output that depends on no
+    /// data, such as that of a savepoint. An empty result and a row count do depend on data.
     pub gate_lsn: Option<Lsn>,
     /// The transaction holds the write lock or has written optimistically, so others may wait for it.
     pub is_writing: bool,

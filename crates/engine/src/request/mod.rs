@@ -86,6 +86,16 @@ fn measure_step(step: &Step) -> usize {
     }
 }
 
+fn can_observe_data(step: &Step) -> bool {
+    !matches!(
+        step,
+        Step::Savepoint(_)
+            | Step::ReleaseSavepoint(_)
+            | Step::RollbackToSavepoint(_)
+            | Step::CloseCursor(_)
+    )
+}
+
 struct RunningRequest<'a> {
     shared: &'a Shared,
     id: SessionId,
@@ -94,8 +104,8 @@ struct RunningRequest<'a> {
     outputs: OutputBuffer,
     /// Zero disables the timeout.
     lock_timeout_ms: u32,
-    /// A transaction or an autocommit statement has ended during this request.
-    has_ended_transaction: bool,
+    /// A step's result can depend on data, as an empty result and a row count also do.
+    can_observe_data: bool,
     has_committed: bool,
     /// The current autocommit statement runs again if it ends with a deferred miss.
     can_defer_misses: bool,
@@ -151,7 +161,7 @@ impl<'a> RunningRequest<'a> {
             session,
             outputs: OutputBuffer::default(),
             lock_timeout_ms: request.timeouts.lock_ms,
-            has_ended_transaction: false,
+            can_observe_data: request.steps.iter().any(can_observe_data),
             has_committed: false,
             can_defer_misses: false,
             is_lock_missing: false,
@@ -408,8 +418,7 @@ impl<'a> RunningRequest<'a> {
         };
         let can_skip_gate = transaction.is_some_and(|transaction| transaction.has_locks())
             && result.is_ok()
-            && !self.has_ended_transaction
-            && !self.outputs.has_had_rows();
+            && !self.can_observe_data;
         Completion {
             resume_step: *result.as_ref().unwrap_or(&None),
             reply: Reply {

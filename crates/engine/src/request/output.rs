@@ -15,7 +15,6 @@ pub const PARTIAL_SIZE: usize = 256 << 10;
 pub struct OutputBuffer {
     outputs: Vec<Output>,
     size: usize,
-    has_had_rows: bool,
     hasher: Option<Box<SipHasher13>>,
 }
 
@@ -30,13 +29,8 @@ impl OutputBuffer {
 
     pub fn push_rows(&mut self, rows: Bytes) {
         if !rows.is_empty() {
-            self.has_had_rows = true;
             self.push(Output::Rows(rows));
         }
-    }
-
-    pub fn has_had_rows(&self) -> bool {
-        self.has_had_rows
     }
 
     pub fn is_full(&self) -> bool {

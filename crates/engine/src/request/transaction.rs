@@ -122,7 +122,6 @@ impl RunningRequest<'_> {
     }
 
     pub(super) fn end_transaction(&mut self) {
-        self.has_ended_transaction = true;
         self.has_committed |= self.task.is_committing();
         self.session.end_transaction(self.shared, self.id);
         self.task.progress.is_writing.set(false);

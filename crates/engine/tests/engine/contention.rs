@@ -18,7 +18,7 @@ const READER_COUNT: u64 = 20;
 const COMMITS_PER_SECOND: f64 = 2500.0;
 const DURATION: Duration = Duration::from_secs(4);
 const ROUND_TRIP_TIME: Duration = Duration::from_millis(1);
-/// The wait of a reply with rows until the log is durable.
+/// The wait of a reply until the log is durable.
 const GATE_TIME: Duration = Duration::from_millis(2);
 
 struct Load {

@@ -30,7 +30,7 @@ async fn writes_without_rows_neither_block_nor_fail() {
     let [mut first, mut second, mut other] = fixture.connect();
     for (client, body) in [(&mut first, "a"), (&mut second, "b")] {
         let sql = format!("BEGIN;; {INCREMENT};; INSERT INTO event(body) VALUES ('{body}')");
-        assert_eq!(client.send_sql(&sql).await.gate_lsn, None);
+        assert_eq!(client.send_sql(&sql).await.reply.error, None);
         assert!(fixture.database.is_writing(client.id));
     }
     assert_eq!(

@@ -320,13 +320,17 @@ async fn read_only_transaction_writes_only_temp_tables() {
 }
 
 #[tokio::test]
-async fn only_a_plain_reply_inside_a_write_transaction_skips_the_gate() {
+async fn only_a_reply_that_depends_on_no_data_skips_the_gate() {
     let fixture = Fixture::create(TWO_TABLES).await;
     let [mut client] = fixture.connect();
     for (sql, expected_lsn) in [
         ("SELECT 1", Some(4)),
         ("BEGIN", Some(4)),
-        ("UPDATE a SET value = 1;; SAVEPOINT s", None),
+        ("UPDATE a SET value = 1;; SAVEPOINT s", Some(4)),
+        ("UPDATE a SET value = 1 WHERE id = 9", Some(4)),
+        ("SELECT * FROM a WHERE id = 9", Some(4)),
+        ("SELECT * FROM a WHERE id = 9 FOR UPDATE", Some(4)),
+        ("SAVEPOINT t;; RELEASE t", None),
         ("SELECT * FROM a", Some(4)),
         ("SELECT * FROM missing", Some(4)),
         ("ROLLBACK TO s", None),

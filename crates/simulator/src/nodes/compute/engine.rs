@@ -254,9 +254,7 @@ impl Engine {
                 if is_autocommit {
                     self.commit_transaction(id)?;
                 }
-                if is_autocommit || row.length > 0 {
-                    row.observed_lsn = Some(self.get_head_lsn());
-                }
+                row.observed_lsn = Some(self.get_head_lsn());
                 return Ok(Some(row));
             }
             step => unreachable!("no simulated client sends {step:?}"),

@@ -14,7 +14,7 @@ use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{run_with_timeout, spawn};
-use crate::statement::{Row, encode_value, get_run_time, is_append};
+use crate::statement::{Row, encode_value, get_run_time};
 
 impl HostedWriter {
     /// Runs `request` until it first waits, so that the engine knows it before any later action.
@@ -38,12 +38,9 @@ impl HostedWriter {
         let has_rows = rows
             .iter()
             .any(|row| row.length > 0 || !row.values.is_empty());
-        let has_read =
-            !(request.steps.iter()).all(|step| matches!(step, Step::Begin(_)) || is_append(step));
-        let can_skip_gate = is_writing && !has_read;
         let execution = Execution {
             session,
-            gate_lsn: (!can_skip_gate).then(|| engine.get_head_lsn()),
+            gate_lsn: Some(engine.get_head_lsn()),
             is_writing,
         };
         let mut outputs: Vec<_> = rows
