@@ -4,9 +4,11 @@
 mod support;
 
 mod cancels;
+mod copy;
 mod cursors;
 mod errors;
 mod migrations;
+mod outcomes;
 mod pgbench;
 mod psql;
 mod session_state;

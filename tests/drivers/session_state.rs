@@ -219,15 +219,13 @@ async fn statement_that_ends_sqlites_transaction_leaves_the_block_failed() {
             get_sqlstate(&client.batch_execute(duplicate).await),
             Some("23505")
         );
-        assert_eq!(
-            get_sqlstate(&client.batch_execute("ROLLBACK TO s").await),
-            Some("3B001")
-        );
+        client.batch_execute("ROLLBACK TO s").await.unwrap();
         let insert = client
             .batch_execute("INSERT INTO items (n) VALUES (2)")
             .await;
-        assert_eq!(get_sqlstate(&insert), Some("25P02"));
-        client.batch_execute("COMMIT").await.unwrap();
+        assert_eq!(get_sqlstate(&insert), Some("40001"));
+        let commit = client.batch_execute("COMMIT").await;
+        assert_eq!(get_sqlstate(&commit), Some("40001"));
         assert_eq!(
             query_integer(&client, "SELECT count(*) FROM items")
                 .await

@@ -14,7 +14,7 @@ use uuid::Uuid;
 
 use crate::{ENDLESS_QUERY, start_shop};
 
-fn get_sqlstate<T>(result: Result<T, sqlx_core::Error>) -> Option<String> {
+pub fn get_sqlstate<T>(result: Result<T, sqlx_core::Error>) -> Option<String> {
     Some(result.err()?.as_database_error()?.code()?.into_owned())
 }
 

@@ -97,7 +97,8 @@ async fn transaction_of_a_paused_gateway_is_rolled_back_and_never_autocommits() 
             get_sqlstate(&client.batch_execute(insert).await),
             Some("25P02")
         );
-        client.batch_execute("COMMIT").await.unwrap();
+        let commit = client.batch_execute("COMMIT").await;
+        assert_eq!(get_sqlstate(&commit), Some("40001"));
         quiet.check_and_insert(client).await;
     }
     let row = query_integer(&with_temp_table, "SELECT n FROM items").await;

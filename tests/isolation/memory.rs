@@ -142,6 +142,36 @@ async fn messages_and_prepared_statements_stay_within_the_limit() {
 }
 
 #[tokio::test]
+async fn unread_last_rows_errors_and_copy_data_stay_within_the_limit() {
+    let mut scenario = Scenario::start().await;
+    let null_string = "x".repeat(1_000_000);
+    let mut stalled_clients = Vec::new();
+    for sql in [
+        "SELECT zeroblob(6000000)",
+        "SELECT json_extract('{}', hex(zeroblob(6000000)))",
+        &format!(
+            "COPY (SELECT NULL FROM generate_series(1, 2000)) TO STDOUT (NULL '{null_string}')"
+        ),
+    ] {
+        let config = (scenario.cluster).get_connection_config(&scenario.tenant.database, 0);
+        for _ in 0..SESSION_COUNT {
+            let (client, mut connection) = config.connect(tokio_postgres::NoTls).await.unwrap();
+            // One poll of each sends the query, and reads nothing.
+            let _ = futures::poll!(std::pin::pin!(client.batch_execute(sql)));
+            let _ = futures::poll!(&mut connection);
+            stalled_clients.push((client, connection));
+            // The same query paces the loop, so that the writer has memory for each.
+            let _ = (scenario.cluster.connect(&scenario.tenant.database).await)
+                .batch_execute(sql)
+                .await;
+            scenario.neighbour.commit_and_check().await;
+        }
+        stalled_clients.clear();
+        scenario.check_recovery().await;
+    }
+}
+
+#[tokio::test]
 async fn clients_that_stop_reading_stay_within_the_limit() {
     let mut scenario = Scenario::start().await;
     let sql = "SELECT zeroblob(5000000 + i % 2) FROM generate_series(1, 1000000) AS s(i)";

@@ -75,7 +75,7 @@ impl Limits {
     /// Charges for a message or a result in transit.
     pub fn charge_transfer(self: &Arc<Self>, size: usize) -> Result<MemoryCharge, SqlError> {
         let mut charge = self.create_charge();
-        charge.resize_within(size, size <= MAX_SMALL_SIZE)?;
+        charge.resize_for_transfer(size)?;
         Ok(charge)
     }
 }
@@ -112,6 +112,11 @@ pub(crate) struct MemoryCharge {
 impl MemoryCharge {
     pub fn resize(&mut self, size: usize) -> Result<(), SqlError> {
         self.resize_within(size, false)
+    }
+
+    /// Like [`Self::resize`], for a message or a result in transit.
+    pub fn resize_for_transfer(&mut self, size: usize) -> Result<(), SqlError> {
+        self.resize_within(size, size <= MAX_SMALL_SIZE)
     }
 
     /// Like [`Self::resize`], but the first [`ALLOWANCE_SIZE`] bytes are free.

@@ -260,6 +260,24 @@ pub enum Output {
     Suspended,
 }
 
+impl Output {
+    /// Returns the memory that it holds.
+    pub fn get_size(&self) -> usize {
+        size_of::<Self>()
+            + match self {
+                Self::Rows(rows) => rows.len(),
+                Self::Description(Description {
+                    columns,
+                    parameter_types,
+                }) => {
+                    let names_size: usize = columns.iter().map(|column| column.name.len()).sum();
+                    names_size + size_of_val(&**columns) + size_of_val(&**parameter_types)
+                }
+                Self::Done { .. } | Self::Suspended => 0,
+            }
+    }
+}
+
 /// The last part of the answer to a [`Request`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reply {

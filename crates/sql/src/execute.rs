@@ -1,8 +1,8 @@
 //! Binds the arguments of SQL's `EXECUTE` to a prepared statement.
 //!
 //! Literals become parameter values, so that the engine reuses its compiled statement. If any
-//! argument is an expression, all of them replace their parameters in the text instead. One that calls a
-//! function moves into a `WITH` clause, so that it is evaluated once however often it is used.
+//! argument is an expression, all of them replace their parameters in the text instead. One that contains a
+//! name moves into a `WITH` clause, where it sees no column of the statement and is evaluated only once.
 
 use bytes::Bytes;
 use tenure_protocol::statement::{Execution, TypeOid};
@@ -65,7 +65,7 @@ pub fn bind_arguments(
 
     let mut definitions = Vec::new();
     let format_value = |(index, argument): (usize, &&str)| {
-        if !has_call(argument) {
+        if !has_name(argument) {
             return format!("{ARGUMENT_FUNCTION}({argument})");
         }
         definitions.push(format!("{argument} AS argument{index}"));
@@ -108,9 +108,8 @@ pub fn bind_arguments(
     Ok(execution)
 }
 
-fn has_call(argument: &str) -> bool {
-    let mut pairs = Lexer::new(argument).zip(Lexer::new(argument).skip(1));
-    pairs.any(|(name, next)| name.is_name() && next.text == "(")
+fn has_name(argument: &str) -> bool {
+    Lexer::new(argument).any(|token| token.is_name() && !token.is_any(&["NULL", "TRUE", "FALSE"]))
 }
 
 /// Returns a literal's own type, if it has one, and its value in text format, unless that text

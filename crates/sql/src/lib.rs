@@ -49,7 +49,9 @@ pub use classify::{
     is_schema_statement,
 };
 pub use codec::{RowWriter, decode_parameter};
-pub use copy::{CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, pack_row};
+pub use copy::{
+    CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
+};
 pub use datetime::{load_time_zone, parse_time_zone};
 pub use ddl::is_schema_edit;
 pub use environment::{Environment, NoEnvironment};
@@ -72,5 +74,7 @@ pub use table_scan::{
 };
 pub use template::{Literals, Template};
 pub use translate::{ParameterSource, Translation, translate};
-pub use types::{JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, get_type_size, oid};
+pub use types::{
+    JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, VOID, get_type_size, oid,
+};
 pub use value::Value;

@@ -130,6 +130,8 @@ def test_write_after_a_stale_read_is_a_serialization_failure(
         other.execute("INSERT INTO items (n) VALUES (1)")
     with pytest.raises(errors.SerializationFailure):
         connection.execute("INSERT INTO items (n) VALUES (2)")
+    with pytest.raises(errors.SerializationFailure):
+        connection.commit()
 
 
 def test_read_only_setting_is_enforced(connection: Connection) -> None:

@@ -4,7 +4,7 @@ use std::hash::Hasher;
 
 use bytes::Bytes;
 use siphasher::sip::SipHasher13;
-use tenure_protocol::statement::{Description, Output};
+use tenure_protocol::statement::Output;
 
 use crate::trace::DigestKey;
 
@@ -23,7 +23,7 @@ impl OutputBuffer {
         if let Some(hasher) = &mut self.hasher {
             hash_output(hasher, &output);
         }
-        self.size += get_size(&output);
+        self.size += output.get_size();
         self.outputs.push(output);
     }
 
@@ -60,7 +60,11 @@ impl OutputBuffer {
     }
 
     pub fn truncate(&mut self, position: usize) {
-        self.size -= self.get_since(position).iter().map(get_size).sum::<usize>();
+        self.size -= self
+            .get_since(position)
+            .iter()
+            .map(Output::get_size)
+            .sum::<usize>();
         self.outputs.truncate(position);
     }
 
@@ -90,19 +94,4 @@ fn hash_output(hasher: &mut SipHasher13, output: &Output) {
         }
         output => hasher.write(&postcard::to_vec(output).expect("an output has an encoding")),
     }
-}
-
-fn get_size(output: &Output) -> usize {
-    size_of::<Output>()
-        + match output {
-            Output::Rows(rows) => rows.len(),
-            Output::Description(Description {
-                columns,
-                parameter_types,
-            }) => {
-                let names_size: usize = columns.iter().map(|column| column.name.len()).sum();
-                names_size + size_of_val(&**columns) + size_of_val(&**parameter_types)
-            }
-            Output::Done { .. } | Output::Suspended => 0,
-        }
 }

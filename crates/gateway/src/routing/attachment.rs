@@ -49,7 +49,7 @@ impl Router {
             self.attach_backoff = Backoff::ATTACH;
             self.release_lost_writer(lost_writer);
             self.abandon_requests(|recipient| Some(recipient.writer) == lost_writer, now);
-            self.fail_unresolved_requests();
+            self.fail_unresolved_requests(now);
             self.limit_superseded_requests(now);
             if lost_writer.is_some() && lost_writer == previous_writer {
                 self.terminate_sessions_with_lost_state(now);
@@ -197,7 +197,7 @@ impl Router {
         if matches!(previous_phase, Phase::Attaching { .. }) {
             self.attach_backoff = Backoff::ATTACH;
             self.lookup_backoff = Backoff::LOOKUP;
-            self.fail_unresolved_requests();
+            self.fail_unresolved_requests(now);
         }
         if self.sessions.is_empty() {
             self.handle_timeout(now);
@@ -226,7 +226,7 @@ impl Router {
             "the writer that held this session's temp objects or advisory locks was lost",
         );
         for id in self.find_sessions(|it| it.pins.has_temp_object || it.pins.has_advisory_lock) {
-            self.terminate_session(id, error.clone(), now);
+            self.request_termination(id, error.clone(), now);
         }
     }
 }

@@ -36,7 +36,10 @@ pub(super) struct Command {
     pub is_answer_promised: bool,
     sent_at: Duration,
     pub may_commit: bool,
+    pub is_cancelable: bool,
     pub interrupt: Option<Interrupt>,
+    /// The session closes with this error when the request ends.
+    pub termination: Option<SqlError>,
     /// How much longer the command may be held. Time at a writer does not count for a request, or
     /// a handoff would fail one that had waited long for the write lock.
     hold_budget: Duration,
@@ -120,6 +123,7 @@ impl Router {
     ) {
         let transaction = TransactionVersion::from_state(&request.state);
         let interrupt = Interrupt::from_timeout(&request, now);
+        let is_cancelable = !request.steps.is_empty();
         let execute = SessionCommand::Execute {
             id: RequestId(0),
             has_prepared_statement,
@@ -128,6 +132,7 @@ impl Router {
         };
         let command = Command {
             may_commit,
+            is_cancelable,
             interrupt,
             ..self.create_command(id, execute, HOLD_TIMEOUT, now)
         };
@@ -199,6 +204,13 @@ impl Router {
         }) else {
             return;
         };
+        if let Some(error) = session
+            .command
+            .as_ref()
+            .and_then(|it| it.termination.clone())
+        {
+            return self.advance_termination(id, error, &response, now);
+        }
         match response {
             SessionResponse::Opened => {
                 session.has_lease = true;
@@ -291,7 +303,9 @@ impl Router {
             is_answer_promised: false,
             sent_at: now,
             may_commit: false,
+            is_cancelable: false,
             interrupt: None,
+            termination: None,
             hold_budget,
             stage: Stage::Held,
             since: now,
@@ -350,8 +364,10 @@ impl Router {
         self.schedule_timeout(deadline.min(now + STALL_TIMEOUT));
     }
 
-    pub(super) fn deliver_failure(&mut self, id: SessionId, error: SqlError) {
-        if let Some(session) = self.sessions.get_mut(&id)
+    pub(super) fn deliver_failure(&mut self, id: SessionId, error: SqlError, now: Duration) {
+        if let Some(termination) = self.find_termination(id) {
+            self.terminate_session(id, termination, now);
+        } else if let Some(session) = self.sessions.get_mut(&id)
             && let Some(command) = session.command.take()
         {
             self.held.remove(&command.submission_index);

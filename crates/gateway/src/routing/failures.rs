@@ -13,29 +13,9 @@ use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::commands::{Command, Stage};
 use super::timeouts::{RESOLUTION_TIMEOUT, SUPERSEDED_TIMEOUT};
-use super::{Action, Delivery, Recipient, Router};
+use super::{Recipient, Router};
 
 impl Router {
-    /// Closes a session with `error`, after `08007` if its request may have committed.
-    pub fn terminate_session(&mut self, id: SessionId, error: SqlError, now: Duration) {
-        let Some(session) = self.sessions.get(&id) else {
-            return;
-        };
-        if (session.command.as_ref()).is_some_and(Command::may_have_committed) {
-            let delivery = Delivery::Failed(create_unknown_outcome_error());
-            self.actions.push_back(Action::Deliver(id, delivery));
-        }
-        self.actions
-            .push_back(Action::Deliver(id, Delivery::Terminated(error)));
-        self.close_session(id, now);
-    }
-
-    pub fn terminate_all_sessions(&mut self, error: &SqlError, now: Duration) {
-        for id in self.find_sessions(|_| true) {
-            self.terminate_session(id, error.clone(), now);
-        }
-    }
-
     /// Stops waiting for the commands at the writers that satisfy `is_lost`.
     pub(super) fn abandon_requests(&mut self, is_lost: impl Fn(&Recipient) -> bool, now: Duration) {
         let current_writer = self.get_writer();
@@ -57,10 +37,10 @@ impl Router {
     }
 
     /// Reports `08007` for the unresolved requests, none of which can commit any more.
-    pub(super) fn fail_unresolved_requests(&mut self) {
+    pub(super) fn fail_unresolved_requests(&mut self, now: Duration) {
         let is_unresolved = |command: &Command| command.stage == Stage::Unresolved;
         for id in self.find_sessions(|it| it.command.as_ref().is_some_and(is_unresolved)) {
-            self.deliver_failure(id, create_unknown_outcome_error());
+            self.deliver_failure(id, create_unknown_outcome_error(), now);
         }
     }
 
@@ -118,11 +98,11 @@ impl Router {
                 GatewayMessage::Session(id, SessionCommand::ExpectTransaction(None)),
             );
         }
-        self.abandon_command(id, error);
+        self.abandon_command(id, error, now);
     }
 
     /// Ends a command and its transaction with `error`, unless the command may have committed.
-    pub(super) fn abandon_command(&mut self, id: SessionId, error: SqlError) {
+    pub(super) fn abandon_command(&mut self, id: SessionId, error: SqlError, now: Duration) {
         let session = &self.sessions[&id];
         let error = match (session.command.as_ref()).is_some_and(Command::may_have_committed) {
             true => create_unknown_outcome_error(),
@@ -133,15 +113,15 @@ impl Router {
         self.sessions
             .entry(id)
             .and_modify(|session| session.transaction = None);
-        self.deliver_failure(id, error);
-        if may_have_transaction {
+        self.deliver_failure(id, error, now);
+        if may_have_transaction && self.has_session(id) {
             self.state_transaction(id);
         }
     }
 }
 
 impl Command {
-    fn may_have_committed(&self) -> bool {
+    pub(super) fn may_have_committed(&self) -> bool {
         self.may_commit && (self.stage != Stage::Held || self.earlier_result.is_some())
     }
 }
@@ -154,10 +134,10 @@ fn create_no_writer_error() -> SqlError {
     .with_hint("Retry shortly.")
 }
 
-fn create_unknown_outcome_error() -> SqlError {
+pub(crate) fn create_unknown_outcome_error() -> SqlError {
     SqlError::new(
         SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
-        "the writer did not answer; the transaction may or may not have committed",
+        "the request ended without its result; the transaction may or may not have committed",
     )
     .with_hint("Check whether it committed before you retry it.")
 }

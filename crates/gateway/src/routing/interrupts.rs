@@ -58,8 +58,16 @@ impl Command {
 }
 
 impl Router {
+    /// Ignores a request that the client has not caused, such as the one that takes over a lease.
     pub fn cancel_request(&mut self, id: SessionId, now: Duration) {
-        let session = self.sessions.get_mut(&id).filter(|it| it.has_lease);
+        let command = self.sessions.get(&id).and_then(|it| it.command.as_ref());
+        if command.is_some_and(|command| command.is_cancelable) {
+            self.interrupt_request(id, now);
+        }
+    }
+
+    pub(super) fn interrupt_request(&mut self, id: SessionId, now: Duration) {
+        let session = self.sessions.get_mut(&id);
         let Some(command) = session.and_then(|session| session.command.as_mut()) else {
             return;
         };
@@ -89,10 +97,10 @@ impl Router {
         // The session never repeats a rollback, so an interrupted one still ends the transaction.
         if command.stage != Stage::Held || command.is_rollback() {
             self.abort_late_read(id);
-            self.abandon_command(id, error);
+            self.abandon_command(id, error, now);
         } else if command.cancel_steps(&error) {
             // The session's transaction stays open.
-            self.deliver_failure(id, error);
+            self.deliver_failure(id, error, now);
         }
     }
 

@@ -12,13 +12,15 @@
 //! - A request that may have committed fails with `08007`, and never with a retryable error.
 //!
 //! `attachment` follows the writer, `commands` follows each session's command, `resumption` carries
-//! it through a handoff, `failures` chooses its error, and `timeouts` bounds every wait.
+//! it through a handoff, `failures` chooses its error, `termination` ends a session, and `timeouts` bounds
+//! every wait.
 
 mod attachment;
 mod commands;
 mod failures;
 mod interrupts;
 mod resumption;
+mod termination;
 mod timeouts;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -32,6 +34,7 @@ use tenure_rpc::Endpoint;
 
 use self::attachment::Attachment;
 use self::commands::Session;
+pub(crate) use self::failures::create_unknown_outcome_error;
 use self::timeouts::Backoff;
 pub use self::timeouts::HOLD_TIMEOUT;
 
@@ -148,6 +151,10 @@ impl Router {
         self.sessions
             .iter()
             .map(|(id, session)| (*id, session.pins))
+    }
+
+    pub fn has_session(&self, id: SessionId) -> bool {
+        self.sessions.contains_key(&id)
     }
 
     pub fn get_pins(&self, id: SessionId) -> Pins {

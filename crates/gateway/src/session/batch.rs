@@ -58,8 +58,10 @@ pub(super) enum Response {
 /// What becomes of a step's output.
 pub(super) enum StepOutput {
     Discard,
-    /// Nothing, but an error replaces the `CommandComplete` of the `Query`'s last statement.
-    QueryCommit,
+    /// Nothing, but an error replaces the `CommandComplete` of the transaction's last statement.
+    ImplicitCommit,
+    /// Nothing. This step changes the savepoints or closes a cursor, which a lost block also can.
+    Bookkeeping(Box<Step>),
     Description(Rc<Prepared>),
     Rows {
         tag: CommandTag,

@@ -5,7 +5,9 @@ use std::mem::take;
 use bytes::Bytes;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, Step};
-use tenure_sql::{CommandTag, CopyDecoder, CopyEncoder, CopyOptions, pack_row};
+use tenure_sql::{
+    CommandTag, CopyDecoder, CopyEncoder, CopyOptions, build_copy_column_query, pack_row,
+};
 
 use super::Session;
 use super::batch::{CopyOutput, StepOutput};
@@ -26,6 +28,15 @@ impl Session {
             Vec::new(),
             self.get_literal_context(),
         );
+        // The writer lists the columns again for each batch of rows. With their description among the
+        // transaction's results, a migration that changes them meanwhile is a conflict.
+        if let Some(query) = build_copy_column_query(decode_sql(sql)?)? {
+            let step = Step::Describe {
+                sql: query.into(),
+                parameter_types: Vec::new(),
+            };
+            self.push_transactional_step(step, StepOutput::Discard, false);
+        }
         self.request_description(&statement);
         self.run_batch().await?;
         let (format, column_count) = (

@@ -32,30 +32,37 @@ impl Session {
             // A long script that never needs the writer must not keep the thread to itself.
             tokio::task::coop::consume_budget().await;
             Ok(())
+        } else if let Some(loss) = self.transaction_loss.clone() {
+            self.run_lost_batch(loss)
         } else {
             self.exchange_request().await
         };
         self.batch.reset();
         outcome?;
         if self.client.output.len() >= MAX_BUFFERED_OUTPUT {
-            self.flush_output().await?;
+            self.flush_all_but_uncommitted_tag().await?;
         }
         Ok(())
     }
 
     async fn exchange_request(&mut self) -> Outcome {
+        let may_commit = self.batch.may_commit;
         self.submit_request();
         let submitted_at = Instant::now();
         loop {
             match self.handle.wait_for_delivery(&mut self.client).await? {
-                Delivery::Partial(outputs) => self.write_outputs(outputs)?,
+                Delivery::Partial(outputs) => {
+                    self.has_unreported_commit |= may_commit;
+                    self.write_outputs(outputs)?;
+                }
                 Delivery::Reply(reply) => {
                     REQUEST_DURATIONS.with(|durations| durations.record(submitted_at.elapsed()));
                     self.state = reply.state;
+                    self.has_unreported_commit |= may_commit && !reply.outputs.is_empty();
                     self.write_outputs(reply.outputs)?;
                     return match reply.error {
                         None => self.check_completion(),
-                        Some(error) => Err(self.skip_responses(error)),
+                        Some(error) => self.fail_batch(error),
                     };
                 }
                 Delivery::Failed(error) => {
@@ -64,13 +71,15 @@ impl Session {
                     if error.state != SqlState::QUERY_CANCELED {
                         self.state.transaction = None;
                     }
-                    return Err(self.skip_responses(error));
+                    self.has_unreported_commit |=
+                        error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+                    return self.fail_batch(error);
                 }
                 Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
                 Delivery::Opened => return Err(create_mismatch_error()),
             }
             self.batch.bind_offset = None;
-            self.flush_output().await?;
+            self.flush_all_but_uncommitted_tag().await?;
             self.handle.continue_request();
         }
     }
@@ -101,55 +110,31 @@ impl Session {
         Ok(())
     }
 
-    /// Drops the responses from the failed step on, and undoes what their messages changed.
-    fn skip_responses(&mut self, error: SqlError) -> Interrupt {
-        // PostgreSQL finds a changed result type at `Bind`, and postgres.js retries only then.
-        if let (SqlState::FEATURE_NOT_SUPPORTED, Some(offset)) =
-            (error.state, self.batch.bind_offset)
-        {
-            self.client.output.truncate(offset);
-        }
-        if let Some(Response::Step {
-            output: StepOutput::QueryCommit,
-            ..
-        }) = self.batch.responses.front()
-        {
-            backend::retract_command_complete(&mut self.client.output);
-        }
-        let is_in_block = match self.batch.responses.front() {
-            // Any step may have run. A COMMIT among them has ended the block, whatever its outcome,
-            // and a block left failed would go on to report a rollback that may not have happened.
-            _ if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
-                self.transaction.is_block()
-            }
-            Some(Response::Step { is_in_block, .. }) => *is_in_block,
-            _ => self.transaction.is_block(),
-        };
-        self.transaction = match is_in_block {
-            true => Transaction::Failed,
-            false => Transaction::Idle,
-        };
-        // Whichever transaction is left may have written before this batch ended it.
-        self.has_write = is_in_block;
-        while let Some(response) = self.batch.responses.pop_back() {
-            if let Response::StatementChanged { name, previous, .. } = response {
-                self.statements.replace(name, previous);
-            }
-        }
-        error.into()
-    }
-
     fn write_outputs(&mut self, outputs: Vec<Output>) -> Outcome {
         for output in outputs {
             let is_step_finished = matches!(output, Output::Done { .. } | Output::Suspended);
             self.batch.bind_offset = None;
             self.write_output(output)?;
             if is_step_finished {
-                self.batch.responses.pop_front();
-                self.write_local_responses();
+                self.finish_step();
             }
         }
         Ok(())
+    }
+
+    /// Follows the success of the batch's first remaining step.
+    pub(super) fn finish_step(&mut self) {
+        match self.batch.responses.pop_front() {
+            Some(Response::Step {
+                is_in_block: false, ..
+            }) => self.savepoints.clear(),
+            Some(Response::Step {
+                output: StepOutput::Bookkeeping(step),
+                ..
+            }) => self.savepoints.apply_step(&step),
+            _ => {}
+        }
+        self.write_local_responses();
     }
 
     fn write_output(&mut self, output: Output) -> Outcome {
@@ -165,7 +150,7 @@ impl Session {
                 },
                 Output::Rows(_),
             ) => {}
-            (StepOutput::Rows { .. }, Output::Rows(rows)) => buffer.extend_from_slice(&rows),
+            (StepOutput::Rows { .. }, Output::Rows(rows)) => self.client.append_rows(&rows),
             (StepOutput::Rows { announcement, .. }, Output::Description(description)) => {
                 let columns = &description.columns;
                 match announcement {
@@ -229,7 +214,8 @@ impl Session {
             (StepOutput::Hold(held), Output::Rows(rows)) => held.borrow_mut().append_rows(&rows),
             (
                 StepOutput::Discard
-                | StepOutput::QueryCommit
+                | StepOutput::ImplicitCommit
+                | StepOutput::Bookkeeping(_)
                 | StepOutput::Hold(_)
                 | StepOutput::Description(_),
                 _,

@@ -122,7 +122,7 @@ impl Session {
             && let Some(row) = held.as_ref().and_then(|held| held.borrow_mut().take_row())
         {
             if tag != Some(CommandTag::MOVE) {
-                self.client.output.extend_from_slice(&row);
+                self.client.append_rows(&row);
             }
             sent_count += 1;
             // This flushes a full output buffer.

@@ -9,6 +9,7 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
+use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, Format, IntervalStyle, SessionState, TimeZoneId};
 
 use super::Session;
@@ -17,6 +18,7 @@ use super::held_cursors::HeldRows;
 use super::parameters::ParametersImage;
 use super::portals::{Arguments, Portal, Progress};
 use super::prepared::{PreparedImage, PreparedStatements};
+use super::savepoints::Savepoints;
 use super::transaction::Transaction;
 use crate::drain::CountedSession;
 use crate::replacement::ReplacementError;
@@ -30,7 +32,13 @@ pub(super) struct SessionImage {
     handle: HandleImage,
     parameters: ParametersImage,
     state: SessionState,
+    /// `Failed` for a lost block, so that a build that ignores `lost_block` runs none of its statements.
     transaction: Transaction,
+    lost_block: Option<(Transaction, SqlError)>,
+    #[serde(default)]
+    savepoints: Vec<SmolStr>,
+    #[serde(default)]
+    has_unreported_commit: bool,
     transaction_number: u32,
     is_transaction_read_only: bool,
     has_write: bool,
@@ -93,6 +101,9 @@ impl Session {
             transaction_number,
             is_transaction_read_only,
             has_write,
+            savepoints,
+            transaction_loss,
+            has_unreported_commit,
             statements,
             is_prepared_pin_reported: _,
             is_unnamed_statement_unchecked,
@@ -136,7 +147,10 @@ impl Session {
             handle: handle.create_image(),
             parameters: parameters.create_image(),
             state: *state,
-            transaction: *transaction,
+            transaction: (transaction_loss.as_ref()).map_or(*transaction, |_| Transaction::Failed),
+            lost_block: transaction_loss.clone().map(|loss| (*transaction, loss)),
+            savepoints: savepoints.names.clone(),
+            has_unreported_commit: *has_unreported_commit,
             transaction_number: *transaction_number,
             is_transaction_read_only: *is_transaction_read_only,
             has_write: *has_write,
@@ -190,6 +204,9 @@ impl SessionImage {
         let mut portal_charge = limits.create_charge();
         portal_charge.resize_beyond_allowance(portals.values().map(Portal::get_size).sum())?;
         let parameters = self.parameters.restore().ok_or_else(create_index_error)?;
+        let mut savepoints = Savepoints::new(self.savepoints, limits.create_charge());
+        savepoints.reserve_memory(0)?;
+        let (lost_transaction, transaction_loss) = self.lost_block.unzip();
         client.restore_buffers(&self.input, &self.output);
         // Nothing may fail after this, because dropping the handle would end the lease.
         let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted)?;
@@ -200,7 +217,10 @@ impl SessionImage {
             parameters,
             state: self.state,
             batch: Batch::default(),
-            transaction: self.transaction,
+            transaction: lost_transaction.unwrap_or(self.transaction),
+            savepoints,
+            transaction_loss,
+            has_unreported_commit: self.has_unreported_commit,
             transaction_number: self.transaction_number,
             is_transaction_read_only: self.is_transaction_read_only,
             has_write: self.has_write,

@@ -14,6 +14,8 @@ use super::statements::ResultOptions;
 use super::transaction::Transaction;
 use crate::wire::{Interrupt, Outcome, backend};
 
+const UNLOCK_ALL_QUERY: &str = "SELECT pg_advisory_unlock_all()";
+
 impl Session {
     /// Describes a statement that the session runs itself.
     pub(super) async fn describe_session_statement(
@@ -133,6 +135,24 @@ impl Session {
         }))
     }
 
+    /// asyncpg's pool sends this call after each use of a connection, and reports its error as the outcome
+    /// of that use. So it must not fail with a writer that it does not need.
+    pub(super) fn is_needless_unlock(&self, sql: &[u8], options: &ResultOptions) -> bool {
+        sql.eq_ignore_ascii_case(UNLOCK_ALL_QUERY.as_bytes())
+            && matches!(options.announcement, Announcement::IfAny)
+            && self.transaction == Transaction::Idle
+            && self.batch.steps.is_empty()
+            && self.state.advisory_locks.is_none()
+    }
+
+    pub(super) async fn answer_needless_unlock(&mut self) -> Outcome<CommandTag> {
+        self.run_batch().await?;
+        let column = Column::new("pg_advisory_unlock_all", tenure_sql::VOID);
+        backend::write_row_description(&mut self.client.output, &[column], &[]);
+        backend::write_text_row(&mut self.client.output, &[""]);
+        Ok(CommandTag("SELECT 1"))
+    }
+
     fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Outcome {
         if name != READ_ONLY {
             return Ok(self.parameters.set_value(name, value, is_local)?);
@@ -216,7 +236,7 @@ impl Session {
         self.portals.clear();
         self.drop_portals();
         if previous_state.advisory_locks.is_some() {
-            let execution = Execution::new("SELECT pg_advisory_unlock_all()".into());
+            let execution = Execution::new(UNLOCK_ALL_QUERY.into());
             self.push_step(Step::Execute(execution), StepOutput::Discard);
         }
         // The request also tells the writer that no PRAGMA pins the session any more.
@@ -228,7 +248,7 @@ impl Session {
 
     fn discard_temp_objects(&mut self) {
         if self.state.temp_objects.is_some() {
-            self.push_step(Step::DiscardTempObjects, StepOutput::Discard);
+            self.push_transactional_step(Step::DiscardTempObjects, StepOutput::Discard, true);
         }
     }
 }

@@ -11,12 +11,14 @@ mod cursors;
 mod descriptions;
 mod exchange;
 mod extended;
+mod failures;
 mod held_cursors;
 mod image;
 mod local;
 mod parameters;
 mod portals;
 mod prepared;
+mod savepoints;
 mod statements;
 mod transaction;
 mod transfer;
@@ -32,6 +34,7 @@ use self::batch::{Batch, StepOutput};
 pub(crate) use self::parameters::Parameters;
 use self::portals::Portal;
 use self::prepared::PreparedStatements;
+use self::savepoints::Savepoints;
 use self::transaction::Transaction;
 use crate::limits::MemoryCharge;
 use crate::shard::SessionHandle;
@@ -52,6 +55,11 @@ pub(crate) struct Session {
     is_transaction_read_only: bool,
     /// Whether the transaction has a statement that can write.
     has_write: bool,
+    savepoints: Savepoints,
+    /// The error for the statements and the `COMMIT` of a lost block, which `failures` explains.
+    transaction_loss: Option<SqlError>,
+    /// Whether a write may have committed since the last `ReadyForQuery` or `08007`.
+    has_unreported_commit: bool,
     statements: PreparedStatements,
     /// Whether the router counts the session as having a named statement.
     is_prepared_pin_reported: bool,
@@ -78,6 +86,7 @@ impl Session {
         Self {
             statements: PreparedStatements::new(limits.create_charge()),
             portal_charge: limits.create_charge(),
+            savepoints: Savepoints::new(Vec::new(), limits.create_charge()),
             client,
             handle,
             parameters,
@@ -87,6 +96,8 @@ impl Session {
             transaction_number: 0,
             is_transaction_read_only: false,
             has_write: false,
+            transaction_loss: None,
+            has_unreported_commit: false,
             is_prepared_pin_reported: false,
             is_unnamed_statement_unchecked: false,
             portals: FxHashMap::default(),
@@ -122,6 +133,9 @@ impl Session {
                 Err(reason) => Err(reason),
             };
         };
+        if let Interrupt::Error(error) | Interrupt::Fatal(error) = &reason {
+            Box::pin(self.report_interrupted_commit(error)).await;
+        }
         // The lease is released first, however slowly the client takes its error.
         drop(self.handle);
         Box::pin(self.client.close(reason)).await;
@@ -171,9 +185,13 @@ impl Session {
                     message,
                     Message::Sync | Message::Query(_) | Message::FunctionCall
                 );
-                let mut outcome = self.plan_message(message).await;
-                if outcome.is_ok() && !is_sync_point && self.batch.is_full() {
-                    outcome = self.run_batch().await;
+                // A full batch waits for the next message, since a `Sync` lets a lone statement commit by itself.
+                let mut outcome = match !is_sync_point && self.batch.is_full() {
+                    true => self.run_batch().await,
+                    false => Ok(()),
+                };
+                if outcome.is_ok() {
+                    outcome = self.plan_message(message).await;
                 }
                 if let Err(interrupt) = outcome {
                     Box::pin(self.handle_interrupt(interrupt)).await?;
@@ -224,7 +242,7 @@ impl Session {
             }
             Message::Sync => {
                 self.check_unnamed_statement();
-                self.end_implicit_transaction(StepOutput::Discard);
+                self.end_implicit_transaction(StepOutput::ImplicitCommit);
                 Ok(())
             }
             Message::FunctionCall => Err(Interrupt::create_error(
@@ -246,6 +264,8 @@ impl Session {
             Err(interrupt) => return Err(interrupt),
         };
         backend::write_error(&mut self.client.output, Severity::Error, &error);
+        self.client.charge_output()?;
+        self.has_unreported_commit &= error.state != SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
         self.is_unnamed_statement_unchecked = false;
         self.abort_transaction().await?;
         self.flush_output().await
@@ -264,6 +284,8 @@ impl Session {
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
+        self.client.charge_output()?;
+        self.has_unreported_commit = false;
         self.flush_output().await
     }
 
@@ -275,6 +297,7 @@ impl Session {
     }
 
     async fn flush_output(&mut self) -> Outcome {
+        self.client.charge_output()?;
         (self
             .handle
             .guard_io(|context| self.client.poll_flush(context)))

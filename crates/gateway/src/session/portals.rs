@@ -192,7 +192,8 @@ impl Session {
         {
             self.open_cursors.swap_remove(index);
             if self.check_not_failed().is_ok() {
-                self.push_step(Step::CloseCursor(cursor), StepOutput::Discard);
+                let step = Step::CloseCursor(cursor);
+                self.push_step(step.clone(), StepOutput::Bookkeeping(step.into()));
             }
         }
     }

@@ -48,7 +48,7 @@ impl Session {
             (self.run_statement(classify_statement(text)?, &sql, ResultOptions::SIMPLE_QUERY))
                 .await?;
         }
-        self.end_implicit_transaction(StepOutput::QueryCommit);
+        self.end_implicit_transaction(StepOutput::ImplicitCommit);
         Ok(())
     }
 
@@ -60,6 +60,9 @@ impl Session {
     ) -> Outcome {
         self.check_allowed(&statement)?;
         let tag = match statement {
+            Statement::Engine(_) if self.is_needless_unlock(sql, &options) => {
+                Box::pin(self.answer_needless_unlock()).await?
+            }
             Statement::Engine(statement) => {
                 self.push_execution(Execution::new(sql.clone()), statement, options);
                 return Ok(());

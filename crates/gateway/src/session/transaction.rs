@@ -178,6 +178,10 @@ impl Session {
         is_commit: bool,
         is_chained: bool,
     ) -> Outcome<CommandTag> {
+        if is_commit && self.transaction == Transaction::Failed && self.transaction_loss.is_some() {
+            // Its `Commit` step fails.
+            self.transaction = Transaction::Open;
+        }
         let is_commit = is_commit && self.transaction != Transaction::Failed;
         let options = TransactionOptions {
             is_read_only: Some(self.is_read_only()),
@@ -209,8 +213,11 @@ impl Session {
     /// Runs a `Savepoint`, `ReleaseSavepoint` or `RollbackToSavepoint` step.
     pub(super) async fn run_savepoint_step(&mut self, step: Step) -> Outcome {
         self.check_in_block("a savepoint")?;
+        if matches!(step, Step::Savepoint(_)) {
+            self.savepoints.reserve_memory(self.batch.steps.len() + 1)?;
+        }
         if self.transaction == Transaction::Failed {
-            if self.state.transaction.is_none() {
+            if self.state.transaction.is_none() && self.transaction_loss.is_none() {
                 return Err(Interrupt::create_error(
                     SqlState::INVALID_SAVEPOINT_SPECIFICATION,
                     "the savepoint does not exist; the whole transaction has been rolled back",
@@ -220,7 +227,7 @@ impl Session {
         }
         let parameter_step = (self.parameters.has_uncommitted_changes()).then(|| step.clone());
         let portal_step = self.is_tracking_savepoints().then(|| step.clone());
-        self.push_transactional_step(step, StepOutput::Discard, false);
+        self.push_transactional_step(step.clone(), StepOutput::Bookkeeping(step.into()), false);
         if let Some(step) = portal_step {
             self.run_batch().await?;
             self.apply_savepoint_step_to_portals(&step);
@@ -247,6 +254,8 @@ impl Session {
         self.transaction = Transaction::Idle;
         self.transaction_number = self.transaction_number.wrapping_add(1);
         self.has_write = false;
+        self.transaction_loss = None;
+        self.savepoints.clear();
         self.parameters.roll_back_changes();
         self.drop_portals();
         if self.state.transaction.is_some() {

@@ -2,17 +2,22 @@
 
 use std::os::fd::OwnedFd;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use tenure_protocol::{SqlError, SqlState};
+use tokio::time::{Instant, sleep};
 
 use super::Session;
 use super::image::SessionImage;
 use crate::drain::CountedSession;
 use crate::limits::ConnectionSlot;
 use crate::replacement::{ReplacementError, Responder, Response, decode, encode};
-use crate::routing::Delivery;
+use crate::routing::{Delivery, HOLD_TIMEOUT};
 use crate::shard::Shard;
 use crate::wire::{Client, Interrupt, Outcome};
+
+const LEASE_RETRY_DELAY: Duration = Duration::from_millis(50);
 
 impl Session {
     /// Returns the session if it stays with this process.
@@ -63,17 +68,31 @@ impl Session {
 
     /// Any request moves the lease to the shard that sends it, so this sends an empty one. After an
     /// error that is not fatal the state stays as it was, and the client's next request gets that error.
+    ///
+    /// The predecessor then closes the session, which drops its temp objects and advisory locks if the
+    /// lease has not moved. So a session with those continues only after a writer's reply.
     async fn take_lease(&mut self) -> Outcome {
-        self.submit_request();
-        match self.handle.receive_delivery().await {
-            Delivery::Reply(reply) => match reply.error {
-                None => self.state = reply.state,
-                Some(error) if error.state.is_fatal() => return Err(error.into()),
-                Some(_) => {}
-            },
-            Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
-            Delivery::Failed(_) | Delivery::Opened | Delivery::Partial(_) => {}
+        let deadline = Instant::now() + HOLD_TIMEOUT;
+        let has_state = self.state.temp_objects.is_some() || self.state.advisory_locks.is_some();
+        while Instant::now() < deadline {
+            self.submit_request();
+            match self.handle.receive_delivery().await {
+                Delivery::Reply(reply) => match reply.error {
+                    None => self.state = reply.state,
+                    Some(error) if error.state.is_fatal() => return Err(error.into()),
+                    Some(_) => {}
+                },
+                Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
+                Delivery::Failed(_) if has_state => {
+                    sleep(LEASE_RETRY_DELAY).await;
+                    continue;
+                }
+                Delivery::Failed(_) | Delivery::Opened | Delivery::Partial(_) => {}
+            }
+            return Ok(());
         }
-        Ok(())
+        let message = "the gateway's new process cannot reach the writer that holds this session's \
+            temp objects or advisory locks";
+        Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message).into())
     }
 }

@@ -1,11 +1,16 @@
 //! What the controller and cancel requests do to a shard's sessions.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
 use tenure_protocol::{DatabaseId, Revision, SqlError, SqlState};
+use tokio::task::spawn_local;
+use tokio::time::sleep;
 
 use super::Shard;
+
+const TERMINATION_POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 impl Shard {
     pub(super) fn answer_request(self: &Rc<Self>, request: &GatewayRequest) -> GatewayResponse {
@@ -30,10 +35,10 @@ impl Shard {
             GatewayRequest::TerminateSession(database, session) => {
                 let mut response = GatewayResponse::UnknownSession;
                 self.update_router(*database, |router, now| {
-                    if router.iter_sessions().any(|(id, _)| id == *session) {
+                    if router.has_session(*session) {
                         let message = "terminating connection due to administrator command";
                         let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
-                        router.terminate_session(*session, error, now);
+                        router.request_termination(*session, error, now);
                         response = GatewayResponse::Done;
                     }
                 });
@@ -43,7 +48,7 @@ impl Shard {
                 let message = "terminating connection because the database was suspended";
                 let error = SqlError::new(SqlState::ADMIN_SHUTDOWN, message);
                 self.update_router(*database, |router, now| {
-                    router.terminate_all_sessions(&error, now)
+                    router.request_all_terminations(&error, now)
                 });
                 GatewayResponse::Done
             }
@@ -63,7 +68,7 @@ impl Shard {
         let databases: Vec<_> = self.state.borrow().databases.keys().copied().collect();
         for database in databases {
             self.update_router(database, |router, now| {
-                router.terminate_all_sessions(error, now)
+                router.request_all_terminations(error, now)
             });
         }
     }
@@ -81,22 +86,44 @@ impl Shard {
 
     /// Closes all sessions and drops the routers, which belong to the previous lease holder.
     pub(super) fn set_incarnation(self: &Rc<Self>, incarnation: Option<Revision>) {
-        if *self.incarnation.borrow() == incarnation {
+        if self.next_incarnation.replace(incarnation) == incarnation {
             return;
         }
         let error = SqlError::new(
             SqlState::CRASH_SHUTDOWN,
             "the controller revoked this gateway's leases after losing contact with it",
         );
+        self.incarnation.send_replace(None);
         self.terminate_all_sessions(&error);
+        if !self.try_finish_incarnation_change() {
+            let shard = self.clone();
+            spawn_local(async move {
+                while shard.incarnation.borrow().is_none() && !shard.try_finish_incarnation_change()
+                {
+                    sleep(TERMINATION_POLL_INTERVAL).await;
+                }
+            });
+        }
+    }
+
+    /// Returns false while a session of the previous incarnation waits for the outcome of a commit.
+    fn try_finish_incarnation_change(&self) -> bool {
         let mut state = self.state.borrow_mut();
+        if state
+            .databases
+            .values()
+            .any(|it| it.router.iter_sessions().len() > 0)
+        {
+            return false;
+        }
         state.databases.clear();
         state.writers.clear();
         state.deadlines.clear();
         for sender in state.links.values().filter_map(|link| link.sender.as_ref()) {
             sender.close();
         }
-        self.incarnation.send_replace(incarnation);
+        self.incarnation.send_replace(self.next_incarnation.get());
+        true
     }
 
     fn list_sessions(&self, database: DatabaseId) -> Vec<SessionInfo> {

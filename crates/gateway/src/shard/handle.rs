@@ -21,10 +21,10 @@ use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
 
 use super::{Database, Shard};
 use crate::drain::{CountedSession, create_shutdown_error};
-use crate::limits::{ALLOWANCE_SIZE, Limits};
+use crate::limits::{ALLOWANCE_SIZE, Limits, MemoryCharge};
 use crate::replacement::{self, ReplacementError};
-use crate::routing::{Delivery, Router};
-use crate::wire::{Client, Interrupt, Outcome};
+use crate::routing::{Delivery, Router, create_unknown_outcome_error};
+use crate::wire::{Client, Interrupt, Outcome, abbreviate_error};
 
 const SESSION_GAUGE: &str = "tenure_gateway_sessions";
 
@@ -38,7 +38,7 @@ pub(super) struct SessionEntry {
     pub client_address: SocketAddr,
     pub application_name: RefCell<SmolStr>,
     /// Bounded by the writer's window of partial results.
-    mailbox: RefCell<VecDeque<Delivery>>,
+    mailbox: RefCell<VecDeque<(Delivery, Option<MemoryCharge>)>>,
     waker: Cell<Option<Waker>>,
     may_commit: Cell<bool>,
     is_export_requested: Cell<bool>,
@@ -47,18 +47,16 @@ pub(super) struct SessionEntry {
 impl SessionEntry {
     pub fn deliver(&self, mut delivery: Delivery, limits: &Arc<Limits>) {
         let mut mailbox = self.mailbox.borrow_mut();
-        if let Some(Delivery::Terminated(_)) = mailbox.back() {
-            return;
-        }
-        if let Delivery::Partial(outputs) = &mut delivery
-            && let Err(mut error) = charge_rows(outputs, limits)
-        {
-            if self.may_commit.get() {
-                error.state = SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
+        match charge_delivery(&mut delivery, limits) {
+            Ok(charge) => mailbox.push_back((delivery, charge)),
+            Err(error) => {
+                mailbox.push_back((Delivery::Terminated(error), None));
+                // The session finds this in `SessionHandle::terminate`, once the outcome is final.
+                if self.may_commit.get() {
+                    mailbox.push_back((Delivery::Failed(create_unknown_outcome_error()), None));
+                }
             }
-            delivery = Delivery::Terminated(error);
         }
-        mailbox.push_back(delivery);
         self.wake_session();
     }
 
@@ -74,19 +72,23 @@ impl SessionEntry {
     }
 }
 
-/// The charge is doubled, because a client that does not read also has the previous partial result
-/// in its output buffer.
-fn charge_rows(outputs: &mut [Output], limits: &Arc<Limits>) -> Result<(), SqlError> {
-    for output in outputs {
-        if let Output::Rows(rows) = output
-            && rows.len() > ALLOWANCE_SIZE
-        {
-            *rows = limits
-                .charge_transfer(2 * rows.len())?
-                .attach_to(rows.clone());
+/// Returns the charge for the time that `delivery` spends in the mailbox.
+fn charge_delivery(
+    delivery: &mut Delivery,
+    limits: &Arc<Limits>,
+) -> Result<Option<MemoryCharge>, SqlError> {
+    let outputs = match delivery {
+        Delivery::Partial(outputs) => outputs,
+        Delivery::Reply(reply) => {
+            reply.error = reply.error.take().map(abbreviate_error);
+            &mut reply.outputs
         }
-    }
-    Ok(())
+        _ => return Ok(None),
+    };
+    let size = outputs.iter().map(Output::get_size).sum();
+    (size > ALLOWANCE_SIZE)
+        .then(|| limits.charge_transfer(size))
+        .transpose()
 }
 
 /// What another process's shard needs to take over a [`SessionHandle`].
@@ -282,8 +284,35 @@ impl SessionHandle {
         poll_fn(|context| self.poll_delivery(context)).await
     }
 
+    /// Releases the lease once no request can commit any more, and discards the remaining deliveries.
+    /// Returns whether one of them belonged to a request that may have committed.
+    pub async fn terminate(&self, error: &SqlError) -> bool {
+        let mut may_have_committed = false;
+        poll_fn(|context| {
+            let mut is_open = false;
+            self.shard.update_router(self.database, |router, now| {
+                router.request_termination(self.id, error.clone(), now);
+                is_open = router.has_session(self.id);
+            });
+            while let Poll::Ready(delivery) = self.poll_delivery(context) {
+                may_have_committed |= match delivery {
+                    Delivery::Partial(_) | Delivery::Reply(_) => self.entry.may_commit.get(),
+                    Delivery::Failed(error) => {
+                        error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN
+                    }
+                    Delivery::Opened | Delivery::Terminated(_) => false,
+                };
+            }
+            match is_open {
+                true => Poll::Pending,
+                false => Poll::Ready(may_have_committed),
+            }
+        })
+        .await
+    }
+
     fn poll_delivery(&self, context: &Context<'_>) -> Poll<Delivery> {
-        if let Some(delivery) = self.entry.mailbox.borrow_mut().pop_front() {
+        if let Some((delivery, _)) = self.entry.mailbox.borrow_mut().pop_front() {
             return Poll::Ready(delivery);
         }
         self.register_waker(context);
@@ -300,8 +329,10 @@ impl SessionHandle {
             if let Poll::Ready(outcome) = poll_io(context) {
                 return Poll::Ready(outcome);
             }
-            if let Some(Delivery::Terminated(error)) = self.entry.mailbox.borrow().back() {
-                return Poll::Ready(Err(Interrupt::Fatal(error.clone())));
+            for (delivery, _) in self.entry.mailbox.borrow().iter() {
+                if let Delivery::Terminated(error) = delivery {
+                    return Poll::Ready(Err(Interrupt::Fatal(error.clone())));
+                }
             }
             self.register_waker(context);
             Poll::Pending

@@ -74,6 +74,8 @@ pub(crate) struct Shard {
     limits: Arc<Limits>,
     pub controller: ControllerClient,
     incarnation: watch::Sender<Option<Revision>>,
+    /// Becomes `incarnation` once the previous one's sessions have ended.
+    next_incarnation: Cell<Option<Revision>>,
     started_at: Instant,
     deadline_advanced: Notify,
     state: RefCell<State>,
@@ -116,6 +118,7 @@ pub(crate) async fn run_shard(
         node,
         limits: config.limits.clone(),
         incarnation: watch::Sender::default(),
+        next_incarnation: Cell::new(None),
         started_at: Instant::now(),
         deadline_advanced: Notify::new(),
         state: RefCell::default(),

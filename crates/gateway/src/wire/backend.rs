@@ -91,16 +91,14 @@ pub(crate) fn write_command_complete(output: &mut Vec<u8>, tag: impl Display) {
     });
 }
 
-/// Removes the `CommandComplete` that ends `output`, unless it has been flushed.
-pub(crate) fn retract_command_complete(output: &mut Vec<u8>) {
-    // A tag is shorter than 256 bytes, so its length field has the only other zeros.
-    const PREFIX: &[u8] = b"C\0\0\0";
-    if let Some((0, message)) = output.split_last()
-        && let Some(index) = message.iter().rposition(|byte| *byte == 0)
-        && let Some(earlier_messages) = message[..=index].strip_suffix(PREFIX)
-    {
-        output.truncate(earlier_messages.len());
-    }
+/// Returns the offset of the `CommandComplete` that ends `output`.
+pub(super) fn find_last_command_complete(output: &[u8]) -> Option<usize> {
+    // A tag is shorter than 251 bytes, so its length field has the only other zeros.
+    let message = output.strip_suffix(&[0])?;
+    let (start, rest) = message.split_at(message.iter().rposition(|byte| *byte == 0)? + 1);
+    let (length, tag) = rest.split_first()?;
+    let is_match = usize::from(*length) == tag.len() + 5;
+    Some(start.strip_suffix(b"C\0\0\0").filter(|_| is_match)?.len())
 }
 
 pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlError) {

@@ -28,6 +28,8 @@ const HEADER_SIZE: usize = 5;
 const READ_SIZE: usize = 64 << 10;
 /// A buffer that grew past this size is freed once it is empty.
 const MAX_RETAINED_CAPACITY: usize = 1 << 10;
+/// Room after large rows for the messages that end their result, which would otherwise double the buffer.
+const TRAILER_SIZE: usize = 4 << 10;
 
 thread_local! {
     static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; READ_SIZE].into());
@@ -41,6 +43,8 @@ pub(crate) struct Client {
     input_charge: Option<MemoryCharge>,
     has_input_grown: bool,
     pub output: Vec<u8>,
+    /// For the capacity of `output`, if that exceeds the allowance.
+    output_charge: Option<MemoryCharge>,
     /// The prefix of `output` that the socket has accepted.
     written_size: usize,
 }
@@ -54,6 +58,7 @@ impl Client {
             input_charge: None,
             has_input_grown: false,
             output: Vec::new(),
+            output_charge: None,
             written_size: 0,
         }
     }
@@ -180,6 +185,38 @@ impl Client {
         Some((tag, u32::from_be_bytes(length) as usize))
     }
 
+    pub fn append_rows(&mut self, rows: &[u8]) {
+        if rows.len() > ALLOWANCE_SIZE {
+            self.output.reserve_exact(rows.len() + TRAILER_SIZE);
+        }
+        self.output.extend_from_slice(rows);
+    }
+
+    /// Removes and returns the last message, if it is an unsent `CommandComplete`.
+    pub fn retract_command_complete(&mut self) -> Vec<u8> {
+        let offset = backend::find_last_command_complete(self.get_unwritten_output());
+        offset.map_or_else(Vec::new, |offset| {
+            self.output.split_off(self.written_size + offset)
+        })
+    }
+
+    /// Must precede any wait during which `output` may be large. If memory has no room for the output,
+    /// this discards it, and the connection has to close.
+    pub fn charge_output(&mut self) -> Outcome {
+        let size = self.output.capacity();
+        if size <= ALLOWANCE_SIZE {
+            return Ok(());
+        }
+        let charge = (self.output_charge).get_or_insert_with(|| self.slot.limits.create_charge());
+        charge.resize_for_transfer(size).map_err(|error| {
+            (self.output, self.output_charge) = (Vec::new(), None);
+            match std::mem::take(&mut self.written_size) {
+                0 => Interrupt::Fatal(error),
+                _ => Interrupt::Disconnected,
+            }
+        })
+    }
+
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
         while self.written_size < self.output.len() {
             let unwritten = &self.output[self.written_size..];
@@ -191,7 +228,7 @@ impl Client {
         self.written_size = 0;
         self.output.clear();
         if self.output.capacity() > MAX_RETAINED_CAPACITY {
-            self.output = Vec::new();
+            (self.output, self.output_charge) = (Vec::new(), None);
         }
         Poll::Ready(Ok(ready!(Pin::new(&mut self.socket).poll_flush(context))?))
     }
@@ -211,6 +248,7 @@ impl Client {
 
     /// Closing a socket with unread input resets it, which could discard the error on its way.
     async fn shut_down(&mut self) -> Outcome {
+        self.charge_output()?;
         self.flush().await?;
         poll_fn(|context| Pin::new(&mut self.socket).poll_shutdown(context)).await?;
         loop {

@@ -8,6 +8,9 @@ mod socket;
 pub(crate) use client::Client;
 use tenure_protocol::{SqlError, SqlState};
 
+/// An error can quote a value of any size, and a session holds its error without a charge.
+const MAX_ERROR_FIELD_SIZE: usize = 8 << 10;
+
 /// Why a connection stops processing its current message.
 #[derive(Debug)]
 pub(crate) enum Interrupt {
@@ -23,7 +26,7 @@ pub(crate) type Outcome<T = ()> = Result<T, Interrupt>;
 
 impl Interrupt {
     pub fn create_error(state: SqlState, message: impl Into<String>) -> Self {
-        Self::Error(SqlError::new(state, message))
+        Self::Error(abbreviate_error(SqlError::new(state, message)))
     }
 
     pub fn create_violation(message: impl Into<String>) -> Self {
@@ -33,6 +36,7 @@ impl Interrupt {
 
 impl From<SqlError> for Interrupt {
     fn from(error: SqlError) -> Self {
+        let error = abbreviate_error(error);
         if error.state.is_fatal() {
             Self::Fatal(error)
         } else {
@@ -45,4 +49,18 @@ impl From<std::io::Error> for Interrupt {
     fn from(_: std::io::Error) -> Self {
         Self::Disconnected
     }
+}
+
+pub(crate) fn abbreviate_error(mut error: SqlError) -> SqlError {
+    let abbreviate = |text: &str| match text.len() > MAX_ERROR_FIELD_SIZE {
+        true => format!(
+            "{}...",
+            &text[..text.floor_char_boundary(MAX_ERROR_FIELD_SIZE - 3)]
+        ),
+        false => text.to_owned(),
+    };
+    error.message = abbreviate(&error.message);
+    error.hint = error.hint.as_deref().map(abbreviate);
+    error.context = error.context.as_deref().map(|text| abbreviate(text).into());
+    error
 }

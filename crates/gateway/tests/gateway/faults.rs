@@ -25,7 +25,7 @@ async fn fail_over(cluster: &Cluster) -> Writer {
     successor
 }
 
-async fn start_hanging(cluster: &Cluster, client: &mut RawClient, sql: &str) {
+pub async fn start_hanging(cluster: &Cluster, client: &mut RawClient, sql: &str) {
     cluster.writer.take_steps();
     client.push_query(sql).send_messages().await;
     wait_until(|| !cluster.writer.lock_state().requests.is_empty()).await;
@@ -96,7 +96,7 @@ async fn lost_writer_gives_each_session_its_own_outcome() {
     assert_eq!(reading.read_until('Z').await, "E(40001) Z(I)");
     assert_eq!(in_block.run_query("UPDATE b").await, "E(40001) Z(E)");
     assert_eq!(in_block.run_query("UPDATE c").await, "E(25P02) Z(E)");
-    assert_eq!(in_block.run_query("COMMIT").await, "C(ROLLBACK) Z(I)");
+    assert_eq!(in_block.run_query("COMMIT").await, "E(40001) Z(I)");
     assert_eq!(leaving.run_query("ROLLBACK").await, "C(ROLLBACK) Z(I)");
     assert_eq!(temp.read_until('Z').await, "E(FATAL 57P02) EOF");
     // Only the two requests that name a lost transaction were sent, and the successor refused them.

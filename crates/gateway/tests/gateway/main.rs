@@ -3,6 +3,7 @@
 mod cluster;
 mod extended;
 mod faults;
+mod outcomes;
 mod raw_client;
 mod simple;
 mod startup;

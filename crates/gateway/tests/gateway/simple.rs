@@ -257,7 +257,7 @@ async fn copy_from_client_is_one_transaction() {
         .push_message(b'c', &[]);
     assert_eq!(client.read_until('Z').await, "C(COPY 3) Z(I)");
     let steps = cluster.writer.take_steps();
-    assert_eq!(steps, "Describe | Begin Execute | Commit");
+    assert_eq!(steps, "Begin Describe Describe | Execute | Commit");
 
     client.push_query("COPY t FROM STDIN").read_until('G').await;
     client
@@ -266,7 +266,7 @@ async fn copy_from_client_is_one_transaction() {
     assert_eq!(client.read_until('Z').await, "E(57014) Z(I)");
     assert_eq!(
         cluster.writer.take_steps(),
-        "Describe | Begin Execute | Rollback"
+        "Begin Describe Describe | Execute | Rollback"
     );
 
     client.push_query("COPY t FROM STDIN").read_until('G').await;
@@ -294,11 +294,10 @@ async fn failed_commit_replaces_the_last_command_tag_of_a_query() {
     client.push_query("COPY t FROM STDIN").read_until('G').await;
     client.push_message(b'd', &[b"a\n"]).push_message(b'c', &[]);
     assert_eq!(client.read_until('Z').await, "E(23503) Z(I)");
-    // In the extended protocol, the commit belongs to the `Sync`.
     let transcript = client
         .push_statement("UPDATE a")
         .push_statement("UPDATE b")
         .run_sync()
         .await;
-    assert_eq!(transcript, "1 2 C(UPDATE 1) 1 2 C(UPDATE 1) E(23503) Z(I)");
+    assert_eq!(transcript, "1 2 C(UPDATE 1) 1 2 E(23503) Z(I)");
 }

@@ -2,6 +2,7 @@
 //!
 //! - `SELECT <n>` returns `n` rows, and `SELECT $1` its parameter. A large result is streamed.
 //! - `fail` makes it fail with `23505`, and `missing` makes even its description fail.
+//!   A rollback to the savepoint `fail` gets `54000`.
 //! - `stale` makes it fail with `0A000`, as after a change of its result type.
 //! - `hang` leaves it unanswered until it is cancelled.
 //! - `TEMP` gives the session temp objects, and `PRAGMA` a changed PRAGMA.
@@ -50,7 +51,7 @@ pub struct State {
     pub requests: Vec<Request>,
     /// The responses that wait for a `Continue`.
     pub unsent: VecDeque<SessionResponse>,
-    hanging: BTreeMap<SessionId, SessionState>,
+    pub hanging: BTreeMap<SessionId, SessionState>,
     has_savepoint: bool,
     remaining_row_count: usize,
 }
@@ -261,6 +262,9 @@ impl State {
                     .transaction
                     .take()
                     .expect("no transaction to end");
+            }
+            Step::RollbackToSavepoint(name) if name == "fail" => {
+                return Err(SqlState::PROGRAM_LIMIT_EXCEEDED);
             }
             Step::Savepoint(_) => self.has_savepoint = true,
             Step::DiscardTempObjects => reply.state.temp_objects = None,

@@ -43,7 +43,9 @@ pub(super) fn parse_command<'a>(command: Token<'a>, cursor: &mut Cursor<'a>) -> 
                 tag: CommandTag("START TRANSACTION"),
             }
         }
-        _ if command.matches_text("SAVEPOINT") => Statement::Savepoint(cursor.take_name()?),
+        _ if command.matches_text("SAVEPOINT") => {
+            Statement::Savepoint(take_savepoint_name(cursor)?)
+        }
         _ if command.matches_text("RELEASE") => {
             Statement::ReleaseSavepoint(parse_savepoint_name(cursor)?)
         }
@@ -129,7 +131,13 @@ fn parse_rollback<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
 
 fn parse_savepoint_name(cursor: &mut Cursor<'_>) -> Result<String, SqlError> {
     cursor.accept("SAVEPOINT");
-    cursor.take_name()
+    take_savepoint_name(cursor)
+}
+
+/// Truncates the name, as PostgreSQL does.
+fn take_savepoint_name(cursor: &mut Cursor<'_>) -> Result<String, SqlError> {
+    let name = cursor.take_name()?;
+    Ok(name[..name.floor_char_boundary(crate::schema::MAX_NAME_LENGTH)].to_owned())
 }
 
 fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {

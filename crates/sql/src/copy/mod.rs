@@ -15,6 +15,7 @@ pub(crate) use rows::CopyTarget;
 pub use rows::{CopyRow, pack_row};
 pub(crate) use statement::{CopyDirection, CopyStatement};
 pub use statement::{CopyFormat, CopyOptions};
+pub use translation::build_copy_column_query;
 pub(crate) use translation::build_statement;
 
 /// Starts the binary format. A 32-bit flag field and the length of a header extension follow.

@@ -7,6 +7,9 @@ use crate::codec::parse_bool;
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 
+/// Bounds how much a row grows when it is encoded.
+const MAX_NULL_LENGTH: usize = 255;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyFormat {
     Text,
@@ -70,6 +73,10 @@ impl CopyOptions {
         };
         for (name, value) in list {
             options.apply_flag(name, value.as_deref())?;
+        }
+        if options.null.len() > MAX_NULL_LENGTH {
+            let message = format!("the NULL string of COPY exceeds {MAX_NULL_LENGTH} bytes");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let is_delimiter_ambiguous = if is_csv {
             options.delimiter == quote

@@ -16,9 +16,7 @@ pub(crate) fn build_statement(
     sql: &str,
     schema: Schema<'_>,
 ) -> Result<(String, Option<Box<CopyTarget>>), SqlError> {
-    let mut cursor = Cursor::new(sql);
-    cursor.expect("COPY")?;
-    let copy = CopyStatement::parse(&mut cursor)?;
+    let copy = parse_statement(sql)?;
     let source = copy.source;
     let query = match (copy.direction, &copy.columns[..]) {
         (CopyDirection::In, columns) => {
@@ -55,6 +53,18 @@ pub(crate) fn build_statement(
         (_, columns) => format!("SELECT {} FROM {source}", columns.join(", ")),
     };
     Ok((query, None))
+}
+
+/// For a `COPY FROM` without a column list, returns a statement whose result has the columns that it fills.
+pub fn build_copy_column_query(sql: &str) -> Result<Option<String>, SqlError> {
+    let copy = parse_statement(sql)?;
+    Ok((copy.columns.is_empty()).then(|| format!("COPY {} TO STDOUT", copy.source)))
+}
+
+fn parse_statement(sql: &str) -> Result<CopyStatement<'_>, SqlError> {
+    let mut cursor = Cursor::new(sql);
+    cursor.expect("COPY")?;
+    CopyStatement::parse(&mut cursor)
 }
 
 fn parse_path(table: &str) -> Result<Vec<Identifier>, SqlError> {

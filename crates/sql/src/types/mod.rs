@@ -14,7 +14,7 @@ use tenure_protocol::statement::TypeOid;
 use self::catalog::CATALOG_TYPES;
 pub use self::catalog::CatalogType;
 pub(crate) use self::oids::*;
-pub use self::oids::{get_type_size, oid};
+pub use self::oids::{VOID, get_type_size, oid};
 
 /// The collation of `numeric`. The `sqlite3` shell has one with this name and order.
 pub const NUMERIC_COLLATION: &str = "decimal";

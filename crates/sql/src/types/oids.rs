@@ -68,7 +68,7 @@ define_types! {
 /// PostgreSQL's `unknown`, which some drivers declare in place of [`TypeOid::UNSPECIFIED`].
 pub(crate) const UNKNOWN: TypeOid = TypeOid(705);
 /// The result of a function that returns nothing. Its one value is empty.
-pub(crate) const VOID: TypeOid = TypeOid(2278);
+pub const VOID: TypeOid = TypeOid(2278);
 
 pub(crate) fn iter_type_infos() -> impl Iterator<Item = &'static TypeInfo> {
     TYPES

@@ -1,0 +1,83 @@
+//! Ends a session on the server's initiative.
+//!
+//! A client that gets `08007` checks whether its write took effect, so the write must not commit after
+//! that. A session whose request still can is therefore ended only when that request has.
+
+use std::time::Duration;
+
+use tenure_protocol::messages::session::{SessionCommand, SessionResponse};
+use tenure_protocol::{SessionId, SqlError};
+
+use super::commands::{Command, Stage};
+use super::{Action, Delivery, Router, create_unknown_outcome_error};
+
+impl Router {
+    /// Closes a session with `error`. A request that can still commit is canceled and awaited first.
+    pub fn request_termination(&mut self, id: SessionId, error: SqlError, now: Duration) {
+        match self
+            .sessions
+            .get_mut(&id)
+            .and_then(|it| it.command.as_mut())
+        {
+            Some(command) if command.termination.is_some() => {}
+            Some(command) if command.may_commit && command.stage != Stage::Held => {
+                command.termination = Some(error);
+                self.interrupt_request(id, now);
+                // The writer may be waiting for a client that does not read.
+                self.send_to_recipient(id, SessionCommand::Continue);
+            }
+            _ => self.terminate_session(id, error, now),
+        }
+    }
+
+    pub fn request_all_terminations(&mut self, error: &SqlError, now: Duration) {
+        for id in self.find_sessions(|_| true) {
+            self.request_termination(id, error.clone(), now);
+        }
+    }
+
+    /// Closes all sessions at once. None of their requests can commit any more.
+    pub fn terminate_all_sessions(&mut self, error: &SqlError, now: Duration) {
+        for id in self.find_sessions(|_| true) {
+            self.terminate_session(id, error.clone(), now);
+        }
+    }
+
+    /// Closes a session at once with `error`, after `08007` if its request may have committed.
+    pub(super) fn terminate_session(&mut self, id: SessionId, error: SqlError, now: Duration) {
+        let Some(session) = self.sessions.get(&id) else {
+            return;
+        };
+        if (session.command.as_ref()).is_some_and(Command::may_have_committed) {
+            let delivery = Delivery::Failed(create_unknown_outcome_error());
+            self.actions.push_back(Action::Deliver(id, delivery));
+        }
+        self.actions
+            .push_back(Action::Deliver(id, Delivery::Terminated(error)));
+        self.close_session(id, now);
+    }
+
+    /// Returns the error of the termination that waits for the session's request.
+    pub(super) fn find_termination(&self, id: SessionId) -> Option<SqlError> {
+        self.sessions
+            .get(&id)?
+            .command
+            .as_ref()?
+            .termination
+            .clone()
+    }
+
+    /// Takes a response to a request whose session then ends with `error`.
+    pub(super) fn advance_termination(
+        &mut self,
+        id: SessionId,
+        error: SqlError,
+        response: &SessionResponse,
+        now: Duration,
+    ) {
+        match response {
+            SessionResponse::Partial(_) => self.continue_request(id),
+            _ => self.terminate_session(id, error, now),
+        }
+    }
+}

@@ -1,0 +1,137 @@
+//! Reports a failed request or the session's end so that no driver mistakes the transaction's outcome.
+//!
+//! In PostgreSQL, closing a cursor or leaving a savepoint fails only together with the connection, so
+//! drivers ignore its error. Most also ignore the tag `ROLLBACK` that answers a failed block's `COMMIT`.
+//! Here the connection outlives a writer, and some errors end a transaction in spite of its savepoints.
+//! The block is then *lost*: such cleanup succeeds, and statements and `COMMIT` fail with `40001`.
+
+use tenure_protocol::statement::Step;
+use tenure_protocol::{SqlError, SqlState};
+
+use super::Session;
+use super::batch::{Response, StepOutput};
+use super::transaction::Transaction;
+use crate::routing::create_unknown_outcome_error;
+use crate::wire::backend::{self, Severity, TransactionStatus};
+use crate::wire::{Interrupt, Outcome};
+
+impl Session {
+    /// Handles the failure of the batch's first remaining step.
+    pub(super) fn fail_batch(&mut self, error: SqlError) -> Outcome {
+        let error = match error.into() {
+            Interrupt::Error(error) => error,
+            interrupt => return Err(interrupt),
+        };
+        let Some(Response::Step {
+            output,
+            is_in_block: true,
+        }) = self.batch.responses.front()
+        else {
+            return Err(self.skip_responses(error));
+        };
+        let is_cleanup = matches!(output, StepOutput::Bookkeeping(step)
+            if !matches!(**step, Step::Savepoint(_)) && self.savepoints.check_step(step).is_ok());
+        let is_lost = self.state.transaction.is_none()
+            && (error.state == SqlState::SERIALIZATION_FAILURE
+                || !self.savepoints.names.is_empty());
+        if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN {
+            self.savepoints.clear();
+        } else if is_cleanup || is_lost {
+            let loss = self
+                .transaction_loss
+                .insert(create_loss_error(&error))
+                .clone();
+            if is_cleanup {
+                backend::write_error(&mut self.client.output, Severity::Warning, &loss);
+                return self.run_lost_batch(loss);
+            }
+        }
+        Err(self.skip_responses(error))
+    }
+
+    /// Answers the batch of a lost block without the writer.
+    pub(super) fn run_lost_batch(&mut self, loss: SqlError) -> Outcome {
+        self.batch.steps.clear();
+        self.batch.may_commit = false;
+        while let Some(Response::Step { output, .. }) = self.batch.responses.front() {
+            let result = match output {
+                StepOutput::Bookkeeping(step) => self.savepoints.check_step(step),
+                _ => Err(loss.clone()),
+            };
+            result.map_err(|error| self.skip_responses(error))?;
+            self.finish_step();
+        }
+        Ok(())
+    }
+
+    /// Drops the responses from the failed step on, and undoes what their messages changed.
+    fn skip_responses(&mut self, error: SqlError) -> Interrupt {
+        // PostgreSQL finds a changed result type at `Bind`, and postgres.js retries only then.
+        if let (SqlState::FEATURE_NOT_SUPPORTED, Some(offset)) =
+            (error.state, self.batch.bind_offset)
+        {
+            self.client.output.truncate(offset);
+        }
+        self.retract_tag_before_commit();
+        let is_in_block = match self.batch.responses.front() {
+            // Any step may have run. A COMMIT among them has ended the block, whatever its outcome,
+            // and a block left failed would go on to report a rollback that may not have happened.
+            _ if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
+                self.transaction.is_block()
+            }
+            Some(Response::Step { is_in_block, .. }) => *is_in_block,
+            _ => self.transaction.is_block(),
+        };
+        self.transaction = match is_in_block {
+            true => Transaction::Failed,
+            false => Transaction::Idle,
+        };
+        // Whichever transaction is left may have written before this batch ended it.
+        self.has_write = is_in_block;
+        while let Some(response) = self.batch.responses.pop_back() {
+            if let Response::StatementChanged { name, previous, .. } = response {
+                self.statements.replace(name, previous);
+            }
+        }
+        error.into()
+    }
+
+    /// Takes back the last statement's tag, if that has not been sent and only its implicit commit follows.
+    /// tokio-postgres and postgres.js report success at the tag, without waiting for `ReadyForQuery`.
+    fn retract_tag_before_commit(&mut self) -> Vec<u8> {
+        let is_commit_next = match self.batch.responses.front() {
+            Some(Response::Step { output, .. }) => matches!(output, StepOutput::ImplicitCommit),
+            _ => self.transaction == Transaction::Implicit,
+        };
+        match is_commit_next {
+            true => self.client.retract_command_complete(),
+            false => Vec::new(),
+        }
+    }
+
+    /// Flushes output that the client has not asked for yet.
+    pub(super) async fn flush_all_but_uncommitted_tag(&mut self) -> Outcome {
+        let tag_message = self.retract_tag_before_commit();
+        self.flush_output().await?;
+        self.client.output.extend(tag_message);
+        Ok(())
+    }
+
+    /// Precedes a fatal error, which by itself says that the client's last messages had no effect.
+    pub(super) async fn report_interrupted_commit(&mut self, error: &SqlError) {
+        self.retract_tag_before_commit();
+        if self.handle.terminate(error).await || self.has_unreported_commit {
+            let output = &mut self.client.output;
+            backend::write_error(output, Severity::Error, &create_unknown_outcome_error());
+            backend::write_ready_for_query(output, TransactionStatus::Idle);
+        }
+    }
+}
+
+fn create_loss_error(cause: &SqlError) -> SqlError {
+    if cause.state == SqlState::SERIALIZATION_FAILURE {
+        return cause.clone();
+    }
+    let message = format!("the whole transaction was rolled back after an error ({cause})");
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
+}
