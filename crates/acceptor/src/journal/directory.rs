@@ -1,11 +1,14 @@
 //! The locked data directory and the names of the files in it.
 
 use std::fs::{self, File, TryLockError};
+use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
 use super::{IoContext, JournalError};
 
 const SEGMENT_SUFFIX: &str = ".segment";
+/// The name of a segment between its release and its deletion.
+const RELEASED_NAME: &str = "released";
 
 #[derive(Debug)]
 pub struct Directory {
@@ -48,6 +51,24 @@ impl Directory {
         }
         sequences.sort_unstable();
         Ok(sequences)
+    }
+
+    /// A file system may free a file's blocks before its unlink is durable. So the segment first
+    /// loses its name, and a power loss cannot return it to the chain with damaged contents.
+    pub(super) fn remove_segment(&self, sequence: u64) -> Result<(), JournalError> {
+        let path = self.get_segment_path(sequence);
+        fs::rename(&path, self.path.join(RELEASED_NAME)).add_context("rename", &path)?;
+        self.finish_removal()
+    }
+
+    /// Makes all renames durable, and deletes the released segment if there is one.
+    pub(super) fn finish_removal(&self) -> Result<(), JournalError> {
+        self.sync()?;
+        let path = self.path.join(RELEASED_NAME);
+        match fs::remove_file(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.add_context("remove", &path),
+        }
     }
 
     pub(super) fn sync(&self) -> Result<(), JournalError> {

@@ -156,7 +156,8 @@ impl Preparer {
 
     /// Syncs the directory after each file, so that a crash leaves no hole in the sequence.
     fn release_oldest(&mut self) -> Result<(), JournalError> {
-        let path = self.directory.get_segment_path(self.existing.start);
+        let sequence = self.existing.start;
+        let path = self.directory.get_segment_path(sequence);
         self.existing.start += 1;
         let length = fs::metadata(&path).add_context("inspect", &path)?.len();
         if self.spare_count < MAX_SPARE_COUNT && length == u64::from(self.segment_size) {
@@ -164,8 +165,7 @@ impl Preparer {
             fs::rename(&path, &target).add_context("rename", &path)?;
             self.publish_spare(target)
         } else {
-            fs::remove_file(&path).add_context("remove", &path)?;
-            self.directory.sync()
+            self.directory.remove_segment(sequence)
         }
     }
 

@@ -1,5 +1,8 @@
 //! Finds the valid prefix of the journal after a restart.
 //!
+//! It starts at the first segment with a valid header. A file before that one was released, or its
+//! logs end at their first gap.
+//!
 //! The prefix ends at the first entry that does not verify. Usually that is a torn tail or the
 //! unused rest of the last segment. If later segments exist, entries were lost, and the prefix is
 //! the journal as it was at an earlier time. The protocol tolerates that like any outdated disk.
@@ -24,8 +27,8 @@ impl ReplayedSegments {
     }
 
     fn is_continued_by(&self, header: &SegmentHeader) -> bool {
-        header.sequence == self.get_range().end
-            && self.ends.last().is_none_or(|end| *end == header.previous)
+        (self.ends.last())
+            .is_none_or(|end| header.sequence == self.get_range().end && *end == header.previous)
     }
 }
 
@@ -33,6 +36,7 @@ pub fn replay_segments(
     directory: &Directory,
     mut visit_entry: impl FnMut(Position, &[u8]) -> Result<(), JournalError>,
 ) -> Result<ReplayedSegments, JournalError> {
+    directory.finish_removal()?;
     let sequences = directory.list_segments()?;
     let mut replayed = ReplayedSegments {
         first_sequence: sequences.first().copied().unwrap_or(1),
@@ -43,6 +47,9 @@ pub fn replay_segments(
         let path = directory.get_segment_path(sequence);
         match read_segment(&path, sequence, &mut bytes)? {
             Some(header) if replayed.is_continued_by(&header) => {
+                if replayed.ends.is_empty() {
+                    replayed.first_sequence = sequence;
+                }
                 let end = visit_entries(&header, &bytes, &mut visit_entry)?;
                 replayed.ends.push(end);
             }

@@ -225,3 +225,28 @@ fn oversized_entry_is_read_from_memory_only_until_its_sync() {
     let replayed = TestJournal::open(directory.path()).unwrap().replayed;
     assert_eq!(replayed, [payload, b"next".to_vec()]);
 }
+
+#[test]
+fn released_segment_that_returns_without_its_blocks_hides_no_later_one() {
+    let directory = tempfile::tempdir().unwrap();
+    for payload in [b"gone", b"kept", b"last"] {
+        let mut journal = TestJournal::open(directory.path()).unwrap();
+        journal.write_entry(payload).unwrap();
+    }
+    let zeros = [0; SEGMENT_SIZE as usize];
+    fs::write(get_segment_path(directory.path(), 1), zeros).unwrap();
+    for _ in 0..2 {
+        let journal = TestJournal::open(directory.path()).unwrap();
+        assert_eq!(journal.replayed, [b"kept", b"last"]);
+    }
+}
+
+#[test]
+fn segment_loses_its_name_before_its_blocks() {
+    let directory = tempfile::tempdir().unwrap();
+    let locked = super::Directory::lock(directory.path()).unwrap();
+    // A directory can be renamed but not unlinked, which stops the removal between its steps.
+    fs::create_dir(get_segment_path(directory.path(), 1)).unwrap();
+    locked.remove_segment(1).unwrap_err();
+    assert_eq!(locked.list_segments().unwrap(), [0; 0]);
+}

@@ -115,7 +115,7 @@ impl HostedWriter {
         }
     }
 
-    fn check_commits(&self) {
+    pub(super) fn check_commits(&self) {
         let (mut observed, engine) = (self.observed.borrow_mut(), self.engine.borrow());
         let commit_lsn = (self.machine.borrow().get_commit_lsn()).min(engine.get_head_lsn());
         if commit_lsn > observed.commit_lsn {

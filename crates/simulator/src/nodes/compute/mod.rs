@@ -121,6 +121,8 @@ impl Compute {
 
 impl HostedWriter {
     fn update_oldest_snapshot(&self) -> Option<Lsn> {
+        // An acknowledgement may have arrived since the writer's last turn.
+        self.check_commits();
         let engine_lsn = self.engine.borrow().get_oldest_snapshot_lsn();
         (self.machine.borrow_mut()).update_oldest_snapshot(Some(engine_lsn), get_local_time())
     }
