@@ -328,3 +328,44 @@ async fn a_branch_has_the_settings_of_its_ancestor_unless_it_names_its_own() {
         "migrate"
     );
 }
+
+#[tokio::test]
+async fn a_postponed_handoff_whose_candidate_has_a_term_permits_a_branch() {
+    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    let schema = "CREATE TABLE items (id INTEGER PRIMARY KEY, payload BLOB)";
+    client.batch_execute(schema).await.unwrap();
+
+    let armed_path = cluster.get_data_path().join("after-handoff-term");
+    let reached_path = armed_path.with_extension("reached");
+    std::fs::write(armed_path, "").unwrap();
+    let handoff = cluster.request_handoff("shop", json!({})).await;
+    wait_until("the candidate has a term", async || reached_path.exists()).await;
+    client
+        .batch_execute("CREATE TEMP TABLE scratch (id INTEGER)")
+        .await
+        .unwrap();
+    std::fs::remove_file(reached_path).unwrap();
+    cluster.wait_for_handoff_state(&handoff, "postponed").await;
+
+    insert_items(&client, 3).await;
+    let branch = create_branch(&cluster, "copy", json!({"name": "shop"})).await;
+    assert_eq!(count_stored_items(&cluster, &branch).await, 3);
+}
+
+#[tokio::test]
+async fn a_past_state_needs_no_writer() {
+    let (cluster, _, client) = start_shop(&["--no-restart"], json!({})).await;
+    insert_items(&client, 3).await;
+    let lsn = get_commit_lsn(&cluster, "shop").await;
+    insert_items(&client, 1).await;
+    let compute_ids = cluster.list_node_ids("compute");
+    for id in &compute_ids {
+        cluster.kill_node(id).await;
+    }
+    let branch = create_branch(&cluster, "copy", json!({"name": "shop", "lsn": lsn})).await;
+    cluster.start_node(&compute_ids[0]);
+    cluster.wait_for_node_state(&compute_ids[0], "up").await;
+    assert_eq!(count_items(&cluster.connect(&branch).await).await, 3);
+}

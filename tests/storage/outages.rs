@@ -275,3 +275,37 @@ async fn reads_and_feeds_that_keep_failing_post_notices_until_they_succeed() {
     wait_for_notice("cannot ", false).await;
     assert_eq!(count_stored_items(&cluster, &shop).await, 0);
 }
+
+#[tokio::test]
+async fn a_quiet_commit_is_uploaded_although_the_first_polls_are_lost() {
+    let arguments = ["--compute", "small=1", "--no-restart"];
+    let cluster = TestCluster::start(&arguments).await;
+    for id in PAGE_SERVERS {
+        let flags = ["--upload-interval-ms=20", "--idle-timeout-ms=300"];
+        restart_with_flags(&cluster, id, &flags).await;
+    }
+    let database = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&database).await;
+    let create_table = async |name: &str| {
+        let sql = format!("CREATE TABLE \"{name}\" (id INTEGER)");
+        client.batch_execute(&sql).await.unwrap();
+    };
+    let is_uploaded =
+        async || get_trim_lsn(&cluster, "shop").await >= get_commit_lsn(&cluster, "shop").await;
+    create_table("first").await;
+    wait_until("the first commit is uploaded", is_uploaded).await;
+    // One of them is the uploader.
+    for id in PAGE_SERVERS {
+        // It unloads the database meanwhile.
+        tokio::time::sleep(Duration::from_secs(1)).await;
+        let path = cluster.get_data_path().join(format!("before-poll-of-{id}"));
+        fs::write(&path, "").unwrap();
+        create_table(id).await;
+        // No poll that reaches the failpoint is ever released.
+        for _ in 0..100 {
+            fs::write(&path, "").unwrap();
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+        wait_until("the quiet commit is uploaded", is_uploaded).await;
+    }
+}

@@ -37,6 +37,7 @@ mod server;
 mod shard;
 mod size;
 mod storage;
+mod uploader_progress;
 mod usage;
 mod watchdog;
 mod writer_handle;

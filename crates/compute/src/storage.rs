@@ -10,16 +10,17 @@ use bytes::Bytes;
 use futures::future::LocalBoxFuture;
 use tenure_consensus::writer::Timestamp;
 use tenure_engine::{Database, DatabaseConfig, EngineError, Storage};
-use tenure_node::FailureTracker;
+use tenure_node::{FailureTracker, wait_at_failpoint};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{Lsn, Peer, SqlError};
+use tenure_protocol::{Lsn, Peer, Revision, SqlError};
 use tokio::task::spawn_local;
 
 use crate::context::ShardContext;
 use crate::load::LoadMeter;
 use crate::pacer::Pacer;
 use crate::prefetch::Prefetcher;
+use crate::uploader_progress::UploaderProgress;
 use crate::writer_handle::WriterHandle;
 
 /// Writes wait while a majority of acceptors lacks this much of the log.
@@ -38,6 +39,7 @@ pub struct WriterStorage {
     pub subscriber: RefCell<Option<Rc<dyn RecordSubscriber>>>,
     prefetcher: Rc<Prefetcher>,
     pacer: RefCell<Pacer>,
+    uploader_progress: Cell<UploaderProgress>,
     backlog_failures: RefCell<FailureTracker>,
     /// The holder of the write lock, if it is waiting for the acceptors.
     capacity_waiter: Cell<Option<Waker>>,
@@ -51,6 +53,7 @@ impl WriterStorage {
             writer: Rc::clone(writer),
             load_meter: LoadMeter::default(),
             pacer: RefCell::default(),
+            uploader_progress: Cell::default(),
             backlog_failures: operator.track_failures("accept writes").into(),
             subscriber: RefCell::default(),
             prefetcher: Prefetcher::new(context, writer),
@@ -90,7 +93,15 @@ impl WriterStorage {
     }
 
     pub fn needs_progress(&self) -> bool {
-        self.pacer.borrow().needs_progress()
+        self.pacer.borrow().needs_progress() || self.is_uploader_behind()
+    }
+
+    fn is_uploader_behind(&self) -> bool {
+        let machine = self.writer.get_machine();
+        let (revision, commit_lsn) = (machine.get_config().revision, machine.get_commit_lsn());
+        commit_lsn > Lsn::ZERO
+            && !self.writer.is_engine_closed()
+            && !(self.uploader_progress.get()).has_reached(revision, commit_lsn)
     }
 
     /// Wakes the write that waits for the acceptors, if they have caught up.
@@ -197,11 +208,16 @@ pub fn request_progress<'a>(
     let now = context.scheduler.get_time();
     let mut storages_by_page_server = BTreeMap::<Peer, Vec<_>>::new();
     for storage in storages {
-        if storage.update_pacer(now) {
-            for peer in storage.writer.get_page_servers() {
-                let storages = storages_by_page_server.entry(peer).or_default();
-                storages.push(Rc::clone(storage));
-            }
+        let peer_count = match storage.update_pacer(now) {
+            true => usize::MAX,
+            false => storage.is_uploader_behind().into(),
+        };
+        let machine = storage.writer.get_machine();
+        let config = machine.get_config();
+        // The uploader is the first.
+        for (index, peer) in config.page_servers.iter().take(peer_count).enumerate() {
+            let storages = storages_by_page_server.entry(peer.clone()).or_default();
+            storages.push((Rc::clone(storage), (index == 0).then_some(config.revision)));
         }
     }
     for (peer, storages) in storages_by_page_server {
@@ -209,12 +225,25 @@ pub fn request_progress<'a>(
     }
 }
 
-async fn fetch_progress(context: Rc<ShardContext>, peer: Peer, storages: Vec<Rc<WriterStorage>>) {
-    let sources = storages.iter().map(|it| it.writer.get_log_source());
+/// Each of `storages` comes with the revision in which `peer` is its uploader, if it is.
+async fn fetch_progress(
+    context: Rc<ShardContext>,
+    peer: Peer,
+    storages: Vec<(Rc<WriterStorage>, Option<Revision>)>,
+) {
+    wait_at_failpoint(&format!("before-poll-of-{}", peer.id)).await;
+    let sources = storages.iter().map(|(it, _)| it.writer.get_log_source());
     let request = PageServerRequest::GetProgress(sources.collect());
     let response = context.pages.call(&peer, &request, PROGRESS_POLL_TIMEOUT);
     if let Ok(PageServerResponse::Progress(reports)) = response.await {
-        for (storage, progress) in storages.iter().zip(reports) {
+        for ((storage, uploader_revision), progress) in storages.iter().zip(reports) {
+            if let Some(config_revision) = *uploader_revision {
+                let reported = UploaderProgress {
+                    config_revision,
+                    ingested_lsn: progress.ingested_lsn,
+                };
+                storage.uploader_progress.update(|it| it.max(reported));
+            }
             storage.pacer.borrow_mut().record_progress(progress);
         }
     }

@@ -29,6 +29,9 @@ pub struct Options {
     /// The longest time until a record is uploaded
     #[arg(long, value_name = "MS", default_value_t = Config::default().upload_interval.as_millis() as u64)]
     pub upload_interval_ms: u64,
+    /// The time without a request or record after which a database is unloaded. It exists for tests
+    #[arg(long, hide = true, default_value_t = Config::default().idle_timeout.as_millis() as u64)]
+    pub idle_timeout_ms: u64,
     /// The limit on records in memory, across all databases
     #[arg(long, value_name = "MIB", default_value_t = (Config::default().memory_limit >> 20) as u32,
           value_parser = clap::value_parser!(u32).range(1..))]
@@ -55,6 +58,7 @@ impl Options {
                 .then(|| PathBuf::from(&self.object_store)),
             upload_size: (self.upload_size_mib as usize) << 20,
             upload_interval: Duration::from_millis(self.upload_interval_ms),
+            idle_timeout: Duration::from_millis(self.idle_timeout_ms),
             memory_limit: (self.memory_limit_mib as usize) << 20,
             block_cache_size: u64::from(self.block_cache_mib) << 20,
             disk_cache_size: u64::from(self.disk_cache_mib) << 20,

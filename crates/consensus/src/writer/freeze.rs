@@ -105,6 +105,9 @@ impl Writer {
         engine_lsn: Option<Lsn>,
         now: Timestamp,
     ) -> Option<Lsn> {
+        if self.phase == Phase::Stopped {
+            return Some(self.get_commit_lsn());
+        }
         let has_all_transactions = !self.has_sent_final_lsn() && now >= self.transit_deadline;
         self.oldest_snapshot = match has_all_transactions {
             // After a failover, transactions may start before an uncommitted head.

@@ -63,6 +63,19 @@ fn writer_stopped_by_an_abandoned_stop_does_not_stay_assigned() {
     assert_eq!(cluster.run_command(OLD, command), ComputeResponse::Unknown);
 }
 
+/// A stop waits for an upload, and in a full store the upload waits for a collection.
+#[test]
+fn stopped_writer_permits_a_collection_without_its_engine() {
+    let mut cluster = Cluster::start();
+    cluster.send_message(OLD, GatewayMessage::Detach);
+    cluster.run_command(OLD, STOP);
+    let writer = &mut cluster.hosts[OLD].writer;
+    assert_eq!(
+        writer.update_oldest_snapshot(None, cluster.now),
+        Some(Lsn(0))
+    );
+}
+
 #[test]
 fn max_sessions_is_enforced() {
     let mut cluster = Cluster::start();

@@ -15,10 +15,10 @@ use tenure_rpc::Backoff;
 use tokio::time::Instant;
 
 use super::databases::check_range;
-use super::status::fetch_writer_status;
 use super::{ApiError, ApiResult, NamedDatabase};
-use crate::catalog::{Catalog, CatalogError, Database};
+use crate::catalog::CatalogError;
 use crate::driver::Controller;
+use crate::requests::fetch_head_lsn;
 
 /// A page server waits 5 s for ingest, and then says why.
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
@@ -104,44 +104,57 @@ pub(super) async fn get_pages(
 
 /// Returns a committed LSN. Whether it is still retained shows when it is read.
 pub(super) async fn resolve_position(
+    controller: &Arc<Controller>,
+    id: DatabaseId,
+    position: Position,
+) -> ApiResult<Lsn> {
+    if position.lsn.is_some() && position.timestamp_us.is_some() {
+        return Err(ApiError::invalid("give lsn or timestamp_us, not both"));
+    }
+    retry_while_unavailable(|| async {
+        let Some(head_lsn) = fetch_head_lsn(controller, id).await else {
+            return resolve_without_writer(controller, id, position).await;
+        };
+        match (position.lsn, position.timestamp_us) {
+            (Some(lsn), _) if lsn <= head_lsn => Ok(lsn),
+            (Some(lsn), _) => Err(ApiError::invalid(format!(
+                "lsn is {lsn}, but the database's log ends at {head_lsn}"
+            ))),
+            (None, Some(timestamp_us)) => find_lsn(controller, id, timestamp_us, head_lsn).await,
+            (None, None) => Ok(head_lsn),
+        }
+    })
+    .await
+}
+
+/// A page server has only committed records, so a past state is available even if no writer can start.
+async fn resolve_without_writer(
     controller: &Controller,
     id: DatabaseId,
     position: Position,
 ) -> ApiResult<Lsn> {
-    let head_lsn = retry_while_unavailable(|| fetch_head_lsn(controller, id)).await?;
-    match (position.lsn, position.timestamp_us) {
-        (None, None) => Ok(head_lsn),
-        (Some(lsn), None) if lsn <= head_lsn => Ok(lsn),
-        (Some(lsn), None) => Err(ApiError::invalid(format!(
-            "lsn is {lsn}, but the database's log ends at {head_lsn}"
-        ))),
-        (None, Some(timestamp_us)) => find_lsn(controller, id, timestamp_us, head_lsn).await,
-        (Some(_), Some(_)) => Err(ApiError::invalid("give lsn or timestamp_us, not both")),
-    }
-}
-
-/// Returns an LSN that includes every commit that was acknowledged before this call.
-async fn fetch_head_lsn(controller: &Controller, id: DatabaseId) -> ApiResult<Lsn> {
-    // A candidate with a term may already be committing, unknown to the writer.
-    let get_sole_route = |_: &Catalog, database: &Database| {
-        let assignment = database.get_assignment()?;
-        let candidate = assignment.candidate.as_ref();
-        let is_sole = candidate.is_none_or(|candidate| candidate.grant.is_none());
-        assignment.get_route().filter(|_| is_sole)
+    let build_request = |source| PageServerRequest::GetProgress(vec![source]);
+    let response = call_any_page_server(controller, id, READ_TIMEOUT, build_request).await?;
+    let PageServerResponse::Progress(reports) = response else {
+        return Err(build_response_error());
     };
-    if let Some(seal) = controller.read_database(id, |_, database| database.get_seal())? {
-        return Ok(seal.lsn);
-    }
-    let route = controller.read_database(id, get_sole_route)?;
-    let status = fetch_writer_status(controller, id).await;
-    controller.confirm_leadership().await?;
-    let is_unchanged = route.is_some() && route == controller.read_database(id, get_sole_route)?;
-    match status {
-        Some(status) if is_unchanged && status.is_start_committed => Ok(status.commit_lsn),
-        _ => Err(ApiError::unavailable(
-            "the database's writer does not answer",
-        )),
-    }
+    let ingested_lsn = reports
+        .first()
+        .ok_or_else(build_response_error)?
+        .ingested_lsn;
+    let lsn = match position.timestamp_us {
+        // Only a later commit shows that no unseen one precedes the time.
+        Some(timestamp_us) if ingested_lsn > Lsn::ZERO => {
+            let lsn = find_lsn(controller, id, timestamp_us, ingested_lsn).await?;
+            (lsn < ingested_lsn).then_some(lsn)
+        }
+        _ => position.lsn.filter(|lsn| *lsn <= ingested_lsn),
+    };
+    lsn.ok_or_else(|| {
+        ApiError::unavailable(format!(
+            "the database's writer does not answer; without it, states through LSN {ingested_lsn} are available"
+        ))
+    })
 }
 
 async fn find_lsn(

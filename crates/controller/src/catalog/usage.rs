@@ -71,6 +71,13 @@ impl Catalog {
         database.compute_usage(self.get_usage_time())
     }
 
+    /// Returns a lower bound on the time that `database` has spent in its grace period, if it is in it.
+    /// It counts from the entry's last cleanup, and no step of a leader's clock adds to it.
+    pub fn get_deletion_age(&self, database: &Database) -> Option<Duration> {
+        let age = (self.get_usage_time()).saturating_sub(database.usage.updated_at);
+        database.is_in_grace_period().then_some(age)
+    }
+
     fn get_usage_time(&self) -> Duration {
         (self.usage_clock).map_or(Duration::ZERO, |clock| clock.elapsed)
     }

@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
-use tenure_node::get_unix_time_us;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::{DatabaseId, Lsn};
 use tokio::sync::Notify;
@@ -140,7 +139,12 @@ impl Controller {
             let delay = (retention / COLLECTIONS_PER_RETENTION).clamp(MIN_INTERVAL, max_delay);
             schedule.set_time(id, |time| time.unwrap_or(now + delay).min(now + delay));
         } else if let Some(remaining) = self.get_remaining_grace_period(catalog, id) {
-            schedule.set_time(id, |_| now + remaining);
+            // The usage clock advances only with a command, so a short remainder can last for seconds.
+            let delay = match remaining {
+                Duration::ZERO => remaining,
+                _ => remaining.max(MIN_INTERVAL),
+            };
+            schedule.set_time(id, |_| now + delay);
         }
     }
 
@@ -149,8 +153,7 @@ impl Controller {
         let database = catalog
             .get_entry(id)
             .filter(|entry| !entry.needs_tombstone())?;
-        let elapsed_us = get_unix_time_us().saturating_sub(database.history.deleted_at_us?);
-        Some((self.deletion_grace_period).saturating_sub(Duration::from_micros(elapsed_us)))
+        Some((self.deletion_grace_period).saturating_sub(catalog.get_deletion_age(database)?))
     }
 
     /// Returns `None` if the work failed.

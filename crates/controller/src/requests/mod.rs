@@ -21,7 +21,7 @@ use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
 
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
-pub use snapshots::fetch_oldest_snapshot;
+pub use snapshots::{fetch_head_lsn, fetch_oldest_snapshot};
 pub use watchers::Watchers;
 pub(crate) use writers::list_sessions;
 

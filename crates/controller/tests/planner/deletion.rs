@@ -1,6 +1,8 @@
 //! The tombstone and the grace period of a deletion.
 
-use tenure_controller::catalog::{CatalogError, DatabaseCommand};
+use std::time::Duration;
+
+use tenure_controller::catalog::{CatalogError, Command, DatabaseCommand};
 
 use crate::script::Script;
 
@@ -53,4 +55,24 @@ fn only_a_writer_that_does_not_serve_is_abandoned() {
     let command = DatabaseCommand::MarkDeleted(Some(starting.get_writer()));
     starting.edit_database(command).unwrap();
     assert!(starting.has_call(&removal), "{:?}", starting.list_calls());
+}
+
+#[test]
+fn a_step_of_the_clock_does_not_shorten_the_grace_period() {
+    const DAY_US: u64 = 86_400_000_000;
+    let mut script = Script::create_stopped();
+    script.catalog.set_time(10 * DAY_US);
+    script
+        .apply_command(Command::RecordUsage(Vec::new()))
+        .unwrap();
+    assert_eq!(script.catalog.get_deletion_age(script.get_entry()), None);
+    script
+        .edit_database(DatabaseCommand::MarkDeleted(None))
+        .unwrap();
+    for day in [12, 8, 10] {
+        script.catalog.set_time(day * DAY_US);
+        script.catalog.set_time(day * DAY_US + 5_000_000);
+    }
+    let age = script.catalog.get_deletion_age(script.get_entry());
+    assert_eq!(age, Some(Duration::from_secs(15)));
 }

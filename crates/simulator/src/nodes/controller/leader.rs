@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::future::join3;
 use tenure_controller::catalog::{Catalog, Command, Outcome};
 use tenure_controller::planner::{Call, FailureDetector, Planner, Reply, iter_unsettled_databases};
-use tenure_controller::requests::{Watchers, fetch_oldest_snapshot};
+use tenure_controller::requests::{Watchers, fetch_head_lsn, fetch_oldest_snapshot};
 use tenure_protocol::messages::links::NetworkPath;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_protocol::{DatabaseId, Peer};
@@ -16,10 +16,13 @@ use tenure_protocol::{DatabaseId, Peer};
 use super::raft::can_reach_majority;
 use crate::cluster::get_cluster;
 use crate::network::{self, call_path};
-use crate::runtime::{NodeIndex, Signal, get_local_time, run_with_timeout, sleep, spawn, spawn_on};
+use crate::runtime::{
+    NodeIndex, Signal, check, get_local_time, run_with_timeout, sleep, spawn, spawn_on,
+};
 
 pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
 const STORAGE_CALL_TIMEOUT: Duration = Duration::from_secs(30);
+const BRANCH_INTERVAL: Duration = Duration::from_millis(200);
 const COLLECTION_INTERVAL: Duration = Duration::from_secs(1);
 const PROPOSAL_RETRY_DELAY: Duration = Duration::from_millis(50);
 
@@ -63,7 +66,7 @@ impl Leader {
             join3(
                 task_leader.run_planners(),
                 task_leader.monitor_nodes(),
-                task_leader.collect_garbage(),
+                futures::future::join(task_leader.collect_garbage(), task_leader.check_heads()),
             )
             .await;
         });
@@ -146,6 +149,28 @@ impl Leader {
                     cluster.oracle.snapshots.record_collection(id, lsn);
                 }
             }
+        }
+    }
+
+    /// Finds the LSNs at which branches of the heads would start.
+    async fn check_heads(&self) {
+        let cluster = get_cluster();
+        while !self.has_stepped_down.get() {
+            sleep(BRANCH_INTERVAL).await;
+            let databases = cluster.databases.borrow().clone();
+            for id in databases {
+                self.check_head(id).await;
+            }
+        }
+    }
+
+    pub(super) async fn check_head(&self, id: DatabaseId) {
+        let min_lsn = get_cluster().oracle.get_commit_lsn(id);
+        if let Some(lsn) = fetch_head_lsn(self, id).await {
+            check!(
+                lsn >= min_lsn,
+                "branch: the head of database {id} was found at LSN {lsn}, before its commit at {min_lsn}"
+            );
         }
     }
 

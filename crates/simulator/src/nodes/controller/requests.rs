@@ -8,7 +8,7 @@ use tenure_controller::planner::{self, Reply};
 use tenure_controller::raft::ReplicaError;
 use tenure_controller::requests::{self, RequestError, Watchers};
 use tenure_protocol::messages::controller::{
-    ControllerError, ControllerRequest, ControllerResponse,
+    ControllerError, ControllerRequest, ControllerResponse, WriterRequest,
 };
 use tenure_protocol::{DatabaseId, NodeId, Peer};
 
@@ -18,6 +18,7 @@ use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::network::Call;
 use crate::nodes::links::{CheckLinks, Links};
+use crate::runtime::random::draw_bool;
 use crate::runtime::{NodeIndex, get_current_node, sleep};
 
 impl Call for ControllerRequest {
@@ -29,7 +30,20 @@ impl Call for ControllerRequest {
         let (cluster, node) = (get_cluster(), get_current_node());
         let leader = cluster.raft.get_leader();
         if leader.node == node && leader.has_quorum() {
-            return requests::answer_request(&*leader, self).await;
+            let renewed_database = match self {
+                Self::Writer {
+                    database,
+                    request: WriterRequest::RenewTerm { .. },
+                    ..
+                } => Some(database),
+                _ => None,
+            };
+            let response = requests::answer_request(&*leader, self).await;
+            // The catalog may have dropped a candidate that served, which the writer has yet to learn.
+            if let Some(id) = renewed_database.filter(|_| draw_bool(50)) {
+                leader.check_head(id).await;
+            }
+            return response;
         }
         let knows_leader = leader.node != node && !cluster.network.is_blocked(leader.node, node);
         let leader_address = knows_leader.then(|| leader.node.get_peer().address);
