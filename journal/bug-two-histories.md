@@ -11,6 +11,7 @@ to the original's layers.
 index and the backup belongs to another copy, and the database counts as damaged.
 
 **Cost and limits:** It also refuses a log that happens to continue the older copy. Two copies that were each restored
-to the same epoch number are not told apart.
+to the same epoch number are told apart only while the log
+[still has the last uploaded record](bug-restore-discarded-records.md).
 
 **Tests:** `repeated_restore_does_not_append_the_log_of_a_copy_to_the_original` in `tests/recovery`.

@@ -18,6 +18,7 @@ const RESTORE_FIELDS: &[Column] = &[
     ("Created after the backup", "/recovered_databases"),
     ("Deleted after the backup", "/deleted_databases"),
     ("Damaged and skipped", "/skipped_databases"),
+    ("Using skipped objects", "/dependent_databases"),
 ];
 
 #[derive(Debug, clap::Subcommand)]
@@ -41,7 +42,7 @@ pub struct RestoreOptions {
     #[arg(long, value_name = "ID,...", value_delimiter = ',')]
     pub acceptors: Vec<String>,
     /// Leave out the databases whose objects are missing or corrupt. Their remaining objects stay
-    /// in the store, but the acceptors drop their logs
+    /// in the store
     #[arg(long)]
     pub skip_damaged: bool,
     /// Neither add nor contact the nodes that the backup names, because every node is new

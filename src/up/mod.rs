@@ -92,6 +92,7 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
         options.controllers,
         options.acceptors,
         options.object_store,
+        options.restore.is_some(),
     )?;
     let counts = NodeCounts {
         gateways: options.gateways,

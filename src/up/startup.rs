@@ -41,6 +41,7 @@ impl Settings {
         controller_count: Option<u16>,
         acceptor_count: Option<u16>,
         object_store: Option<String>,
+        is_restore: bool,
     ) -> anyhow::Result<Self> {
         let object_store = match object_store {
             Some(path) if !path.contains("://") => {
@@ -68,6 +69,10 @@ impl Settings {
             directory.get_path().display(),
             settings.controller_count
         );
+        // An earlier restore may have been refused for its store. This one checks the store itself.
+        if is_restore && object_store.is_some() && !settings.is_demo_created {
+            settings.object_store.clone_from(&object_store);
+        }
         ensure!(
             object_store.is_none() || object_store == settings.object_store,
             "the cluster in {} keeps its pages in {}, which --object-store cannot change",

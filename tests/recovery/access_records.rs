@@ -9,7 +9,14 @@ use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
 use crate::start_cluster;
-use crate::support::{get_sqlstate, wait_until};
+use crate::support::{TestCluster, get_sqlstate, wait_until};
+
+async fn rehearse_without_tombstones(live: &TestCluster) -> TestCluster {
+    let copy_path = live.get_data_path().join("copy");
+    copy_directory(&get_store_path(live), &copy_path);
+    fs::remove_dir_all(copy_path.join("deleted")).unwrap();
+    start_rehearsal(live, &copy_path).await
+}
 
 #[tokio::test]
 async fn restore_undoes_no_password_reset_suspension_or_resumption() {
@@ -62,12 +69,21 @@ async fn recovery_of_a_reused_name_returns_the_last_database_that_had_it() {
     second.assert_complete(&live).await;
     expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
 
-    let copy_path = live.get_data_path().join("copy");
-    copy_directory(&get_store_path(&live), &copy_path);
-    fs::remove_dir_all(copy_path.join("deleted")).unwrap();
-    let rehearsal = start_rehearsal(&live, &copy_path).await;
+    let rehearsal = rehearse_without_tombstones(&live).await;
     second.assert_complete(&rehearsal).await;
     first.database.name = format!("recovered-{first_id}");
     first.database.user.clone_from(&first.database.name);
     first.assert_complete(&rehearsal).await;
+}
+
+#[tokio::test]
+async fn deleted_database_is_recovered_with_a_backup_from_after_the_deletion() {
+    let live = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&live, "shop").await;
+    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+    live.create_database("shop", json!({})).await;
+    create_backup(&live).await;
+    ledger
+        .assert_complete(&rehearse_without_tombstones(&live).await)
+        .await;
 }

@@ -156,3 +156,30 @@ async fn objects_that_a_late_write_recreates_are_deleted_again() {
     fs::rename(copy_path, &directory).unwrap();
     wait_until("the late objects are deleted", async || !directory.exists()).await;
 }
+
+#[tokio::test]
+async fn skipped_database_is_given_up_without_the_objects_of_its_branch() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ancestor").await;
+    ledger.stop(&cluster).await;
+    let request = json!({"ancestor": {"name": "ancestor"}});
+    ledger.database = cluster.create_database("branch", request).await;
+    let directory = get_object_directory(&cluster, "ancestor").await;
+    create_backup(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    for entry in fs::read_dir(directory.join("indexes")).unwrap() {
+        fs::write(entry.unwrap().path(), "corrupt").unwrap();
+    }
+    let report = restore_with_flags(&cluster, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
+    assert_eq!(report["dependent_databases"], json!(["branch"]));
+
+    let tombstone_directory = get_store_path(&cluster).join("deleted");
+    fs::create_dir(&tombstone_directory).unwrap();
+    fs::write(tombstone_directory.join(directory.file_name().unwrap()), "").unwrap();
+    wait_until("the index is deleted", async || {
+        count_files(&directory.join("indexes")) == 0
+    })
+    .await;
+    wipe_nodes(&cluster, "page-server").await;
+    ledger.assert_complete(&cluster).await;
+}

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
-use crate::operator::{find_log_status, wait_for_node_list};
+use crate::operator::{find_log_status, get_log_status, wait_for_node_list};
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
 
@@ -172,4 +172,53 @@ async fn writer_of_a_lost_cluster_creates_no_log_on_the_acceptors_of_another() {
     cluster.wait_for_node_state("acceptor-1", "up").await;
     ledger.insert_row(&session).await.unwrap_err();
     assert_eq!(find_log_status(&cluster, "acceptor-1", id).await, None);
+}
+
+#[tokio::test]
+async fn restore_ignores_the_discarded_records_of_the_only_surviving_acceptor() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let snapshot = cluster.get("/v1/databases/ledger/snapshot").await.body;
+    let id = serde_json::from_value(snapshot["database_id"].clone()).unwrap();
+    let sessions = futures::future::join_all([(); 4].map(|()| ledger.connect(&cluster))).await;
+    let lost_ids = ["acceptor-2", "acceptor-3"];
+    lost_ids.iter().for_each(|id| cluster.pause_node(id));
+    for (lsn, session) in (snapshot["lsn"].as_u64().unwrap() + 1..).zip(sessions) {
+        let sql = format!("INSERT INTO entries VALUES ({}, NULL)", 1000 + lsn);
+        tokio::spawn(async move { session.batch_execute(&sql).await });
+        wait_until("acceptor-1 has the record", async || {
+            get_log_status(&cluster, "acceptor-1", id).await.flush_lsn.0 >= lsn
+        })
+        .await;
+    }
+    for id in [&["compute-small-1", "acceptor-1"], &lost_ids[..]].concat() {
+        cluster.kill_node(id).await;
+    }
+    cluster.start_node("compute-small-1");
+    for id in lost_ids {
+        cluster.start_node(id);
+        wait_until("the disk is trusted", async || {
+            cluster
+                .run_cli(&["node", "trust-disk", id])
+                .await
+                .status
+                .success()
+        })
+        .await;
+    }
+    ledger.assert_complete(&cluster).await;
+    ledger.stop(&cluster).await;
+
+    cluster.kill_node("compute-small-1").await;
+    wipe_nodes(&cluster, "controller").await;
+    for id in lost_ids {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+    }
+    for id in [&["compute-small-1", "acceptor-1"], &lost_ids[..]].concat() {
+        cluster.start_node(id);
+    }
+    restore_backup(&cluster, ACCEPTORS).await;
+    assert_complete_across_stop(&cluster, &mut ledger).await;
 }

@@ -384,6 +384,7 @@ paths:
                   recovered_databases: *strings
                   deleted_databases: *strings
                   skipped_databases: *strings
+                  dependent_databases: *strings
         default: *error
 
 components:

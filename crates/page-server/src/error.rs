@@ -107,6 +107,8 @@ pub enum StorageError {
     Replaced,
     #[error("another restore has claimed epoch {0} of the object store")]
     LaterClaim(Epoch),
+    #[error("another restore onto this object store has started")]
+    OtherRestore,
     #[error("database {0} has been deleted")]
     Deleted(DatabaseId),
     #[error("{0} is corrupt")]

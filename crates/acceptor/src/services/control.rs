@@ -1,9 +1,10 @@
 //! Answers the controller. Each response waits until what it reports is durable.
 
-use tenure_protocol::Term;
 use tenure_protocol::messages::acceptor_control::{
-    AcceptorControlService, AcceptorRequest, AcceptorResponse, CatalogLog, FencedLog,
+    AcceptorControlService, AcceptorRequest, AcceptorResponse, CatalogLog, FencedLog, RecordStatus,
 };
+use tenure_protocol::record::Record;
+use tenure_protocol::{DatabaseId, Lsn, Term};
 use tenure_rpc::Incoming;
 use tokio::sync::Notify;
 
@@ -12,13 +13,18 @@ use crate::acceptor::Acceptor;
 /// Other connections get a turn after this many logs.
 const LOGS_PER_STEP: usize = 512;
 
-/// The controller of another cluster has other databases under the same ids. It may only fence,
-/// as the first step of a restore. Any other request closes the connection, so that the controller
+/// The controller of another cluster has other databases under the same ids. It may only make
+/// the calls of a restore. Any other request closes the connection, so that the controller
 /// names its cluster again after the restore.
 pub async fn serve_control(acceptor: &Acceptor, incoming: Incoming) {
     let (is_other_cluster, request_refused) = (incoming.is_from_other_cluster(), &Notify::new());
     let handler = |request| async move {
-        if is_other_cluster && !matches!(request, AcceptorRequest::Fence { .. }) {
+        if is_other_cluster
+            && !matches!(
+                request,
+                AcceptorRequest::Fence { .. } | AcceptorRequest::DescribeRecord(_)
+            )
+        {
             request_refused.notify_one();
             return std::future::pending().await;
         }
@@ -56,7 +62,32 @@ async fn handle_request(acceptor: &Acceptor, request: AcceptorRequest) -> Accept
             acceptor.sync_journal().await;
             AcceptorResponse::Fenced(logs)
         }
+        AcceptorRequest::DescribeRecord((database, lsn)) => {
+            let status = describe_record(acceptor, database, lsn).await;
+            status.map_or(AcceptorResponse::Done, AcceptorResponse::Record)
+        }
     }
+}
+
+/// Returns `None` if the record is not stored, or cannot be read.
+async fn describe_record(
+    acceptor: &Acceptor,
+    database: DatabaseId,
+    lsn: Lsn,
+) -> Option<RecordStatus> {
+    let (read, commit_lsn) = {
+        let state = acceptor.state.borrow();
+        let log = state.logs.get(&database)?;
+        let status = log.machine.get_status();
+        (status.trim_lsn < lsn && lsn <= status.flush_lsn).then_some(())?;
+        let read = (state.store).read_records(database, &log.stored, Lsn(lsn.0 - 1), lsn);
+        (read.ok()?, status.commit_lsn)
+    };
+    let records = read.finish().await.ok()?;
+    Some(RecordStatus {
+        timestamp_us: Record::decode(records.first()?).ok()?.timestamp_us,
+        is_committed: lsn <= commit_lsn,
+    })
 }
 
 fn fence_logs(acceptor: &Acceptor, term: Term) -> Vec<FencedLog> {

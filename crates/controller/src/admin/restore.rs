@@ -116,10 +116,12 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
     let (_, template) = build_new_database(controller, template, None).await?;
+    let restoration = plan_restoration(&backup, &inventory, &template);
+    let dependent_names = restoration.list_dependent_names();
     let Restoration {
         databases,
         damaged_databases,
-    } = plan_restoration(&backup, &inventory, &template);
+    } = restoration;
     report_damage(&damaged_databases, body.skip_damaged)?;
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
@@ -147,6 +149,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         "recovered_databases": list_names(false, false),
         "deleted_databases": list_names(true, true),
         "skipped_databases": Vec::from_iter(damaged_databases.iter().map(|damaged| &damaged.name)),
+        "dependent_databases": dependent_names,
     })))
 }
 

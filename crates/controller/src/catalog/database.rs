@@ -273,8 +273,12 @@ impl Database {
 
     /// Returns the LSN of the seal that the log has or was woken from, which is in the object store.
     pub fn get_last_sealed_lsn(&self) -> Lsn {
+        self.get_last_seal().map_or(Lsn::ZERO, |seal| seal.lsn)
+    }
+
+    pub fn get_last_seal(&self) -> Option<Seal> {
         let consumed_seal = || Some(self.get_assignment()?.grant.consumed_seal?.seal);
-        (self.get_seal().or_else(consumed_seal)).map_or(Lsn::ZERO, |seal| seal.lsn)
+        self.get_seal().or_else(consumed_seal)
     }
 
     pub fn get_active_handoff(&self) -> Option<&Handoff> {

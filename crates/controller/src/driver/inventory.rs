@@ -6,9 +6,11 @@ use std::time::Duration;
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, FencedLog};
-use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
+use tenure_protocol::messages::page_server::{AccessRecord, PageServerRequest, PageServerResponse};
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
-use tenure_protocol::{CatalogId, DatabaseId, Epoch, NodeId, Peer, Role, StoreOwner};
+use tenure_protocol::{
+    CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Peer, Role, StoreOwner,
+};
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
@@ -154,7 +156,37 @@ impl Controller {
         self.wait_for_registration(&store.page_server.id).await?;
         self.recover_bundles(store).await?;
         self.read_object_store(store, &mut inventory).await?;
+        if self.read_catalog(Catalog::get_version) >= ClusterVersion(4) {
+            self.describe_uploaded_records(&mut inventory).await?;
+        }
         Ok((inventory, fenced_acceptors))
+    }
+
+    async fn describe_uploaded_records(
+        &self,
+        inventory: &mut Inventory,
+    ) -> Result<(), InventoryError> {
+        let find_overlap = |id: &DatabaseId| {
+            let (acceptor, log) = *inventory.list_logs(*id).first()?;
+            let lsn = inventory.get_index(*id)?.end_lsn;
+            (log.trim_lsn < lsn && lsn <= log.position.lsn).then(|| (acceptor.clone(), *id, lsn))
+        };
+        let describe_record = |(acceptor, id, lsn): (NodeId, DatabaseId, Lsn)| async move {
+            match self
+                .call_acceptor(&acceptor, AcceptorRequest::DescribeRecord((id, lsn)))
+                .await
+            {
+                Some(AcceptorResponse::Record(status)) => Ok((id, status)),
+                _ => Err(InventoryError::SilentAcceptor(acceptor)),
+            }
+        };
+        let overlaps = Vec::from_iter(inventory.logs.keys().filter_map(find_overlap));
+        inventory.records_at_index_end = stream::iter(overlaps)
+            .map(describe_record)
+            .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
+            .try_collect()
+            .await?;
+        Ok(())
     }
 
     pub(super) async fn send_probe(&self, peer: &Peer) -> Option<ProbeResponse> {
@@ -166,20 +198,24 @@ impl Controller {
             .ok()
     }
 
-    async fn fence_acceptor(&self, id: &NodeId, epoch: Epoch) -> Option<Vec<FencedLog>> {
+    async fn call_acceptor(
+        &self,
+        id: &NodeId,
+        request: AcceptorRequest,
+    ) -> Option<AcceptorResponse> {
         let peer =
             self.read_catalog(|catalog| catalog.get_nodes().get(id).map(NodeEntry::get_peer))?;
+        let call = self.clients.acceptors.call(&peer, &request, CALL_TIMEOUT);
+        call.await.ok()
+    }
+
+    async fn fence_acceptor(&self, id: &NodeId, epoch: Epoch) -> Option<Vec<FencedLog>> {
         let request = AcceptorRequest::Fence {
             acceptor: id.clone(),
             term: epoch.get_first_term(),
         };
-        match self
-            .clients
-            .acceptors
-            .call(&peer, &request, CALL_TIMEOUT)
-            .await
-        {
-            Ok(AcceptorResponse::Fenced(logs)) => Some(logs),
+        match self.call_acceptor(id, request).await? {
+            AcceptorResponse::Fenced(logs) => Some(logs),
             _ => None,
         }
     }
@@ -218,17 +254,9 @@ impl Controller {
                 .try_collect()
                 .await?;
         if self.read_catalog(Catalog::has_access_records) {
-            let read_record = |id| {
-                self.query_store(store, PageServerRequest::ReadAccessRecord(id), |response| {
-                    match response {
-                        PageServerResponse::AccessRecord(record) => Some(record),
-                        _ => None,
-                    }
-                })
-            };
             let records: Vec<_> =
                 stream::iter(list_ids(PageServerRequest::ListAccessRecords(())).await?)
-                    .map(read_record)
+                    .map(|id| self.read_access_record(store, id))
                     .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
                     .try_collect()
                     .await?;
@@ -238,6 +266,19 @@ impl Controller {
         // Listed last, since a tombstone precedes the deletion of objects.
         (inventory.tombstones).extend(list_ids(PageServerRequest::ListTombstones).await?);
         Ok(())
+    }
+
+    pub(super) async fn read_access_record(
+        &self,
+        store: &StoreEndpoint,
+        id: DatabaseId,
+    ) -> Result<Option<Box<AccessRecord>>, InventoryError> {
+        let extract_record = |response| match response {
+            PageServerResponse::AccessRecord(record) => Some(record),
+            _ => None,
+        };
+        let request = PageServerRequest::ReadAccessRecord(id);
+        self.query_store(store, request, extract_record).await
     }
 
     pub(super) async fn list_stored_ids(

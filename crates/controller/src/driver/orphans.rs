@@ -1,4 +1,5 @@
-//! Deletes the objects that a late write has created after the end of their database's deletion.
+//! Deletes the objects of databases that have a tombstone and no entry: those that a late write has
+//! created after a deletion, and those of a database that a restore skipped and the operator gave up.
 
 use std::collections::BTreeSet;
 use std::convert::Infallible;
@@ -42,28 +43,26 @@ impl Controller {
             return Ok(());
         }
         let mut ids = list_ids(PageServerRequest::ListStoredDatabases).await?;
-        // A deletion ends by removing the access record. A database that a restore skipped keeps it.
-        if self.read_catalog(Catalog::has_access_records) {
-            let recorded_ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
-            ids.retain(|id| recorded_ids.binary_search(id).is_err());
-        }
         self.confirm_leadership().await?;
         // An entry stays through its grace period, and for as long as a branch pins its objects.
         self.read_catalog(|catalog| {
             let is_same_catalog = catalog.get_id() == store.catalog;
             ids.retain(|id| {
-                is_same_catalog
-                    && tombstones.contains(id)
-                    && catalog.get_entry(*id).is_none()
-                    && catalog.get_pins(*id).nonces.is_empty()
+                is_same_catalog && tombstones.contains(id) && catalog.get_entry(*id).is_none()
             });
         });
         for database in ids {
-            tracing::warn!(%database, "deleting late objects of a deleted database");
+            // A deletion ends by removing this record, so another cluster has begun this one.
+            if self.read_catalog(Catalog::has_access_records)
+                && let Some(record) = self.read_access_record(store, database).await?
+                && record.is_deleted
+            {
+                continue;
+            }
             let request = PageServerRequest::Delete {
                 database,
                 name: String::new(),
-                pinned_nonces: Vec::new(),
+                pinned_nonces: self.read_catalog(|catalog| catalog.get_pins(database).nonces),
             };
             self.query_store(store, request, |_| Some(())).await?;
         }

@@ -9,7 +9,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tenure_protocol::messages::acceptor_control::FencedLog;
+use tenure_protocol::messages::acceptor_control::{FencedLog, RecordStatus};
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{AccessRecord, StoredDatabase, StoredIndex};
 use tenure_protocol::messages::usage::DataSize;
@@ -25,13 +25,34 @@ pub struct Inventory {
     pub stored_databases: BTreeMap<DatabaseId, StoredDatabase>,
     pub tombstones: BTreeSet<DatabaseId>,
     pub access_records: BTreeMap<DatabaseId, AccessRecord>,
+    /// What each most advanced log has at the end LSN of the index, if it still has that record.
+    pub records_at_index_end: BTreeMap<DatabaseId, RecordStatus>,
 }
 
 impl Inventory {
-    /// Iterates in id order over the deleted databases whose tombstones the operator has removed.
+    /// Returns the logs that have not been removed, the most advanced first.
+    pub fn list_logs(&self, id: DatabaseId) -> Vec<&(NodeId, FencedLog)> {
+        let mut logs = Vec::from_iter(self.logs.get(&id).into_iter().flatten());
+        logs.retain(|(_, log)| log.position != LogPosition::default());
+        logs.sort_by_key(|(_, log)| Reverse(log.position));
+        logs
+    }
+
+    /// An index has no terms, so the time of a commit identifies its record.
+    fn find_conflicting_record(&self, id: DatabaseId) -> Option<&RecordStatus> {
+        let expected = self.get_index(id)?.end_timestamp_us?;
+        (self.records_at_index_end.get(&id)).filter(|record| record.timestamp_us != expected)
+    }
+
+    /// Returns whether the operator has removed the tombstone of `id`.
+    fn is_undeleted(&self, id: DatabaseId) -> bool {
+        (self.access_records.get(&id)).is_some_and(|record| record.is_deleted)
+            && !self.tombstones.contains(&id)
+    }
+
     fn iter_undeleted(&self) -> impl Iterator<Item = &AccessRecord> {
         let records = self.access_records.values();
-        records.filter(|record| record.is_deleted && !self.tombstones.contains(&record.database))
+        records.filter(|record| self.is_undeleted(record.database))
     }
 
     pub fn get_index(&self, id: DatabaseId) -> Option<&StoredIndex> {
@@ -46,6 +67,18 @@ impl Inventory {
 pub struct Restoration {
     pub databases: Vec<RestoredDatabase>,
     pub damaged_databases: Vec<DamagedDatabase>,
+}
+
+impl Restoration {
+    /// Returns the names of the restored branches that use objects of a damaged database.
+    pub fn list_dependent_names(&self) -> Vec<String> {
+        let damaged_ids = BTreeSet::from_iter(self.damaged_databases.iter().map(|it| it.id));
+        let is_dependent = |database: &&RestoredDatabase| {
+            (database.borrowed_objects.iter()).any(|object| damaged_ids.contains(&object.owner))
+        };
+        let databases = self.databases.iter().filter(is_dependent);
+        databases.map(|it| it.definition.name.clone()).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -79,6 +112,11 @@ pub enum Damage {
          with empty acceptors"
     )]
     OtherStoreCopy { log_epoch: Epoch },
+    #[error(
+        "it has two histories: its last uploaded commit is not the acceptors'. Use the object store \
+         that they ran on. To keep this one's data instead, restore with empty acceptors"
+    )]
+    ConflictingCommit,
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
@@ -99,9 +137,16 @@ pub fn plan_restoration(
         {
             (definition.verifier, is_suspended) = (record.verifier.clone(), record.is_suspended);
         }
-        let mut logs = Vec::from_iter(inventory.logs.get(&id).into_iter().flatten());
-        logs.retain(|(_, log)| log.position != LogPosition::default());
-        logs.sort_by_key(|(_, log)| Reverse(log.position));
+        let mut logs = inventory.list_logs(id);
+        // These records were discarded by a later term, whose acceptors may all be lost.
+        if let Some(seal) = entry.and_then(Database::get_last_seal) {
+            let is_discarded = |log: &FencedLog| {
+                log.position.term < seal.term
+                    && log.position.lsn > seal.lsn
+                    && get_log_epoch(log) == id.get_term_epoch(seal.term)
+            };
+            logs.retain(|(_, log)| !is_discarded(log));
+        }
         let (newest_log, index) = (logs.first().map(|(_, log)| log), inventory.get_index(id));
         let is_deleted = entry.is_some_and(|entry| entry.lifecycle == Lifecycle::Deleted);
         let result = match newest_log.filter(|_| !is_deleted) {
@@ -110,7 +155,14 @@ pub fn plan_restoration(
         };
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
             Some(log) => Ok(log),
-            None => evaluate_log(entry, newest_log, inventory.stored_databases.get(&id)),
+            None => {
+                let log = match newest_log.and(inventory.find_conflicting_record(id)) {
+                    Some(record) if record.is_committed => return Err(Damage::ConflictingCommit),
+                    Some(_) => None,
+                    None => newest_log,
+                };
+                evaluate_log(entry, log, inventory.stored_databases.get(&id))
+            }
         });
         let mut usage = (entry.map(|entry| backup.get_usage(entry))).unwrap_or_default();
         if let Some(page_count) = index.and_then(|index| index.page_count) {
@@ -141,7 +193,7 @@ pub fn plan_restoration(
     restoration
 }
 
-/// A name that was reused goes to the last of the restored databases that had it.
+/// A name that was reused goes to the last of the undeleted databases that had it.
 fn name_undeleted_databases(
     restoration: &mut Restoration,
     inventory: &Inventory,
@@ -151,12 +203,11 @@ fn name_undeleted_databases(
         let databases = restoration.databases.iter_mut();
         let mut databases = Vec::from_iter(databases.filter(|it| !it.log.is_deleted()));
         databases.retain(|it| it.id == record.database || it.definition.name == record.name);
-        let last_id = databases
-            .iter()
-            .map(|it| it.id)
-            .fold(record.database, Ord::max);
+        if !databases.iter().any(|it| it.id == record.database) {
+            continue;
+        }
         for database in databases {
-            database.definition.name = match database.id == last_id {
+            database.definition.name = match database.id == record.database {
                 true => record.name.clone(),
                 false => build_definition(database.id, None, template).name,
             };
@@ -197,6 +248,7 @@ fn evaluate_deletion(
 ) -> Option<RestoredLog> {
     match entry.filter(|entry| entry.lifecycle == Lifecycle::Deleted) {
         Some(entry) if !entry.is_in_grace_period() => Some(RestoredLog::Deleted),
+        Some(entry) if !entry.needs_tombstone() && inventory.is_undeleted(id) => None,
         Some(_) => Some(RestoredLog::MarkedDeleted),
         None => (inventory.tombstones.contains(&id)).then_some(RestoredLog::MarkedDeleted),
     }
@@ -305,7 +357,10 @@ fn build_definition(
             inherits_session_state: entry.inherits_session_state,
             is_autoscaled: entry.is_autoscaled,
             retention_ms: entry.history.retention_ms,
-            acceptor_count: entry.acceptors.len(),
+            acceptor_count: match entry.lifecycle {
+                Lifecycle::Deleted => template.acceptor_count,
+                _ => entry.acceptors.len(),
+            },
         },
         None => NewDatabase {
             name: format!("{}-{id}", template.name),

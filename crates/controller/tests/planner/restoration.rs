@@ -229,3 +229,22 @@ fn restoration_excludes_other_changes_and_an_earlier_attempt() {
         Err(CatalogError::Stale)
     );
 }
+
+#[test]
+fn records_beyond_the_seal_of_a_later_term_are_ignored() {
+    let mut backup = Script::create_running();
+    backup.stop_writer(Lsn(7));
+    backup.acknowledge_all();
+    let term = backup.get_entry().get_seal().unwrap().term.0;
+    for (term, expected) in [
+        (term - 1, RestoredLog::Uploaded(Lsn(7))),
+        (term + 1, RestoredLog::Open),
+    ] {
+        assert_eq!(
+            plan_database(&backup, &[(term, 7, 9)], Some(7))
+                .unwrap()
+                .log,
+            expected
+        );
+    }
+}

@@ -19,7 +19,7 @@ use super::Storage;
 use crate::StorageError;
 
 pub const RESTORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
-const OBJECTION_TIMEOUT: Duration = RESTORE_POLL_INTERVAL.saturating_mul(5);
+const OBJECTION_POLL_COUNT: usize = 5;
 const RESTORE_REQUEST_NAME: &str = "restore-request";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -155,15 +155,24 @@ impl Storage {
         write.await.map(drop)
     }
 
-    /// Announces a restore, and fails if a running cluster objects.
+    /// Announces a restore, and fails if a running cluster objects. The nonce tells this
+    /// announcement from one that another attempt has made after the objection.
     pub async fn wait_for_objections(&self) -> Result<(), StorageError> {
-        let path = RESTORE_REQUEST_NAME.into();
-        self.object_store.put(&path, PutPayload::new()).await?;
-        tokio::time::sleep(OBJECTION_TIMEOUT).await;
-        match self.is_restore_requested().await? {
-            true => self.delete_restore_request().await,
-            false => Err(StorageError::InUse),
+        let (path, nonce) = (
+            RESTORE_REQUEST_NAME.into(),
+            rand::random::<u64>().to_string(),
+        );
+        self.object_store.put(&path, nonce.clone().into()).await?;
+        for _ in 0..OBJECTION_POLL_COUNT {
+            tokio::time::sleep(RESTORE_POLL_INTERVAL).await;
+            match self.read_object(&path).await {
+                Ok(contents) if contents == nonce => {}
+                Ok(_) => return Err(StorageError::OtherRestore),
+                Err(error) if error.is_not_found() => return Err(StorageError::InUse),
+                Err(error) => return Err(error),
+            }
         }
+        self.delete_restore_request().await
     }
 
     pub async fn is_restore_requested(&self) -> Result<bool, StorageError> {

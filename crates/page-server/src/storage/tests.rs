@@ -235,3 +235,16 @@ async fn truncated_s3_object_is_reported_as_corrupt() {
         "{result:?}"
     );
 }
+
+#[tokio::test]
+async fn an_objection_holds_although_another_restore_announces_itself() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    let object_and_repeat = async {
+        while !storage.is_restore_requested().await.unwrap() {}
+        storage.delete_restore_request().await.unwrap();
+        storage.wait_for_objections().await
+    };
+    let (first, second) = tokio::join!(storage.wait_for_objections(), object_and_repeat);
+    assert_eq!((first.is_ok(), second.is_ok()), (false, true));
+}

@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use super::append::LogPosition;
 use crate::service::define_service;
+use crate::version::VariantSince;
 use crate::{DatabaseId, Lsn, NodeId, Revision, Seal, Term};
 
 define_service! {
@@ -38,6 +39,16 @@ pub enum AcceptorRequest {
         acceptor: NodeId,
         term: Term,
     },
+    /// A restore compares the record with the uploaded one.
+    #[serde(with = "VariantSince::<4>")]
+    DescribeRecord((DatabaseId, Lsn)),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordStatus {
+    pub timestamp_us: u64,
+    /// Whether this acceptor knows that it is.
+    pub is_committed: bool,
 }
 
 /// A log as [`AcceptorRequest::Fence`] found it. No earlier term can change it any more.
@@ -66,4 +77,6 @@ pub enum AcceptorResponse {
     LogStatus(Option<LogStatus>),
     Fenced(Vec<FencedLog>),
     Done,
+    #[serde(with = "VariantSince::<4>")]
+    Record(RecordStatus),
 }
