@@ -13,7 +13,7 @@ use tenure_engine::{Database, DatabaseConfig, EngineError, Storage};
 use tenure_node::{FailureTracker, wait_at_failpoint};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{Lsn, Peer, Revision, SqlError};
+use tenure_protocol::{ClusterVersion, Lsn, Peer, Revision, SqlError};
 use tokio::task::spawn_local;
 
 use crate::context::ShardContext;
@@ -172,6 +172,10 @@ impl Storage for WriterStorage {
             subscriber.push_record(&record);
         }
         (self.writer).update(|machine, _| machine.append_record(record));
+    }
+
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.context.node.get_secret().get_cluster_version()
     }
 
     fn confirm_sessions(&self) -> bool {

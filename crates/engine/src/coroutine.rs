@@ -135,7 +135,7 @@ pub async fn run<T>(
         match wait {
             Wait::Future(future) => {
                 task.progress.wait_count.update(|count| count + 1);
-                if let Err(error) = task.wait(future).await {
+                if let Err(error) = task.wait_for_data(future).await {
                     task.report_failure(error);
                 }
             }

@@ -39,6 +39,8 @@ pub(crate) struct Shared {
     /// For the transactions that begin here.
     pub digest_key: DigestKey,
     pub staged_transactions: RefCell<StagedTransactions>,
+    /// The share of the cached pages for which the last candidate has no room.
+    pub candidate_miss_ratio: Cell<f64>,
     pub is_frozen: Cell<bool>,
     /// The head at the last freeze. A thaw record after it is not in the successor's log.
     pub frozen_head: Cell<Version>,
@@ -123,6 +125,7 @@ impl Database {
                 rowid_sequences: RowidSequences::default(),
                 digest_key: DigestKey::generate(),
                 staged_transactions: RefCell::default(),
+                candidate_miss_ratio: Cell::new(0.0),
                 frozen_head: Cell::default(),
                 is_frozen: Cell::new(false),
                 late_readers: RefCell::default(),

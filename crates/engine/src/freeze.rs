@@ -9,8 +9,13 @@ use std::time::Duration;
 use tenure_protocol::{Lsn, SessionId};
 
 use crate::Database;
+use crate::database::Shared;
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task};
+use crate::transfer::TransferMethod;
+
+/// The successor's rebuilds share its one thread, so each may take as long as all of them.
+const MAX_TOTAL_REBUILD_TIME: Duration = Duration::from_secs(2);
 
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
@@ -29,7 +34,7 @@ pub struct Blocker {
 pub enum BlockReason {
     /// A statement that is too long to repeat, in a session that writes or holds a lock.
     LongStatement,
-    /// A transaction that is too large to rebuild on another writer.
+    /// A transaction that is too large to rebuild on another writer, alone or beside the others.
     LargeTransaction,
     /// A transaction with uncommitted writes to temp objects.
     TempWrites,
@@ -39,6 +44,7 @@ pub enum BlockReason {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mobility {
     block_reason: Option<BlockReason>,
+    pub method: TransferMethod,
     /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
     is_tied_to_connection: bool,
     /// An interrupted write would end the transaction.
@@ -79,18 +85,29 @@ impl StepProgress {
 }
 
 impl Session {
-    pub(crate) fn get_mobility(&self) -> Mobility {
+    pub(crate) fn get_mobility(&self, shared: &Shared, is_running: bool) -> Mobility {
         let transaction = self.transaction.as_ref();
+        let method = transaction.and_then(|it| it.choose_transfer_method(shared, is_running));
         Mobility {
+            method: method.unwrap_or_default(),
             block_reason: match transaction {
                 Some(_) if self.has_uncommitted_temp_writes() => Some(BlockReason::TempWrites),
-                Some(transaction) if !transaction.can_move() => Some(BlockReason::LargeTransaction),
+                Some(_) if method.is_none() => Some(BlockReason::LargeTransaction),
                 _ => None,
             },
             is_tied_to_connection: self.temp_objects.is_some()
                 || !self.advisory_locks.is_empty()
                 || transaction.is_some_and(|it| it.needs_rebuild_after_move()),
             lacks_log: transaction.is_some_and(|transaction| transaction.log.is_none()),
+        }
+    }
+}
+
+impl SessionSlot {
+    pub(crate) fn get_mobility(&self, shared: &Shared) -> Mobility {
+        match self {
+            Self::Idle(session) => session.get_mobility(shared, false),
+            Self::Running(task) => task.progress.mobility.get(),
         }
     }
 }
@@ -106,12 +123,25 @@ impl Mobility {
 
 impl Database {
     pub fn list_blockers(&self) -> Vec<Blocker> {
-        let find_blocker = |(&session, slot)| match self.choose_freeze_action(session, slot) {
-            FreezeAction::Postpone(reason) => Some(Blocker { session, reason }),
-            FreezeAction::Move | FreezeAction::FinishHere => None,
-        };
-        let sessions = self.shared.sessions.borrow();
-        sessions.iter().filter_map(find_blocker).collect()
+        let (mut blockers, mut rebuilds) = (Vec::new(), Vec::new());
+        for (&session, slot) in self.shared.sessions.borrow().iter() {
+            if let FreezeAction::Postpone(reason) = self.choose_freeze_action(session, slot) {
+                blockers.push(Blocker { session, reason });
+            } else if let TransferMethod::Rebuild { estimated_time } =
+                slot.get_mobility(&self.shared).method
+            {
+                rebuilds.push((estimated_time, session));
+            }
+        }
+        rebuilds.sort_unstable();
+        let (mut total_time, reason) = (Duration::ZERO, BlockReason::LargeTransaction);
+        for (time, session) in rebuilds {
+            total_time += time;
+            blockers.extend(
+                (total_time > MAX_TOTAL_REBUILD_TIME).then_some(Blocker { session, reason }),
+            );
+        }
+        blockers
     }
 
     /// Suspends every request, except those of the returned sessions, which first finish a long read.
@@ -153,7 +183,7 @@ impl Database {
 
     fn choose_freeze_action(&self, session: SessionId, slot: &SessionSlot) -> FreezeAction {
         match slot {
-            SessionSlot::Idle(state) => (state.get_mobility().block_reason)
+            SessionSlot::Idle(_) => (slot.get_mobility(&self.shared).block_reason)
                 .map_or(FreezeAction::Move, FreezeAction::Postpone),
             SessionSlot::Running(task) => choose_request_action(
                 task,

@@ -7,7 +7,7 @@ use futures::future::LocalBoxFuture;
 use tenure_protocol::page::PageNumber;
 use tenure_protocol::record::RecordError;
 use tenure_protocol::statement::{Output, Reply};
-use tenure_protocol::{Lsn, SqlError};
+use tenure_protocol::{ClusterVersion, Lsn, SqlError};
 
 /// The log and the pages of one database. No method may call back into the [`Database`](crate::Database).
 pub trait Storage {
@@ -31,6 +31,11 @@ pub trait Storage {
     /// Otherwise it starts to find out.
     fn confirm_sessions(&self) -> bool {
         true
+    }
+
+    /// Returns the version whose formats every other writer can read. It never falls.
+    fn get_cluster_version(&self) -> ClusterVersion {
+        ClusterVersion::NEWEST
     }
 }
 
@@ -74,4 +79,6 @@ pub enum EngineError {
     SharedPageCache,
     #[error("cannot import the predecessor's transactions: {0}")]
     InvalidTransfer(String),
+    #[error("the open transactions do not fit: {0}")]
+    TransferMemory(SqlError),
 }

@@ -82,9 +82,8 @@ impl Session {
 
     /// Like [`Self::end_transaction`], but keeps all locks except the write lock.
     pub fn roll_back(&mut self, shared: &Shared) {
-        let transaction = self.transaction.take();
-        let has_schema_change = transaction.is_some_and(|it| it.workspace.has_schema_change);
-        self.reset_connection(shared, has_schema_change);
+        self.transaction = None;
+        self.reset_connection(shared);
         self.write_guard = None;
     }
 
@@ -95,11 +94,10 @@ impl Session {
             return workspace;
         };
         let mut previous = std::mem::replace(&mut transaction.workspace, workspace);
-        let has_schema_change = previous.has_schema_change;
         if previous.needs_connection() {
             previous = previous.to_unbuilt();
         }
-        self.reset_connection(shared, has_schema_change);
+        self.reset_connection(shared);
         previous
     }
 
@@ -114,18 +112,15 @@ impl Session {
     /// statement may be running.
     pub fn release_connection(&mut self, shared: &Shared) {
         if (self.transaction.as_ref()).is_none_or(|it| !it.workspace.needs_connection()) {
-            self.reset_connection(shared, false);
+            self.reset_connection(shared);
         }
     }
 
     /// Rolls back SQLite's transaction, and gives up the connection unless temp objects need it.
-    fn reset_connection(&mut self, shared: &Shared, has_schema_change: bool) {
+    fn reset_connection(&mut self, shared: &Shared) {
         let Some(mut connection) = self.connection.take() else {
             return;
         };
-        if has_schema_change {
-            connection.clear_plans();
-        }
         // Closing the connection completes the rollback, and the session's next request is refused if
         // it had temp objects.
         if connection.release_snapshot().is_err() {

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
+use rustc_hash::FxHashSet;
 use tenure_protocol::statement::{IntervalStyle, SessionState, TimeZoneId};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 use tokio::sync::Semaphore;
@@ -85,6 +86,9 @@ pub struct Task {
     pub progress: StepProgress,
     /// Set while `SKIP LOCKED` skips the rows that this session cannot lock in this mode.
     pub skipping_locker: Cell<Option<(SessionId, LockMode)>>,
+    /// Set for a statement with `SKIP LOCKED`, which skips no row that its transaction has inserted. A
+    /// log cannot list those, because a replay may give them other rowids.
+    pub inserted_rows: RefCell<Option<Rc<FxHashSet<RowKey>>>>,
     /// Set during this session's autocommit statement, which stops at a write that a lock covers.
     pub autocommit_session: Cell<Option<SessionId>>,
     /// The lock that ended the last execution, for its request to wait for.
@@ -98,6 +102,8 @@ pub struct Task {
     /// The last large value that a function built outside SQLite's memory, where it may yield.
     pub value_reservation: Cell<Option<Reservation>>,
     pub cpu_time: Cell<Duration>,
+    /// The time in [`Self::wait_for_data`].
+    pub wait_time: Cell<Duration>,
     /// The miss that ended the last execution, for its request to fetch.
     pub deferred_miss: Cell<Option<PageMiss>>,
     /// The `cpu_time` at the start of an execution whose misses are deferred.
@@ -130,6 +136,7 @@ impl Task {
             trace: Trace::default(),
             progress: StepProgress::default(),
             skipping_locker: Cell::new(None),
+            inserted_rows: RefCell::new(None),
             autocommit_session: Cell::new(None),
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
@@ -141,6 +148,7 @@ impl Task {
             largest_allocation_size: Cell::new(0),
             value_reservation: Cell::new(None),
             cpu_time: Cell::default(),
+            wait_time: Cell::default(),
             deferred_miss: Cell::new(None),
             deferral_start: Cell::new(None),
             can_yield: true,
@@ -293,6 +301,9 @@ impl Task {
 
     /// Returns false if `SKIP LOCKED` skips `row`.
     pub fn can_lock_row(&self, row: RowKey) -> bool {
+        if (self.inserted_rows.borrow().as_ref()).is_some_and(|rows| rows.contains(&row)) {
+            return true;
+        }
         self.trace.has_locked_row(row).unwrap_or_else(|| {
             let autocommit_locker = self.autocommit_session.get().zip(Some(LockMode::Exclusive));
             (self.skipping_locker.get().or(autocommit_locker)).is_none_or(|(session, mode)| {
@@ -341,6 +352,14 @@ impl Task {
                 .err()
                 .unwrap_or_else(create_timeout_error)
         })
+    }
+
+    /// Like [`Self::wait`], for a page or a background thread, which a replay would also wait for.
+    pub async fn wait_for_data<T>(&self, future: impl Future<Output = T>) -> Result<T, SqlError> {
+        let start = tokio::time::Instant::now();
+        let result = self.wait(future).await;
+        self.wait_time.update(|time| time + start.elapsed());
+        result
     }
 
     /// Awaits `future`, or returns `None` at an interrupt of at least `level`.

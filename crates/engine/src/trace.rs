@@ -10,6 +10,7 @@ use chacha20::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{IntervalStyle, TimeZoneId};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::locks::{RowKey, RowWrite, TableKey};
@@ -39,8 +40,11 @@ pub struct Inputs {
     pub interval_style: Option<IntervalStyle>,
     pub random_seed: Option<[u8; 32]>,
     pub rowids: Vec<i64>,
-    /// Sorted. `SKIP LOCKED` skips all other rows.
+    /// Sorted. `SKIP LOCKED` skips all other rows, except its transaction's inserts.
     pub locked_rows: Option<Vec<RowKey>>,
+    /// The insert ran in the form that takes its rowids from a sequence.
+    #[serde(with = "FieldSince::<4>")]
+    pub uses_sequence: bool,
 }
 
 impl Inputs {
@@ -64,6 +68,8 @@ pub struct TraceOptions {
     pub records_writes: bool,
     /// The step stops if it is too large for private pages, or before it sends any output.
     pub is_discardable: bool,
+    /// The step runs again at the same version, and must write the same rows.
+    pub is_rebuild: bool,
 }
 
 #[derive(Default)]
@@ -119,7 +125,22 @@ impl Trace {
     }
 
     pub fn record_traits(&self, traits: StatementTraits) {
-        self.update(|footprint| footprint.traits = traits);
+        self.update(|footprint| {
+            footprint.inputs.uses_sequence = matches!(traits.insert_target, Some((_, None)));
+            footprint.traits = traits;
+        });
+    }
+
+    /// Returns whether an insert must use a sequence, or `None` if it uses any that its table has.
+    pub fn get_required_sequence_use(&self) -> Option<bool> {
+        self.update(
+            |Footprint {
+                 inputs, options, ..
+             }| match inputs.rowids.is_empty() {
+                true => options.is_rebuild.then_some(inputs.uses_sequence),
+                false => Some(true),
+            },
+        )?
     }
 
     /// `describe_write` is told whether to read the row's columns, and may then wait for a page.

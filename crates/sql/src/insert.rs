@@ -9,6 +9,8 @@ use crate::quoting::{quote_name, quote_string, unquote_text};
 /// The SQL function that takes the table's largest rowid and the statement's own value for a row's
 /// rowid, which may be `NULL`, and returns the value to insert.
 pub const CHOOSE_ROWID_FUNCTION: &str = "tenure_choose_rowid";
+/// The SQL function that returns what `last_insert_rowid()` did before the statement.
+pub const INITIAL_ROWID_FUNCTION: &str = "tenure_initial_rowid";
 const ROWID_NAMES: [&str; 3] = ["rowid", "oid", "_rowid_"];
 
 /// A table with an `INTEGER PRIMARY KEY`.
@@ -69,6 +71,30 @@ impl<'a> Insert<'a> {
             body: body_start..cursor.get_consumed_end(),
             source,
         })
+    }
+
+    /// Returns the statement with [`INITIAL_ROWID_FUNCTION`] for each `last_insert_rowid()` in a source
+    /// of several rows, or `None` if it has none. Their value would otherwise depend on whether SQLite
+    /// computes all rows first, as it does with `RETURNING`, a trigger or chosen rowids.
+    pub fn format_with_initial_rowid(&self) -> Option<String> {
+        let Source::Query(query) = self.source else {
+            return None;
+        };
+        let (mut cursor, query_start) = (Cursor::new(query), self.body.end - query.len());
+        let (mut sql, mut copied_end) = (String::new(), 0);
+        while let Some(token) = cursor.advance() {
+            if token.is_name()
+                && unquote_text(token.text).eq_ignore_ascii_case("last_insert_rowid")
+                && cursor.is_at_phrase("( )")
+            {
+                sql.extend([
+                    &self.sql[copied_end..query_start + token.start],
+                    INITIAL_ROWID_FUNCTION,
+                ]);
+                copied_end = query_start + token.get_end_offset();
+            }
+        }
+        (copied_end > 0).then(|| sql + &self.sql[copied_end..])
     }
 
     /// Returns an equivalent statement that calls [`CHOOSE_ROWID_FUNCTION`] for each row.

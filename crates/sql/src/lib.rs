@@ -63,7 +63,9 @@ pub use functions::{
 };
 pub use generate::COUNT_MATCH_FUNCTION;
 pub use identifier::LookupName;
-pub use insert::{CHOOSE_ROWID_FUNCTION, Insert, RowidTable, has_insert_into};
+pub use insert::{
+    CHOOSE_ROWID_FUNCTION, INITIAL_ROWID_FUNCTION, Insert, RowidTable, has_insert_into,
+};
 pub use jiff::tz::TimeZone;
 pub use lexer::count_tokens;
 pub use parse::estimate_tree_size;

@@ -128,8 +128,10 @@ impl EngineSource {
             false => PinReason::TempCopy,
         };
         let sessions = self.temp_objects.list_blockers(&sessions).into_iter();
-        sessions
-            .map(|session| Blocker { session, reason })
+        let transactions = self.transactions.list_blockers().into_iter();
+        (sessions.map(|session| (session, reason)))
+            .chain(transactions.map(|session| (session, PinReason::OpenTransaction)))
+            .map(|(session, reason)| Blocker { session, reason })
             .collect()
     }
 }
@@ -152,6 +154,7 @@ impl FeedSource for EngineSource {
 
     fn start_copy(&mut self, cache_page_capacity: usize, now: Timestamp) {
         self.pages = PageCopy::start(&self.engine, cache_page_capacity, now);
+        self.transactions.set_cache_capacity(cache_page_capacity);
         if self.is_link_slow {
             self.pages.defer_all_pages();
         }

@@ -57,6 +57,10 @@ pub struct Connection {
     shared_relations: Rc<SharedRelationCache>,
     /// The schema version that the caches above belong to. `None` before the first statement.
     schema_lsn: Option<Lsn>,
+    /// SQLite's copy of the schema may have changes that no commit has confirmed.
+    has_uncommitted_schema: bool,
+    /// Such changes have been rolled back.
+    has_invalid_schema: bool,
     pragmas: PragmaSet,
     /// Cleared for good once the connection has held anything that another session must not see.
     is_shareable: bool,
@@ -82,6 +86,8 @@ impl Connection {
             relations: Rc::default(),
             shared_relations,
             schema_lsn: None,
+            has_uncommitted_schema: false,
+            has_invalid_schema: false,
             pragmas: PragmaSet::default(),
             is_shareable: true,
             max_sql_size_bytes: limits.max_sql_size_bytes,
@@ -100,6 +106,7 @@ impl Connection {
             let result = function(self);
             if task.is_committing() {
                 self.refresh_temp_state();
+                self.has_uncommitted_schema &= result.is_err() || !self.handle.is_autocommit();
             }
             result
         })
@@ -110,6 +117,8 @@ impl Connection {
     /// running. After a failure the connection must be closed.
     pub fn release_snapshot(&mut self) -> Result<(), SqlError> {
         self.pending_violations = PendingViolations::default();
+        self.discard_uncommitted_schema();
+        self.has_uncommitted_schema = false;
         // A rollback reads only memory.
         if !self.handle.is_autocommit() {
             self.handle.execute_cached("ROLLBACK")?;
@@ -182,26 +191,20 @@ impl Connection {
             return Ok(plan);
         }
         let template = self.extract_template(sql, parameter_types);
-        let plan = self
+        let (translation, plan) = self
             .run(task, |connection| {
                 connection.synchronize(pragmas)?;
                 let plan = connection.create_plan(sql, parameter_types)?;
                 if plan.effects.checks_integrity {
                     connection.refresh_full_text_indexes()?;
                 }
-                // After a failed page read, `plan` may lack the types of its columns.
-                if let Some(template) = template.as_ref().filter(|_| !task.has_failure()) {
-                    connection.record_template(template, &plan);
-                }
-                Ok(plan)
+                let shared_plan =
+                    template.and_then(|it| connection.record_template(task, &it, &plan));
+                Ok((plan.translation.clone(), shared_plan.unwrap_or(plan)))
             })
             .await?;
         if plan.is_reusable() {
-            self.relations.translations.borrow_mut().insert(
-                sql,
-                parameter_types,
-                plan.translation.clone(),
-            );
+            (self.relations.translations.borrow_mut()).insert(sql, parameter_types, translation);
             self.plans.insert(sql, parameter_types, plan.clone());
         }
         Ok(plan)
@@ -210,11 +213,13 @@ impl Connection {
     /// Catches up with the snapshot's schema and with `pragmas`.
     pub fn synchronize(&mut self, pragmas: PragmaSet) -> Result<(), SqlError> {
         let schema_lsn = Some(self.view.get_schema_lsn());
-        if self.schema_lsn != schema_lsn {
+        if self.schema_lsn != schema_lsn || self.has_invalid_schema {
             self.clear_plans();
             let schema_load = self.pool_slot.as_ref().map(PoolSlot::start_schema_load);
             if self.schema_lsn.is_none() {
                 self.handle.execute_trusted(INITIAL_PRAGMAS)?;
+            } else if self.has_invalid_schema {
+                self.handle.reset_schema()?;
             }
             // SQLite notices another connection's schema change only when it runs a statement.
             let object_count: u32 = self.handle.run_trusted(|connection| {
@@ -224,7 +229,7 @@ impl Connection {
             if let Some(schema_load) = schema_load {
                 schema_load.finish(object_count as usize);
             }
-            self.schema_lsn = schema_lsn;
+            (self.schema_lsn, self.has_invalid_schema) = (schema_lsn, false);
             if self.is_shareable
                 && self.pragmas == PragmaSet::default()
                 && self.handle.get_temp_version().is_none()
@@ -341,7 +346,20 @@ impl Connection {
         Plan::compile(self, translation.clone(), sql).map(Rc::new)
     }
 
-    /// Must follow this connection's own schema changes and their rollback.
+    pub fn begin_schema_change(&mut self) {
+        self.has_uncommitted_schema = true;
+        self.clear_plans();
+    }
+
+    /// Must accompany each rollback. SQLite keeps an uncommitted schema that it has loaded again since
+    /// the change, and would take it for that of the next commit, which has the same cookie.
+    pub fn discard_uncommitted_schema(&mut self) {
+        if self.has_uncommitted_schema {
+            self.has_invalid_schema = true;
+            self.clear_plans();
+        }
+    }
+
     pub fn clear_plans(&mut self) {
         self.plans = StatementCache::default();
         self.templates = TemplateCache::default();

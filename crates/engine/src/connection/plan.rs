@@ -10,7 +10,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{ParameterSource, Translation, oid};
+use tenure_sql::{Insert, ParameterSource, Translation, oid};
 
 use super::Connection;
 use super::foreign_keys::KeyEnforcement;
@@ -57,10 +57,15 @@ impl Plan {
         sql: Option<&str>,
     ) -> Result<Self, SqlError> {
         let handle = &connection.handle;
-        let (statement, mut effects) = match sql {
+        let (mut statement, mut effects) = match sql {
             Some(sql) => handle.prepare_client_statement(sql)?,
             None => Default::default(),
         };
+        if effects.reads_rowid
+            && let Some(sql) = sql.and_then(|sql| Insert::parse(sql)?.format_with_initial_rowid())
+        {
+            (statement, _) = handle.prepare_client_statement(&sql)?;
+        }
         if statement.as_ref().is_some_and(Statement::is_explain) {
             effects = Effects::default();
         }

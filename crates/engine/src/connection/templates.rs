@@ -3,6 +3,9 @@
 //! A statement that has no such plan is compiled as it was written, so each error is that of the
 //! client's own text. The second statement with a template also compiles the template, which is kept
 //! only if it agrees with that statement's plan.
+//!
+//! The two plans of a condition can find rows in different orders, and a replay must not depend on what
+//! a connection has seen. So a template with a condition is compiled at once, and runs from the start.
 
 use std::collections::HashSet;
 use std::rc::Rc;
@@ -12,6 +15,7 @@ use tenure_sql::schema::Schema;
 
 use super::plan::StatementCache;
 use super::{Connection, Plan};
+use crate::task::Task;
 
 pub(super) enum TemplateState {
     SeenOnce,
@@ -40,18 +44,32 @@ impl TemplateCache {
 }
 
 impl Connection {
-    /// Notes that a statement with `template` was compiled to `original`. Runs on a coroutine.
-    pub(super) fn record_template(&mut self, template: &Template<'_>, original: &Plan) {
+    /// Notes that a statement with `template` was compiled to `original`. Returns the plan that must
+    /// run instead, if there is one. Runs on a coroutine.
+    pub(super) fn record_template(
+        &mut self,
+        task: &Task,
+        template: &Template<'_>,
+        original: &Plan,
+    ) -> Option<Rc<Plan>> {
         let state = match self.templates.get_state(template) {
-            None => TemplateState::SeenOnce,
-            Some(TemplateState::SeenOnce) => match self.compile_template(template, original) {
+            Some(TemplateState::Refused) => return None,
+            Some(TemplateState::Compiled(plan)) if !plan.is_running.get() => {
+                return self.templates.get(template);
+            }
+            None if !template.has_condition => TemplateState::SeenOnce,
+            _ => match self.compile_template(template, original) {
                 Some(plan) => TemplateState::Compiled(Rc::new(plan)),
                 None => TemplateState::Refused,
             },
-            Some(TemplateState::Compiled(_) | TemplateState::Refused) => return,
         };
+        // After a failed page read, a plan may be missing or lack the types of its columns.
+        if task.has_failure() {
+            return None;
+        }
         let (sql, types) = (template.sql.as_bytes(), &template.parameter_types);
         self.templates.states.insert(sql, types, state);
+        self.templates.get(template)
     }
 
     fn compile_template(&mut self, template: &Template<'_>, original: &Plan) -> Option<Plan> {

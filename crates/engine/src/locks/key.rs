@@ -1,6 +1,7 @@
 //! A fixed-size summary of a column's value, by which locks and writes are compared.
 
 use std::hash::Hasher;
+use std::ops::RangeInclusive;
 
 use rustc_hash::FxHasher;
 use serde::{Deserialize, Serialize};
@@ -19,7 +20,7 @@ enum StorageClass {
 }
 
 /// Equal values have equal keys. Different values rarely do, which costs only a wait.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Key {
     /// Sorts like the value, except that close values have the same one.
     prefix: [u8; PREFIX_SIZE],
@@ -27,6 +28,15 @@ pub struct Key {
 }
 
 impl Key {
+    pub const MIN: Self = Self {
+        prefix: [0; PREFIX_SIZE],
+        hash: 0,
+    };
+    pub const MAX: Self = Self {
+        prefix: [u8::MAX; PREFIX_SIZE],
+        hash: u64::MAX,
+    };
+
     pub fn from_value(value: &Value<'_>) -> Self {
         match value {
             Value::Null => Self::new(StorageClass::Null, &[], 0),
@@ -44,6 +54,36 @@ impl Key {
     /// Also true for some values slightly above `other`.
     pub fn is_at_most(&self, other: &Self) -> bool {
         self.prefix <= other.prefix
+    }
+
+    /// Returns the keys that [`Self::is_at_most`] puts between `self` and `end`.
+    pub(super) fn create_range_to(self, end: Self) -> RangeInclusive<Self> {
+        Self { hash: 0, ..self }..=Self {
+            hash: u64::MAX,
+            ..end
+        }
+    }
+
+    /// Returns the greatest length at which [`Self::truncate_to`] makes both keys equal.
+    pub(super) fn measure_common_prefix(&self, other: &Self) -> usize {
+        let differences = self
+            .prefix
+            .iter()
+            .zip(&other.prefix)
+            .map(|(left, right)| left ^ right);
+        match differences.enumerate().find(|(_, bits)| *bits != 0) {
+            Some((index, bits)) => 8 * index + bits.leading_zeros() as usize,
+            None => 8 * PREFIX_SIZE + usize::from(self.hash == other.hash),
+        }
+    }
+
+    /// Keeps `length` bits. The hash counts as one more after the prefix.
+    pub(super) fn truncate_to(mut self, length: usize) -> Self {
+        for (index, byte) in self.prefix.iter_mut().enumerate() {
+            *byte &= (0xFF00_u16 >> length.saturating_sub(8 * index).min(8)) as u8;
+        }
+        self.hash *= u64::from(length > 8 * PREFIX_SIZE);
+        self
     }
 
     fn from_number(real: f64, integer: i64) -> Self {

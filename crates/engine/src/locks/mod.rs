@@ -11,6 +11,7 @@ mod holders;
 mod key;
 mod predictions;
 mod queue;
+mod range_index;
 mod table;
 mod target;
 mod ticket;
@@ -21,9 +22,11 @@ pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
 pub use key::Key;
 pub use predictions::{Fingerprint, Predictions, ReadContext};
 pub use table::{HeldLock, LockTable, WaitOutcome};
+#[cfg(test)]
+pub use target::COMPARISON_COUNT;
 pub use target::{
-    ColumnFilter, KeyFilter, LockMode, LockPurpose, LockRequest, LockTarget, RowKey, RowWrite,
-    TableKey,
+    ColumnFilter, ColumnRanges, KeyFilter, LockMode, LockPurpose, LockRequest, LockTarget, RowKey,
+    RowWrite, TableKey,
 };
 pub use ticket::{Ticket, Tickets};
 pub use write_lock::{WriteGuard, WriteLock};

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use super::expiry::WriteDelay;
 use super::queue::Lock;
+use super::range_index::RangeIndex;
 use super::{LockMode, LockPurpose, LockRequest, LockTarget, RowWrite, TableKey, Ticket};
 
 /// Only this many of a session's locks are searched for waiters, so that the time is bounded.
@@ -56,7 +57,7 @@ pub(super) struct TableState {
     pub locks: FxHashMap<LockTarget, Lock>,
     pub owners: FxHashMap<SessionId, Owner>,
     /// The keys of `locks` that cover several rows.
-    multi_row_targets: FxHashMap<TableKey, Vec<LockTarget>>,
+    multi_row_targets: FxHashMap<TableKey, RangeIndex>,
     pub write_delay: WriteDelay,
     last_owner_number: u64,
     /// No session can use its predicted locks during a freeze, so they do not expire then.
@@ -252,26 +253,37 @@ impl LockTable {
         }
     }
 
-    /// Returns whether [`Self::collect_blocking_targets`] needs the images of a write to `table`.
+    /// Returns whether [`Self::find_blocking_target`] needs the images of a write to `table`.
     pub fn has_multi_row_lock(&self, table: TableKey) -> bool {
         self.0.borrow().multi_row_targets.contains_key(&table)
     }
 
-    /// Adds the locks that `session` must wait for before it commits `write`.
-    pub fn collect_blocking_targets(
+    /// Returns the first lock that `session` must wait for before it commits `write`, among those that
+    /// pass `predicate`.
+    pub fn find_blocking_target(
         &self,
         session: SessionId,
         write: &RowWrite,
-        blocking_targets: &mut Vec<LockTarget>,
-    ) {
+        mut predicate: impl FnMut(&LockTarget) -> bool,
+    ) -> Option<LockTarget> {
         let (state, row_target) = (self.0.borrow(), LockTarget::Row(write.row));
-        let others = state.multi_row_targets.get(&write.row.table);
-        let others = (others.into_iter().flatten()).filter(|target| target.covers_write(write));
-        let is_blocking = |target: &&LockTarget| {
-            (state.locks.get(*target)).is_some_and(|lock| lock.delays_write_of(session))
-        };
-        let targets = [&row_target].into_iter().chain(others);
-        blocking_targets.extend(targets.filter(is_blocking).cloned());
+        let index = state.multi_row_targets.get(&write.row.table);
+        let others = (index.into_iter().flat_map(|it| it.iter_candidates(write)))
+            .filter(|target| target.covers_write(write));
+        let mut targets = [&row_target].into_iter().chain(others);
+        (targets.find(|target| self.is_blocking_write(session, target) && predicate(target)))
+            .cloned()
+    }
+
+    /// Returns the locks on several rows of `table` that would delay a write of `session`.
+    pub fn list_blocking_ranges(&self, session: SessionId, table: TableKey) -> Vec<LockTarget> {
+        let state = self.0.borrow();
+        let index = state.multi_row_targets.get(&table);
+        let targets = index.into_iter().flat_map(RangeIndex::iter_targets);
+        (targets
+            .filter(|target| self.is_blocking_write(session, target))
+            .cloned())
+        .collect()
     }
 
     pub fn is_blocking_write(&self, session: SessionId, target: &LockTarget) -> bool {
@@ -348,7 +360,7 @@ impl TableState {
     fn get_or_create_lock(&mut self, target: &LockTarget) -> &mut Lock {
         self.locks.entry(target.clone()).or_insert_with(|| {
             if let Some(table) = get_multi_row_table(target) {
-                (self.multi_row_targets.entry(table).or_default()).push(target.clone());
+                (self.multi_row_targets.entry(table).or_default()).insert_target(target);
             }
             Lock::default()
         })
@@ -406,7 +418,7 @@ impl TableState {
         if let Some(table) = get_multi_row_table(target)
             && let Some(targets) = self.multi_row_targets.get_mut(&table)
         {
-            targets.retain(|other| other != target);
+            targets.remove_target(target);
             if targets.is_empty() {
                 self.multi_row_targets.remove(&table);
             }

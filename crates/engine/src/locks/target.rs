@@ -1,10 +1,17 @@
 //! What can be locked, and which writes each lock delays.
 
+use std::ops::RangeInclusive;
 use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
 use super::{AdvisoryKey, Key};
+
+#[cfg(test)]
+thread_local! {
+    /// Counts the calls of [`LockTarget::covers_write`].
+    pub static COMPARISON_COUNT: std::cell::Cell<i64> = const { std::cell::Cell::new(0) };
+}
 
 /// The hash of a table's name, in any letter case.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -15,6 +22,12 @@ pub struct RowKey {
     pub table: TableKey,
     /// Zero for every row of a `WITHOUT ROWID` table.
     pub rowid: i64,
+}
+
+impl RowKey {
+    fn get_rowid_key(self) -> Key {
+        Key::from_value(&tenure_sql::Value::Integer(self.rowid))
+    }
 }
 
 impl TableKey {
@@ -57,6 +70,13 @@ pub enum KeyFilter {
     AtMost(Key),
 }
 
+/// Contains every key of one column that a target's filters accept.
+pub struct ColumnRanges {
+    /// `None` is the rowid.
+    pub column_index: Option<usize>,
+    pub ranges: Vec<RangeInclusive<Key>>,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum LockMode {
     Shared,
@@ -89,7 +109,7 @@ pub struct LockRequest {
 }
 
 /// An insert, update or deletion of one row.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct RowWrite {
     pub row: RowKey,
     pub is_insert: bool,
@@ -126,18 +146,45 @@ impl LockTarget {
         }
     }
 
-    /// Returns whether it would cover `insert` with some rowid that is at least the present one.
-    pub fn may_cover_later_rowid(&self, insert: &RowWrite) -> bool {
+    /// Returns a target that covers each insert which this one would cover with the same or a larger
+    /// rowid.
+    pub fn extend_to_smaller_rowids(&self) -> Self {
         match self {
-            Self::Row(row) => row.table == insert.row.table && row.rowid >= insert.row.rowid,
-            Self::Range(table, filters) if filters.iter().any(|it| it.column_index.is_none()) => {
-                *table == insert.row.table
+            Self::Row(row) => {
+                let filter = ColumnFilter {
+                    column_index: None,
+                    keys: KeyFilter::AtMost(row.get_rowid_key()),
+                };
+                Self::Range(row.table, Rc::new([filter]))
             }
-            _ => self.covers_write(insert),
+            Self::Range(table, filters) if filters.iter().any(|it| it.column_index.is_none()) => {
+                Self::Table(*table)
+            }
+            _ => self.clone(),
         }
     }
 
+    /// Returns at least one column.
+    pub fn list_column_ranges(&self) -> Vec<ColumnRanges> {
+        let rowids = match self {
+            Self::Range(_, filters) if !filters.is_empty() => {
+                let mut columns = Vec::from_iter(filters.iter().map(|it| it.column_index));
+                columns.sort_unstable();
+                columns.dedup();
+                return (columns.into_iter().map(|it| ColumnRanges::new(it, filters))).collect();
+            }
+            Self::Row(row) => row.get_rowid_key()..=row.get_rowid_key(),
+            _ => Key::MIN..=Key::MAX,
+        };
+        vec![ColumnRanges {
+            column_index: None,
+            ranges: Vec::from([rowids]),
+        }]
+    }
+
     pub fn covers_write(&self, write: &RowWrite) -> bool {
+        #[cfg(test)]
+        COMPARISON_COUNT.set(COMPARISON_COUNT.get() + 1);
         self.get_table() == Some(write.row.table)
             && match self {
                 Self::Schema | Self::Table(_) => true,
@@ -149,15 +196,56 @@ impl LockTarget {
     }
 }
 
+impl ColumnRanges {
+    fn new(column_index: Option<usize>, filters: &[ColumnFilter]) -> Self {
+        let (mut start, mut end) = (Key::MIN, Key::MAX);
+        for filter in filters.iter().filter(|it| it.column_index == column_index) {
+            match &filter.keys {
+                KeyFilter::OneOf(keys) => {
+                    let ranges = keys.iter().map(|key| *key..=*key).collect();
+                    return Self {
+                        column_index,
+                        ranges,
+                    };
+                }
+                KeyFilter::AtLeast(bound) => start = start.max(*bound),
+                KeyFilter::AtMost(bound) => end = end.min(*bound),
+            }
+        }
+        let range = start.is_at_most(&end).then(|| start.create_range_to(end));
+        Self {
+            column_index,
+            ranges: Vec::from_iter(range),
+        }
+    }
+}
+
 impl RowWrite {
+    pub fn get_size(&self) -> usize {
+        size_of::<Self>()
+            + self
+                .images
+                .iter()
+                .map(|image| size_of_val(&**image))
+                .sum::<usize>()
+    }
+
+    /// Yields the key in each image for a column, or for the rowid. `None` passes every filter.
+    pub fn iter_keys(&self, column_index: Option<usize>) -> impl Iterator<Item = Option<Key>> {
+        let read_key = |image: &Vec<Key>| image.get(column_index?).copied();
+        let mut keys = self.images.iter().filter(|it| !it.is_empty()).map(read_key);
+        let (first, second) = match column_index {
+            Some(_) => (keys.next().flatten(), keys.next()),
+            None => (Some(self.row.get_rowid_key()), None),
+        };
+        std::iter::once(first).chain(second.filter(|key| *key != first))
+    }
+
     fn passes_filters(&self, filters: &[ColumnFilter]) -> bool {
         let passes = |image: &[Key]| {
             filters.iter().all(|filter| match filter.column_index {
                 Some(index) => (image.get(index)).is_none_or(|key| filter.keys.contains_key(key)),
-                None => {
-                    let rowid = tenure_sql::Value::Integer(self.row.rowid);
-                    filter.keys.contains_key(&Key::from_value(&rowid))
-                }
+                None => filter.keys.contains_key(&self.row.get_rowid_key()),
             })
         };
         match &self.images {

@@ -2,33 +2,89 @@
 
 use std::collections::BTreeMap;
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::page::PageNumber;
 
 use super::stamped_page::StampedPage;
 
 /// The state of the private pages at a savepoint. The default precedes every write.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct UndoPosition {
     undo_length: usize,
     page_count: Option<u32>,
 }
 
-struct PrivatePage {
-    data: StampedPage,
+#[derive(Serialize, Deserialize)]
+struct PrivatePage<T> {
+    data: T,
     /// The `epoch` in which it was written.
     epoch: u32,
 }
 
-#[derive(Default)]
-pub(super) struct PrivatePages {
-    pages: BTreeMap<PageNumber, PrivatePage>,
+/// A transfer has the stamp of each page for `T`.
+#[derive(Serialize, Deserialize)]
+pub struct PrivatePages<T = StampedPage> {
+    pages: BTreeMap<PageNumber, PrivatePage<T>>,
     /// The size of the database with `pages`. `None` while there are none.
     page_count: Option<u32>,
     /// What the first write of a page in each epoch replaced.
-    undo_log: Vec<(PageNumber, Option<PrivatePage>)>,
+    undo_log: Vec<(PageNumber, Option<PrivatePage<T>>)>,
     /// Changes at each savepoint and each rollback to one.
     epoch: u32,
     has_savepoint: bool,
+}
+
+impl Default for PrivatePages {
+    fn default() -> Self {
+        Self {
+            pages: BTreeMap::new(),
+            page_count: None,
+            undo_log: Vec::new(),
+            epoch: 0,
+            has_savepoint: false,
+        }
+    }
+}
+
+impl<T> PrivatePages<T> {
+    /// Includes the versions that are kept for savepoints.
+    pub fn iter_versions(&self) -> impl Iterator<Item = &T> {
+        let replaced_pages = self.undo_log.iter().flat_map(|(_, page)| page);
+        self.pages
+            .values()
+            .chain(replaced_pages)
+            .map(|page| &page.data)
+    }
+
+    /// Returns `None` if `convert` does for any version.
+    pub fn try_map_pages<U>(
+        &self,
+        mut convert: impl FnMut(&T) -> Option<U>,
+    ) -> Option<PrivatePages<U>> {
+        let mut convert_page = |PrivatePage { data, epoch }: &PrivatePage<T>| {
+            convert(data).map(|data| PrivatePage {
+                data,
+                epoch: *epoch,
+            })
+        };
+        let (mut pages, mut undo_log) = (BTreeMap::new(), Vec::new());
+        for (number, page) in &self.pages {
+            pages.insert(*number, convert_page(page)?);
+        }
+        for (number, page) in &self.undo_log {
+            undo_log.push(match page {
+                Some(page) => (*number, Some(convert_page(page)?)),
+                None => (*number, None),
+            });
+        }
+        Some(PrivatePages {
+            pages,
+            page_count: self.page_count,
+            undo_log,
+            epoch: self.epoch,
+            has_savepoint: self.has_savepoint,
+        })
+    }
 }
 
 impl PrivatePages {

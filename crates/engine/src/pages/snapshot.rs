@@ -6,6 +6,7 @@ use std::cell::{Cell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
 use tenure_protocol::page::PageNumber;
 
@@ -27,9 +28,9 @@ pub enum Staleness {
 }
 
 /// All the pages that one query read, none of which was private.
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct QueryPages {
-    version: Version,
+    pub version: Version,
     read_set: ReadSet,
 }
 
@@ -102,7 +103,11 @@ impl Snapshot {
     /// Returns whether a query would read exactly `pages` again. They must be of an earlier version.
     pub fn has_same_pages(&self, pages: &QueryPages) -> bool {
         self.compare_with_head(pages.version, &pages.read_set) != Staleness::Conflict
-            && !self.has_private_page_in(&pages.read_set)
+            && !self.has_written_any(pages)
+    }
+
+    pub fn has_written_any(&self, pages: &QueryPages) -> bool {
+        self.has_private_page_in(&pages.read_set)
     }
 
     /// Records the reads of a query that a replay has skipped.
@@ -129,6 +134,15 @@ impl Snapshot {
     /// Includes the versions that are kept for savepoints.
     pub fn get_private_page_count(&self) -> usize {
         self.private_pages.borrow().get_version_count()
+    }
+
+    pub fn get_private_pages(&self) -> Ref<'_, PrivatePages> {
+        self.private_pages.borrow()
+    }
+
+    /// `pages` must have been derived from this snapshot's version.
+    pub fn replace_private_pages(&self, pages: PrivatePages) {
+        self.private_pages.replace(pages);
     }
 
     pub fn check_reads(&self) -> Staleness {

@@ -6,7 +6,7 @@ use std::ops::Deref;
 
 use tenure_protocol::page::Page;
 
-/// Unique among the pages of one thread, and so of one database.
+/// Unique among the pages of one thread, and so of one database. It ascends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct PageStamp(NonZeroU64);
 
@@ -32,6 +32,12 @@ impl StampedPage {
 
     pub fn get_stamp(&self) -> PageStamp {
         self.stamp
+    }
+}
+
+impl From<PageStamp> for u64 {
+    fn from(stamp: PageStamp) -> Self {
+        stamp.0.get()
     }
 }
 

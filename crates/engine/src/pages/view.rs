@@ -96,6 +96,11 @@ impl PageView {
         self.version.get().lsn
     }
 
+    /// Returns the memory that the uncommitted pages and their commit need.
+    pub fn get_overlay_size(&self) -> usize {
+        self.overlay.borrow().len() * COMMIT_BYTES_PER_PAGE
+    }
+
     /// Returns whether SQLite holds its shared lock, and so pages of one version.
     pub fn is_locked(&self) -> bool {
         self.base_lsn.get().is_some()

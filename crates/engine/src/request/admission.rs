@@ -22,6 +22,8 @@ use crate::transaction::{Phase, Residence};
 const MAX_ROUND_COUNT: usize = 256;
 /// While memory is short, a transaction with more private pages becomes exclusive.
 const MAX_SMALL_PAGE_COUNT: usize = 32;
+/// Indexing a write set and checking it against the locks cannot yield.
+const MAX_WRITE_SET_SIZE: usize = 64 << 20;
 /// A transaction whose refreshes pass either limit locks whole tables, which then stop changing.
 /// Refreshing before each statement would take quadratic time.
 const MAX_REFRESH_STEP_COUNT: usize = 4096;
@@ -56,6 +58,8 @@ pub(super) struct Admission {
     pub locks_whole_tables: bool,
     /// The statement has lately caused a conflict. `None` until that has been looked up.
     pub is_penalized: Option<bool>,
+    /// For compilation and pages, outside the attempt that is kept.
+    pub wait_time: Duration,
     round_count: usize,
 }
 
@@ -135,7 +139,11 @@ impl RunningRequest<'_> {
                     _ => Ok(()),
                 };
             };
-            let plan = match (self.prepare_plan(&execution.sql, &execution.parameter_types)).await {
+            let initial_cost = self.get_total_cost();
+            let result = (self.prepare_plan(&execution.sql, &execution.parameter_types)).await;
+            let cost = self.get_total_cost() - initial_cost;
+            admission.wait_time += cost.cpu_time + cost.wait_time;
+            let plan = match result {
                 Ok(plan) => plan,
                 Err(error) if is_transient(&error) || !self.can_recover() => return Err(error),
                 // The client can go on after this error, so the step must run and be logged.
@@ -172,10 +180,10 @@ impl RunningRequest<'_> {
             true => self.shared.config.limits.get_max_private_page_count(),
             false => MAX_SMALL_PAGE_COUNT,
         };
-        Ok(
-            self.get_workspace()?.get_private_page_count() < max_page_count
-                && self.get_log().is_some_and(|log| log.has_space_for(step)),
-        )
+        let workspace = self.get_workspace()?;
+        Ok(workspace.get_private_page_count() < max_page_count
+            && workspace.write_set.get_size() < MAX_WRITE_SET_SIZE
+            && self.get_log().is_some_and(|log| log.has_space_for(step)))
     }
 
     async fn enter_phase(

@@ -1,6 +1,6 @@
 //! Takes a transaction to the head: for its commit, or earlier to become exclusive.
 //!
-//! A transaction that has changed nothing is serialized at its snapshot. Any other is serialized at its
+//! A transaction that has written no row is serialized at its snapshot. Any other is serialized at its
 //! commit, so all that it has read must be unchanged when it gets the write lock.
 
 use tenure_protocol::{SqlError, SqlState};
@@ -21,6 +21,8 @@ impl RunningRequest<'_> {
         } else if !self.get_workspace()?.may_have_writes() {
             return Ok(());
         }
+        self.rebuild_workspace_if_needed().await?;
+        self.close_cursors()?;
         let (mut blocking_targets, mut wait_count) = (self.list_blocking_targets()?, 0);
         loop {
             let excludes_others = wait_count == MAX_COMMIT_WAIT_COUNT;
@@ -32,6 +34,7 @@ impl RunningRequest<'_> {
             // Only on private pages can a replay tell whether its writes affect a query.
             if self.get_log().is_some_and(|log| log.has_expensive_query()) {
                 self.refresh_snapshot().await?;
+                self.close_cursors()?;
             }
             self.session.write_guard = Some(guard);
             let workspace = self.get_workspace()?;
@@ -114,6 +117,14 @@ impl RunningRequest<'_> {
             None => {}
         }
         self.publish_mobility();
+        Ok(())
+    }
+
+    /// A cursor would keep the snapshot from moving to the head without a replay.
+    fn close_cursors(&mut self) -> Result<(), SqlError> {
+        if !std::mem::take(&mut self.get_workspace()?.cursors).is_empty() {
+            self.session.release_connection(self.shared);
+        }
         Ok(())
     }
 

@@ -174,7 +174,7 @@ impl Batch<'_> {
     ) -> Option<WriteSet> {
         let options = TraceOptions {
             records_writes: true,
-            is_discardable: false,
+            ..TraceOptions::default()
         };
         task.replace_step_time_us(logged.inputs.time_us);
         task.trace.start(logged.inputs.clone(), options);

@@ -13,6 +13,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::RunningRequest;
 use crate::config::create_limit_error;
 use crate::connection::Progress;
+use crate::trace::TraceOptions;
 use crate::transaction::{Cursor, Phase};
 use crate::{Limits, OutputSink, coroutine, memory};
 
@@ -103,12 +104,8 @@ impl RunningRequest<'_> {
 
     /// Returns how many more bytes of rows the session may buffer.
     pub(super) fn get_free_buffer_size(&self) -> usize {
-        let cursors = self
-            .session
-            .transaction
-            .iter()
-            .flat_map(|transaction| &transaction.workspace.cursors);
-        let used_size = cursors.map(|(_, cursor)| cursor.get_buffered_size()).sum();
+        let transaction = self.session.transaction.as_ref();
+        let used_size = transaction.map_or(0, |it| it.workspace.get_buffered_size());
         self.shared
             .config
             .limits
@@ -143,7 +140,7 @@ impl RunningRequest<'_> {
             _ => None,
         };
         while let Some(mut logged) = self.get_workspace()?.cursors.iter().find_map(find_step) {
-            match Box::pin(self.replay_step(&mut logged)).await {
+            match Box::pin(self.replay_step(&mut logged, TraceOptions::default())).await {
                 Ok(true) => {}
                 Ok(false) => return Err(self.abort_for_conflict()),
                 Err(error) => {

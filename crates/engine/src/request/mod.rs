@@ -249,8 +249,8 @@ impl<'a> RunningRequest<'a> {
     ) -> Result<bool, SqlError> {
         let opens_cursor = matches!(step, Step::Execute(it) if it.row_limit.is_some());
         let was_in_transaction = self.session.transaction.is_some();
-        let mobility =
-            (self.session.get_mobility()).with_cursor(opens_cursor && was_in_transaction);
+        let mobility = (self.session.get_mobility(self.shared, true))
+            .with_cursor(opens_cursor && was_in_transaction);
         self.task.progress.mobility.set(mobility);
         let flush_result = self.flush_outputs(sink).await;
         let (output_position, state) = (self.outputs.get_position(), self.task.state.get());
@@ -321,7 +321,10 @@ impl<'a> RunningRequest<'a> {
     }
 
     fn publish_mobility(&self) {
-        self.task.progress.mobility.set(self.session.get_mobility());
+        self.task
+            .progress
+            .mobility
+            .set(self.session.get_mobility(self.shared, true));
     }
 
     async fn run_step(&mut self, step: &Step, sink: &mut impl OutputSink) -> Result<(), SqlError> {
@@ -414,6 +417,8 @@ impl<'a> RunningRequest<'a> {
             schema: self.get_shared_schema(),
             temp_objects: self.session.temp_objects,
             advisory_locks: self.session.advisory_locks.id,
+            time_zone: self.task.time_zone,
+            interval_style: self.task.interval_style,
             ..self.task.state.get()
         };
         let can_skip_gate = transaction.is_some_and(|transaction| transaction.has_locks())

@@ -38,7 +38,7 @@ impl RunningRequest<'_> {
             && !transaction.has_expired_prediction
             && transaction.log.as_ref().is_some_and(|log| {
                 log.steps.len() < MAX_PREDICTING_STEP_COUNT
-                    && log.cpu_time < MAX_PREDICTING_CPU_TIME
+                    && log.cost.cpu_time < MAX_PREDICTING_CPU_TIME
             });
         if !can_predict {
             return Ok(Readiness::Ready);

@@ -78,7 +78,7 @@ impl RunningRequest<'_> {
         let (target, write_set) = (scan.target, &self.get_workspace()?.write_set);
         // Two transactions that shared this lock would each wait for the other at their commits.
         if write_set.has_write_in(&target) {
-            let rows = write_set.list_changed_rows(|write| target.covers_write(write));
+            let rows = write_set.list_changed_rows(&target);
             let targets = rows.into_iter().flatten().map(LockTarget::Row);
             requests.extend(
                 targets
@@ -158,16 +158,22 @@ impl RunningRequest<'_> {
         let clauses = &plan.translation.row_access.locking_clauses;
         let mut locked_rows = Some(Vec::<RowKey>::new());
         admission.has_locks = true;
-        self.get_workspace()?.start_step();
+        let workspace = self.get_workspace()?;
+        workspace.start_step();
+        let skips_rows = (clauses.iter()).any(|it| it.wait_policy == WaitPolicy::SkipLocked);
+        let inserted_rows = skips_rows.then(|| workspace.write_set.get_inserted_rows());
+        let is_inserted = |row: &RowKey| inserted_rows.as_ref().is_some_and(|it| it.contains(row));
         for (index, clause) in clauses.iter().enumerate() {
             let mode = get_clause_mode(clause);
             let (connection, task) = self.get_connection();
             task.skipping_locker.set(Some((id, mode)));
+            task.inserted_rows.replace(inserted_rows.clone());
             let query =
                 connection.query_clause_rows(task, (plan, execution), index, MAX_CLAUSE_ROW_COUNT);
             let result = query.await;
             task.skipping_locker.set(None);
-            let rows = match result {
+            task.inserted_rows.take();
+            let mut rows = match result {
                 Ok(Some(rows)) => rows,
                 Err(error) if is_transient(&error) => return Err(error),
                 Ok(None)
@@ -188,6 +194,10 @@ impl RunningRequest<'_> {
             {
                 return self.refresh_snapshot().await.map(|()| Readiness::Restart);
             }
+            // Another session's lock on the rowid of a new row is for a row of its own.
+            rows.retain(|row| {
+                !is_inserted(row) || locks.make_available(id, &LockTarget::Row(*row), mode)
+            });
             let targets = rows.iter().copied().map(LockTarget::Row);
             if clause.wait_policy != WaitPolicy::Wait
                 && !(targets.clone()).all(|target| locks.make_available(id, &target, mode))
@@ -207,9 +217,9 @@ impl RunningRequest<'_> {
             {
                 return Ok(Readiness::Restart);
             }
+            rows.retain(|row| !is_inserted(row));
             locked_rows.iter_mut().for_each(|all| all.extend(&rows));
         }
-        let skips_rows = (clauses.iter()).any(|it| it.wait_policy == WaitPolicy::SkipLocked);
         admission.locked_rows = locked_rows.filter(|_| skips_rows);
         (admission.locked_rows.iter_mut()).for_each(|rows| rows.sort_unstable());
         Ok(Readiness::Ready)

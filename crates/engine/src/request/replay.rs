@@ -3,6 +3,9 @@
 //! At the transaction's own snapshot, that rebuilds its workspace. At a newer one it is a validation:
 //! if every step gives the outputs and the error that the client saw, the client cannot tell that the
 //! transaction did not run there. Serializability rests on this and on the check of the read set.
+//!
+//! Nothing guarantees that a write changes the same rows twice. So a rebuild also compares each query
+//! that may have seen one.
 
 use std::rc::Rc;
 
@@ -24,7 +27,7 @@ impl OutputSink for DiscardingSink {
 }
 
 pub(super) enum ReplayBase {
-    /// The transaction's own version, at which its queries need not run again.
+    /// The transaction's own version, at which only its writes can change a result.
     SameVersion(Rc<Snapshot>),
     NewSnapshot,
     /// The session holds the write lock.
@@ -51,11 +54,16 @@ impl RunningRequest<'_> {
         sink: &mut impl OutputSink,
     ) -> (Result<(), SqlError>, Box<Footprint>) {
         self.task.replace_step_time_us(inputs.time_us);
+        if let (Some(_), Some(transaction)) = (&inputs.locked_rows, &mut self.session.transaction) {
+            let rows = transaction.workspace.write_set.get_inserted_rows();
+            self.task.inserted_rows.replace(Some(rows));
+        }
         self.task.trace.start(inputs, options);
         if let Some(key) = self.get_log().map(|log| log.digest_key) {
             self.outputs.start_digest(key);
         }
         let result = self.run_step(step, sink).await;
+        self.task.inserted_rows.take();
         let mut footprint = self.task.trace.finish();
         footprint.digest = self.outputs.finish_digest();
         footprint.inputs.time_us = self.task.replace_step_time_us(None);
@@ -74,9 +82,17 @@ impl RunningRequest<'_> {
             }
             None => ReplayBase::NewSnapshot,
         };
+        workspace.reservation = None;
         // The client did not ask for this work, so a handoff must not make its statement time out.
         let task = self.task.clone();
-        match task.run_without_deadline(self.replay_log(base)).await? {
+        let rebuild = async {
+            match self.replay_log(base).await? {
+                // An abandoned validation may have recorded rowids that are free only at a newer version.
+                None if self.writes_privately() => self.replay_log(ReplayBase::NewSnapshot).await,
+                previous => Ok(previous),
+            }
+        };
+        match task.run_without_deadline(rebuild).await? {
             Some(_) => Ok(()),
             None => Err(self.abort_for_conflict()),
         }
@@ -134,7 +150,7 @@ impl RunningRequest<'_> {
             return Ok(None);
         };
         let (mut steps, initial_state) = (std::mem::take(&mut log.steps), log.initial_state);
-        let (snapshot, skips_queries) = match base {
+        let (snapshot, is_rebuild) = match base {
             ReplayBase::SameVersion(snapshot) => (Some(snapshot), true),
             ReplayBase::NewSnapshot => (Some(Snapshot::open_at_head(&self.shared.store)), false),
             ReplayBase::Head => (None, false),
@@ -146,7 +162,7 @@ impl RunningRequest<'_> {
         let previous = self.session.replace_workspace(self.shared, workspace);
         let state = self.task.state.replace(initial_state);
         self.shared.replay_count.update(|count| count + 1);
-        let result = Box::pin(self.replay_steps(&mut steps, skips_queries)).await;
+        let result = Box::pin(self.replay_steps(&mut steps, is_rebuild)).await;
         if let Some(log) = self.get_log() {
             log.steps = steps;
         }
@@ -161,19 +177,58 @@ impl RunningRequest<'_> {
     async fn replay_steps(
         &mut self,
         steps: &mut [LoggedStep],
-        skips_queries: bool,
+        is_rebuild: bool,
     ) -> Result<bool, SqlError> {
-        for logged in (steps.iter_mut()).filter(|logged| !(skips_queries && logged.is_query)) {
-            if !self.can_skip_query(logged).await? && !self.replay_step(logged).await? {
+        // `SKIP LOCKED` needs the earlier inserts, also once the transaction is exclusive.
+        let last_skipping_index = steps.iter().rposition(|it| it.inputs.locked_rows.is_some());
+        for (index, logged) in steps.iter_mut().enumerate() {
+            if self.can_skip_query(logged, is_rebuild).await? {
+                continue;
+            }
+            let options = TraceOptions {
+                records_writes: self.get_phase() == Some(Phase::Locking)
+                    || Some(index) < last_skipping_index,
+                is_discardable: false,
+                is_rebuild,
+            };
+            let initial_cost = self.get_total_cost();
+            if !self.replay_step(logged, options).await? {
                 self.record_conflict(logged);
                 return Ok(false);
+            }
+            // The query may have read other pages this time.
+            let cost = self.get_total_cost() - initial_cost;
+            if let (Some(_), Some(log)) = (logged.pages.take(), self.get_log()) {
+                log.skipped_cost = log.skipped_cost - cost;
+                log.revision += 1;
             }
         }
         self.commit_privately().await.map(|()| true)
     }
 
-    /// Returns whether the step is an expensive query that would read the same pages again.
-    async fn can_skip_query(&mut self, logged: &LoggedStep) -> Result<bool, SqlError> {
+    /// Returns whether the transaction's writes so far can affect the result of the query `step`.
+    pub(super) fn may_depend_on_writes(&self, step: &Step) -> bool {
+        self.session
+            .transaction
+            .as_ref()
+            .is_some_and(|transaction| match self.writes_privately() {
+                true => {
+                    transaction.workspace.write_set.has_write_statement()
+                        && !matches!(step, Step::Describe { .. })
+                }
+                false => transaction.workspace.residence == Residence::Attached,
+            })
+    }
+
+    /// Returns whether the step is a query that would read the same pages again.
+    async fn can_skip_query(
+        &mut self,
+        logged: &LoggedStep,
+        is_rebuild: bool,
+    ) -> Result<bool, SqlError> {
+        if is_rebuild && logged.is_query && !self.may_depend_on_writes(&logged.step) {
+            return Ok(true);
+        }
         let Some(pages) = &logged.pages else {
             return Ok(false);
         };
@@ -183,7 +238,11 @@ impl RunningRequest<'_> {
             (self.session.connection.as_ref()).is_some_and(|it| it.has_uncommitted_writes());
         let snapshot = self.get_workspace()?.snapshot.clone();
         let snapshot = snapshot.unwrap_or_else(|| Snapshot::open_at_head(store));
-        let can_skip = !has_writes && snapshot.has_same_pages(pages);
+        let can_skip = !has_writes
+            && match is_rebuild {
+                true => !snapshot.has_written_any(pages),
+                false => snapshot.has_same_pages(pages),
+            };
         if can_skip {
             snapshot.add_reads(pages);
         }
@@ -191,12 +250,12 @@ impl RunningRequest<'_> {
     }
 
     /// Returns whether the step gave the outputs and the error that its client saw.
-    pub(super) async fn replay_step(&mut self, logged: &mut LoggedStep) -> Result<bool, SqlError> {
+    pub(super) async fn replay_step(
+        &mut self,
+        logged: &mut LoggedStep,
+        options: TraceOptions,
+    ) -> Result<bool, SqlError> {
         self.shared.replayed_step_count.update(|count| count + 1);
-        let options = TraceOptions {
-            records_writes: self.get_phase() == Some(Phase::Locking),
-            is_discardable: false,
-        };
         let has_sent_partial = self.task.progress.has_sent_partial.get();
         let (outputs, inputs) = (std::mem::take(&mut self.outputs), logged.inputs.clone());
         let (result, mut footprint) =

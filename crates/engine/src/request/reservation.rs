@@ -89,10 +89,12 @@ pub(super) async fn choose_plan(
     let mut chosen_plan = None;
     if let Some(target) = connection.find_insert_target(task, &plan).await? {
         let rowids = task.trace.list_recorded_rowids();
+        let required_use = task.trace.get_required_sequence_use();
         // A replay repeats the recorded rowids, also after their sequence has ended.
         let sequence = (sequences.find_sequence(target.table))
             .filter(|sequence| connection.view.get_lsn() >= sequence.start_lsn)
-            .or_else(|| (!rowids.is_empty()).then(|| Sequence::start(Lsn::ZERO)));
+            .filter(|_| required_use != Some(false))
+            .or_else(|| required_use?.then(|| Sequence::start(Lsn::ZERO)));
         if let Some(sequence) = &sequence {
             chosen_plan = (connection.find_reserving_plan(task, &plan, &target)).await?;
             // SQLite takes a reserved rowid for the client's own key, so a conflict clause would

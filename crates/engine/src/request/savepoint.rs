@@ -24,6 +24,7 @@ impl RunningRequest<'_> {
         workspace.savepoints.push(Savepoint {
             name: name.to_owned(),
             undo_position: undo_position.unwrap_or_default(),
+            write_count: workspace.write_set.get_rows().len(),
         });
         Ok(())
     }
@@ -47,10 +48,8 @@ impl RunningRequest<'_> {
         {
             self.buffer_cursors().await?;
         }
-        if self.get_workspace()?.has_schema_change
-            && let Some(connection) = &mut self.session.connection
-        {
-            connection.clear_plans();
+        if let Some(connection) = &mut self.session.connection {
+            connection.discard_uncommitted_schema();
         }
         self.control_savepoint("ROLLBACK TO", index).await?;
         if let Some(connection) = &mut self.session.connection {
@@ -58,6 +57,7 @@ impl RunningRequest<'_> {
         }
         let workspace = self.get_workspace()?;
         workspace.savepoints.truncate(index + 1);
+        (workspace.write_set).roll_back_to(workspace.savepoints[index].write_count);
         if let Some(snapshot) = &workspace.snapshot {
             snapshot.roll_back_to(workspace.savepoints[index].undo_position);
             self.session.release_connection(self.shared);

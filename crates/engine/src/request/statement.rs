@@ -192,10 +192,9 @@ impl RunningRequest<'_> {
         let run_statement = |connection: &mut Connection| {
             if let Some(transaction) = session.transaction.as_mut().filter(|_| must_attach) {
                 transaction.workspace.attach(connection, is_private)?;
-                transaction.workspace.has_schema_change |= changes_schema;
             }
             if changes_schema {
-                connection.clear_plans();
+                connection.begin_schema_change();
             }
             function(connection, task)
         };

@@ -15,7 +15,9 @@ use super::verdict::Verdict;
 use crate::OutputSink;
 use crate::connection::Connection;
 use crate::trace::{Footprint, Inputs, TraceOptions};
-use crate::transaction::{LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet};
+use crate::transaction::{
+    Cost, LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet,
+};
 
 const MIN_EXPENSIVE_QUERY_TIME: Duration = Duration::from_micros(500);
 /// A statement waits for any further page on its connection, so a scan does not keep starting again.
@@ -33,7 +35,7 @@ pub(super) struct Attempt {
     has_used_cursor: bool,
     /// Its outputs depend only on its inputs and on the pages that its snapshot saw it read.
     has_known_dependencies: bool,
-    cpu_time: Duration,
+    cost: Cost,
 }
 
 impl Workspace {
@@ -161,7 +163,9 @@ impl RunningRequest<'_> {
                 self.undo_attempt(step, &attempt);
                 self.session.release_connection(self.shared);
                 miss_count += 1;
-                Box::pin(self.task.wait(self.shared.store.load_page(miss))).await??;
+                let initial_time = self.task.wait_time.get();
+                Box::pin(self.task.wait_for_data(self.shared.store.load_page(miss))).await??;
+                admission.wait_time += self.task.wait_time.get() - initial_time;
                 continue;
             }
             let verdict = match self.evaluate_attempt(step, &attempt, &mut admission) {
@@ -177,6 +181,15 @@ impl RunningRequest<'_> {
                 Verdict::RefreshAndRetry => self.refresh_snapshot().await?,
                 Verdict::RetryExclusively => self.become_exclusive().await?,
             }
+        }
+    }
+
+    /// Its page reads include those of other sessions.
+    pub(super) fn get_total_cost(&self) -> Cost {
+        Cost {
+            cpu_time: self.task.cpu_time.get(),
+            wait_time: self.task.wait_time.get(),
+            page_read_count: self.shared.store.hit_count.get(),
         }
     }
 
@@ -203,18 +216,24 @@ impl RunningRequest<'_> {
             && self.session.temp_objects.is_none()
             && (self.prepared_plan.as_ref()).is_some_and(|plan| !plan.effects.reads_counters);
         let (output_position, initial_state) = (self.outputs.get_position(), self.task.state.get());
-        let initial_cpu_time = self.task.cpu_time.get();
+        let initial_cost = self.get_total_cost();
         let is_private = self.writes_privately() && matches!(step, Step::Execute(_));
         let inputs = Inputs {
+            // A replay may need these although this execution does not.
+            time_zone: Some(self.task.time_zone),
+            interval_style: Some(self.task.interval_style),
             locked_rows: admission.locked_rows.take(),
             ..Inputs::default()
         };
         let options = TraceOptions {
             records_writes: is_private,
             is_discardable: is_private && !admission.has_large_result,
+            is_rebuild: false,
         };
         self.task.progress.is_writing.set(false);
         let (result, mut footprint) = self.trace_step(step, inputs, options, sink).await;
+        let mut cost = self.get_total_cost() - initial_cost;
+        cost.wait_time += admission.wait_time;
         Ok(Attempt {
             result,
             writes: WriteSet::from_step(&mut footprint),
@@ -224,7 +243,7 @@ impl RunningRequest<'_> {
             has_known_dependencies,
             has_used_cursor: matches!(step, Step::Fetch(_))
                 || had_streaming_cursor && self.task.progress.is_writing.get(),
-            cpu_time: self.task.cpu_time.get() - initial_cpu_time,
+            cost,
         })
     }
 
@@ -254,6 +273,7 @@ impl RunningRequest<'_> {
 
     fn keep_attempt(&mut self, step: &Step, attempt: Attempt) -> Result<(), SqlError> {
         self.confirm_predictions(&attempt.writes);
+        let may_depend_on_writes = self.may_depend_on_writes(step);
         let account = &self.task.context.memory_account;
         let Some(transaction) = &mut self.session.transaction else {
             return attempt.result;
@@ -269,11 +289,9 @@ impl RunningRequest<'_> {
             }
             step => matches!(step, Step::Describe { .. }),
         };
-        log.cpu_time += attempt.cpu_time;
-        log.query_cpu_time += attempt.cpu_time * u32::from(is_query);
         let is_expensive_query = is_query
             && attempt.has_known_dependencies
-            && attempt.cpu_time >= MIN_EXPENSIVE_QUERY_TIME;
+            && attempt.cost.cpu_time >= MIN_EXPENSIVE_QUERY_TIME;
         let snapshot = (transaction.workspace.snapshot.as_ref()).filter(|_| is_expensive_query);
         let logged = LoggedStep {
             step: StepLog::copy_step(step),
@@ -283,8 +301,17 @@ impl RunningRequest<'_> {
             is_query,
             pages: snapshot.and_then(|it| it.take_step_pages()).map(Box::new),
         };
+        log.cost += attempt.cost;
+        if is_query && (!may_depend_on_writes || logged.pages.is_some()) {
+            log.skipped_cost += attempt.cost;
+        }
+        let (workspace, connection) = (&transaction.workspace, self.session.connection.as_ref());
+        let memory_size = workspace.get_size()
+            + workspace.get_buffered_size()
+            + connection.map_or(0, |connection| connection.view.get_overlay_size());
+        log.peak_memory_size = log.peak_memory_size.max(memory_size);
         log.append_step(logged, account);
-        self.evict_new_cursor(step, attempt.cpu_time);
+        self.evict_new_cursor(step, attempt.cost.cpu_time);
         attempt.result
     }
 

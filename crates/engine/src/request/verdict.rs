@@ -12,7 +12,7 @@ use super::admission::Admission;
 use super::replay::is_transient;
 use super::transaction::Attempt;
 use crate::connection::Plan;
-use crate::locks::{LockRequest, LockTarget, RowWrite, TableKey};
+use crate::locks::{LockRequest, LockTarget, TableKey};
 use crate::task::{Interrupt, create_suspension_error};
 use crate::transaction::GeneratedRowids;
 
@@ -128,7 +128,7 @@ impl RunningRequest<'_> {
         if !needs_locks {
             return Ok(Vec::new());
         }
-        let rows = (attempt.writes).list_changed_rows(|write| write.row.table == table);
+        let rows = (attempt.writes).list_changed_rows(&LockTarget::Table(table));
         let needs_scan_lock = is_penalized
             || locks_key_ranges && (is_insert || rows.as_ref().is_none_or(|rows| rows.len() != 1));
         let mut targets: Vec<_> = rows.into_iter().flatten().map(LockTarget::Row).collect();
@@ -154,19 +154,21 @@ impl RunningRequest<'_> {
         let returns_rows = !plan.columns.is_empty();
         let shows_any_rowid =
             returns_rows && (earlier.has_exposed_rowid() || plan.effects.reads_rowid);
-        let is_shown = |insert: &RowWrite| {
-            (admission.read_targets.iter()).any(|target| target.may_cover_later_rowid(insert))
-                || returns_rows && (current.get_rows().iter()).any(|write| write.row == insert.row)
+        let shows_insert_into = |table: TableKey| {
+            let reads = (admission.read_targets.iter()).map(LockTarget::extend_to_smaller_rowids);
+            let writes = if returns_rows {
+                current.get_rows()
+            } else {
+                &[]
+            };
+            (reads.chain(writes.iter().map(|write| LockTarget::Row(write.row))))
+                .any(|target| target.get_table() == Some(table) && earlier.has_insert_in(&target))
         };
         let earlier_tables = earlier
             .get_unreserved_tables()
             .iter()
             .filter(|(table, rowids)| {
-                let mut writes = earlier.get_rows().iter();
-                shows_any_rowid
-                    || *rowids != GeneratedRowids::Hidden
-                        && (returns_rows || !admission.read_targets.is_empty())
-                        && writes.any(|it| it.is_insert && it.row.table == *table && is_shown(it))
+                shows_any_rowid || *rowids != GeneratedRowids::Hidden && shows_insert_into(*table)
             });
         let current_tables = current
             .get_unreserved_tables()

@@ -89,6 +89,9 @@ pub(super) fn register_functions(
         with_current_task(|task| task.match_count.update(|count| count + 1));
         context.get::<OwnedValue>(0)
     })?;
+    connection.create_scalar_function(tenure_sql::INITIAL_ROWID_FUNCTION, 0, flags, |_| {
+        Ok(with_current_task(|task| task.state.get().last_insert_rowid))
+    })?;
     connection.create_scalar_function("changes", 0, flags, |_| {
         Ok(with_current_task(|task| {
             task.state.get().change_count as i64

@@ -105,6 +105,11 @@ impl Handle {
         self.run_trusted(|connection| connection.prepare(&sql).map(drop))
     }
 
+    /// Makes SQLite drop its copy of the schema and disconnect its virtual tables.
+    pub fn reset_schema(&self) -> Result<(), SqlError> {
+        self.execute_trusted("PRAGMA writable_schema = RESET")
+    }
+
     /// Runs the engine's own SQL, which the authorizer does not restrict.
     pub fn run_trusted<T>(
         &self,

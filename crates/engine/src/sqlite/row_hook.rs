@@ -67,9 +67,7 @@ pub(super) unsafe extern "C" fn handle_row_write(
                 return;
             }
             let write = describe_write(rowid, is_insert, locks.has_multi_row_lock(get_table()));
-            let mut targets = Vec::new();
-            locks.collect_blocking_targets(session, &write, &mut targets);
-            if let Some(target) = targets.into_iter().next() {
+            if let Some(target) = locks.find_blocking_target(session, &write, |_| true) {
                 task.blocking_target.borrow_mut().get_or_insert(target);
             }
         }

@@ -4,23 +4,21 @@
 //! [`Workspace`], which is how a transaction is validated, moves to a newer snapshot, and moves to
 //! another writer. Its locks are in the database's lock table, under its session's id.
 
+mod cost;
 mod step_log;
 mod workspace;
+mod write_index;
 mod write_set;
-
-use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::StateId;
 
+pub use self::cost::Cost;
 pub use self::step_log::{LoggedStep, StepLog};
 pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
-pub use self::write_set::{GeneratedRowids, WriteSet};
+pub use self::write_set::{GeneratedRowids, WriteSet, WriteSummary};
 use crate::locks::{Fingerprint, LockTarget};
-
-/// A transaction that would take longer to rebuild postpones a handoff.
-const MAX_REBUILD_TIME: Duration = Duration::from_secs(1);
 
 /// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,14 +70,5 @@ impl Transaction {
         self.has_locks()
             || !self.workspace.cursors.is_empty()
             || self.workspace.residence != Residence::Detached
-    }
-
-    pub fn can_move(&self) -> bool {
-        let get_rebuild_time = |log: &StepLog| match self.phase {
-            Phase::Exclusive => log.cpu_time,
-            _ => log.cpu_time - log.query_cpu_time,
-        };
-        !self.needs_rebuild_after_move()
-            || (self.log.as_ref()).is_some_and(|log| get_rebuild_time(log) <= MAX_REBUILD_TIME)
     }
 }

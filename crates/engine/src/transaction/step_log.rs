@@ -7,7 +7,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, SessionState, Step};
+use tenure_protocol::version::FieldSince;
 
+use super::Cost;
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 use crate::pages::QueryPages;
 use crate::trace::{DigestKey, Inputs};
@@ -20,10 +22,10 @@ pub struct LoggedStep {
     pub inputs: Inputs,
     pub digest: u64,
     pub result: Result<(), SqlError>,
-    /// It left nothing for later steps, so only a validation runs it again.
+    /// It left nothing for later steps.
     pub is_query: bool,
     /// Present for an expensive query, which a validation skips while these are unchanged.
-    #[serde(skip)]
+    #[serde(with = "FieldSince::<4>")]
     pub pages: Option<Box<QueryPages>>,
 }
 
@@ -32,11 +34,13 @@ pub struct StepLog {
     pub initial_state: SessionState,
     pub digest_key: DigestKey,
     pub steps: Vec<LoggedStep>,
-    /// Counts the replays that changed the inputs of a step.
+    /// Counts the replays that changed the inputs or pages of a step.
     pub revision: u32,
-    /// Of the first executions of all steps, and of those that are queries.
-    pub cpu_time: Duration,
-    pub query_cpu_time: Duration,
+    /// Of the first executions of all steps, and of those that a rebuild skips.
+    pub cost: Cost,
+    pub skipped_cost: Cost,
+    /// The most memory that the effects of the steps have held.
+    pub peak_memory_size: usize,
     /// The work of all moves to a newer snapshot.
     pub refresh_step_count: usize,
     pub refresh_cpu_time: Duration,
@@ -61,8 +65,9 @@ impl StepLog {
             digest_key,
             steps: Vec::new(),
             revision: 0,
-            cpu_time: Duration::ZERO,
-            query_cpu_time: Duration::ZERO,
+            cost: Cost::default(),
+            skipped_cost: Cost::default(),
+            peak_memory_size: 0,
             refresh_step_count: 0,
             refresh_cpu_time: Duration::ZERO,
             size: 0,

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::statement::CursorId;
 
@@ -25,10 +26,12 @@ pub enum Residence {
     Unbuilt,
 }
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Savepoint {
     pub name: String,
     pub undo_position: UndoPosition,
+    /// The number of rows in the write set.
+    pub write_count: usize,
 }
 
 pub enum Cursor {
@@ -57,10 +60,9 @@ pub struct Workspace {
     /// Private pages were committed while a deferred foreign key was violated. Only a replay in a
     /// single SQLite transaction shows whether it still is.
     pub has_unchecked_foreign_key: bool,
-    pub has_schema_change: bool,
-    /// It is unbuilt after a move, and had no private page before.
+    /// It is unbuilt after a move, and had no write before.
     pub has_moved_without_writes: bool,
-    /// For the private pages and the write set.
+    /// For the private pages and the write set, or after a move for the rebuild.
     pub(crate) reservation: Option<Reservation>,
 }
 
@@ -78,7 +80,23 @@ impl Workspace {
 
     pub(crate) fn add_writes(&mut self, writes: WriteSet, account: &Arc<MemoryAccount>) {
         self.write_set.append(writes);
-        let size = self.write_set.get_size() + self.get_private_page_count() * PAGE_SIZE;
+        self.reserve_memory(self.get_size(), account);
+    }
+
+    /// Returns the size of the private pages and the write set.
+    pub fn get_size(&self) -> usize {
+        self.write_set.get_size() + self.get_private_page_count() * PAGE_SIZE
+    }
+
+    pub fn get_buffered_size(&self) -> usize {
+        (self
+            .cursors
+            .iter()
+            .map(|(_, cursor)| cursor.get_buffered_size()))
+        .sum()
+    }
+
+    pub(crate) fn reserve_memory(&mut self, size: usize, account: &Arc<MemoryAccount>) {
         self.reservation = (size >= MIN_RESERVED_SIZE).then(|| Reservation::new(account, size));
     }
 
@@ -94,13 +112,20 @@ impl Workspace {
         (self.cursors.iter()).any(|(_, cursor)| matches!(cursor, Cursor::Streaming(_)))
     }
 
+    pub fn has_evicted_cursor(&self) -> bool {
+        (self.cursors.iter()).any(|(_, cursor)| matches!(cursor, Cursor::Evicted(_)))
+    }
+
     pub fn needs_connection(&self) -> bool {
         self.residence == Residence::Attached || self.has_streaming_cursor()
     }
 
     pub fn may_have_writes(&self) -> bool {
         match self.residence {
-            Residence::Detached => self.get_private_page_count() > 0,
+            // A write of the snapshot's own values changes no page, but may change the head.
+            Residence::Detached => {
+                self.get_private_page_count() > 0 || self.write_set.has_written_row()
+            }
             Residence::Attached => true,
             Residence::Unbuilt => !self.has_moved_without_writes,
         }

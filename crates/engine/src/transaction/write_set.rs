@@ -1,16 +1,26 @@
 //! The rows that a transaction has written, which tell whose locks its commit must wait for.
 
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::rc::Rc;
+
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 
+use super::write_index::WriteIndex;
 use crate::locks::{LockTable, LockTarget, RowKey, RowWrite, TableKey};
 use crate::sqlite::TableUse;
 use crate::trace::Footprint;
 
 /// A statement that shows more of its transaction's writes locks only their key range.
 const MAX_LOCKED_ROW_COUNT: usize = 64;
+/// This many writes are cheaper to compare with a lock than to index.
+const MAX_UNINDEXED_COUNT: usize = 64;
 
 /// How the rowids that SQLite chose for a table can reach the client. A replay may choose others.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum GeneratedRowids {
     /// No column holds them.
     Hidden,
@@ -23,6 +33,17 @@ pub enum GeneratedRowids {
 #[derive(Default)]
 pub struct WriteSet {
     rows: Vec<RowWrite>,
+    summary: WriteSummary,
+    index: RefCell<WriteIndex>,
+    /// The result of [`Self::get_inserted_rows`], and the number of `rows` that it covers.
+    inserted_rows: Option<(Rc<FxHashSet<RowKey>>, usize)>,
+}
+
+/// All of a [`WriteSet`] but its rows.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct WriteSummary {
+    /// The indexes of the rows that rollbacks to savepoints have undone. Sorted and disjoint.
+    undone_ranges: Vec<Range<usize>>,
     /// Includes virtual tables, for which SQLite reports no rows.
     tables: Vec<TableKey>,
     /// Emptied as a whole, for which SQLite reports no rows either.
@@ -50,15 +71,23 @@ impl WriteSet {
             );
         }
         let table_use = traits.table_use.as_deref();
-        let images = rows.iter().flat_map(|write| &write.images);
-        Self {
-            size: size_of_val(&*rows) + images.map(|image| size_of_val(&**image)).sum::<usize>(),
+        let summary = WriteSummary {
+            size: rows.iter().map(RowWrite::get_size).sum(),
             has_changed_row: rows.iter().any(|write| !write.is_insert),
-            rows,
+            undone_ranges: Vec::new(),
             tables: (table_use.map(|it| it.written_tables.clone())).unwrap_or_default(),
             cleared_tables: Vec::from_iter(table_use.and_then(TableUse::get_cleared_table)),
             unreserved_tables,
             has_exposed_rowid: traits.reads_rowid,
+        };
+        Self::from_parts(rows, summary)
+    }
+
+    pub fn from_parts(rows: Vec<RowWrite>, summary: WriteSummary) -> Self {
+        Self {
+            rows,
+            summary,
+            ..Self::default()
         }
     }
 
@@ -67,67 +96,157 @@ impl WriteSet {
             true => self.rows = step.rows,
             false => self.rows.append(&mut step.rows),
         }
-        add_distinct(&mut self.tables, step.tables);
-        add_distinct(&mut self.cleared_tables, step.cleared_tables);
-        add_distinct(&mut self.unreserved_tables, step.unreserved_tables);
-        self.has_exposed_rowid |= step.has_exposed_rowid && !self.unreserved_tables.is_empty();
-        self.has_changed_row |= step.has_changed_row;
-        self.size += step.size;
+        let (all, step) = (&mut self.summary, step.summary);
+        add_distinct(&mut all.tables, step.tables);
+        add_distinct(&mut all.cleared_tables, step.cleared_tables);
+        add_distinct(&mut all.unreserved_tables, step.unreserved_tables);
+        all.has_exposed_rowid |= step.has_exposed_rowid && !all.unreserved_tables.is_empty();
+        all.has_changed_row |= step.has_changed_row;
+        all.size += step.size;
+    }
+
+    /// Marks all rows but the first `row_count` as undone.
+    pub fn roll_back_to(&mut self, row_count: usize) {
+        let ranges = &mut self.summary.undone_ranges;
+        if row_count < self.rows.len() {
+            ranges.truncate(ranges.partition_point(|range| range.start < row_count));
+            ranges.push(row_count..self.rows.len());
+        }
+        self.inserted_rows.take_if(|(_, count)| *count > row_count);
+    }
+
+    /// Returns whether a row was written and not undone, even if with the values that it already had.
+    pub fn has_written_row(&self) -> bool {
+        self.summary
+            .undone_ranges
+            .iter()
+            .map(Range::len)
+            .sum::<usize>()
+            < self.rows.len()
+    }
+
+    /// Returns whether any statement was a write, whatever its effect.
+    pub fn has_write_statement(&self) -> bool {
+        !self.summary.tables.is_empty()
+    }
+
+    /// Leaves out the inserts that were undone.
+    pub fn get_inserted_rows(&mut self) -> Rc<FxHashSet<RowKey>> {
+        let (inserted_rows, count) = self.inserted_rows.get_or_insert_default();
+        let ranges = &self.summary.undone_ranges;
+        for index in std::mem::replace(count, self.rows.len())..self.rows.len() {
+            let range = ranges.get(ranges.partition_point(|range| range.end <= index));
+            if self.rows[index].is_insert && range.is_none_or(|range| index < range.start) {
+                Rc::make_mut(inserted_rows).insert(self.rows[index].row);
+            }
+        }
+        inserted_rows.clone()
+    }
+
+    pub fn get_summary(&self) -> &WriteSummary {
+        &self.summary
     }
 
     pub fn get_rows(&self) -> &[RowWrite] {
         &self.rows
     }
 
-    /// Returns the updated or deleted rows that pass `filter`, sorted so that transactions tend to lock
-    /// them in one order. Returns `None` if they are too many, or have no rowids.
-    pub fn list_changed_rows(&self, filter: impl Fn(&RowWrite) -> bool) -> Option<Vec<RowKey>> {
-        let writes = (self.rows.iter()).filter(|write| !write.is_insert && filter(write));
-        let mut rows: Vec<_> = writes.map(|write| write.row).collect();
-        rows.sort_unstable();
-        rows.dedup();
-        (rows.len() <= MAX_LOCKED_ROW_COUNT && rows.iter().all(|row| row.rowid != 0))
-            .then_some(rows)
+    /// Returns the updated or deleted rows that `target` covers, sorted so that transactions tend to
+    /// lock them in one order. Returns `None` if they are too many, or have no rowids.
+    pub fn list_changed_rows(&self, target: &LockTarget) -> Option<Vec<RowKey>> {
+        let mut rows = BTreeSet::new();
+        let is_unlistable = self.search_writes(target, false, |write| {
+            rows.insert(write.row);
+            rows.len() > MAX_LOCKED_ROW_COUNT || write.row.rowid == 0
+        });
+        (!is_unlistable).then(|| Vec::from_iter(rows))
     }
 
     pub fn get_size(&self) -> usize {
-        self.size
+        let inserted_count = (self.inserted_rows.as_ref()).map_or(0, |(rows, _)| rows.capacity());
+        self.summary.size + self.index.borrow().get_size() + inserted_count * size_of::<RowKey>()
     }
 
     /// Returns the tables in which SQLite chose rowids.
     pub fn get_unreserved_tables(&self) -> &[(TableKey, GeneratedRowids)] {
-        &self.unreserved_tables
+        &self.summary.unreserved_tables
     }
 
     /// Returns whether any write is an update or a deletion.
     pub fn has_changed_row(&self) -> bool {
-        self.has_changed_row
+        self.summary.has_changed_row
     }
 
     pub fn has_exposed_rowid(&self) -> bool {
-        self.has_exposed_rowid
+        self.summary.has_exposed_rowid
+    }
+
+    pub fn has_insert_in(&self, target: &LockTarget) -> bool {
+        self.search_writes(target, true, |_| true)
     }
 
     pub fn has_write_in(&self, target: &LockTarget) -> bool {
-        let Some(table) = target.get_table().filter(|it| self.tables.contains(it)) else {
+        let Some(table) = target
+            .get_table()
+            .filter(|it| self.summary.tables.contains(it))
+        else {
             return false;
         };
         matches!(target, LockTarget::Table(_))
-            || self.cleared_tables.contains(&table)
-            || self.rows.iter().any(|write| target.covers_write(write))
+            || self.summary.cleared_tables.contains(&table)
+            || self.search_writes(target, false, |_| true)
+            || self.has_insert_in(target)
     }
 
-    /// Returns the locks of other sessions that cover any of the writes.
+    /// Returns whether `predicate` holds for any write that `target` covers and that has `is_insert`.
+    fn search_writes(
+        &self,
+        target: &LockTarget,
+        is_insert: bool,
+        mut predicate: impl FnMut(&RowWrite) -> bool,
+    ) -> bool {
+        let is_match = |write: &RowWrite| {
+            write.is_insert == is_insert && target.covers_write(write) && predicate(write)
+        };
+        match target.get_table() {
+            Some(table) if self.rows.len() > MAX_UNINDEXED_COUNT => (self.index.borrow_mut())
+                .iter_candidates(&self.rows, (table, target), is_insert)
+                .any(is_match),
+            _ => self.rows.iter().any(is_match),
+        }
+    }
+
+    /// Returns the locks of other sessions that cover any of the writes, each once.
     pub fn list_blocking_targets(&self, locks: &LockTable, session: SessionId) -> Vec<LockTarget> {
-        let mut targets = Vec::new();
-        for write in &self.rows {
-            locks.collect_blocking_targets(session, write, &mut targets);
+        let (mut targets, mut distinct_targets) = (Vec::new(), FxHashSet::default());
+        let mut add_target = |target: LockTarget| {
+            if locks.is_blocking_write(session, &target) && distinct_targets.insert(target.clone())
+            {
+                targets.push(target);
+            }
+        };
+        if self.rows.len() <= MAX_UNINDEXED_COUNT {
+            for write in &self.rows {
+                locks.find_blocking_target(session, write, |target| {
+                    add_target(target.clone());
+                    false
+                });
+            }
+        } else {
+            let mut tables = BTreeSet::new();
+            for write in &self.rows {
+                tables.insert(write.row.table);
+                add_target(LockTarget::Row(write.row));
+            }
+            (tables.into_iter())
+                .flat_map(|table| locks.list_blocking_ranges(session, table))
+                .filter(|it| self.has_insert_in(it) || self.search_writes(it, false, |_| true))
+                .for_each(&mut add_target);
         }
-        let tables = self.tables.iter().map(|table| LockTarget::Table(*table));
-        targets.extend(tables.filter(|target| locks.is_blocking_write(session, target)));
-        for table in &self.cleared_tables {
-            targets.extend(locks.list_blocking_targets(session, *table));
-        }
+        (self.summary.tables.iter()).for_each(|table| add_target(LockTarget::Table(*table)));
+        (self.summary.cleared_tables.iter())
+            .flat_map(|table| locks.list_blocking_targets(session, *table))
+            .for_each(add_target);
         targets
     }
 }
@@ -139,3 +258,6 @@ fn add_distinct<T: PartialEq>(items: &mut Vec<T>, new_items: impl IntoIterator<I
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

@@ -8,7 +8,8 @@ use tenure_protocol::statement::StateId;
 use tenure_protocol::{Lsn, SessionId};
 
 use super::image::{LogSuffix, TransactionImage};
-use super::{AheadBatch, AheadPart, FinalPart, LatePart, encode};
+use super::workspace::SentWorkspace;
+use super::{AheadBatch, AheadPart, FinalPart, LatePart, TransferMethod, encode};
 use crate::Database;
 use crate::pages::{LastWrittenLsns, Snapshot};
 use crate::session::SessionSlot;
@@ -20,6 +21,12 @@ const MIN_AHEAD_LOG_SIZE: usize = 4 << 10;
 const MIN_AHEAD_SNAPSHOT_AGE: u64 = 128;
 /// For each transaction. The successor fetches any others from a page server.
 const MAX_SUPERSEDED_PAGE_COUNT: usize = 32;
+/// Less of a workspace is left for the final part.
+const MIN_AHEAD_WORKSPACE_SIZE: usize = 16 << 10;
+/// A batch takes no further workspace once it has this much, since encoding it cannot yield.
+const MAX_BATCH_WORKSPACE_SIZE: usize = 4 << 20;
+/// Larger changes to workspaces postpone the freeze until they have been sent ahead.
+const MAX_FINAL_WORKSPACE_SIZE: usize = 4 << 20;
 
 /// What the candidate has of a session's transaction.
 #[derive(Clone, Copy)]
@@ -34,6 +41,7 @@ struct SentTransaction {
 pub struct TransactionExporter {
     database: Database,
     sent_transactions: FxHashMap<SessionId, SentTransaction>,
+    sent_workspaces: FxHashMap<SessionId, SentWorkspace>,
     has_sent_recent_writes: bool,
     /// The snapshots from before the candidate's start whose page versions it still lacks.
     unsent_snapshots: Vec<Weak<Snapshot>>,
@@ -46,6 +54,7 @@ impl Database {
         TransactionExporter {
             database: self.clone(),
             sent_transactions: FxHashMap::default(),
+            sent_workspaces: FxHashMap::default(),
             has_sent_recent_writes: false,
             unsent_snapshots: Vec::new(),
             unsent_data: Bytes::new(),
@@ -56,10 +65,13 @@ impl Database {
     pub fn export_late_transaction(&self, session: SessionId) -> Option<Bytes> {
         let sessions = self.shared.sessions.borrow();
         let transaction = sessions.get(&session)?.get_idle_transaction()?;
-        Some(encode(&LatePart {
-            head: self.shared.frozen_head.get(),
-            transaction: TransactionImage::new(session, transaction, 0),
-        }))
+        Some(encode(
+            &self.shared,
+            &LatePart {
+                head: self.shared.frozen_head.get(),
+                transaction: TransactionImage::new(session, transaction, 0),
+            },
+        ))
     }
 }
 
@@ -70,7 +82,38 @@ impl TransactionExporter {
         if self.unsent_data.is_empty() {
             self.unsent_data = self.encode_batch()?;
         }
-        Some(encode(&self.take_ahead_part(max_size)))
+        let part = self.take_ahead_part(max_size);
+        Some(encode(&self.database.shared, &part))
+    }
+
+    /// Notes that the candidate's cache holds `page_capacity` pages, so that a rebuild may miss more.
+    pub fn set_cache_capacity(&self, page_capacity: usize) {
+        let shared = &self.database.shared;
+        let page_count = shared.store.cache.borrow().get_cached_page_count().max(1);
+        let excess_count = page_count.saturating_sub(page_capacity);
+        (shared.candidate_miss_ratio).set(excess_count as f64 / page_count as f64);
+    }
+
+    /// Returns the sessions whose workspaces the candidate lacks, if that is too much for a freeze.
+    pub fn list_blockers(&self) -> Vec<SessionId> {
+        let (shared, nothing) = (&self.database.shared, SentWorkspace::default());
+        let (mut sessions, mut total_size) = (Vec::new(), self.unsent_data.len());
+        for (session, slot) in shared.sessions.borrow().iter() {
+            let TransferMethod::Copy { size } = slot.get_mobility(shared).method else {
+                continue;
+            };
+            let sent = self.sent_workspaces.get(session).unwrap_or(&nothing);
+            let unsent_size = match slot.get_idle_transaction() {
+                Some(transaction) => sent.measure_delta(&transaction.workspace),
+                None => size.saturating_sub(sent.size),
+            };
+            if unsent_size >= MIN_AHEAD_WORKSPACE_SIZE || !self.unsent_data.is_empty() {
+                sessions.push(*session);
+                total_size += unsent_size;
+            }
+        }
+        sessions.retain(|_| total_size > MAX_FINAL_WORKSPACE_SIZE);
+        sessions
     }
 
     /// Returns whether only changes since the last part are left to send.
@@ -86,6 +129,7 @@ impl TransactionExporter {
         let shared = self.database.shared.clone();
         let (sessions, locks) = (shared.sessions.borrow(), shared.get_locks());
         let (mut transactions, mut advisory_locks) = (Vec::new(), Vec::new());
+        let nothing = SentWorkspace::default();
         for (&session, slot) in sessions.iter() {
             if let SessionSlot::Idle(state) = slot
                 && !state.advisory_locks.is_empty()
@@ -100,20 +144,27 @@ impl TransactionExporter {
                 image.locks = locks.export_locks(session);
                 image.was_deadlocked = locks.was_deadlocked(session);
                 image.has_expired_prediction |= locks.has_expired_prediction(session);
+                if let TransferMethod::Copy { .. } = slot.get_mobility(&shared).method {
+                    let sent = self.sent_workspaces.get(&session).unwrap_or(&nothing);
+                    image.workspace = Some(sent.create_image(&transaction.workspace));
+                }
                 transactions.push(image);
             }
         }
         transactions.sort_by_cached_key(|image| locks.get_owner_number(image.session));
-        encode(&FinalPart {
-            remainder: (!self.unsent_data.is_empty()).then(|| self.take_ahead_part(usize::MAX)),
-            head: shared.store.get_head(),
-            recent_writes: self.take_recent_writes(),
-            transactions,
-            advisory_locks,
-            tickets: shared.tickets.borrow().clone(),
-            rowid_sequences: shared.rowid_sequences.clone(),
-            predictions: shared.predictions.borrow().clone(),
-        })
+        encode(
+            &shared,
+            &FinalPart {
+                remainder: (!self.unsent_data.is_empty()).then(|| self.take_ahead_part(usize::MAX)),
+                head: shared.store.get_head(),
+                recent_writes: self.take_recent_writes(),
+                transactions,
+                advisory_locks,
+                tickets: shared.tickets.borrow().clone(),
+                rowid_sequences: shared.rowid_sequences.clone(),
+                predictions: shared.predictions.borrow().clone(),
+            },
+        )
     }
 
     fn encode_batch(&mut self) -> Option<Bytes> {
@@ -132,9 +183,19 @@ impl TransactionExporter {
             recent_writes: self.take_recent_writes(),
             transactions: Vec::new(),
             superseded_pages: Vec::new(),
+            workspaces: Vec::new(),
         };
+        (self.sent_workspaces).retain(|session, _| self.sent_transactions.contains_key(session));
+        let mut workspace_size = 0;
         for (&session, slot) in sessions.iter() {
             if let Some(transaction) = slot.get_idle_transaction() {
+                let is_copied = matches!(
+                    slot.get_mobility(&shared).method,
+                    TransferMethod::Copy { .. }
+                );
+                if is_copied && workspace_size < MAX_BATCH_WORKSPACE_SIZE {
+                    workspace_size += self.add_workspace(&mut batch, session, transaction);
+                }
                 self.add_transaction(&mut batch, session, transaction);
             }
         }
@@ -148,7 +209,29 @@ impl TransactionExporter {
             && batch.superseded_pages.is_empty()
             && batch.ended_transactions.is_empty()
             && batch.transactions.is_empty();
-        (!is_empty).then(|| encode(&batch))
+        (!is_empty).then(|| encode(&shared, &batch))
+    }
+
+    /// Returns the size that it has added.
+    fn add_workspace<'a>(
+        &mut self,
+        batch: &mut AheadBatch<'a>,
+        session: SessionId,
+        transaction: &'a Transaction,
+    ) -> usize {
+        let (sent, workspace) = (
+            self.sent_workspaces.entry(session).or_default(),
+            &transaction.workspace,
+        );
+        let size = sent.measure_delta(workspace);
+        if size < MIN_AHEAD_WORKSPACE_SIZE {
+            return 0;
+        }
+        batch
+            .workspaces
+            .push((transaction.id, sent.create_delta(workspace)));
+        *sent = SentWorkspace::new(workspace);
+        size
     }
 
     fn add_transaction<'a>(
@@ -172,7 +255,11 @@ impl TransactionExporter {
         let needs_snapshot =
             is_new_snapshot && (batch.recent_writes.is_some() || snapshot_lsn.is_some_and(is_old));
         let unsent_size: usize = suffix.steps.iter().map(LoggedStep::get_size).sum();
-        if !needs_snapshot && unsent_size < MIN_AHEAD_LOG_SIZE {
+        let has_workspace = batch
+            .workspaces
+            .last()
+            .is_some_and(|(id, _)| *id == transaction.id);
+        if !needs_snapshot && !has_workspace && unsent_size < MIN_AHEAD_LOG_SIZE {
             return;
         }
         if let Some(snapshot) =

@@ -5,15 +5,17 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{SessionState, StateId};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{ConcurrencyControl, SessionId};
 
+use super::workspace::{StagedWorkspace, WorkspaceImage};
 use crate::EngineError;
 use crate::database::Shared;
 use crate::locks::HeldLock;
 use crate::pages::{ReadSet, Snapshot, UndoPosition, Version};
 use crate::trace::DigestKey;
 use crate::transaction::{
-    LoggedStep, ObservedRead, Phase, Residence, Savepoint, StepLog, Transaction, Workspace,
+    Cost, LoggedStep, ObservedRead, Phase, Residence, Savepoint, StepLog, Transaction, Workspace,
 };
 
 /// The steps of a log from `first_index` on. They replace any that the candidate has from there.
@@ -31,6 +33,11 @@ struct LogImage<'a> {
     cpu_time: Duration,
     query_cpu_time: Duration,
     refresh_step_count: usize,
+    /// Of all steps, and of those that a rebuild skips. They supersede the two CPU times.
+    #[serde(with = "FieldSince::<4>")]
+    costs: Option<[Cost; 2]>,
+    #[serde(with = "FieldSince::<4>")]
+    peak_memory_size: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -52,6 +59,9 @@ pub(super) struct TransactionImage<'a> {
     /// Without writes or cursors, these two are the whole workspace.
     savepoint_names: Vec<String>,
     defers_foreign_keys: bool,
+    /// Makes the rebuild needless.
+    #[serde(with = "FieldSince::<4>")]
+    pub workspace: Option<WorkspaceImage<'a>>,
 }
 
 impl<'a> LogSuffix<'a> {
@@ -90,8 +100,10 @@ impl<'a> TransactionImage<'a> {
                 initial_state: log.initial_state,
                 digest_key: log.digest_key,
                 suffix: LogSuffix::new(log, sent_step_count),
-                cpu_time: log.cpu_time,
-                query_cpu_time: log.query_cpu_time,
+                cpu_time: log.cost.cpu_time,
+                query_cpu_time: log.skipped_cost.cpu_time,
+                costs: Some([log.cost, log.skipped_cost]),
+                peak_memory_size: log.peak_memory_size,
                 refresh_step_count: log.refresh_step_count,
             }),
             snapshot: (workspace.snapshot.as_ref())
@@ -103,7 +115,14 @@ impl<'a> TransactionImage<'a> {
                 .map(|it| it.name.clone())
                 .collect(),
             defers_foreign_keys: workspace.defers_foreign_keys,
+            workspace: None,
         }
+    }
+
+    /// Returns the memory that the successor needs to rebuild the workspace.
+    pub fn get_rebuild_size(&self) -> usize {
+        let log = (self.log.as_ref()).filter(|_| self.needs_rebuild && self.workspace.is_none());
+        log.map_or(0, |log| log.peak_memory_size)
     }
 
     /// `exporter_head` is the head of the writer that made the image, which is at most this one's.
@@ -112,29 +131,44 @@ impl<'a> TransactionImage<'a> {
         shared: &Shared,
         exporter_head: Version,
         mut staged_steps: Vec<LoggedStep>,
+        staged_workspace: StagedWorkspace,
     ) -> Result<Transaction, EngineError> {
-        let create_log = |image: LogImage<'_>| {
-            image.suffix.append_to(&mut staged_steps)?;
-            let mut log = StepLog::new(image.initial_state, image.digest_key);
-            log.cpu_time = image.cpu_time;
-            log.query_cpu_time = image.query_cpu_time.min(image.cpu_time);
-            log.refresh_step_count = image.refresh_step_count;
-            log.replace_steps(staged_steps, &shared.task_context.memory_account);
-            Ok::<_, EngineError>(log)
-        };
-        let open_snapshot = |(mut version, read_set): (Version, ReadSet)| {
-            // A writer that has seen no schema change knows the schema by the LSN at which it started.
+        let (account, rebuild_size) =
+            (&shared.task_context.memory_account, self.get_rebuild_size());
+        // A writer that has seen no schema change knows the schema by the LSN at which it started.
+        let convert_version = |version: &mut Version| {
             let schema_lsn = shared.store.get_head().schema_lsn;
             if version.schema_lsn == exporter_head.schema_lsn && schema_lsn <= exporter_head.lsn {
                 version.schema_lsn = schema_lsn;
             }
+        };
+        let create_log = |image: LogImage<'_>| {
+            image.suffix.append_to(&mut staged_steps)?;
+            let mut log = StepLog::new(image.initial_state, image.digest_key);
+            let create_cost = |cpu_time| Cost {
+                cpu_time,
+                ..Cost::default()
+            };
+            [log.cost, log.skipped_cost] =
+                (image.costs).unwrap_or([image.cpu_time, image.query_cpu_time].map(create_cost));
+            log.peak_memory_size = image.peak_memory_size;
+            for pages in staged_steps.iter_mut().flat_map(|logged| &mut logged.pages) {
+                convert_version(&mut pages.version);
+            }
+            log.refresh_step_count = image.refresh_step_count;
+            log.replace_steps(staged_steps, account);
+            Ok::<_, EngineError>(log)
+        };
+        let open_snapshot = |(mut version, read_set): (Version, ReadSet)| {
+            convert_version(&mut version);
             Snapshot::open(&shared.store, version, read_set)
         };
         let create_savepoint = |name| Savepoint {
             name,
             undo_position: UndoPosition::default(),
+            write_count: 0,
         };
-        Ok(Transaction {
+        let mut transaction = Transaction {
             id: self.id,
             has_locking_clause: self.has_locking_clause,
             mode: self.mode,
@@ -156,6 +190,13 @@ impl<'a> TransactionImage<'a> {
             },
             observed_reads: self.observed_reads,
             has_expired_prediction: self.has_expired_prediction,
-        })
+        };
+        match self.workspace {
+            Some(image) => {
+                staged_workspace.install_image(image, &mut transaction.workspace, account)?
+            }
+            None => transaction.workspace.reserve_memory(rebuild_size, account),
+        }
+        Ok(transaction)
     }
 }

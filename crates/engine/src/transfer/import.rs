@@ -7,11 +7,15 @@ use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
 
 use super::image::TransactionImage;
+use super::workspace::StagedWorkspace;
 use super::{AheadBatch, AheadPart, FinalPart, LatePart, decode};
 use crate::pages::{ReadSet, Snapshot, Version};
 use crate::session::{Session, SessionSlot, SessionTable};
 use crate::transaction::{LoggedStep, Phase};
 use crate::{Database, EngineError};
+
+/// Rebuilds that need less memory together are no reason to refuse a handoff.
+const MIN_CHECKED_REBUILD_SIZE: usize = 1 << 20;
 
 /// What was sent ahead. No request uses it.
 #[derive(Default)]
@@ -23,6 +27,7 @@ pub(crate) struct StagedTransactions {
 #[derive(Default)]
 struct StagedTransaction {
     steps: Vec<LoggedStep>,
+    workspace: StagedWorkspace,
     /// Makes the cache keep the page versions that the transaction reads.
     _snapshot: Option<Rc<Snapshot>>,
 }
@@ -48,14 +53,25 @@ impl Database {
         if let Some(writes) = part.recent_writes {
             (shared.store.cache.borrow_mut()).add_older_writes(writes, final_lsn);
         }
+        let rebuild_size = part
+            .transactions
+            .iter()
+            .map(TransactionImage::get_rebuild_size)
+            .sum();
+        if rebuild_size >= MIN_CHECKED_REBUILD_SIZE {
+            (shared
+                .task_context
+                .memory_account
+                .check_growth(rebuild_size))
+            .map_err(EngineError::TransferMemory)?;
+        }
         for image in part.transactions {
             let staged = shared
                 .staged_transactions
                 .borrow_mut()
                 .transactions
                 .remove(&image.id);
-            let staged = staged.unwrap_or_default();
-            self.install_image(image, part.head, staged.steps)?;
+            self.install_image(image, part.head, staged.unwrap_or_default())?;
         }
         for (id, locks) in part.advisory_locks {
             let mut sessions = shared.sessions.borrow_mut();
@@ -87,7 +103,7 @@ impl Database {
                 format!("one is from LSN {export_lsn}, but the head is at LSN {head_lsn}");
             return Err(EngineError::InvalidTransfer(message));
         }
-        self.install_image(part.transaction, part.head, Vec::new())
+        self.install_image(part.transaction, part.head, StagedTransaction::default())
     }
 
     fn stage_part(&self, part: AheadPart) -> Result<(), EngineError> {
@@ -108,6 +124,10 @@ impl Database {
             suffix.append_to(&mut transaction.steps)?;
             transaction._snapshot = version.map(|it| Snapshot::open(store, it, ReadSet::default()));
         }
+        for (id, delta) in batch.workspaces {
+            let workspace = &mut staged.transactions.entry(id).or_default().workspace;
+            workspace.apply_delta(delta, &self.shared.task_context.memory_account)?;
+        }
         let mut cache = store.cache.borrow_mut();
         if let Some(writes) = batch.recent_writes {
             cache.add_older_writes(writes, batch.head.lsn);
@@ -122,13 +142,14 @@ impl Database {
         &self,
         mut image: TransactionImage<'_>,
         exporter_head: Version,
-        staged_steps: Vec<LoggedStep>,
+        staged: StagedTransaction,
     ) -> Result<(), EngineError> {
         let (shared, id, was_deadlocked) = (&self.shared, image.session, image.was_deadlocked);
         let create_error =
             |problem| EngineError::InvalidTransfer(format!("session {id} {problem}"));
         let locks = std::mem::take(&mut image.locks);
-        let transaction = image.into_transaction(shared, exporter_head, staged_steps)?;
+        let transaction =
+            image.into_transaction(shared, exporter_head, staged.steps, staged.workspace)?;
         let mut sessions = shared.sessions.borrow_mut();
         let session = get_idle_session(&mut sessions, id)?;
         session.end_transaction(shared, id);

@@ -145,7 +145,7 @@ async fn only_the_first_two_statements_are_compiled() {
     ] {
         assert_eq!(
             count_separate_plans(SCHEMA, statement).await,
-            2,
+            if statement.contains("WHERE") { 1 } else { 2 },
             "{statement}"
         );
     }
@@ -162,7 +162,7 @@ async fn conditions_keep_their_literals_where_those_can_select_an_index() {
         for (statement, expected_count) in [
             ("SELECT * FROM \"t\" WHERE n = #", 20),
             ("SELECT * FROM v WHERE n = #", 20),
-            ("SELECT * FROM plain WHERE n = #", 2),
+            ("SELECT * FROM plain WHERE n = #", 1),
             ("INSERT INTO t(n) VALUES (#)", 2),
         ] {
             let count = count_separate_plans(&schema, statement).await;

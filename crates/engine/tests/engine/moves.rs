@@ -218,7 +218,14 @@ async fn warm_successor_serves_older_snapshots_without_a_fetch() {
 
 #[tokio::test]
 async fn long_log_is_sent_ahead_and_counts_only_with_the_final_part() {
-    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let config = DatabaseConfig {
+        min_copied_rebuild_time: std::time::Duration::MAX,
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::open(
+        create_fixture(ConcurrencyControl::Hybrid).await.storage,
+        config,
+    );
     let [mut client] = fixture.connect();
     client
         .query(&format!("BEGIN;; {}", [INCREMENT; 500].join(";;")))

@@ -14,6 +14,7 @@ pub use storage::MemoryStorage;
 use tenure_engine::{Database, DatabaseConfig, Limits};
 use tenure_protocol::WriterId;
 use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::statement::TimeZoneId;
 
 pub struct Fixture {
     pub storage: Rc<MemoryStorage>,
@@ -61,6 +62,10 @@ impl Fixture {
     pub fn connect<const COUNT: usize>(&self) -> [Client; COUNT] {
         std::array::from_fn(|index| Client::new(&self.database, index as u64 + 1))
     }
+}
+
+pub fn find_zone(name: &str) -> TimeZoneId {
+    tenure_sql::parse_time_zone(name).unwrap().0
 }
 
 /// Returns a query for the integers from 1 through `count`, in the column `i`.

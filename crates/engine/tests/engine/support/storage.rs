@@ -13,7 +13,7 @@ use tenure_engine::{Database, Storage};
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::{Page, PageNumber, StartupImage, ZERO_PAGE};
 use tenure_protocol::record::{Base, Record};
-use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, Lsn, SqlError, SqlState};
 use tokio::sync::watch;
 
 #[derive(Default)]
@@ -28,6 +28,8 @@ pub struct MemoryStorage {
     pub do_fetches_fail: Cell<bool>,
     pub is_log_full: Cell<bool>,
     pub writer_count: Cell<u64>,
+    /// `None` is the newest.
+    pub cluster_version: Cell<Option<ClusterVersion>>,
 }
 
 impl MemoryStorage {
@@ -138,6 +140,10 @@ impl Storage for MemoryStorage {
         );
         self.page_count.set(record.page_count);
         self.records.borrow_mut().push(bytes);
+    }
+
+    fn get_cluster_version(&self) -> ClusterVersion {
+        self.cluster_version.get().unwrap_or(ClusterVersion::NEWEST)
     }
 
     fn poll_write_capacity(&self, context: &mut Context<'_>) -> Poll<()> {

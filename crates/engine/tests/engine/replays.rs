@@ -1,0 +1,190 @@
+//! A commit stores what its client did, whichever of its statements have run again.
+
+use std::pin::pin;
+
+use tenure_protocol::{ConcurrencyControl, SqlState};
+
+use crate::moves::hand_off;
+use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
+use crate::private_pages::{fetch_row, open_cursor};
+use crate::support::*;
+
+const COUPON_TABLE: &str =
+    "CREATE TABLE coupon(id serial PRIMARY KEY, code text UNIQUE, owner text);;
+     INSERT INTO coupon(code) SELECT (1000 - i) || '-EU' FROM generate_series(1, 100) i";
+const SELECT_COUPON: &str = "SELECT code FROM coupon WHERE owner = 'alice'";
+const JOB_TABLE: &str = "CREATE TABLE job(name text PRIMARY KEY, state text, priority integer);;
+     INSERT INTO job VALUES ('old', 'done', 0)";
+
+#[tokio::test]
+async fn rebuilt_update_changes_the_row_that_its_client_read() {
+    let format_update = |owner| {
+        format!(
+            "UPDATE coupon SET owner = '{owner}' WHERE id =
+             (SELECT id FROM coupon WHERE code LIKE '%-EU' AND owner IS NULL LIMIT 1)"
+        )
+    };
+    for begin in ["BEGIN", "BEGIN IMMEDIATE"] {
+        let fixture = Fixture::create(COUPON_TABLE).await;
+        let [mut client] = fixture.connect();
+        for owner in ["bob", "carol"] {
+            client.query(&format_update(owner)).await;
+        }
+        client.query(begin).await;
+        client.query(&format_update("alice")).await;
+        let expected = client.query(SELECT_COUPON).await;
+        hand_off(&fixture, [&mut client]);
+        client.query("SELECT 1").await;
+        client.query("COMMIT").await;
+        assert_eq!(client.query(SELECT_COUPON).await, expected);
+    }
+}
+
+#[tokio::test]
+async fn rebuilt_insert_keeps_the_id_that_its_client_read() {
+    for uses_handoff in [true, false] {
+        let fixture = Fixture::create(
+            "CREATE TABLE orders(id serial PRIMARY KEY, customer text);;
+             CREATE TABLE last_order(customer text PRIMARY KEY, order_id integer);;
+             CREATE TABLE attachment(content BLOB);;
+             CREATE TRIGGER record_order AFTER INSERT ON orders
+             BEGIN INSERT OR REPLACE INTO last_order VALUES (new.customer, new.id); END",
+        )
+        .await;
+        let [mut first, mut second] = fixture.connect();
+        let select_id = "SELECT order_id FROM last_order WHERE customer = 'alice'";
+        let sql = format!("BEGIN;; INSERT INTO orders(customer) VALUES ('alice');; {select_id}");
+        assert_eq!(first.query(&sql).await, ["1"]);
+        open_cursor(&mut first, "SELECT i FROM generate_series(1, 10) i").await;
+        fetch_row(&mut first).await;
+        let sql = "BEGIN;; INSERT INTO orders(customer) VALUES ('bob') RETURNING id";
+        second.query(sql).await;
+        if uses_handoff {
+            hand_off(&fixture, [&mut first, &mut second]);
+        }
+        // A result of this size makes the engine undo the statement, and with it the cursor.
+        let sql = "INSERT INTO attachment VALUES (zeroblob(300000)), (zeroblob(1)) RETURNING *";
+        first.query(sql).await;
+        second.query("ROLLBACK").await;
+        match first.try_query(&format!("COMMIT;; {select_id}")).await {
+            Ok(ids) => assert_eq!(ids, ["1"]),
+            Err(error) => assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE),
+        }
+    }
+}
+
+#[tokio::test]
+async fn rebuild_that_writes_other_values_fails_the_transaction() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    let sql =
+        "BEGIN;; INSERT INTO event(body) VALUES (current_database());; SELECT body FROM event";
+    client.query(sql).await;
+    open_cursor(&mut client, "SELECT id FROM account").await;
+    fetch_row(&mut client).await;
+    // No log records the name, so it stands in for any input that a replay cannot repeat.
+    hand_off(&fixture, [&mut client]).set_name("other");
+    (client.expect_error("SELECT 1", SqlState::SERIALIZATION_FAILURE)).await;
+}
+
+#[tokio::test]
+async fn skip_locked_keeps_its_row_when_a_replay_renumbers_the_inserts() {
+    for end in ["COMMIT", "CREATE TABLE other(x);; COMMIT"] {
+        for (direction, concurrent_write, expected) in [
+            ("ASC", "DELETE FROM job WHERE name = 'old'", "b"),
+            ("DESC", "INSERT INTO job VALUES ('other', 'done', 0)", "a"),
+        ] {
+            let fixture = Fixture::create(JOB_TABLE).await;
+            let [mut client, mut other] = fixture.connect();
+            let sql = format!(
+                "BEGIN;; INSERT INTO job VALUES ('a', 'new', 1), ('b', 'new', 2);;
+                 DELETE FROM job WHERE name = (SELECT name FROM job WHERE state = 'new'
+                 ORDER BY priority {direction} LIMIT 1 FOR UPDATE SKIP LOCKED)"
+            );
+            client.query(&sql).await;
+            other.query(concurrent_write).await;
+            client.query(end).await;
+            let sql = "SELECT name FROM job WHERE state = 'new'";
+            assert_eq!(client.query(sql).await, [expected]);
+        }
+    }
+}
+
+#[tokio::test]
+async fn skip_locked_finds_an_inserted_row_whose_rowid_another_transaction_has_locked() {
+    let fixture = Fixture::create(JOB_TABLE).await;
+    let [mut first, mut second] = fixture.connect();
+    let [first_sql, second_sql] = ["a", "b"].map(|name| {
+        format!(
+            "BEGIN;; INSERT INTO job VALUES ('{name}', 'new', 1);; DELETE FROM job WHERE name IN
+             (SELECT name FROM job WHERE state = 'new' FOR UPDATE SKIP LOCKED)"
+        )
+    });
+    first.query(&first_sql).await;
+    {
+        let mut request = pin!(second.query(&second_sql));
+        assert_blocked(request.as_mut()).await;
+        first.query("COMMIT").await;
+        request.await;
+    }
+    assert_eq!(second.state.change_count, 1);
+}
+
+#[tokio::test]
+async fn last_insert_rowid_is_the_same_for_all_rows_of_an_insert() {
+    let reserve_id = "BEGIN;; INSERT INTO file DEFAULT VALUES RETURNING id";
+    for (concurrent_sql, suffix) in [("BEGIN", ""), ("BEGIN", "RETURNING id"), (reserve_id, "")] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client, mut other] = fixture.connect();
+        other.query(concurrent_sql).await;
+        let sql = format!(
+            "BEGIN;; INSERT INTO account VALUES (101, 0);; INSERT INTO file(data)
+             VALUES (zeroblob(last_insert_rowid())), (zeroblob(LAST_INSERT_ROWID())) {suffix}"
+        );
+        client.query(&sql).await;
+        let sql = "COMMIT;; SELECT length(data) FROM file";
+        assert_eq!(client.query(sql).await, ["101", "101"]);
+    }
+}
+
+#[tokio::test]
+async fn update_to_the_value_of_the_snapshot_overwrites_a_later_commit() {
+    for uses_handoff in [false, true] {
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client, mut other] = fixture.connect();
+        let sql = "BEGIN;; INSERT INTO account VALUES (1, 0) ON CONFLICT DO NOTHING";
+        client.query(sql).await;
+        other.query(INCREMENT).await;
+        let sql = "UPDATE account SET value = 10 WHERE id = 1";
+        client.query(sql).await;
+        if uses_handoff {
+            hand_off(&fixture, [&mut client]);
+        }
+        client.query("COMMIT").await;
+        assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
+    }
+}
+
+#[tokio::test]
+async fn replay_keeps_the_time_zones_of_each_statement_and_of_its_request() {
+    let fixture = Fixture::create(
+        "CREATE TABLE shift(id integer PRIMARY KEY, ended_at timestamptz, day date);;
+         INSERT INTO shift(id) VALUES (1)",
+    )
+    .await;
+    let [mut client, mut other] = fixture.connect();
+    client.state.time_zone = find_zone("Asia/Tokyo");
+    client
+        .query("BEGIN;; UPDATE shift SET day = ended_at::date WHERE id = 1")
+        .await;
+    other
+        .query("UPDATE shift SET ended_at = '2030-01-01 20:00Z'")
+        .await;
+    client.state.time_zone = find_zone("Europe/Berlin");
+    assert_eq!(
+        client.query("COMMIT;; SELECT day FROM shift").await,
+        ["2030-01-02"]
+    );
+    // A request that a handoff has suspended resumes with the state of its reply.
+    assert_eq!(client.state.time_zone, find_zone("Europe/Berlin"));
+}
