@@ -13,6 +13,8 @@ before it had caught up. The registration's answer was not compared with the cat
 records its node in `node.id`, and has a file `logs.incomplete` until all of its logs have counted once. A registration
 with another catalog is discarded.
 
+**Failed attempt.** `node.id` first had no checksum, so a damaged one kept the acceptor from starting. The fault tests found that.
+
 **Cost.** The log of a database that a restore skipped or missed stays on the disk, with a warning in the node's log.
 Before cluster version 4, all unlisted logs stay. The previous release ignores both files.
 

@@ -58,7 +58,7 @@ repaired, since the live process is never probed; restarting it helps.
 One append-only file with one checksummed frame for each sync. No embedded store was tried: the whole
 retained log fits in memory, so the file needs no index. With one frame for each sync only the last frame
 can be torn, so a bad frame before a good one is corruption. Damage to the last frame looks like a torn
-write; the restart rules repair that on three controllers, and a lone one cannot detect it.
+write; the restart rules repair that on three controllers, and a lone one [syncs an empty frame after it](bug-raft-durability.md).
 
 ## Snapshots
 

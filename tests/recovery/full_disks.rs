@@ -157,3 +157,24 @@ async fn full_cache_and_object_store_delay_only_the_stop() {
     }
     ledger.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn full_spare_acceptor_gives_way_to_another() {
+    let cluster = start_cluster(&["--acceptors", "5"]).await;
+    let mut spares = restart_limitable_nodes(&cluster, "acceptor").await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let _session = ledger.connect(&cluster).await;
+    let list_members = async || {
+        let members = cluster.get_database("ledger").await["acceptors"].take();
+        serde_json::from_value::<Vec<String>>(members).unwrap()
+    };
+    let members = list_members().await;
+    spares.retain(|id| !members.contains(id));
+    set_disks_full(&cluster, &spares[..1], true);
+    expect_success(&cluster, &["node", "drain", &members[0]]).await;
+    wait_until("the other spare has joined", async || {
+        list_members().await.contains(&spares[1])
+    })
+    .await;
+    ledger.assert_complete(&cluster).await;
+}

@@ -161,3 +161,62 @@ async fn gateway_that_was_removed_while_paused_closes_its_sessions_and_rejoins()
     wait_until("the session closes", async || session.is_closed()).await;
     ledger.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn database_whose_acceptors_all_start_empty_waits_until_a_disk_returns() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    let get_path = |id| cluster.get_node(id).data_dir.unwrap();
+    cluster.kill_node("compute-small-1").await;
+    for id in &acceptors {
+        cluster.kill_node(id).await;
+        std::fs::rename(get_path(id), get_path(id).with_extension("unmounted")).unwrap();
+        cluster.start_node(id);
+    }
+    for id in cluster.list_node_ids("page-server") {
+        cluster.restart_node(&id).await;
+    }
+    cluster.start_node("compute-small-1");
+    let attempt = cluster.try_connect(&ledger.database, 0).await;
+    assert_eq!(get_sqlstate(&attempt), Some("57P03"), "{attempt:?}");
+
+    for id in &acceptors {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+        std::fs::rename(get_path(id).with_extension("unmounted"), get_path(id)).unwrap();
+    }
+    acceptors.iter().for_each(|id| cluster.start_node(id));
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn writer_does_not_start_below_what_page_servers_have() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    let get_path = |id| cluster.get_node(id).data_dir.unwrap();
+    for id in &acceptors {
+        cluster.pause_node(id);
+        let mut command = std::process::Command::new("cp");
+        command
+            .arg("-R")
+            .args([get_path(id), get_path(id).with_extension("outdated")]);
+        assert!(command.status().unwrap().success());
+        cluster.resume_node(id);
+    }
+    let session = ledger.connect(&cluster).await;
+    ledger.insert_rows(&session, 5).await;
+    // A branch uploads its source.
+    expect_success(&cluster, &["db", "branch", "ledger", "copy"]).await;
+    cluster.kill_node("compute-small-1").await;
+    for id in &acceptors {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+        std::fs::rename(get_path(id).with_extension("outdated"), get_path(id)).unwrap();
+        cluster.start_node(id);
+    }
+    cluster.start_node("compute-small-1");
+    wait_for_node_list(&cluster, "the acceptors' log ends at LSN").await;
+    assert_ne!(cluster.get_database("ledger").await["state"], "running");
+}

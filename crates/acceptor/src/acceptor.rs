@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata};
+use tenure_node::SyncTimer;
 use tenure_protocol::messages::append::AcceptorMessage;
 use tenure_protocol::{DatabaseId, NodeId, Revision};
 use tenure_rpc::Sender;
@@ -49,8 +50,11 @@ pub struct Acceptor {
     pub compaction_needed: Notify,
     pub recovery_finished: Notify,
     pub log_removed: Notify,
+    pub sync_timer: SyncTimer,
     /// Set while a batch waits for disk space.
     pub is_write_blocked: Cell<bool>,
+    /// Set until a directory that started empty has caught up.
+    pub is_disk_new: Cell<bool>,
     /// The newest registration of this process.
     pub node_incarnation: Cell<Revision>,
     /// For a log that is created now. The node has forgotten no term that was issued after it.
@@ -87,8 +91,10 @@ impl Acceptor {
             compaction_needed: Notify::new(),
             recovery_finished: Notify::new(),
             is_write_blocked: Cell::new(false),
+            is_disk_new: Cell::new(false),
             node_incarnation: incarnation.into(),
             incarnation: incarnation.into(),
+            sync_timer: SyncTimer::default(),
             log_removed: Notify::new(),
             journal_synced: Notify::new(),
         }

@@ -26,15 +26,21 @@ pub fn claim_directory(directory: &Path, id: &NodeId, has_logs: bool) -> Result<
     Ok(())
 }
 
+fn format_node_id(id: &NodeId) -> String {
+    format!("{:08x} {id}\n", crc32fast::hash(id.as_str().as_bytes()))
+}
+
+/// Returns `None` if the file is missing or damaged.
 fn read_node_id(directory: &Path) -> Option<NodeId> {
     let text = fs::read_to_string(directory.join(NODE_FILE_NAME)).ok()?;
-    text.lines().next().map(NodeId::from)
+    let id = NodeId::from(text.strip_suffix('\n')?.split_once(' ')?.1);
+    (text == format_node_id(&id)).then_some(id)
 }
 
 /// Without the file the next start only skips its check, so a full disk may go on.
 fn record_node_id(directory: &Path, id: &NodeId) {
     if read_node_id(directory).as_ref() != Some(id)
-        && let Err(error) = replace_file(directory, NODE_FILE_NAME, &format!("{id}\n"))
+        && let Err(error) = replace_file(directory, NODE_FILE_NAME, &format_node_id(id))
     {
         tracing::warn!(%error, "cannot write {NODE_FILE_NAME}");
     }

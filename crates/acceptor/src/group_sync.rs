@@ -37,7 +37,7 @@ pub async fn sync_batches(
         if is_inline {
             result = writer.write_batch(&batch);
         } else {
-            (writer, batch, result) = write_on_blocking_thread(writer, batch).await?;
+            (writer, batch, result) = write_on_blocking_thread(acceptor, writer, batch).await?;
         }
         if let Err(error @ JournalError::NoSpace(_)) = &result {
             tracing::error!("{error}; nothing is acknowledged until the disk has space");
@@ -46,7 +46,7 @@ pub async fn sync_batches(
         }
         while let Err(JournalError::NoSpace(_)) = result {
             tokio::time::sleep(FULL_DISK_RETRY_INTERVAL).await;
-            (writer, batch, result) = write_on_blocking_thread(writer, batch).await?;
+            (writer, batch, result) = write_on_blocking_thread(acceptor, writer, batch).await?;
         }
         result?;
         acceptor.is_write_blocked.set(false);
@@ -59,12 +59,15 @@ pub async fn sync_batches(
     }
 }
 
+/// A sync that hangs on the network thread needs no timer, since it also stops the probes.
 async fn write_on_blocking_thread(
+    acceptor: &Acceptor,
     mut writer: Writer,
     batch: Batch,
 ) -> Result<(Writer, Batch, Result<(), JournalError>), JournalError> {
+    let timer = acceptor.sync_timer.clone();
     let write_batch = move || {
-        let result = writer.write_batch(&batch);
+        let result = timer.time_sync(|| writer.write_batch(&batch));
         (writer, batch, result)
     };
     tokio::task::spawn_blocking(write_batch)

@@ -95,6 +95,9 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
         never = refuse_connections(&mut listener) => match never {},
     };
     let acceptor = Rc::new(Acceptor::new(id, registration.incarnation, store, logs));
+    acceptor
+        .is_disk_new
+        .set(!disk_identity::is_complete(&options.data_dir));
     let mut tasks = JoinSet::new();
     let shared = acceptor.clone();
     tasks.spawn_local(async move { group_sync::sync_batches(&shared, writer).await.map(drop) });
@@ -113,6 +116,7 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
     tokio::select! {
         result = serve_connections => result,
         result = follow_catalog(&acceptor, &node, &options.data_dir, registration) => result,
+        never = node.report_hung_syncs(&acceptor.sync_timer) => Ok(never),
         never = report_full_disk(&acceptor, &node) => Ok(never),
     }
 }
@@ -162,6 +166,7 @@ async fn follow_catalog(
             let id = (!has_unlisted_log && is_verified).then(|| acceptor.id.clone());
             let _ =
                 tokio::task::spawn_blocking(move || disk_identity::mark_complete(&path, id)).await;
+            acceptor.is_disk_new.set(false);
             node.set_recovering(false);
             tokio::join!(
                 tombstones::forget_tombstones(acceptor, node),
@@ -189,6 +194,7 @@ async fn follow_catalog(
 
 async fn report_full_disk(acceptor: &Acceptor, node: &Node) -> Infallible {
     loop {
+        node.set_disk_full(acceptor.is_disk_full());
         let text = "the disk is full; appends are refused until it has space";
         let _notice =
             (acceptor.is_disk_full()).then(|| node.get_operator_channel().post_notice(text));

@@ -11,6 +11,11 @@ use crate::raft::Replica;
 pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infallible {
     let (id, operator) = (&node.get_peer().id, node.get_operator_channel());
     let describe_wait = || match replica.list_unreachable_peers().join(" and ") {
+        _ if replica.has_origin_conflict() => {
+            "the controllers' disks have different catalogs; restart each one that has the wrong \
+             catalog with the right directory, or an empty one"
+                .to_owned()
+        }
         peers if peers.is_empty() => "waiting for a leader to send the catalog".to_owned(),
         peers if replica.has_log() => format!(
             "waiting for the controller at {peers}; if it cannot return and this disk is current, \

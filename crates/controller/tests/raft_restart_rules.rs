@@ -1,6 +1,8 @@
 //! The restart rules, without I/O.
 
-use tenure_controller::raft::restart::{LogId, MemberState, Restart, StartPlan, Vote};
+use tenure_controller::raft::restart::{
+    LogId, MemberState, MemberView, ProcessId, Restart, StartPlan, Vote,
+};
 
 const EMPTY: MemberState = MemberState {
     vote: None,
@@ -115,4 +117,36 @@ fn trusted_disk_disregards_the_floor_of_a_peer_only_while_it_is_unreachable() {
     assert!(restart.reaches_floor(local.last_log_id));
     restart.record_peer_state(0, create_state(2, 11));
     assert!(!restart.reaches_floor(local.last_log_id));
+}
+
+fn record_view(restart: &mut Restart, index: usize, processes: [u64; 3], is_new_sender: bool) {
+    let view = MemberView {
+        processes: processes.map(|id| Some(ProcessId(id))).into(),
+        is_new_sender,
+        ..MemberView::default()
+    };
+    let acceptance_count = restart.get_acceptance_count();
+    restart.record_probe(index, (create_state(1, 5), Some(view)), acceptance_count);
+}
+
+#[test]
+fn start_waits_while_a_peer_is_a_process_that_the_other_has_seen_replaced() {
+    let mut restart = Restart::new(0, 3);
+    record_view(&mut restart, 1, [10, 11, 22], false);
+    record_view(&mut restart, 2, [10, 11, 12], false);
+    assert_eq!(restart.plan_start(create_state(1, 5)), None);
+    assert_eq!(Vec::from_iter(restart.iter_disputed_peers()), [2]);
+    assert_eq!(restart.find_process(2), Some(ProcessId(22)));
+    record_view(&mut restart, 2, [10, 11, 22], false);
+    assert!(restart.plan_start(create_state(1, 5)).is_some());
+}
+
+#[test]
+fn start_needs_responses_from_after_the_last_peer_dropped_the_predecessor() {
+    let mut restart = Restart::new(0, 3);
+    record_view(&mut restart, 1, [10, 11, 12], true);
+    record_view(&mut restart, 2, [10, 11, 12], true);
+    assert_eq!(restart.plan_start(EMPTY), None);
+    record_view(&mut restart, 1, [10, 11, 12], false);
+    assert!(restart.plan_start(EMPTY).is_some());
 }

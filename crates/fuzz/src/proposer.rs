@@ -63,6 +63,7 @@ fn create_replies() -> Vec<(u8, AcceptorMessage)> {
             is_recovering,
             log,
             stored_size: 0,
+            is_disk_new: false,
             node_incarnation: Revision::ZERO,
         })
     };

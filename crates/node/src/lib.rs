@@ -26,7 +26,7 @@ pub use controller_client::{ATTEMPT_TIMEOUT, ControllerClient};
 pub use failpoint::wait_at_failpoint;
 pub use failures::FailureTracker;
 pub use memory::MemoryOptions;
-pub use node::{LoadSource, Node, NodeListener, NodeState};
+pub use node::{LoadSource, Node, NodeListener, NodeState, SyncTimer};
 pub use operator::{Notice, OperatorChannel};
 pub use options::{NodeError, NodeOptions, NodeTls, SUPERVISOR_PID_VARIABLE};
 pub use shard::{build_runtime, defer_next_poll, spawn_shard};

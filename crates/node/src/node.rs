@@ -1,5 +1,6 @@
 //! One process's identity in the cluster.
 
+mod hung_syncs;
 mod registration;
 
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -19,6 +20,7 @@ use tenure_rpc::{ClusterSecret, Incoming, Listener};
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
+pub use self::hung_syncs::SyncTimer;
 use crate::build::get_build;
 use crate::links::Links;
 use crate::monitoring::{install_recorder, serve_monitoring};
@@ -50,6 +52,8 @@ struct Shared {
     operator_channel: OperatorChannel,
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
+    is_disk_hung: AtomicBool,
+    is_disk_full: AtomicBool,
     /// Set while another process has this node's id.
     has_successor: AtomicBool,
     /// The build of a replaced process that still serves sessions, if it is older than this one.
@@ -118,6 +122,8 @@ impl Node {
             is_recovering: AtomicBool::new(role == Role::Acceptor),
             is_draining: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
+            is_disk_hung: AtomicBool::new(false),
+            is_disk_full: AtomicBool::new(false),
             has_successor: AtomicBool::new(false),
             predecessor_build: Mutex::default(),
             load_source: OnceLock::new(),
@@ -237,6 +243,11 @@ impl Node {
             .store(is_recovering, Ordering::Relaxed);
     }
 
+    /// Sets what probes report.
+    pub fn set_disk_full(&self, is_full: bool) {
+        self.shared.is_disk_full.store(is_full, Ordering::Relaxed);
+    }
+
     /// Only the first call has an effect.
     pub fn set_load_source(&self, source: Arc<dyn LoadSource>) {
         let _ = self.shared.load_source.set(source);
@@ -262,6 +273,8 @@ impl Node {
             Err("not registered")
         } else if self.has_successor() {
             Err("superseded by another process")
+        } else if self.shared.is_disk_hung.load(Ordering::SeqCst) {
+            Err("waiting for its disk")
         } else if self.shared.is_recovering.load(Ordering::Relaxed) {
             Err("recovering")
         } else if self.is_stopping() {
@@ -307,7 +320,10 @@ impl Node {
     fn answer_probe(&self, probe: Probe) -> ProbeResponse {
         self.apply_probe(probe);
         ProbeResponse {
-            incarnation: self.get_incarnation(),
+            incarnation: self
+                .get_incarnation()
+                .filter(|_| !self.shared.is_disk_hung.load(Ordering::SeqCst)),
+            is_disk_full: self.shared.is_disk_full.load(Ordering::Relaxed),
             is_recovering: self.shared.is_recovering.load(Ordering::Relaxed),
             load: self
                 .shared

@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_node::get_unix_time_us;
-use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::{
     LogSource, PageServerError, PageServerRequest, PageServerResponse, ReadClass,
 };
+use tenure_protocol::page::StartupImage;
+use tenure_protocol::{DatabaseId, Lsn};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -80,19 +81,32 @@ impl Handler {
             result.map_err(|error| PageServerError::Storage(error.to_string()))?;
         }
         match request {
-            PageServerRequest::GetStartupImage { source, lsn } => {
+            PageServerRequest::GetStartupImage {
+                source,
+                lsn,
+                is_log_end,
+            } => {
                 let target = ReadTarget {
                     source,
                     class: ReadClass::Wake,
                     min_lsn: lsn,
                     max_lsn: lsn,
                 };
-                let read = |snapshot, lsn| async move {
-                    build_startup_image(&snapshot, storage, lsn).await
+                let read = |snapshot: Snapshot, lsn| async move {
+                    let end_lsn = snapshot.memory.get_end_lsn();
+                    if is_log_end && lsn < end_lsn {
+                        return Ok(Err(PageServerError::Storage(format!(
+                            "the acceptors' log ends at LSN {lsn}, but LSN {end_lsn} was committed"
+                        ))));
+                    }
+                    if lsn == Lsn::ZERO {
+                        return Ok(Ok(StartupImage::default()));
+                    }
+                    build_startup_image(&snapshot, storage, lsn).await.map(Ok)
                 };
                 return self
                     .run_read(&target, read)
-                    .await
+                    .await?
                     .map(PageServerResponse::StartupImage);
             }
             PageServerRequest::GetPages {

@@ -13,7 +13,7 @@ use crate::StorageError;
 use crate::handler::Handler;
 use crate::layer::tree::preload_tree;
 use crate::read_ahead::Window;
-use crate::registry::open_database;
+use crate::registry::{open_database, open_database_at};
 use crate::snapshot::Snapshot;
 
 /// How often one read starts over because garbage collection deleted a layer under it.
@@ -114,7 +114,7 @@ impl Handler {
         read: impl Fn(Snapshot, Lsn) -> F,
     ) -> Result<T, PageServerError> {
         let wait_timeout = self.context.config.wait_timeout;
-        let database = open_database(&self.context, &target.source);
+        let database = open_database_at(&self.context, &target.source, Some(target.min_lsn));
         let mut retry_count = 0;
         loop {
             let snapshot = database

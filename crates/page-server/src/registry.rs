@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::page_server::LogSource;
-use tenure_protocol::{DatabaseId, Revision};
+use tenure_protocol::{DatabaseId, Lsn, Revision};
 use tokio::time::MissedTickBehavior;
 
 use crate::Config;
@@ -103,8 +103,17 @@ impl Registry {
 
 /// Returns the database of `source`, and starts to load it if necessary.
 pub fn open_database(context: &Arc<Context>, source: &LogSource) -> DatabaseGuard {
+    open_database_at(context, source, None)
+}
+
+/// Like [`open_database`], for a read that needs the records through `read_lsn`.
+pub fn open_database_at(
+    context: &Arc<Context>,
+    source: &LogSource,
+    read_lsn: Option<Lsn>,
+) -> DatabaseGuard {
     let create_guard = |database: &Arc<Database>| {
-        database.begin_request(&source.acceptors);
+        database.begin_request(&source.acceptors, read_lsn);
         DatabaseGuard(Arc::clone(database))
     };
     if let Some(database) = context.registry.0.read().loaded.get(&source.database) {

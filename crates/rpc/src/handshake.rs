@@ -60,9 +60,15 @@ async fn read_versions(socket: &mut TcpStream) -> io::Result<VersionRange> {
 fn negotiate_versions(
     secret: &ClusterSecret,
     peer: VersionRange,
+    service: ServiceKind,
 ) -> Result<VersionRange, RpcError> {
     let local = secret.versions;
-    (local.intersect(peer)).ok_or(RpcError::NoCommonVersion { local, peer })
+    let mut versions = (local.intersect(peer)).ok_or(RpcError::NoCommonVersion { local, peer })?;
+    // Controllers must identify each other before any of them has read the committed version.
+    if service == ServiceKind::Raft && versions.contains(IDENTITY_VERSION) {
+        versions.oldest = IDENTITY_VERSION;
+    }
+    Ok(versions)
 }
 
 /// What the proofs cover.
@@ -188,7 +194,7 @@ pub(crate) async fn connect_socket(
             .write_all(&[&preamble.encode()[..], &client_hello].concat())
             .await?;
         let server_versions = read_versions(&mut socket).await?;
-        let versions = negotiate_versions(secret, server_versions)?;
+        let versions = negotiate_versions(secret, server_versions, service)?;
         let hellos = [client_hello, read_array(&mut socket).await?];
         let server = match versions.newest >= IDENTITY_VERSION {
             true => Some(read_identity(&mut socket).await?),
@@ -246,7 +252,7 @@ pub(crate) async fn authenticate_client(
         socket
             .write_all(&[&range[..], &server_hello, &identity, &proof].concat())
             .await?;
-        let versions = negotiate_versions(secret, preamble.versions)?;
+        let versions = negotiate_versions(secret, preamble.versions, preamble.service)?;
         let expected = transcript.compute_mac(secret, "client");
         if !transcript.requires_tls() {
             verify_proof(&mut socket, expected).await?;

@@ -94,6 +94,7 @@ impl Connection<'_> {
                     let state = self.acceptor.state.borrow();
                     vote.stored_size = state.logs[&database].stored.get_records_size();
                     vote.node_incarnation = self.acceptor.node_incarnation.get();
+                    vote.is_disk_new = self.acceptor.is_disk_new.get();
                 }
                 self.acceptor
                     .send_reply(entry, &self.sender, (database, message));

@@ -201,6 +201,7 @@ impl AcceptorLog {
             is_recovering: self.is_recovering(),
             log: self.metadata.log.clone(),
             stored_size: 0,
+            is_disk_new: false,
             node_incarnation: self.incarnation,
         };
         Output {

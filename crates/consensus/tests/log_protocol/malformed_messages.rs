@@ -67,6 +67,7 @@ fn a_proposer_refuses_impossible_replies() {
             is_recovering,
             log,
             stored_size: 0,
+            is_disk_new: false,
             node_incarnation: Revision::ZERO,
         })
     };

@@ -69,7 +69,11 @@ pub(super) async fn fetch_page_count(
     id: DatabaseId,
     lsn: Lsn,
 ) -> ApiResult<u32> {
-    let build_request = |source| PageServerRequest::GetStartupImage { source, lsn };
+    let build_request = |source| PageServerRequest::GetStartupImage {
+        source,
+        lsn,
+        is_log_end: false,
+    };
     match call_any_page_server(controller, id, READ_TIMEOUT, build_request).await? {
         PageServerResponse::StartupImage(image) => Ok(image.page_count),
         _ => Err(build_response_error()),

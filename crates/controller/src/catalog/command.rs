@@ -17,6 +17,10 @@ pub enum Command {
     SetHealth(Vec<HealthChange>),
     /// Replaces the faults of each of these nodes.
     SetLinkFaults(Vec<(NodeId, LinkFaults)>),
+    SetDiskFull {
+        node: NodeId,
+        is_full: bool,
+    },
     SetDraining {
         node: NodeId,
         is_draining: bool,

@@ -89,6 +89,10 @@ impl Catalog {
                 self.nodes.set_link_faults(changes);
                 Ok(Effect::Done)
             }
+            Command::SetDiskFull { node, is_full } => {
+                self.nodes.get_mut(&node)?.is_disk_full = is_full;
+                Ok(Effect::Done)
+            }
             Command::SetDraining {
                 node,
                 is_draining,

@@ -32,6 +32,8 @@ pub struct NodeEntry {
     /// The last recorded report of each compute shard.
     pub usage_report_ids: BTreeMap<u16, UsageReportId>,
     pub is_draining: bool,
+    /// An acceptor that refuses appends. It stays up, since a trim or a removal may free space.
+    pub is_disk_full: bool,
     /// Overrides the policy of the databases that the drain moves.
     pub drain_policy: Option<SessionStatePolicy>,
     /// Set from the operator's removal until the node registers again.
@@ -57,12 +59,12 @@ impl NodeEntry {
 
     /// Returns whether new work may be placed on the node.
     pub fn is_eligible(&self) -> bool {
-        self.is_up() && !self.is_draining
+        self.is_up() && !self.is_draining && !self.is_disk_full
     }
 
     /// Returns whether the data on the node must move elsewhere.
     pub fn needs_replacement(&self) -> bool {
-        self.is_draining || self.health == Health::Expired
+        self.is_draining || self.is_disk_full || self.health == Health::Expired
     }
 }
 
@@ -159,6 +161,7 @@ impl Nodes {
                 link_faults: LinkFaults::new(),
                 usage_report_ids: BTreeMap::new(),
                 is_draining: false,
+                is_disk_full: false,
                 drain_policy: None,
                 is_removed: false,
                 database_count: 0,

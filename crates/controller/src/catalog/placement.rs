@@ -121,6 +121,7 @@ impl Nodes {
                 (
                     node.health,
                     node.is_draining,
+                    node.is_disk_full,
                     count_domain_peers(node),
                     node.database_count,
                 )

@@ -262,6 +262,7 @@ impl Controller {
             | Command::SetHealth(_)
             | Command::SetDefaultSessionState(_)
             | Command::SetLinkFaults(_)
+            | Command::SetDiskFull { .. }
             | Command::RaiseVersion(_)
             | Command::SetDraining { .. } => {
                 self.work_queue.request_scan();

@@ -3,7 +3,7 @@
 use std::io;
 
 use tenure_node::get_build;
-use tenure_protocol::{ClusterVersion, Revision};
+use tenure_protocol::{ClusterVersion, Epoch, Revision};
 
 use crate::catalog::stored::{self, Stored};
 use crate::catalog::{Catalog, Command, Outcome};
@@ -57,5 +57,9 @@ impl StateMachine for Catalog {
         self.set_time(proposal.time_us);
         let revision = self.get_revision().get_epoch().build_revision(index.0);
         (revision, Self::apply(self, revision, proposal.command))
+    }
+
+    fn is_restored(&self) -> bool {
+        self.get_revision().get_epoch() > Epoch::ZERO && !self.is_restoring()
     }
 }

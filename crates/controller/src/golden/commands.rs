@@ -233,6 +233,10 @@ impl CommandGenerator {
                     LinkFaults::from_iter(fault.map(|fault| (peer, fault))),
                 )])
             }
+            8 if self.version >= ClusterVersion(4) && self.draw_bool() => Command::SetDiskFull {
+                node,
+                is_full: self.draw_below(5) == 0,
+            },
             8..10 => Command::SetDraining {
                 node,
                 is_draining: self.draw_below(5) == 0,

@@ -32,8 +32,15 @@ impl Pass<'_> {
     }
 
     /// A membership, or an acceptor's new address, takes effect with the writer's next term.
+    ///
+    /// The writer also needs one above the unused term of a dropped candidate. A restarted acceptor
+    /// must promise that term, and could then not catch up without an election.
     pub(super) fn renew_for_membership(&mut self, assignment: &Assignment) {
-        if assignment.grant.membership == self.nodes.resolve_membership(self.database) {
+        let has_unused_term =
+            assignment.candidate.is_none() && assignment.grant.term < self.database.newest_term;
+        if !has_unused_term
+            && assignment.grant.membership == self.nodes.resolve_membership(self.database)
+        {
             return;
         }
         // The writer ignores the command until it has received that grant, so repeat it.

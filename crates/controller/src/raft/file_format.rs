@@ -73,6 +73,9 @@ pub fn replace_file(path: &Path, identity: MemberIdentity, payloads: &[&[u8]]) -
         write_frame(&mut file, payload)?;
     }
     file.sync_all()?;
+    // ext4 with `data=writeback` frees a replaced file's blocks before the rename is durable, unless
+    // the file is open.
+    let _replaced_file = path.exists().then(|| File::open(path)).transpose()?;
     fs::rename(&temporary_path, path)?;
     sync_parent_directory(path)?;
     Ok(file)

@@ -11,6 +11,7 @@ use std::path::{Path, PathBuf};
 
 use openraft::storage::IOFlushed;
 use serde::{Deserialize, Serialize};
+use tenure_node::SyncTimer;
 use tokio::sync::mpsc;
 
 use super::file_format::{self, MemberIdentity, ReadError};
@@ -26,6 +27,8 @@ pub enum Change {
     Append(Vec<Entry>),
     TruncateAfter(Option<LogId>),
     PurgeThrough(LogId),
+    /// Rewrites the file, and so is never stored.
+    Clear,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -57,6 +60,7 @@ impl Log {
 
     pub fn apply_change(&mut self, change: &Change) {
         match change {
+            Change::Clear => *self = Self::default(),
             Change::SetVote(vote) => self.vote = Some(*vote),
             Change::Append(entries) => {
                 self.entries.extend(
@@ -120,11 +124,11 @@ impl LogWriter {
 
     /// Serves `requests` until the channel closes or a write fails. A failed sync is final, because
     /// the kernel may have dropped the dirty pages.
-    pub fn serve_requests(mut self, mut requests: mpsc::Receiver<WriteRequest>) {
+    pub fn serve_requests(mut self, mut requests: mpsc::Receiver<WriteRequest>, timer: &SyncTimer) {
         let mut batch = Vec::new();
         while requests.blocking_recv_many(&mut batch, usize::MAX) > 0 {
             let (changes, callbacks): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
-            let result = self.write_changes(&changes);
+            let result = timer.time_sync(|| self.write_changes(&changes));
             for callback in callbacks {
                 callback.io_completed(result.as_ref().copied().map_err(|error| {
                     io::Error::new(error.kind(), format!("{}: {error}", self.path.display()))
@@ -142,12 +146,21 @@ impl LogWriter {
             .for_each(|change| self.log.apply_change(change));
         if changes
             .iter()
-            .any(|change| matches!(change, Change::PurgeThrough(_)))
+            .any(|change| matches!(change, Change::PurgeThrough(_) | Change::Clear))
         {
             self.file = self.log.write_file(&self.path, self.identity)?;
             self.allocated_size = 0;
             return Ok(());
         }
+        self.sync_frame(changes)?;
+        // Damage to the last frame passes as a torn write, which only peers can repair.
+        match self.identity.count {
+            1 => self.sync_frame(&[]),
+            _ => Ok(()),
+        }
+    }
+
+    fn sync_frame(&mut self, changes: &[Change]) -> io::Result<()> {
         file_format::write_frame(&mut self.file, &file_format::encode_value(&changes)?)?;
         let end_offset = self.file.stream_position()?;
         if end_offset >= self.allocated_size {

@@ -75,6 +75,7 @@ impl RaftLogReader<Types> for LogReader {
     }
 }
 
+#[derive(Clone)]
 pub struct LogStore {
     pub reader: LogReader,
     writer: mpsc::Sender<WriteRequest>,
@@ -97,6 +98,15 @@ impl LogStore {
             payload: EntryPayload::Membership(Membership::new_with_defaults(vec![voters], [])),
         };
         self.sync_change(Change::Append(vec![entry])).await
+    }
+
+    /// Returns once every earlier change is durable.
+    pub async fn sync_log(&mut self) -> io::Result<()> {
+        self.sync_change(Change::Append(Vec::new())).await
+    }
+
+    pub async fn clear(&mut self) -> io::Result<()> {
+        self.sync_change(Change::Clear).await
     }
 
     async fn submit_change(

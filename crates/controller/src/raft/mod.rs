@@ -12,6 +12,7 @@ mod log_file;
 mod log_store;
 mod members;
 mod network;
+mod origin;
 #[cfg(test)]
 mod released_logs;
 mod replica;
@@ -51,4 +52,9 @@ pub trait StateMachine: Default + Payload + Send + Sync + 'static {
     /// It must be deterministic and free of side effects: it runs on every replica, again after a
     /// restart, and on the private copy from which a snapshot is built.
     fn apply(&mut self, revision: Revision, command: Self::Command) -> Self::Outcome;
+
+    /// Returns whether this state was made to replace another log's, which a member may then discard.
+    fn is_restored(&self) -> bool {
+        false
+    }
 }

@@ -13,12 +13,14 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
+use tenure_protocol::version::{FieldSince, VariantSince};
 use tenure_protocol::{Service, ServiceKind};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, RpcError};
 
 use super::file_format::MemberIdentity;
-use super::members::{Member, Members};
-use super::restart::MemberState;
+use super::members::{Member, Members, ProcessId};
+use super::origin::{LogOrigin, OriginFile};
+use super::restart::{MemberState, MemberView};
 use super::types::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Far above a heartbeat interval on purpose: a slow response is still progress, and elections are
@@ -42,6 +44,18 @@ pub struct Envelope {
     pub recipient: MemberIdentity,
     pub sender: Member,
     pub request: Request,
+    #[serde(with = "FieldSince::<4>")]
+    pub binding: Option<CallBinding>,
+}
+
+/// The processes and the log that a call is about.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct CallBinding {
+    pub sender: ProcessId,
+    pub recipient: Option<ProcessId>,
+    pub origin: LogOrigin,
+    /// Whether a probe may replace the member's previous process.
+    pub is_starting: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -71,6 +85,9 @@ pub enum Response {
     /// Carries the recipient's vote once the last chunk is installed.
     SnapshotChunk(Option<SnapshotResponse<Types>>),
     TransferLeader(TransferLeaderResponse<Types>),
+    /// Answers a probe that has a [`CallBinding`].
+    #[serde(with = "VariantSince::<4>")]
+    BoundProbe((MemberState, MemberView)),
 }
 
 #[derive(Debug, Serialize, Deserialize, thiserror::Error)]
@@ -108,6 +125,7 @@ impl From<CallError> for RPCError<Types> {
 pub struct Network {
     pub identity: MemberIdentity,
     pub members: Arc<Members>,
+    pub origin_file: Arc<OriginFile>,
     pub secret: ClusterSecret,
 }
 
@@ -118,6 +136,7 @@ impl Network {
             network: self.clone(),
             index,
             client: None,
+            is_starting: false,
         }
     }
 }
@@ -134,12 +153,15 @@ pub struct PeerClient {
     network: Network,
     index: usize,
     client: Option<Client<RaftService>>,
+    /// See [`CallBinding::is_starting`].
+    pub is_starting: bool,
 }
 
 impl PeerClient {
-    pub async fn probe_peer(&mut self) -> Result<MemberState, CallError> {
+    pub async fn probe_peer(&mut self) -> Result<(MemberState, Option<MemberView>), CallError> {
         match self.call_peer(Request::Probe, CALL_TIMEOUT).await? {
-            Response::Probe(state) => Ok(state),
+            Response::Probe(state) => Ok((state, None)),
+            Response::BoundProbe((state, view)) => Ok((state, Some(view))),
             _ => Err(CallError::MismatchedResponse),
         }
     }
@@ -191,6 +213,7 @@ impl PeerClient {
         let Network {
             identity,
             members,
+            origin_file,
             secret,
         } = &self.network;
         let endpoint = Endpoint::new(members.get_member(self.index).address, 0);
@@ -206,8 +229,16 @@ impl PeerClient {
             },
             sender: members.get_member(identity.index),
             request,
+            binding: Some(CallBinding {
+                sender: members.local_process,
+                recipient: members.processes.lock()[self.index],
+                origin: origin_file.get_origin(),
+                is_starting: self.is_starting,
+            }),
         };
-        Ok(client.call(&envelope, timeout).await??)
+        let response = client.call(&envelope, timeout).await?;
+        // A new connection may reach the process that has replaced this one.
+        Ok(response.inspect_err(|_| self.client = None)?)
     }
 }
 

@@ -1,5 +1,6 @@
 //! The handle through which a controller uses the replicated state.
 
+use std::collections::BTreeSet;
 use std::path::PathBuf;
 use std::sync::{Arc, Mutex, OnceLock};
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use openraft::async_runtime::WatchReceiver;
 use openraft::errors::{ClientWriteError, LinearizableReadError, RaftError};
 use openraft::{Instant as _, ReadPolicy};
+use tenure_node::SyncTimer;
 use tenure_protocol::Revision;
 use tenure_rpc::{ClusterSecret, Incoming};
 use tokio::sync::{Notify, watch};
@@ -65,7 +67,9 @@ pub(super) struct Shared<S: StateMachine> {
     /// Set once the restart rules let Raft start.
     pub raft: OnceLock<Raft<S>>,
     pub leadership: watch::Sender<Leadership>,
-    applied: Arc<AppliedState<S>>,
+    pub directory: PathBuf,
+    sync_timer: SyncTimer,
+    pub applied: Arc<AppliedState<S>>,
     shutdown_request: Notify,
     /// Why the replica stopped, set after its directory is unlocked.
     stop_reason: watch::Sender<Option<String>>,
@@ -90,32 +94,40 @@ impl<S: StateMachine> Replica<S> {
         }
         let identity = MemberIdentity { index, count };
         let Storage {
+            directory,
+            origin_file,
+            sync_timer,
             log_store,
             snapshot_file,
             writer_thread,
         } = tokio::task::spawn_blocking(move || storage::open_storage(&config.data_dir, identity))
             .await
             .expect("opening the storage does not panic")?;
+        let mut restart = Restart::new(index, count);
+        let last_log_id = log_store.reader.get_member_state().last_log_id;
+        restart.set_local_origin(last_log_id.map(|_| origin_file.get_origin()));
         let shared = Arc::new(Shared {
+            directory,
+            sync_timer,
             identity,
             network: Network {
                 identity,
-                members: Arc::new(Members::new(config.members)),
+                members: Arc::new(Members::new(config.members, index)),
+                origin_file: Arc::new(origin_file),
                 secret: config.secret,
             },
             log_reader: log_store.reader.clone(),
-            restart: watch::Sender::new(Some(Restart::new(index, count))),
+            restart: watch::Sender::new(Some(restart)),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             applied: Arc::default(),
             shutdown_request: Notify::new(),
             stop_reason: watch::Sender::default(),
         });
-        let state_store = StateStore::new(shared.applied.clone(), snapshot_file);
         let replica = Self(shared.clone());
         tokio::spawn(async move {
             let reason = tokio::select! {
-                Err(failure) = supervisor::supervise_replica(&shared, log_store, state_store) => {
+                Err(failure) = supervisor::supervise_replica(&shared, log_store, snapshot_file) => {
                     format!("catalog replication failed: {failure}")
                 }
                 () = shared.shutdown_request.notified() => "the replica was shut down".to_owned(),
@@ -239,9 +251,27 @@ impl<S: StateMachine> Replica<S> {
     /// Returns the addresses of the peers that the restart rules are waiting for.
     pub fn list_unreachable_peers(&self) -> Vec<String> {
         let restart = self.0.restart.borrow();
-        let indexes = restart.iter().flat_map(Restart::get_unreachable_peers);
+        let indexes = restart
+            .iter()
+            .flat_map(Restart::get_unreachable_peers)
+            .copied();
+        let disputed = restart.iter().flat_map(Restart::iter_disputed_peers);
+        let indexes = BTreeSet::from_iter(indexes.chain(disputed));
         let get_address = |index: &usize| self.0.network.members.get_member(*index).address;
-        indexes.map(get_address).collect()
+        indexes.iter().map(get_address).collect()
+    }
+
+    /// Returns whether this replica waits because the members' logs were initialized separately.
+    pub fn has_origin_conflict(&self) -> bool {
+        self.0
+            .restart
+            .borrow()
+            .iter()
+            .any(Restart::has_origin_conflict)
+    }
+
+    pub fn get_sync_timer(&self) -> &SyncTimer {
+        &self.0.sync_timer
     }
 
     pub fn has_log(&self) -> bool {

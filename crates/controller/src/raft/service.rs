@@ -7,8 +7,9 @@ use openraft::raft::{VoteRequest, VoteResponse};
 
 use super::StateMachine;
 use super::members::Member;
-use super::network::{Envelope, Refusal, Request, Response, SnapshotChunk};
+use super::network::{CallBinding, Envelope, Refusal, Request, Response, SnapshotChunk};
 use super::replica::Shared;
+use super::restart::MemberView;
 use super::types::{LogId, Snapshot, Types};
 
 /// Below the timeout of the probe that announces the replacement.
@@ -51,6 +52,7 @@ pub async fn handle_call<S: StateMachine>(
         recipient,
         sender,
         request,
+        binding,
     }: Envelope,
 ) -> Result<Response, Refusal> {
     if recipient != shared.identity || sender.index >= recipient.count {
@@ -59,11 +61,31 @@ pub async fn handle_call<S: StateMachine>(
             actual: shared.identity,
         });
     }
-    check_sender(shared, &sender, matches!(request, Request::Probe)).await?;
+    let is_probe = matches!(request, Request::Probe);
+    let is_starting = is_probe && binding.is_none_or(|binding| binding.is_starting);
+    check_sender(shared, &sender, is_starting).await?;
+    let is_new_sender = check_process(shared, &sender, binding, is_starting)?;
     let get_raft = || shared.raft.get().ok_or(Refusal::NotRunning);
+    if !is_probe {
+        get_raft()?;
+        check_recipient(shared, binding).await?;
+    }
     let response = match request {
         // Answered before Raft starts, or controllers that restart together would wait forever.
-        Request::Probe => Some(Response::Probe(shared.log_reader.get_member_state())),
+        Request::Probe => {
+            let state = shared.log_reader.get_member_state();
+            let is_restored = shared.applied.read(S::is_restored).1;
+            let view = MemberView {
+                origin: shared.network.origin_file.get_origin(),
+                processes: shared.network.members.processes.lock().clone(),
+                is_restored,
+                is_new_sender,
+            };
+            Some(match binding {
+                Some(_) => Response::BoundProbe((state, view)),
+                None => Response::Probe(state),
+            })
+        }
         Request::Append(request) => {
             let result = get_raft()?.append_entries(request).await.ok();
             result.map(|result| Response::Append(result.map_err(Into::into)))
@@ -122,6 +144,46 @@ async fn check_sender<S: StateMachine>(
         known if known == *sender => Ok(()),
         Member { address, .. } => Err(Refusal::WrongSender { address }),
     }
+}
+
+/// Refuses a process that another has replaced, even at the same address. Returns whether the sender
+/// has only now become the member's process.
+fn check_process<S: StateMachine>(
+    shared: &Shared<S>,
+    sender: &Member,
+    binding: Option<CallBinding>,
+    is_starting: bool,
+) -> Result<bool, Refusal> {
+    let process = binding.map(|binding| binding.sender);
+    let known = &mut shared.network.members.processes.lock()[sender.index];
+    // Before Raft runs, the restart rules decide which running process is the member.
+    if is_starting || (known.is_none() && shared.raft.get().is_some()) {
+        return Ok(std::mem::replace(known, process) != process);
+    }
+    match known.is_none() || *known == process {
+        true => Ok(false),
+        false => Err(Refusal::WrongSender {
+            address: sender.address.clone(),
+        }),
+    }
+}
+
+/// Refuses a call for another process or another log. An empty log takes the sender's origin.
+async fn check_recipient<S: StateMachine>(
+    shared: &Shared<S>,
+    binding: Option<CallBinding>,
+) -> Result<(), Refusal> {
+    let (members, origin_file) = (&shared.network.members, &shared.network.origin_file);
+    let origin = binding.map(|binding| binding.origin);
+    let is_accepted = match binding.and_then(|binding| binding.recipient) {
+        Some(process) if process != members.local_process => false,
+        _ if shared.log_reader.get_member_state().last_log_id.is_none() => origin_file
+            .save_origin(origin.unwrap_or_default())
+            .await
+            .is_ok(),
+        _ => origin.is_none_or(|origin| origin == origin_file.get_origin()),
+    };
+    is_accepted.then_some(()).ok_or(Refusal::NotRunning)
 }
 
 fn is_below_floor<S: StateMachine>(shared: &Shared<S>, request: &VoteRequest<Types>) -> bool {

@@ -58,6 +58,14 @@ impl SnapshotFile {
             .and_then(|snapshot| snapshot.meta.last_log_id)
     }
 
+    /// The file's directory has been moved away.
+    pub fn clear(&self) {
+        *self
+            .current
+            .lock()
+            .expect("no thread panics while it holds the snapshot") = None;
+    }
+
     /// Makes `snapshot` durable and current, unless the current one is at least as new. Blocks.
     pub fn save_if_newer(&self, snapshot: &Snapshot) -> io::Result<()> {
         let _guard = self

@@ -1,14 +1,16 @@
-//! Opens a controller's data directory: `raft/log`, `raft/snapshot` and the lock file `raft.lock`.
+//! Opens a controller's data directory: `raft/log`, `raft/snapshot`, `raft/origin` and `raft.lock`.
 
 use std::fs::{self, File, TryLockError};
 use std::path::{Path, PathBuf};
 use std::{io, thread};
 
+use tenure_node::SyncTimer;
 use tokio::sync::mpsc;
 
 use super::file_format::{self, MemberIdentity, ReadError};
 use super::log_file::{Log, LogWriter};
 use super::log_store::LogStore;
+use super::origin::OriginFile;
 use super::snapshot::SnapshotFile;
 
 /// Log writes that may wait for the disk. When the queue is full, Raft waits.
@@ -29,6 +31,9 @@ pub enum OpenError {
 }
 
 pub struct Storage {
+    pub directory: PathBuf,
+    pub origin_file: OriginFile,
+    pub sync_timer: SyncTimer,
     pub log_store: LogStore,
     pub snapshot_file: SnapshotFile,
     /// Holds the directory lock, and ends once `log_store` is dropped.
@@ -57,12 +62,12 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
     if let Err(ReadError::Corrupt(reason)) = &contents
         && identity.count > 1
     {
-        let path = quarantine_directory(&directory).map_err(wrap_io_error)?;
+        let path = quarantine_directory(&directory, "corrupt").map_err(wrap_io_error)?;
         tracing::error!(%reason, path = %path.display(), "moved the corrupt catalog; starting empty");
         contents = read_directory(&directory, identity);
     }
     let path = data_dir.to_owned();
-    let (log, snapshot_file) = contents.map_err(|error| match error {
+    let (log, snapshot_file, origin_file) = contents.map_err(|error| match error {
         ReadError::Io(source) => wrap_io_error(source),
         ReadError::Incompatible(reason) => OpenError::Incompatible { path, reason },
         // Starting empty would issue database ids and terms a second time.
@@ -72,14 +77,19 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
     let writer =
         LogWriter::create(directory.join("log"), identity, log.clone()).map_err(wrap_io_error)?;
     let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
+    let sync_timer = SyncTimer::default();
+    let writer_timer = sync_timer.clone();
     let writer_thread = thread::Builder::new()
         .name("raft-log".into())
         .spawn(move || {
-            writer.serve_requests(receiver);
+            writer.serve_requests(receiver, &writer_timer);
             drop(lock_file);
         })
         .map_err(wrap_io_error)?;
     Ok(Storage {
+        directory,
+        origin_file,
+        sync_timer,
         log_store: LogStore::new(log, sender),
         snapshot_file,
         writer_thread,
@@ -89,12 +99,8 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
 fn read_directory(
     directory: &Path,
     identity: MemberIdentity,
-) -> Result<(Log, SnapshotFile), ReadError> {
-    fs::create_dir_all(directory)?;
-    directory
-        .ancestors()
-        .take(2)
-        .try_for_each(file_format::sync_parent_directory)?;
+) -> Result<(Log, SnapshotFile, OriginFile), ReadError> {
+    create_directory(directory)?;
     let mut log = Log::read_file(&directory.join("log"), identity)?;
     let snapshot_file = SnapshotFile::open(directory.join("snapshot"), identity)?;
     let snapshot_log_id = snapshot_file.get_last_log_id();
@@ -109,12 +115,24 @@ fn read_directory(
         log.entries.clear();
         log.last_purged_log_id = snapshot_log_id;
     }
-    Ok((log, snapshot_file))
+    let origin_file = OriginFile::open(directory.join("origin"), identity)?;
+    Ok((log, snapshot_file, origin_file))
 }
 
-fn quarantine_directory(directory: &Path) -> io::Result<PathBuf> {
+fn create_directory(directory: &Path) -> io::Result<()> {
+    fs::create_dir_all(directory)?;
+    (directory.ancestors().take(2)).try_for_each(file_format::sync_parent_directory)
+}
+
+/// Replaces `directory` with an empty one, and returns where its contents are now. Blocks.
+pub fn replace_directory(directory: &Path) -> io::Result<PathBuf> {
+    let path = quarantine_directory(directory, "replaced")?;
+    create_directory(directory).map(|()| path)
+}
+
+fn quarantine_directory(directory: &Path, reason: &str) -> io::Result<PathBuf> {
     let path = (1..)
-        .map(|number| directory.with_extension(format!("corrupt-{number}")))
+        .map(|number| directory.with_extension(format!("{reason}-{number}")))
         .find(|path| !path.exists())
         .expect("the sequence of names is endless");
     fs::rename(directory, &path)?;

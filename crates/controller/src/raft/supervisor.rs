@@ -15,8 +15,10 @@ use super::log_store::LogStore;
 use super::members::Members;
 use super::network::CallError;
 use super::replica::{Leadership, Raft, Shared};
-use super::restart::StartPlan;
+use super::restart::{LogOrigin, Restart, StartPlan};
+use super::snapshot::SnapshotFile;
 use super::state_store::StateStore;
+use super::storage::replace_directory;
 use super::types::Types;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -48,16 +50,22 @@ fn create_raft_config() -> Config {
 /// Runs until Raft fails.
 pub async fn supervise_replica<S: StateMachine>(
     shared: &Shared<S>,
-    log_store: LogStore,
-    state_store: StateStore<S>,
+    mut log_store: LogStore,
+    snapshot_file: SnapshotFile,
 ) -> Result<Infallible, Failure> {
     let peers = (0..shared.identity.count).filter(|&index| index != shared.identity.index);
     let probes = futures::future::join_all(peers.map(|index| probe_peer(shared, index)));
     let run_raft = async {
-        let plan = wait_for_start_plan(shared).await?;
-        let raft = start_raft(shared, plan, log_store, state_store).await?;
+        let plan = loop {
+            match wait_for_start_plan(shared).await? {
+                Some(plan) => break plan,
+                None => discard_log(shared, &mut log_store, &snapshot_file).await?,
+            }
+        };
+        let state_store = StateStore::new(shared.applied.clone(), snapshot_file);
+        let raft = start_raft(shared, plan, log_store.clone(), state_store).await?;
         let (_, failure) = tokio::try_join!(
-            enable_campaigns(shared, raft, plan),
+            enable_campaigns(shared, raft, plan, log_store),
             publish_leadership(shared, raft)
         )?;
         Ok(failure)
@@ -65,12 +73,18 @@ pub async fn supervise_replica<S: StateMachine>(
     tokio::try_join!(async { Ok(probes.await) }, run_raft).map(|(_, failure)| failure)
 }
 
-/// Keeps the state of one peer current until the local log has reached the floor.
+/// Keeps the state of one peer current until the local log has reached the floor, and until that
+/// peer has accepted this process.
 async fn probe_peer<S: StateMachine>(shared: &Shared<S>, peer_index: usize) {
     let mut client = shared.network.create_client(peer_index);
     let mut warning_time = Instant::now();
-    while shared.restart.borrow().is_some() {
+    let mut is_accepted = false;
+    while shared.restart.borrow().is_some() || !is_accepted {
+        let restart = shared.restart.borrow().clone();
+        let acceptance_count = restart.as_ref().map_or(0, Restart::get_acceptance_count);
+        client.is_starting = !is_accepted || restart.is_some_and(|restart| !restart.is_running);
         let result = client.probe_peer().await;
+        is_accepted |= result.is_ok();
         if let Err(CallError::Refused(refusal)) = &result
             && Instant::now() >= warning_time
         {
@@ -81,7 +95,9 @@ async fn probe_peer<S: StateMachine>(shared: &Shared<S>, peer_index: usize) {
         shared
             .restart
             .send_modify(|restart| match (restart, result) {
-                (Some(restart), Ok(state)) => restart.record_peer_state(peer_index, state),
+                (Some(restart), Ok(response)) => {
+                    restart.record_probe(peer_index, response, acceptance_count)
+                }
                 (Some(restart), Err(_)) => restart.record_failed_probe(peer_index),
                 (None, _) => {}
             });
@@ -96,6 +112,13 @@ async fn start_raft<S: StateMachine>(
     state_store: StateStore<S>,
 ) -> Result<&Raft<S>, Failure> {
     if plan.should_initialize {
+        let is_supported = shared
+            .restart
+            .borrow()
+            .as_ref()
+            .is_some_and(Restart::supports_origin);
+        let origin = LogOrigin(if is_supported { rand::random() } else { 0 });
+        shared.network.origin_file.save_origin(origin).await?;
         log_store.initialize(shared.identity.count).await?;
     }
     if let Some(vote) = plan.adopted_vote {
@@ -106,38 +129,77 @@ async fn start_raft<S: StateMachine>(
     Ok(shared.raft.get_or_init(|| raft))
 }
 
-async fn wait_for_start_plan<S: StateMachine>(shared: &Shared<S>) -> Result<StartPlan, Failure> {
+/// Returns `None` if the local log must be discarded first.
+async fn wait_for_start_plan<S: StateMachine>(
+    shared: &Shared<S>,
+) -> Result<Option<StartPlan>, Failure> {
     let local = shared.log_reader.get_member_state();
-    let mut restart = shared.restart.subscribe();
-    loop {
-        if let Some(plan) = restart
-            .borrow_and_update()
-            .as_ref()
-            .and_then(|restart| restart.plan_start(local))
-        {
-            return Ok(plan);
+    let is_decided = |it: &Restart| it.must_discard_log() || it.plan_start(local).is_some();
+    let mut changes = shared.restart.subscribe();
+    changes
+        .wait_for(|restart| restart.as_ref().is_some_and(is_decided))
+        .await?;
+    // The probes run in this task, so none has been recorded since.
+    let mut plan = None;
+    shared.restart.send_modify(|restart| {
+        let restart = restart
+            .as_mut()
+            .expect("a restart ends after Raft has started");
+        plan = restart.plan_start(local);
+        restart.is_running = plan.is_some();
+        if restart.is_running {
+            for (index, process) in shared
+                .network
+                .members
+                .processes
+                .lock()
+                .iter_mut()
+                .enumerate()
+            {
+                *process = process.or(restart.find_process(index));
+            }
         }
-        restart.changed().await?;
-    }
+    });
+    Ok(plan)
 }
 
-/// Waits for the local log to reach the floor, and then ends the restart.
+async fn discard_log<S: StateMachine>(
+    shared: &Shared<S>,
+    log_store: &mut LogStore,
+    snapshot_file: &SnapshotFile,
+) -> Result<(), Failure> {
+    let directory = shared.directory.clone();
+    let path = tokio::task::spawn_blocking(move || replace_directory(&directory)).await??;
+    tracing::error!(path = %path.display(), "moved a catalog from before a restore; starting empty");
+    snapshot_file.clear();
+    shared.network.origin_file.clear();
+    log_store.clear().await?;
+    (shared.restart).send_modify(|it| it.iter_mut().for_each(|it| it.set_local_origin(None)));
+    Ok(())
+}
+
+/// Waits for the local log to reach the floor durably, and then ends the restart.
 async fn enable_campaigns<S: StateMachine>(
     shared: &Shared<S>,
     raft: &Raft<S>,
     plan: StartPlan,
+    mut log_store: LogStore,
 ) -> Result<(), Failure> {
-    let end_restart_at_floor = || {
+    loop {
         let last_log_id = shared.log_reader.get_member_state().last_log_id;
-        shared.restart.send_if_modified(|restart| {
-            restart
-                .take_if(|restart| restart.reaches_floor(last_log_id))
-                .is_some()
-        })
-    };
-    while !end_restart_at_floor() {
+        if shared
+            .restart
+            .borrow()
+            .iter()
+            .all(|restart| restart.reaches_floor(last_log_id))
+        {
+            break;
+        }
         sleep(PROBE_INTERVAL).await;
     }
+    // From here on this disk counts as healthy, and another may fail.
+    log_store.sync_log().await?;
+    shared.restart.send_replace(None);
     raft.runtime_config().elect(true);
     if shared.identity.count == 1 || plan.should_initialize {
         raft.trigger().elect(false).await?;

@@ -223,6 +223,8 @@ fn cancelled_term_is_void_and_the_writer_can_renew_past_it() {
     let acceptor = "acceptor-1".into();
     let log = script.catalog.iter_logs(&acceptor, None).next().unwrap();
     assert_eq!(log.newest_term, Term(2));
+    // The writer must renew before an acceptor restarts, when it could lack the votes.
+    script.acknowledge_call("small-1 RenewTerm");
     assert_eq!(
         unwrap_grant(script.renew_term(Term(1), false)).term,
         Term(3)

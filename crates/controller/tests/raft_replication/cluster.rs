@@ -50,6 +50,10 @@ impl StateMachine for CommandList {
         self.0.push((revision, command));
         self.0.len() - 1
     }
+
+    fn is_restored(&self) -> bool {
+        self.0.iter().any(|(_, command)| command == "restore")
+    }
 }
 
 pub type TestReplica = Replica<CommandList>;
@@ -163,6 +167,12 @@ impl Cluster {
     pub async fn start_replica(&mut self, index: usize) {
         self.open_replica(self.create_config(index)).await.unwrap();
         self.set_reachable(index, true);
+    }
+
+    /// Takes member `index` out of the cluster without stopping it. It can still call its peers.
+    pub fn detach_replica(&mut self, index: usize) -> TestReplica {
+        self.set_reachable(index, false);
+        self.replicas[index].take().unwrap()
     }
 
     pub async fn start_all(&mut self) {

@@ -1,6 +1,7 @@
 //! Replicas under crashes and disk loss. Each test ends by checking every acknowledged command.
 
 mod cluster;
+mod identity;
 mod storage;
 
 use std::fs;

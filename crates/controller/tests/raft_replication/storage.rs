@@ -6,7 +6,7 @@ use std::path::Path;
 use tenure_controller::raft::restart::Vote;
 use tenure_controller::raft::{OpenError, ReplicaConfig};
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, Text, wait_until};
 
 fn flip_byte(path: &Path, offset: usize) {
     let mut contents = fs::read(path).unwrap();
@@ -40,6 +40,28 @@ async fn torn_write_is_dropped_but_a_corrupt_only_copy_is_refused() {
 
     cluster.stop_all().await;
     flip_byte(&path, 60);
+    let result = cluster.open_replica(cluster.create_config(0)).await;
+    assert!(
+        matches!(result, Err(OpenError::CorruptOnlyCopy { .. })),
+        "{result:?}"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn damage_to_the_last_command_of_the_only_copy_is_no_torn_write() {
+    let mut cluster = Cluster::start(1).await;
+    cluster
+        .get_replica(0)
+        .propose(Text("last".into()))
+        .await
+        .unwrap();
+    cluster.stop_all().await;
+    let path = cluster.get_raft_directory(0).join("log");
+    let offset = fs::read(&path)
+        .unwrap()
+        .windows(4)
+        .rposition(|bytes| bytes == b"last");
+    flip_byte(&path, offset.unwrap());
     let result = cluster.open_replica(cluster.create_config(0)).await;
     assert!(
         matches!(result, Err(OpenError::CorruptOnlyCopy { .. })),

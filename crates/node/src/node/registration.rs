@@ -97,8 +97,12 @@ impl Node {
     /// Ends the incarnation, so that the node counts as down, and keeps telling the controllers
     /// and through them the operator why it does not register.
     pub async fn report_refusal(&self, reason: String) -> Infallible {
-        tracing::error!("{reason}");
         self.set_incarnation(None);
+        self.send_refusals(reason).await
+    }
+
+    pub(super) async fn send_refusals(&self, reason: String) -> Infallible {
+        tracing::error!("{reason}");
         let request = ControllerRequest::ReportRefusal(Refusal {
             peer: self.shared.peer.clone(),
             role: self.shared.role,

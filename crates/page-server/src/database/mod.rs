@@ -72,11 +72,15 @@ impl Database {
         database
     }
 
-    pub fn begin_request(&self, acceptors: &[Peer]) {
+    /// A read whose `read_lsn` is already ingested leaves the acceptors unchanged. It may be a late
+    /// read of a former writer, which knows only its own membership.
+    pub fn begin_request(&self, acceptors: &[Peer], read_lsn: Option<Lsn>) {
         let mut state = self.state.lock();
         state.request_count += 1;
         state.used_at = Some(Instant::now());
-        state.subscription.set_acceptors(acceptors);
+        if read_lsn.is_none_or(|lsn| lsn > state.memory.get_end_lsn()) {
+            state.subscription.set_acceptors(acceptors);
+        }
     }
 
     pub fn end_request(&self) {

@@ -212,3 +212,19 @@ async fn an_idle_database_is_unloaded_and_keeps_its_generation() {
         .await;
     }
 }
+
+#[tokio::test]
+async fn a_late_read_with_former_acceptors_keeps_the_subscription() {
+    let cluster = Cluster::start().await;
+    let mut server = cluster.start_server(create_config()).await;
+    server.attach_database(Revision(1)).await.unwrap();
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(10));
+    server.get_startup_image(Lsn(10)).await.unwrap();
+    server.source.acceptors.clear();
+    server.get_startup_image(Lsn(5)).await.unwrap();
+    tokio::time::sleep(OBSERVATION_PERIOD).await;
+    wait_until("the log is followed", async || {
+        cluster.count_subscriptions() == 1
+    })
+    .await;
+}

@@ -165,6 +165,9 @@ pub struct Vote {
     /// and differs from it after a restore, or once the process has forgotten a removed log.
     #[serde(with = "FieldSince::<4>")]
     pub node_incarnation: Revision,
+    /// Whether the disk started empty and has not caught up since. The host fills it in.
+    #[serde(with = "FieldSince::<4>")]
+    pub is_disk_new: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -199,11 +202,11 @@ impl LogExtent {
         }
     }
 
-    /// Returns whether `history` starts a new term below this log's commit position. That takes a
+    /// Returns whether `history` starts any new term below this log's commit position. That takes a
     /// failure outside the fault model.
     pub fn has_commit_conflict(&self, history: &TermHistory) -> bool {
-        let start = history.get_newest();
-        start.term != self.history.get_newest().term && start.lsn < self.commit_lsn
+        let announced_term = self.history.get_newest().term;
+        (history.0.iter()).any(|start| start.term > announced_term && start.lsn < self.commit_lsn)
     }
 
     /// Returns where this log continues once `history` is announced to it.

@@ -42,6 +42,9 @@ pub enum PageServerRequest {
     GetStartupImage {
         source: LogSource,
         lsn: Lsn,
+        /// The caller's election found that the log ends at `lsn`, so a later record is an error.
+        #[serde(with = "FieldSince::<4>")]
+        is_log_end: bool,
     },
     /// Reads pages as of `lsn`. None of them changed after `last_written_lsn`, so the page server
     /// waits for ingest to reach only that position.

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::links::{LinkPlan, LinkStatus};
 use crate::service::define_service;
+use crate::version::FieldSince;
 use crate::{Build, NodeId, Revision};
 
 define_service! {
@@ -66,7 +67,7 @@ pub enum NodeLoad {
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ProbeResponse {
-    /// `None` until the process has registered.
+    /// `None` until the process has registered, and while its disk hangs.
     pub incarnation: Option<Revision>,
     /// True while an acceptor has a log that does not count toward a majority yet.
     pub is_recovering: bool,
@@ -78,4 +79,6 @@ pub struct ProbeResponse {
     pub scheduling_delay: Duration,
     /// A gateway can replace its process without registering again.
     pub build: Build,
+    #[serde(with = "FieldSince::<4>")]
+    pub is_disk_full: bool,
 }

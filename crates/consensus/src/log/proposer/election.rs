@@ -74,7 +74,9 @@ impl Proposer {
         }
         if self.has_election_quorum(|_| false) {
             let votes = self.links.iter().filter_map(|link| self.get_vote(link));
-            if let Some(donor) = votes.max_by_key(|vote| vote.log.get_position()) {
+            if let Some(donor) = votes.max_by_key(|vote| vote.log.get_position())
+                && !self.is_log_lost(&donor.log)
+            {
                 self.start_term(donor.log.clone(), donor.stored_size);
             }
         } else if !self.has_election_quorum(|link| {
@@ -85,6 +87,16 @@ impl Proposer {
         }) {
             self.report_refusal();
         }
+    }
+
+    /// Returns whether every member has lost its disk. The log would start over at its last seal,
+    /// beneath whatever has been uploaded since, so the election waits for a disk to return.
+    fn is_log_lost(&self, donor: &LogExtent) -> bool {
+        let seal = self.grant.consumed_seal.map(|consumed| consumed.seal);
+        let is_empty = |vote: &Vote| vote.is_disk_new && vote.is_recovering;
+        let mut members = self.links.iter().filter(|link| !link.is_joining());
+        donor.get_position() <= seal.unwrap_or_default().into()
+            && members.all(|link| self.get_vote(link).is_some_and(is_empty))
     }
 
     /// Returns the vote of `link` if it counts.

@@ -32,6 +32,7 @@ store_enums! {
         22 => SetBuild { node, incarnation, build },
         23 => RaiseVersion(version),
         24 => RecordUsage(reports),
+        30 since 4 => SetDiskFull { node, is_full },
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -116,6 +117,7 @@ store_structs! {
         drain_policy since 2,
         link_faults since 2,
         usage_report_ids since 2,
+        is_disk_full since 4,
     }
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,

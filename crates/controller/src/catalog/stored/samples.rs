@@ -27,6 +27,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("register", Command::Register(build_registration(Role::Compute))),
         ("set_health", Command::SetHealth(list_health_changes())),
         ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
+        ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
         ("set_build", Command::SetBuild {
@@ -272,6 +273,7 @@ fn build_registration(role: Role) -> Registration {
 
 fn build_node(role: Role) -> NodeEntry {
     NodeEntry {
+        is_disk_full: false,
         registration: build_registration(role),
         incarnation: Revision(44),
         health: Health::Down,

@@ -209,7 +209,15 @@ impl FailureDetector {
             return Some(Command::SetLinkFaults(link_changes));
         }
         nodes.iter().find_map(|node| {
-            let build = &self.get_response(node)?.build;
+            let ProbeResponse {
+                build,
+                is_disk_full,
+                ..
+            } = self.get_response(node)?;
+            if *is_disk_full != node.is_disk_full {
+                let (node, is_full) = (node.get_id().clone(), *is_disk_full);
+                return Some(Command::SetDiskFull { node, is_full });
+            }
             (*build != node.registration.build).then(|| Command::SetBuild {
                 node: node.get_id().clone(),
                 incarnation: node.incarnation,

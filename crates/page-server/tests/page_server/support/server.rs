@@ -166,6 +166,7 @@ impl TestServer {
     pub async fn get_startup_image(&self, lsn: Lsn) -> Result<StartupImage, PageServerError> {
         match self
             .call(PageServerRequest::GetStartupImage {
+                is_log_end: false,
                 source: self.source.clone(),
                 lsn,
             })

@@ -1,0 +1,21 @@
+# Raft knew a member only by its index
+
+**Found by** an independent tester of the operator's tools (a model).
+
+**Symptom.** A controller that restarted on a disk from before a restore rejoined, and its catalog mixed both logs. A
+replaced controller that had only been paused formed a second majority with a peer that restarted with the old address list.
+
+**Cause.** Every log starts at term 1 and index 0, so log matching took different entries for the same. A replacement was
+known only by its address, and only until a peer's restart.
+
+**Fix.** A new log gets a random *origin*, and members of different origins refuse each other. A member whose log a
+restored majority has replaced moves it aside and starts empty. Each process has a random id that every call names. Only
+a starting process can replace a member's previous one, and a restart waits until the peers agree on each other's processes.
+
+**Rejected.** The cluster id and epoch cannot identify a log: a restore keeps the first, and a member learns both only
+after Raft has started. Discarding any minority log would let three starts on empty mount points displace the real disks one by one.
+
+**Cost.** One more round of probes at a start, about 50 ms. Raft's messages use version 4 as soon as both ends support it.
+A log that an earlier release initialized has no origin, so two such logs still cannot be told apart.
+
+**Tests.** `crates/controller/tests/raft_replication/identity.rs`, and the last two of `raft_restart_rules.rs`.
