@@ -7,6 +7,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_controller::Backup;
 
+use super::client::RESTORE_PATH;
 use super::output::{Column, Output, format_fields};
 use super::{AdminClient, Cluster, Invocation};
 use crate::cluster_directory::{read_json, write_json};
@@ -95,6 +96,6 @@ pub async fn restore_catalog(
     let mut body = json!(options);
     let backup: Option<Value> = read_json(file)?;
     body["backup"] = backup.with_context(|| format!("{} does not exist", file.display()))?;
-    let response = client.post(&["catalog", "restore"], &body).await?;
+    let response = client.post(RESTORE_PATH, &body).await?;
     output.print_result(&response, &format_fields(&response, RESTORE_FIELDS))
 }

@@ -19,6 +19,10 @@ const READ_TIMEOUT: Duration = Duration::from_secs(3);
 const PAGE_READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// Stopping a database uploads its log, which can take a while.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Its time grows with the number of databases, so it lasts for as long as its controller answers.
+pub const RESTORE_PATH: &[&str] = &["catalog", "restore"];
+const LIVENESS_POLL_INTERVAL: Duration = Duration::from_secs(1);
+const MAX_UNANSWERED_POLL_COUNT: usize = 10;
 
 /// A refusal from a controller.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +43,7 @@ pub struct AdminClient {
     token: String,
     /// The controller that answered last.
     url_index: Cell<usize>,
+    change_timeout: Duration,
 }
 
 impl AdminClient {
@@ -74,6 +79,7 @@ impl AdminClient {
             urls,
             token: token.to_owned(),
             url_index: Cell::new(0),
+            change_timeout: CHANGE_TIMEOUT,
         })
     }
 
@@ -155,7 +161,7 @@ impl AdminClient {
         let timeout = if method == Method::GET {
             READ_TIMEOUT
         } else {
-            CHANGE_TIMEOUT
+            self.change_timeout
         };
         let body = body.map(|body| body.to_string().into());
         parse_response(
@@ -189,9 +195,22 @@ impl AdminClient {
         query: &[(&str, String)],
         body: Bytes,
     ) -> anyhow::Result<()> {
-        self.send_with_retries(Method::PUT, path, query, Some(body), CHANGE_TIMEOUT)
+        self.send_with_retries(Method::PUT, path, query, Some(body), self.change_timeout)
             .await
             .map(drop)
+    }
+
+    async fn wait_for_silence(&self, origin: &str) -> reqwest::Error {
+        let mut unanswered_count = 0;
+        loop {
+            tokio::time::sleep(LIVENESS_POLL_INTERVAL).await;
+            unanswered_count += 1;
+            match self.http.head(origin).timeout(READ_TIMEOUT).send().await {
+                Ok(_) => unanswered_count = 0,
+                Err(error) if unanswered_count == MAX_UNANSWERED_POLL_COUNT => return error,
+                Err(_) => {}
+            }
+        }
     }
 
     async fn send_with_retries(
@@ -223,8 +242,15 @@ impl AdminClient {
             if let Some(body) = &body {
                 request = request.body(body.clone());
             }
-            let request = request.bearer_auth(&self.token).timeout(timeout);
-            let (error, is_retryable) = match send_request(request).await {
+            let request = request.bearer_auth(&self.token);
+            let result = match path == RESTORE_PATH {
+                true => tokio::select! {
+                    result = send_request(request) => result,
+                    error = self.wait_for_silence(&origin) => Err(error),
+                },
+                false => send_request(request.timeout(timeout)).await,
+            };
+            let (error, is_retryable) = match result {
                 Ok(Ok(value)) => return Ok(value),
                 Ok(Err(error)) => {
                     let is_retryable = is_read && error.status == StatusCode::SERVICE_UNAVAILABLE;
@@ -280,4 +306,31 @@ fn parse_response(body: &[u8]) -> anyhow::Result<Value> {
     }
     let value = serde_json::from_slice(body).ok();
     value.context("the server answered, but not as Tenure's admin API does")
+}
+
+#[cfg(test)]
+mod tests {
+    use std::io::{BufRead, BufReader, Write};
+    use std::net::TcpListener;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_restore_outlasts_the_timeout_of_other_changes() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        // It answers the restore only once the first poll has arrived.
+        std::thread::spawn(move || {
+            for socket in Vec::from_iter(listener.incoming().take(2)) {
+                let mut socket = socket.unwrap();
+                BufReader::new(&socket)
+                    .lines()
+                    .find(|line| line.as_deref().unwrap_or_default().is_empty());
+                let _ = socket.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+            }
+        });
+        let mut client = AdminClient::new(&[url], "token", None).unwrap();
+        client.change_timeout = Duration::from_millis(1);
+        client.post_without_leader(RESTORE_PATH).await.unwrap();
+    }
 }

@@ -20,6 +20,8 @@ use crate::requests::RequestError;
 
 pub(super) const PROBE_TIMEOUT: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+/// One call may list all databases, or write the indexes of thousands. A dead peer fails it sooner.
+const STORE_CALL_TIMEOUT: Duration = Duration::from_mins(10);
 /// How long a required node may take to start, or to notice the restore and register.
 pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -325,7 +327,7 @@ impl Controller {
         let reason = match self
             .clients
             .page_servers
-            .call(peer, &call, CALL_TIMEOUT)
+            .call(peer, &call, STORE_CALL_TIMEOUT)
             .await
         {
             Ok(Ok(response)) => match extract_result(response) {
