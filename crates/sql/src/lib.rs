@@ -75,7 +75,7 @@ pub use table_scan::{
     WaitPolicy,
 };
 pub use template::{Literals, Template};
-pub use translate::{ParameterSource, Translation, translate};
+pub use translate::{ParameterSource, Translation, is_definition, translate};
 pub use types::{
     JSONB_COLLATION, NUMERIC_COLLATION, NumericModifier, Type, VOID, get_type_size, oid,
 };

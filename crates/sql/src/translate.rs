@@ -120,8 +120,7 @@ pub fn translate(
         return Err(SqlError::new(SqlState::SYNTAX_ERROR, message));
     }
     let mut cursor = Cursor::new(&sql);
-    let is_definition =
-        (cursor.peek()).is_some_and(|it| it.is_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"]));
+    let is_definition = is_definition(&sql);
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command)
@@ -166,6 +165,11 @@ pub fn translate(
         is_definition,
         ..Translation::default()
     })
+}
+
+/// Returns whether `sql` is DDL, which has neither parameters nor rows.
+pub fn is_definition(sql: &str) -> bool {
+    Cursor::new(sql).accept_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"])
 }
 
 /// `sql` is what follows `EXPLAIN`. The result is SQLite's.

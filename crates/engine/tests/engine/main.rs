@@ -8,6 +8,7 @@ mod connection_reuse;
 mod connection_state;
 mod contention;
 mod copy;
+mod definitions;
 mod differential;
 mod exclusion;
 mod foreign_keys;

@@ -1,11 +1,31 @@
-//! Checks the values that a statement writes to legacy columns, which have no check of their own.
+//! Checks the values of legacy columns, which have no check of their own.
 
 use super::Resolver;
 use crate::schema::{Column, RelationKind};
-use crate::tree::Expression;
+use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
 
 impl Resolver<'_> {
+    /// Returns the index of the operand that is a legacy column, if the other is the same for every row.
+    pub(super) fn find_searched_legacy_column(&self, operands: &[Expression]) -> Option<usize> {
+        (0..2).find(|index| {
+            let column = operands[*index]
+                .as_column()
+                .and_then(|it| self.find_definition(it));
+            let other = &operands[1 - index];
+            column.is_some_and(|it| it.is_legacy)
+                && !other.is_volatile()
+                && !other.contains(|it| {
+                    matches!(
+                        it.kind,
+                        ExpressionKind::Column(_)
+                            | ExpressionKind::Subquery(_)
+                            | ExpressionKind::Aggregate(_)
+                    )
+                })
+        })
+    }
+
     pub(super) fn check_legacy_value(&self, value: Expression, column: &Column) -> Expression {
         match self.find_legacy_check(column) {
             Some(syntax) => Expression::from_syntax(syntax, [value], column.data_type),

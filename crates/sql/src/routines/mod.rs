@@ -5,6 +5,7 @@
 
 mod casts;
 mod comparisons;
+mod legacy_forms;
 mod operators;
 mod overloads;
 mod postgres_functions;

@@ -77,3 +77,52 @@ fn known_issue_restrict_applies_to_a_cascaded_delete() {
         INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1); DELETE FROM g";
     check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
 }
+
+/// Each row has the same two values, in forms that Tenure 0.1.0 could store.
+const OTHER_FORMS: &str =
+    "CREATE TABLE t (at timestamp UNIQUE, b bytea); INSERT INTO t VALUES ('2024-05-06', 'abc'),
+    ('2024-05-06 00:00:00.000', x'616263'), ('2024-05-06 00:00:00.000000', 'abc');
+    CREATE TABLE iso (at timestamptz); INSERT INTO iso VALUES ('2024-05-06T07:08:09.500Z')";
+
+#[test]
+fn a_legacy_value_in_another_form_is_found_by_its_value() {
+    for (condition, expected) in [
+        (
+            "at = '2024-05-06 00:00:00' AND at = date('2024-05-06') AND b = 'abc'",
+            "3",
+        ),
+        (
+            "at BETWEEN '2024-05-06' AND '2024-05-06' AND '2024-05-06' <= at AND '2024-05-06' >= at",
+            "3",
+        ),
+        (
+            "at > '2024-05-05 23:59:59.999999' AND at < '2024-05-06 00:00:00.000001' AND at < 'infinity'",
+            "3",
+        ),
+        (
+            "at <> '2024-05-06' OR at < '2024-05-06' OR at > '2024-05-06' OR b <> 'abc' OR at <> NULL",
+            "0",
+        ),
+        (
+            "EXISTS (SELECT 1 FROM iso WHERE at = '2024-05-06 07:08:09.5+00')",
+            "3",
+        ),
+    ] {
+        check_steps(
+            OTHER_FORMS,
+            &[(
+                &format!("SELECT count(*) FROM t WHERE {condition}"),
+                expected,
+            )],
+        );
+    }
+}
+
+#[test]
+#[should_panic(expected = "expected: 23505")]
+fn known_issue_a_unique_key_refuses_a_legacy_value_in_another_form() {
+    check_steps(
+        OTHER_FORMS,
+        &[("INSERT INTO t (at) VALUES ('2024-05-06')", "23505")],
+    );
+}
