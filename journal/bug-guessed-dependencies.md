@@ -9,7 +9,8 @@ view whose `*` was another table's.
 
 **Fix.** A word is a column only where an operand is expected. `ddl/outline.rs` binds qualifiers, stars and common tables
 by scope, and `CASCADE` refuses where a name remains uncertain. A table's own triggers come from `tbl_name`.
-`RENAME COLUMN` now stores the derived names of legacy constraints, which used to move to another constraint.
+`RENAME COLUMN` now stores the derived names of legacy constraints, which used to move to another constraint,
+and no longer replaces a keyword in a check's source.
 
 **Rejected.** SQLite's authorizer would be exact for names, but the translator has only queries on its connection.
 

@@ -140,3 +140,26 @@ async fn a_check_stays_on_a_column_that_sqlite_has_renamed() {
         );
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "SQLite 3.44 cannot parse the schema")]
+async fn known_issue_a_very_deep_definition_fits_the_parser_of_older_versions() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    query_rows(
+        &client,
+        &format!(
+            "CREATE VIEW v AS SELECT {} FROM items",
+            ["id::float8"; 95].join(" + ")
+        ),
+    )
+    .await;
+    let path = cluster.get_data_path().join("export");
+    export_database(&cluster, "shop", &path, &[]).await;
+    let plain = rusqlite::Connection::open(path).unwrap();
+    plain
+        .set_limit(rusqlite::limits::Limit::SQLITE_LIMIT_PARSER_DEPTH, 100)
+        .unwrap();
+    plain
+        .execute_batch("SELECT * FROM items")
+        .expect("SQLite 3.44 cannot parse the schema");
+}

@@ -207,3 +207,20 @@ fn truncate_follows_a_long_chain_of_foreign_keys_with_few_queries() {
         database.query_count
     );
 }
+
+#[test]
+fn a_rename_replaces_no_keyword_in_a_source() {
+    check_steps(
+        "",
+        &[
+            (
+                r#"CREATE TABLE t ("when" int CHECK (CASE WHEN "when" > 0 THEN true ELSE false END))"#,
+                "",
+            ),
+            (
+                r#"ALTER TABLE t RENAME "when" TO n; ALTER TABLE t ALTER n TYPE bigint; INSERT INTO t VALUES (0)"#,
+                "23514",
+            ),
+        ],
+    );
+}

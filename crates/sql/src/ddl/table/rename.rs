@@ -13,6 +13,33 @@ use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{TableDefinition, ViewDefinition, format_name};
 use crate::schema::{ObjectKind, Relation, StoredObject, join_table_schema};
 
+/// In an expression, these denote a column only in quotes.
+const RESERVED_WORDS: [&str; 23] = [
+    "AND",
+    "AS",
+    "CASE",
+    "COLLATE",
+    "CURRENT_DATE",
+    "CURRENT_TIMESTAMP",
+    "DISTINCT",
+    "ELSE",
+    "END",
+    "FALSE",
+    "FROM",
+    "ILIKE",
+    "IN",
+    "IS",
+    "LIKE",
+    "NOT",
+    "NULL",
+    "OR",
+    "SIMILAR",
+    "THEN",
+    "TO",
+    "TRUE",
+    "WHEN",
+];
+
 pub(super) fn rename_table(
     script: &mut Script<'_>,
     table: &StoredObject,
@@ -161,7 +188,7 @@ pub(super) fn replace_column(source: &str, name: &str, replacement: &str) -> Str
         let follows = |distance: usize, texts: &[&str]| {
             index >= distance && tokens[index - distance].is_any(texts)
         };
-        let is_keyword = token.is_any(&["NULL", "TRUE", "FALSE", "END", "FROM"])
+        let is_keyword = token.is_any(&RESERVED_WORDS)
             || token.matches_text("ZONE") && follows(1, &["TIME"])
             || token.matches_text("TIME") && follows(1, &["AT", "WITH", "WITHOUT"]);
         let is_column = token.is_name()
