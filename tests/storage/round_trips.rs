@@ -163,3 +163,17 @@ async fn known_issue_a_very_deep_definition_fits_the_parser_of_older_versions() 
         .execute_batch("SELECT * FROM items")
         .expect("SQLite 3.44 cannot parse the schema");
 }
+
+#[tokio::test]
+async fn keys_and_views_keep_their_meaning() {
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    let sql = "CREATE TABLE p (n numeric PRIMARY KEY); CREATE TABLE c (n numeric REFERENCES p);
+        INSERT INTO p VALUES (1.50); INSERT INTO c VALUES (1.5); CREATE VIEW v AS SELECT n + 1 FROM p;
+        CREATE VIRTUAL TABLE snippet USING fts5(body); CREATE VIEW hits AS SELECT body FROM snippet('a')";
+    query_rows(&client, sql).await;
+    check_round_trips(&cluster, "shop", &client, "TABLE v; TABLE hits").await;
+    let sql = "DROP VIEW hits; ALTER TABLE p RENAME TO q; ALTER TABLE q RENAME n TO m";
+    let path = create_foreign_file(&cluster, "shop-portable", sql);
+    let copy = import_copy(&cluster, "renamed", Path::new(&path)).await;
+    assert_eq!(query_rows(&copy, "TABLE v").await, "2.50");
+}

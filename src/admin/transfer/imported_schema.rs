@@ -47,7 +47,7 @@ impl Conversion {
         for object in &mut objects {
             let sql = restore_exported_sql(&object.sql)
                 .map(|sql| remove_outdated_sources(&sql, &changed_names))
-                .and_then(|sql| tenure_engine::confine_definition(&sql));
+                .and_then(|sql| tenure_engine::confine_definition(&sql, is_export));
             object.sql = sql.map_err(|error| anyhow!("{object}: {}", error.message))?;
         }
         replace_quoted_strings(&mut objects)?;
@@ -69,7 +69,7 @@ impl Conversion {
         // Plain SQLite may have written to an export, and by default it checks no foreign key.
         for table in objects.iter_mut().filter(|it| it.kind == "table") {
             if let Some(sql) = invalidate_foreign_keys(&table.sql)
-                && (!tables.is_empty() || may_have_orphans(connection, &table.name))
+                && (!tables.is_empty() || !is_export && may_have_orphans(connection, &table.name))
             {
                 table.sql = sql;
             }

@@ -12,7 +12,7 @@ use super::handle::MAX_FUNCTION_ARGUMENT_COUNT;
 use crate::config::Limits;
 
 /// Returns the text to store for the definition `sql`, or the error that creating it would give.
-pub fn confine_definition(sql: &str) -> Result<String, SqlError> {
+pub fn confine_definition(sql: &str, is_export: bool) -> Result<String, SqlError> {
     let authorize = |action, name: &str| {
         Authorizer::default()
             .authorize(action, [None, Some(name)], None, false)
@@ -21,7 +21,10 @@ pub fn confine_definition(sql: &str) -> Result<String, SqlError> {
     if let Some(module) = find_module_name(sql) {
         return authorize(ffi::SQLITE_CREATE_VTABLE, &module).map(|()| sql.to_owned());
     }
-    (list_called_functions(sql).iter())
+    // The authorizer sees the calls of a view or trigger in each statement that uses it.
+    let is_exempt =
+        is_export && (sql.starts_with("CREATE VIEW ") || sql.starts_with("CREATE TRIGGER "));
+    (list_called_functions(sql).iter().filter(|_| !is_exempt))
         .try_for_each(|name| authorize(ffi::SQLITE_FUNCTION, name))?;
     apply_call_limits(sql, MAX_FUNCTION_ARGUMENT_COUNT)
 }

@@ -3,14 +3,14 @@
 //! The rewritten text carries the original in a comment. It is restored only if a checksum shows that
 //! nobody has changed the definition since.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 
 use tenure_protocol::SqlError;
 
 use super::calls::{Node, rewrite_nodes};
 use super::substitutes::{find_substitute, render_interval_key};
 use crate::functions::{AGGREGATES, FUNCTIONS};
-use crate::lexer::Lexer;
+use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{MARKER_PREFIX, Marker, TableDefinition};
 use crate::schema::split_stored_name;
@@ -110,7 +110,7 @@ fn is_added_function(name: &str, argument_count: usize) -> bool {
         || AGGREGATES.iter().any(|aggregate| aggregate.name == name)
 }
 
-/// Reverses [`convert_to_portable_sql`]. A definition that was changed since keeps its expressions as
+/// Reverses [`convert_to_portable_sql`]. A table that was changed since keeps its expressions as
 /// they are, and regains only the collations and checks of its columns' types.
 pub fn restore_exported_sql(sql: &str) -> Result<String, SqlError> {
     Ok(match parse_comment(sql) {
@@ -124,8 +124,32 @@ pub fn restore_exported_sql(sql: &str) -> Result<String, SqlError> {
             TableDefinition::parse_stored(&portable)?
                 .map_or(portable, |table| table.render_statement(""))
         }
-        Some((portable, ..)) => portable,
+        Some((portable, _, original)) => apply_renames(&original, &portable).unwrap_or(portable),
     })
+}
+
+/// Returns `original` with the names of `current`, if that is its portable form after renames in SQLite.
+fn apply_renames(original: &str, current: &str) -> Option<String> {
+    let replace_names = |get_name: &dyn Fn(&Token<'_>) -> String| {
+        let (mut sql, mut copied_end) = (String::new(), 0);
+        for token in Lexer::for_stored(original).filter(|it| it.kind == Kind::QuotedName) {
+            sql.extend([&original[copied_end..token.start], &get_name(&token)]);
+            copied_end = token.get_end_offset();
+        }
+        sql + &original[copied_end..]
+    };
+    // A substitute repeats and reorders its operands, so each name is traced by its offset.
+    let format_offset = |token: &Token<'_>| format!("\"{}\"", token.start);
+    let traced = convert_to_portable_sql(&replace_names(&format_offset)).sql;
+    let list_texts = |sql| Lexer::for_stored(sql).map(|token| token.text);
+    let names: HashMap<_, _> = list_texts(&traced).zip(list_texts(current)).collect();
+    let renamed = replace_names(&|token| {
+        (*names.get(&*format_offset(token)).unwrap_or(&token.text)).to_owned()
+    });
+    let portable = convert_to_portable_sql(&renamed).sql;
+    list_texts(&portable)
+        .eq(list_texts(current))
+        .then_some(renamed)
 }
 
 /// Returns `sql` without its comment, and the checksum and the original text from that comment.
