@@ -49,6 +49,8 @@ struct Frame<'a> {
     resumed_at: Cell<Instant>,
     stall_meter: StallMeter,
     stack_base: usize,
+    /// The greatest depth at an allocation. The pages of a stack stay resident after a call returns.
+    max_stack_depth: Cell<usize>,
 }
 
 impl Frame<'_> {
@@ -74,7 +76,8 @@ impl Frame<'_> {
 
     /// Must be called on this frame's coroutine.
     fn suspend(&self, wait: Wait) {
-        let _stack = Reservation::new(&self.task.context.memory_account, self.get_stack_depth());
+        let stack_size = self.max_stack_depth.get().max(self.get_stack_depth());
+        let _stack = Reservation::new(&self.task.context.memory_account, stack_size);
         // SAFETY: the yielder is on the stack of the coroutine that is making this call.
         unsafe { &*self.yielder.get() }.suspend(wait);
     }
@@ -118,6 +121,7 @@ pub async fn run<T>(
         resumed_at: Cell::new(Instant::now()),
         stall_meter: StallMeter::default(),
         stack_base: stack.base().get(),
+        max_stack_depth: Cell::new(0),
     };
     let mut result = None;
     let body = |yielder: &Yielder<(), Wait>, ()| {
@@ -288,8 +292,10 @@ pub fn record_work(cost: usize) -> Result<(), SqlError> {
 
 /// Any instruction may scan the task's largest value.
 pub fn record_instructions(count: usize) -> Result<(), SqlError> {
-    let value_size = with_current_task(|task| task.largest_allocation_size.get());
-    record_work(count * (value_size.unwrap_or(0) / 64).max(MIN_INSTRUCTION_COST))
+    let value_size = with_current_task(|task| {
+        (task.check_refused_allocation()).map(|()| task.largest_allocation_size.get())
+    });
+    record_work(count * (value_size.transpose()?.unwrap_or(0) / 64).max(MIN_INSTRUCTION_COST))
 }
 
 /// Like [`record_work`], where SQLite could not be told of an interrupt.
@@ -297,9 +303,14 @@ pub fn record_allocation(size: usize) {
     with_current_frame(|frame| {
         let largest_size = &frame.task.largest_allocation_size;
         largest_size.update(|largest| largest.max(size));
+        (frame.max_stack_depth).update(|depth| depth.max(frame.get_stack_depth()));
         // A function may scan the largest value between any two allocations.
         if add_work(size + (largest_size.get() / 16).max(MIN_ALLOCATION_COST)) {
             frame.yield_if_slice_expired();
+            // In a periodic statement, every check can fall on an allocation.
+            if !frame.task.is_committing() && frame.task.check_interrupt().is_err() {
+                UNCHECKED_WORK.set(WORK_PER_PROGRESS_CHECK);
+            }
         }
     });
 }
@@ -307,4 +318,24 @@ pub fn record_allocation(size: usize) {
 /// Records why a callback is about to return a failure to SQLite.
 pub fn report_failure(failure: SqlError) {
     with_current_task(|task| task.report_failure(failure));
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DatabaseConfig;
+    use crate::task::TaskContext;
+
+    #[tokio::test]
+    async fn interrupt_is_delivered_although_every_check_falls_on_an_allocation() {
+        let context = Rc::new(TaskContext::new(&DatabaseConfig::default()));
+        let task = Task::new(context, Default::default());
+        task.interrupt(Interrupt::Cancel);
+        let process_row = |_| {
+            record_allocation(WORK_PER_PROGRESS_CHECK);
+            record_instructions(1)
+        };
+        let result = run(&task, || (0..100).try_for_each(process_row)).await;
+        assert_eq!(result.unwrap_err().state, SqlState::QUERY_CANCELED);
+    }
 }

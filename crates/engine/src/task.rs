@@ -124,6 +124,8 @@ pub struct Task {
     is_committing: Cell<bool>,
     /// Why a callback failed. SQLite itself passes on only a result code.
     failure: RefCell<Option<SqlError>>,
+    /// Set, for as long as `failure` is, by a refusal that SQLite may have ignored.
+    has_refused_allocation: Cell<bool>,
 }
 
 impl Task {
@@ -157,6 +159,7 @@ impl Task {
             has_priority: Cell::new(false),
             is_committing: Cell::new(false),
             failure: RefCell::new(None),
+            has_refused_allocation: Cell::new(false),
         }
     }
 
@@ -167,7 +170,7 @@ impl Task {
             .set(timeout.map(|timeout| Instant::now() + timeout));
         self.is_committing.set(false);
         self.step_time_us.set(None);
-        self.failure.take();
+        self.take_failure();
         self.progress.restart(self.cpu_time.get());
         self.check_interrupt()
     }
@@ -328,11 +331,25 @@ impl Task {
         self.failure.borrow_mut().get_or_insert(failure);
     }
 
+    pub fn report_refused_allocation(&self, failure: SqlError) {
+        self.has_refused_allocation.set(true);
+        self.report_failure(failure);
+    }
+
+    /// SQLite continues after some failed allocations, such as those of its page caches.
+    pub fn check_refused_allocation(&self) -> Result<(), SqlError> {
+        match self.has_refused_allocation.get() && !self.is_committing() {
+            true => Err(create_stop_error()),
+            false => Ok(()),
+        }
+    }
+
     pub fn has_failure(&self) -> bool {
         self.failure.borrow().is_some()
     }
 
     pub fn take_failure(&self) -> Option<SqlError> {
+        self.has_refused_allocation.set(false);
         self.failure.take()
     }
 

@@ -13,6 +13,7 @@ use std::rc::Rc;
 
 use rusqlite::ffi;
 use rusqlite::functions::Context;
+use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::pager_cache::install_pager_cache;
@@ -21,6 +22,9 @@ use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task}
 use crate::memory::SqliteAccount;
 use crate::task::Task;
 use crate::trace::create_stop_error;
+
+/// A rollback needs no block larger than a cached page with its headers.
+const MAX_ROLLBACK_BLOCK_SIZE: usize = PAGE_SIZE + 1024;
 
 /// Precedes each block. Its alignment is the 8 bytes that SQLite requires.
 #[repr(align(8))]
@@ -100,7 +104,7 @@ fn handle_shortage(task: &Task, size: usize) -> bool {
         let message =
             "the statement's expressions, subqueries, views and triggers are nested too deeply";
         Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message))
-    } else if task.is_committing() || task.has_failure() {
+    } else if task.is_committing() || task.has_failure() && size <= MAX_ROLLBACK_BLOCK_SIZE {
         // A commit, or the rollback after a failure, must be able to finish.
         Ok(())
     } else if task.must_refuse_allocation(size) {
@@ -108,7 +112,10 @@ fn handle_shortage(task: &Task, size: usize) -> bool {
     } else {
         task.context.sqlite_account.check_growth(size)
     };
-    result.map_err(|error| task.report_failure(error)).is_ok() || task.is_loading_arguments.get()
+    result
+        .map_err(|error| task.report_refused_allocation(error))
+        .is_ok()
+        || task.is_loading_arguments.get()
 }
 
 /// Must precede any use of a function's arguments. Reading one may copy it, and rusqlite panics if

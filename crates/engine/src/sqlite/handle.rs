@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
-use rusqlite::{Connection, OpenFlags, ffi};
+use rusqlite::{Connection, OpenFlags, StatementStatus, ffi};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::Row;
 use tenure_sql::{Value, map_error};
@@ -125,7 +125,13 @@ impl Handle {
 
     /// Like [`Self::execute_trusted`], for one statement that is worth keeping prepared.
     pub fn execute_cached(&self, sql: &str) -> Result<(), SqlError> {
-        self.run_trusted(|connection| connection.prepare_cached(sql)?.raw_execute().map(drop))
+        self.run_trusted(|connection| {
+            let mut statement = connection.prepare_cached(sql)?;
+            // The instructions of earlier executions would add up to a progress check, which
+            // would interrupt the `ROLLBACK` of a task that has failed.
+            statement.reset_status(StatementStatus::VmStep);
+            statement.raw_execute().map(drop)
+        })
     }
 
     /// Runs the engine's own UPDATE of `sqlite_schema`. The caller must then make SQLite reload it.

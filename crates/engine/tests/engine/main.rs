@@ -22,6 +22,7 @@ mod literals;
 mod lock_queues;
 mod locks;
 mod many_statements;
+mod memory_limits;
 mod moves;
 mod neighbours;
 mod optimistic;

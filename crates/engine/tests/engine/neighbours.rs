@@ -15,7 +15,7 @@ use crate::support::*;
 const ENDLESS_QUERY: &str =
     "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s) SELECT count(*) FROM s";
 
-async fn create_fixture(node_memory: &'static NodeMemory, sql: &str) -> Fixture {
+pub async fn create_fixture(node_memory: &'static NodeMemory, sql: &str) -> Fixture {
     let config = DatabaseConfig {
         node_memory,
         ..DatabaseConfig::default()
