@@ -13,7 +13,7 @@ use crate::ENDLESS_QUERY;
 use crate::support::{TIMEOUT, TestCluster, get_sqlstate, wait_until};
 
 /// Like libpq, waits until the gateway closes the connection of the request.
-async fn send_cancel(client: &Client, gateway_address: &str) {
+pub async fn send_cancel(client: &Client, gateway_address: &str) {
     let (mut reader, writer) = tokio::io::duplex(64);
     (client.cancel_token().cancel_query_raw(writer, NoTls).await).unwrap();
     let mut packet = Vec::new();

@@ -1,13 +1,15 @@
 //! What happens to a `COPY FROM` while it waits for its rows.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::SinkExt;
 use serde_json::json;
 
-use crate::start_cluster;
+use crate::cancels::send_cancel;
 use crate::support::{get_sqlstate, query_integer};
+use crate::{start_cluster, start_shop};
 
 #[tokio::test]
 async fn copy_fails_only_if_a_migration_changes_its_columns() {
@@ -41,4 +43,32 @@ async fn copy_fails_only_if_a_migration_changes_its_columns() {
         let count = query_integer(&loader, "SELECT count(*) FROM users").await;
         assert_eq!(count.unwrap(), 2);
     }
+}
+
+#[tokio::test]
+async fn cancel_and_statement_timeout_end_a_copy() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let copy = client.prepare("COPY items (n) FROM STDIN").await.unwrap();
+    let run_copy = async |is_canceled: bool| {
+        let mut sink = pin!(client.copy_in(&copy).await?);
+        sink.send(Bytes::from("1\n")).await?;
+        match is_canceled {
+            true => send_cancel(&client, &cluster.manifest.gateways[0]).await,
+            false => tokio::time::sleep(Duration::from_millis(600)).await,
+        }
+        sink.finish().await
+    };
+    assert_eq!(get_sqlstate(&run_copy(true).await), Some("57014"));
+    client
+        .batch_execute("SET statement_timeout = 500")
+        .await
+        .unwrap();
+    assert_eq!(get_sqlstate(&run_copy(false).await), Some("57014"));
+    client
+        .batch_execute("RESET statement_timeout")
+        .await
+        .unwrap();
+    send_cancel(&client, &cluster.manifest.gateways[0]).await;
+    assert_eq!(run_copy(false).await.unwrap(), 1);
 }

@@ -98,3 +98,15 @@ async fn held_cursors_share_one_size_limit() {
     ];
     assert_outcomes(&cluster.connect(&database).await, &script).await;
 }
+
+#[tokio::test]
+async fn values_of_a_portal_are_checked_before_its_execution() {
+    let (cluster, database) = start_shop().await;
+    let mut client = cluster.connect(&database).await;
+    let transaction = client.transaction().await.unwrap();
+    let sql = "SELECT $1::text WHERE 2 = ANY($2)";
+    let portal = transaction.bind(sql, &[&"a", &vec![1, 2]]).await.unwrap();
+    assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 1);
+    let result = transaction.bind(sql, &[&"\0", &vec![1, 2]]).await;
+    assert_eq!(crate::support::get_sqlstate(&result), Some("22021"));
+}

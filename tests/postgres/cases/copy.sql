@@ -36,3 +36,24 @@ CREATE TABLE t (s text);
 COPY t FROM STDIN;
 -- data: "a\\\\.b\n"
 COPY t FROM STDIN;
+
+-- All lines end like the first, and only an escaped or quoted carriage return is data.
+CREATE TABLE t (a text);
+-- data: "a\nb\rc\n"
+COPY t FROM STDIN CSV;
+-- data: "a\nb\rc\n"
+COPY t FROM STDIN;
+-- data: "a\nb\r\n"
+COPY t FROM STDIN;
+-- data: "a\r\nb\n"
+COPY t FROM STDIN CSV;
+-- data: "c\r\n\"d\re\"\r\nf"
+COPY t FROM STDIN CSV;
+-- data: "g\\\r\nh\\\r\n"
+COPY t FROM STDIN;
+-- data: "i\\\\\r\nj\\"
+COPY t FROM STDIN;
+-- data: "k\n\\."
+COPY t FROM STDIN CSV;
+-- data: "l\n\\."
+COPY t FROM STDIN;

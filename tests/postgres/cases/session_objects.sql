@@ -29,3 +29,18 @@ INSERT INTO t VALUES (1);
 SAVEPOINT sssssssssssssssssssssssssssssssssssssssssssssssssssssssssssssssb;
 ROLLBACK TO sssssssssssssssssssssssssssssssssssssssssssssssssssssssssssssssa;
 COMMIT;
+
+-- A cursor whose fetch has failed is not merely empty, and one whose fetch was refused keeps its rows.
+CREATE TABLE t AS SELECT * FROM generate_series(0, 2) AS n;
+BEGIN;
+DECLARE failing CURSOR FOR SELECT 1 / n FROM t;
+DECLARE intact CURSOR FOR SELECT n FROM t;
+SAVEPOINT s;
+FETCH ALL FROM failing;
+FETCH ALL FROM intact;
+ROLLBACK TO s;
+FETCH ALL FROM intact;
+FETCH ALL FROM failing;
+ROLLBACK TO s;
+CLOSE failing;
+COMMIT;

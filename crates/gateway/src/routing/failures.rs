@@ -101,6 +101,14 @@ impl Router {
         self.abandon_command(id, error, now);
     }
 
+    /// Ends the transaction of a session that has no command, without waiting for a writer.
+    pub fn abandon_transaction(&mut self, id: SessionId) {
+        if (self.sessions.get_mut(&id)).is_some_and(|session| session.transaction.take().is_some())
+        {
+            self.state_transaction(id);
+        }
+    }
+
     /// Ends a command and its transaction with `error`, unless the command may have committed.
     pub(super) fn abandon_command(&mut self, id: SessionId, error: SqlError, now: Duration) {
         let session = &self.sessions[&id];

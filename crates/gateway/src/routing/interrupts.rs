@@ -38,12 +38,16 @@ impl Interrupt {
     }
 
     fn to_error(self) -> SqlError {
-        let message = match self {
-            Self::Cancel { .. } => "canceling statement due to user request",
-            Self::StatementTimeout { .. } => "canceling statement due to statement timeout",
-        };
-        SqlError::new(SqlState::QUERY_CANCELED, message)
+        create_cancel_error(matches!(self, Self::StatementTimeout { .. }))
     }
+}
+
+pub(crate) fn create_cancel_error(is_timeout: bool) -> SqlError {
+    let message = match is_timeout {
+        false => "canceling statement due to user request",
+        true => "canceling statement due to statement timeout",
+    };
+    SqlError::new(SqlState::QUERY_CANCELED, message)
 }
 
 impl Command {

@@ -35,6 +35,7 @@ use tenure_rpc::Endpoint;
 use self::attachment::Attachment;
 use self::commands::Session;
 pub(crate) use self::failures::create_unknown_outcome_error;
+pub(crate) use self::interrupts::create_cancel_error;
 use self::timeouts::Backoff;
 pub use self::timeouts::HOLD_TIMEOUT;
 

@@ -11,6 +11,7 @@ use tenure_protocol::statement::{Format, RowLimit, Step};
 use tenure_sql::{CommandTag, CopyEncoder};
 
 use super::held_cursors::HeldRows;
+use super::portals::Arguments;
 use super::prepared::Prepared;
 use crate::wire::backend::Signal;
 
@@ -47,6 +48,9 @@ pub(super) enum Response {
         name: SmolStr,
         previous: Option<Rc<Prepared>>,
     },
+    /// Sends nothing, and follows the step that runs this portal. The portal has failed if that step has.
+    /// If the step was skipped and was its first, the portal gets these arguments back.
+    PortalAdvanced(SmolStr, Option<Box<Arguments>>),
     /// Describes a statement's parameters and columns. An earlier step obtains the description.
     StatementDescription(Rc<Prepared>),
     PortalDescription(Rc<Prepared>, Vec<Format>),

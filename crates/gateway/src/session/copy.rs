@@ -1,6 +1,9 @@
 //! `COPY` from and to the client. The writer sees an INSERT for each batch of rows, or one SELECT.
 
 use std::mem::take;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+use std::time::Duration;
 
 use bytes::Bytes;
 use tenure_protocol::SqlState;
@@ -8,11 +11,13 @@ use tenure_protocol::statement::{Execution, Format, Step};
 use tenure_sql::{
     CommandTag, CopyDecoder, CopyEncoder, CopyOptions, build_copy_column_query, pack_row,
 };
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::Session;
 use super::batch::{CopyOutput, StepOutput};
 use super::prepared::Prepared;
 use super::statements::decode_sql;
+use crate::routing::create_cancel_error;
 use crate::wire::backend::{self, CopyDirection};
 use crate::wire::frontend::Message;
 use crate::wire::{Interrupt, Outcome};
@@ -20,8 +25,15 @@ use crate::wire::{Interrupt, Outcome};
 /// Rows are sent to the writer once they have this many bytes.
 const ROW_BATCH_SIZE: usize = 256 << 10;
 
+/// `None` without a `statement_timeout`.
+type StatementTimer = Option<Pin<Box<Sleep>>>;
+
 impl Session {
     pub(super) async fn copy_from_client(&mut self, sql: &Bytes, options: CopyOptions) -> Outcome {
+        // A cancel that arrived earlier was meant for another statement.
+        self.handle.take_cancel_request();
+        let timeout = Duration::from_millis(self.parameters.get_timeouts().statement_ms.into());
+        let mut timer = (!timeout.is_zero()).then(|| Box::pin(sleep(timeout)));
         let statement = Prepared::new(
             decode_sql(sql)?,
             None,
@@ -48,7 +60,9 @@ impl Session {
         self.flush_output().await?;
 
         let (decoder, mut rows) = (CopyDecoder::new(options, column_count), Vec::new());
-        let result = self.read_rows(decoder, &statement, format, &mut rows).await;
+        let result = self
+            .read_rows(decoder, &statement, format, &mut rows, &mut timer)
+            .await;
         // The rows before a malformed one still run, so that the first error is reported.
         self.push_rows(&statement, format, rows);
         let row_count = result?;
@@ -77,11 +91,12 @@ impl Session {
         statement: &Prepared,
         format: Format,
         rows: &mut Vec<u8>,
+        timer: &mut StatementTimer,
     ) -> Outcome<u64> {
         let mut charge = self.handle.get_limits().create_charge();
         let (mut row_count, mut is_finished) = (0, false);
         while !is_finished {
-            is_finished = self.read_copy_data(&mut decoder).await?;
+            is_finished = self.read_copy_data(&mut decoder, timer).await?;
             charge.resize_beyond_allowance(decoder.get_buffered_size())?;
             while let Some(row) = decoder.next_row()? {
                 pack_row(decoder.get_line_number(), &row, rows);
@@ -96,8 +111,22 @@ impl Session {
     }
 
     /// Passes the next message to `decoder`, and returns whether it was the last.
-    async fn read_copy_data(&mut self, decoder: &mut CopyDecoder) -> Outcome<bool> {
-        match self.read_message().await? {
+    async fn read_copy_data(
+        &mut self,
+        decoder: &mut CopyDecoder,
+        timer: &mut StatementTimer,
+    ) -> Outcome<bool> {
+        // Between its requests, neither the router nor the writer knows that the statement runs.
+        let poll_message = |context: &mut Context<'_>| {
+            let is_timeout = (timer.as_mut()).is_some_and(|it| {
+                it.deadline() <= Instant::now() || it.as_mut().poll(context).is_ready()
+            });
+            if is_timeout || self.handle.take_cancel_request() {
+                return Poll::Ready(Err(create_cancel_error(is_timeout).into()));
+            }
+            self.client.poll_message(context)
+        };
+        match self.handle.guard_io(poll_message).await? {
             Message::CopyData(data) => decoder.push(&data),
             Message::CopyDone => {
                 decoder.finish();

@@ -70,6 +70,16 @@ impl Session {
                     // writer has rolled it back instead, it refuses the next request.
                     if error.state != SqlState::QUERY_CANCELED {
                         self.state.transaction = None;
+                    } else if matches!(
+                        self.batch.responses.front(),
+                        Some(Response::Step {
+                            is_in_block: false,
+                            ..
+                        })
+                    ) && self.state.transaction.take().is_some()
+                    {
+                        // A `Rollback` request would delay the error until a writer answers.
+                        self.handle.abandon_transaction();
                     }
                     self.has_unreported_commit |=
                         error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
@@ -250,7 +260,7 @@ impl Session {
                 Response::Warning(warning) => {
                     backend::write_error(buffer, Severity::Warning, &warning);
                 }
-                Response::Step { .. } => {}
+                Response::Step { .. } | Response::PortalAdvanced(..) => {}
             }
         }
     }

@@ -4,19 +4,22 @@ use std::mem::{replace, take};
 use std::rc::Rc;
 
 use smol_str::SmolStr;
+use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Format, RowLimit, Step, TypeOid};
-use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{CommandTag, Statement, classify_statement, split_statements};
 
 use super::Session;
 use super::batch::{Announcement, Response, StepOutput};
-use super::portals::{Arguments, Portal, Progress};
+use super::portals::{Arguments, Portal, Progress, create_time_settings_error};
 use super::prepared::Prepared;
 use super::statements::{ResultOptions, decode_sql};
 use super::transaction::Transaction;
 use crate::wire::backend::Signal;
-use crate::wire::frontend::{Bind, EXECUTE_TAG, Target};
+use crate::wire::frontend::{Bind, DESCRIBE_TAG, EXECUTE_TAG, Target};
 use crate::wire::{Interrupt, Outcome};
+
+/// SQLite's limit. The check of a portal's values needs one more parameter than the portal has.
+const MAX_PARAMETER_COUNT: usize = 32_766;
 
 impl Session {
     pub(super) async fn parse_statement(
@@ -101,12 +104,11 @@ impl Session {
         }
     }
 
-    pub(super) fn bind_portal(&mut self, bind: Bind) -> Outcome {
+    pub(super) async fn bind_portal(&mut self, bind: Bind) -> Outcome {
         let statement = self.statements.get(&bind.statement)?;
         check_counts(&bind, &statement)?;
-        if self.transaction == Transaction::Failed {
-            self.check_allowed(&classify_statement(decode_sql(&statement.sql)?)?)?;
-        }
+        self.check_prepared_allowed(&statement)?;
+        let has_values = (1..MAX_PARAMETER_COUNT).contains(&bind.parameters.len());
         let arguments = Arguments {
             formats: bind.parameter_formats,
             values: bind.parameters,
@@ -117,6 +119,12 @@ impl Session {
         };
         if !bind.portal.is_empty() {
             self.check_named_portal(&bind.portal, &portal)?;
+        }
+        if has_values
+            && self.check_not_failed().is_ok()
+            && !self.is_executed_after_descriptions(&bind.portal)
+        {
+            Box::pin(self.check_bound_values(&portal)).await?;
         }
         let previous = self.portals.insert(bind.portal, portal);
         self.close_cursor(previous);
@@ -167,10 +175,13 @@ impl Session {
 
     /// Returns whether the next message has arrived and executes the portal `name`.
     fn is_executed_next(&self, name: &str) -> bool {
-        self.client.peek_message().is_some_and(|(tag, body)| {
-            let rest = body.strip_prefix(name.as_bytes());
-            tag == EXECUTE_TAG && rest.is_some_and(|rest| rest.starts_with(&[0]))
-        })
+        (self.client.peek_message()).is_some_and(|message| is_execution_of(message, name))
+    }
+
+    /// Like [`Self::is_executed_next`], but passes over the descriptions of the statement and the portal.
+    fn is_executed_after_descriptions(&self, name: &str) -> bool {
+        let mut messages = self.client.peek_messages().take(3);
+        (messages.find(|(tag, _)| *tag != DESCRIBE_TAG)).is_some_and(|it| is_execution_of(it, name))
     }
 
     /// `tag` replaces the statement's own, when `FETCH` or `MOVE` executes the portal.
@@ -180,30 +191,61 @@ impl Session {
         row_count: u32,
         tag: Option<CommandTag>,
     ) -> Outcome {
-        self.cursor_count = self.cursor_count.wrapping_add(1);
-        let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
         let statement = self.get_portal(name)?.statement.clone();
         if self.statements.is_unnamed(&statement) {
             self.is_unnamed_statement_unchecked = false;
         }
         self.check_unnamed_statement();
-        let time_settings = (
-            self.parameters.get_time_zone(),
-            self.parameters.get_interval_style(),
-        );
+        self.check_prepared_allowed(&statement)?;
+        let time_settings = self.parameters.get_time_settings();
         let portal = self.get_portal(name)?;
-        if portal.held_rows.is_some() {
-            return Box::pin(self.send_held_rows(name, row_count, tag)).await;
-        } else if let Progress::Started(cursor) = portal.progress {
-            if cursor.is_some() && portal.time_settings != time_settings {
-                self.check_not_failed()?;
-                let message = "fetching from a cursor after TimeZone or IntervalStyle has changed is not supported";
-                let error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
-                return Err(error.with_hint("Set it before you open the cursor.").into());
+        let mut arguments = None;
+        let outcome = match (portal.progress, &portal.failure) {
+            (_, Some(error)) => return Err(error.clone().into()),
+            _ if portal.held_rows.is_some() => {
+                return Box::pin(self.send_held_rows(name, row_count, tag)).await;
             }
-            return Box::pin(self.resume_portal(&statement, cursor, row_count, tag)).await;
+            (Progress::Started(Some(_)), _) if portal.time_settings != time_settings => {
+                return Err(create_time_settings_error().into());
+            }
+            (Progress::Started(cursor), _) => {
+                Box::pin(self.resume_portal(&statement, cursor, row_count, tag)).await?;
+                Ok(())
+            }
+            _ => {
+                portal.time_settings = time_settings;
+                arguments = (!name.is_empty()).then(|| portal.arguments.clone().into());
+                self.start_portal(name, statement, row_count, tag).await
+            }
+        };
+        // An error drops the unnamed portal.
+        match outcome {
+            _ if name.is_empty() => {}
+            Ok(()) => (self.batch).push_response(Response::PortalAdvanced(name.into(), arguments)),
+            Err(_) => drop(self.get_portal(name).map(|portal| portal.mark_failed(name))),
         }
-        portal.time_settings = time_settings;
+        outcome
+    }
+
+    fn check_prepared_allowed(&self, statement: &Prepared) -> Outcome {
+        match self.transaction {
+            Transaction::Failed => {
+                self.check_allowed(&classify_statement(decode_sql(&statement.sql)?)?)
+            }
+            _ => Ok(()),
+        }
+    }
+
+    async fn start_portal(
+        &mut self,
+        name: &str,
+        statement: Rc<Prepared>,
+        row_count: u32,
+        tag: Option<CommandTag>,
+    ) -> Outcome {
+        self.cursor_count = self.cursor_count.wrapping_add(1);
+        let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
+        let portal = self.get_portal(name)?;
         let announcement = match replace(&mut portal.progress, Progress::Started(cursor)) {
             Progress::DescribeDeferred => Announcement::Always(portal.result_formats.clone()),
             Progress::StatementDescribeDeferred => Announcement::Statement(statement.clone()),
@@ -241,7 +283,6 @@ impl Session {
         };
         engine_statement.tag = tag.unwrap_or(engine_statement.tag);
         let execution = arguments.bind_to(&statement, self.get_literal_context());
-        self.check_not_failed()?;
         self.push_execution(execution, engine_statement, options);
         Ok(())
     }
@@ -253,7 +294,6 @@ impl Session {
         row_count: u32,
         tag: Option<CommandTag>,
     ) -> Outcome {
-        self.check_not_failed()?;
         // Only the reply to the previous `Execute` tells whether rows remain.
         self.run_batch().await?;
         let own_tag = (statement.engine_statement).map_or(CommandTag("SHOW"), |it| it.tag);
@@ -306,6 +346,11 @@ impl Session {
         };
         self.batch.push_response(response);
     }
+}
+
+fn is_execution_of((tag, body): (u8, &[u8]), portal_name: &str) -> bool {
+    let rest = body.strip_prefix(portal_name.as_bytes());
+    tag == EXECUTE_TAG && rest.is_some_and(|rest| rest.starts_with(&[0]))
 }
 
 /// Checks the lengths of a `Bind`'s lists against each other and any known description.

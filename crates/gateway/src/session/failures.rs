@@ -89,8 +89,14 @@ impl Session {
         // Whichever transaction is left may have written before this batch ended it.
         self.has_write = is_in_block;
         while let Some(response) = self.batch.responses.pop_back() {
-            if let Response::StatementChanged { name, previous, .. } = response {
-                self.statements.replace(name, previous);
+            match response {
+                Response::StatementChanged { name, previous, .. } => {
+                    self.statements.replace(name, previous);
+                }
+                Response::PortalAdvanced(name, arguments) => {
+                    self.undo_portal_advance(&name, arguments)
+                }
+                _ => {}
             }
         }
         error.into()

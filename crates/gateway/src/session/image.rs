@@ -64,6 +64,9 @@ struct PortalImage {
     held_rows: Option<Vec<u8>>,
     time_settings: (TimeZoneId, IntervalStyle),
     next_savepoint_index: Option<usize>,
+    failure: Option<SqlError>,
+    #[serde(default)]
+    is_uncommitted: bool,
 }
 
 /// Numbers shared values, so that an image has each once and its restoration shares them again.
@@ -129,6 +132,8 @@ impl Session {
                 held_rows,
                 time_settings,
                 next_savepoint_index,
+                failure,
+                is_uncommitted,
             } = portal;
             PortalImage {
                 name: name.clone(),
@@ -139,11 +144,13 @@ impl Session {
                 held_rows: held_rows.as_ref().map(|it| it.borrow().copy_rows()),
                 time_settings: *time_settings,
                 next_savepoint_index: *next_savepoint_index,
+                failure: failure.clone(),
+                is_uncommitted: *is_uncommitted,
             }
         });
         SessionImage {
             input: Bytes::copy_from_slice(&client.input),
-            output: Bytes::copy_from_slice(client.get_unwritten_output()),
+            output: client.copy_unwritten_output().into(),
             handle: handle.create_image(),
             parameters: parameters.create_image(),
             state: *state,
@@ -198,6 +205,8 @@ impl SessionImage {
                 .transpose()?,
                 time_settings: image.time_settings,
                 next_savepoint_index: image.next_savepoint_index,
+                failure: image.failure,
+                is_uncommitted: image.is_uncommitted,
             };
             portals.insert(image.name, portal);
         }

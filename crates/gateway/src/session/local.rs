@@ -217,7 +217,7 @@ impl Session {
     }
 
     async fn discard_all(&mut self) -> Outcome {
-        if self.transaction != Transaction::Idle {
+        if self.transaction != Transaction::Idle || self.is_running_script {
             let message = "DISCARD ALL cannot run inside a transaction block";
             return Err(Interrupt::create_error(
                 SqlState::ACTIVE_SQL_TRANSACTION,

@@ -224,7 +224,7 @@ impl Session {
                 sql,
                 parameter_types,
             } => self.parse_statement(name, &sql, parameter_types).await,
-            Message::Bind(bind) => self.bind_portal(bind),
+            Message::Bind(bind) => self.bind_portal(bind).await,
             Message::Describe(target) => self.describe_target(target),
             Message::Execute { portal, row_count } => {
                 self.execute_portal(&portal, row_count, None).await

@@ -6,14 +6,14 @@ use std::rc::Rc;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::SqlState;
 use tenure_protocol::statement::{
     CursorId, Execution, Format, IntervalStyle, RowLimit, Step, TimeZoneId,
 };
+use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::CommandTag;
 
 use super::Session;
-use super::batch::{StepOutput, measure_values};
+use super::batch::{Response, StepOutput, measure_values};
 use super::held_cursors::HeldRows;
 use super::prepared::{LiteralContext, Prepared};
 use crate::wire::{Interrupt, Outcome};
@@ -33,6 +33,10 @@ pub(super) struct Portal {
     pub time_settings: (TimeZoneId, IntervalStyle),
     /// The index in `Session::portal_savepoints` of the first savepoint that is newer than the portal.
     pub next_savepoint_index: Option<usize>,
+    /// Why its remaining rows cannot be fetched.
+    pub failure: Option<SqlError>,
+    /// A held cursor ends with a rollback of the transaction that declared it.
+    pub is_uncommitted: bool,
 }
 
 /// The values of a statement's parameters.
@@ -75,11 +79,22 @@ impl Portal {
             held_rows: None,
             time_settings: Default::default(),
             next_savepoint_index: None,
+            failure: None,
+            is_uncommitted: true,
         }
     }
 
     pub fn is_started(&self) -> bool {
         matches!(self.progress, Progress::Started(_))
+    }
+
+    pub fn mark_failed(&mut self, name: &str) {
+        let message =
+            format!("portal \"{name:.63}\" cannot be run, because its execution has failed");
+        self.failure = Some(SqlError::new(
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+            message,
+        ));
     }
 
     pub fn get_size(&self) -> usize {
@@ -88,7 +103,7 @@ impl Portal {
 }
 
 impl Session {
-    /// Starts the query of each named portal that has not been executed, so that it does not see the
+    /// Starts the query of each portal that has not been executed, so that it does not see the
     /// write that follows.
     pub(super) fn open_bound_queries(&mut self) {
         let context = self.get_literal_context();
@@ -96,27 +111,77 @@ impl Session {
         for (name, portal) in &mut self.portals {
             let is_query =
                 (portal.statement.engine_statement).is_some_and(|it| it.tag == CommandTag::SELECT);
-            if name.is_empty() || portal.progress != Progress::Bound || !is_query {
+            if portal.progress != Progress::Bound || !is_query {
                 continue;
             }
             self.cursor_count = self.cursor_count.wrapping_add(1);
             let cursor = CursorId(self.cursor_count);
             self.open_cursors.push(cursor);
             portal.progress = Progress::Started(Some(cursor));
-            portal.time_settings = (context.time_zone, self.parameters.get_interval_style());
-            executions.push(Execution {
+            portal.time_settings = self.parameters.get_time_settings();
+            let arguments = std::mem::take(&mut portal.arguments);
+            let execution = Execution {
                 result_formats: portal.result_formats.clone(),
                 result_types: portal.statement.get_result_types(),
                 row_limit: Some(RowLimit {
                     cursor,
                     row_count: 0,
                 }),
-                ..std::mem::take(&mut portal.arguments).bind_to(&portal.statement, context)
-            });
+                ..arguments.clone().bind_to(&portal.statement, context)
+            };
+            executions.push((name.clone(), arguments, execution));
         }
-        for execution in executions {
+        for (name, arguments, execution) in executions {
             self.push_transactional_step(Step::Execute(execution), StepOutput::Discard, false);
+            (self.batch).push_response(Response::PortalAdvanced(name, Some(arguments.into())));
         }
+    }
+
+    /// Takes back a [`Response::PortalAdvanced`], which has just been removed from the end of a failed batch.
+    pub(super) fn undo_portal_advance(&mut self, name: &str, arguments: Option<Box<Arguments>>) {
+        let was_skipped = self.batch.responses.len() > 1;
+        match (self.portals.get_mut(name), arguments) {
+            (Some(portal), _) if !was_skipped => portal.mark_failed(name),
+            (Some(portal), Some(arguments)) => {
+                (portal.progress, portal.arguments) = (Progress::Bound, *arguments);
+            }
+            _ => {}
+        }
+    }
+
+    /// Precedes a step that may make the writer compute the open cursors' rows with the current settings.
+    pub(super) fn invalidate_cursors_with_other_settings(&mut self) {
+        let settings = self.parameters.get_time_settings();
+        for portal in self.portals.values_mut() {
+            if let Progress::Started(Some(cursor)) = portal.progress
+                && portal.time_settings != settings
+                && self.open_cursors.contains(&cursor)
+            {
+                portal
+                    .failure
+                    .get_or_insert_with(create_time_settings_error);
+            }
+        }
+    }
+
+    /// Has the writer check the values of a portal that may never be executed.
+    pub(super) async fn check_bound_values(&mut self, portal: &Portal) -> Outcome {
+        let (statement, mut arguments) = (portal.statement.clone(), portal.arguments.clone());
+        if statement.description.get().is_none() {
+            self.request_description(&statement);
+            self.run_batch().await?;
+        }
+        // The writer decodes all values up to the last one that the query uses.
+        arguments.values.push(None);
+        let sql = format!("SELECT ${}::int", statement.get_parameter_types().len() + 1);
+        let execution = Execution {
+            parameter_types: statement.get_execution_types(),
+            parameter_formats: arguments.formats,
+            parameters: arguments.values,
+            ..Execution::new(sql.into())
+        };
+        self.push_step(Step::Execute(execution), StepOutput::Discard);
+        self.run_batch().await
     }
 
     /// Runs SQL's `CLOSE`, of one portal or of all.
@@ -131,16 +196,18 @@ impl Session {
     /// Forgets the portals of a transaction that has ended, as the writer does its cursors.
     pub(super) fn drop_portals(&mut self) {
         self.portals.retain(|_, portal| portal.held_rows.is_some());
+        (self.portals.values_mut()).for_each(|portal| portal.is_uncommitted = false);
         self.portal_savepoints.clear();
         self.portal_charge
             .shrink_to(self.portals.values().map(Portal::get_size).sum());
         self.open_cursors.clear();
     }
 
-    /// Forgets the portals that may have been bound after the message that failed.
+    /// Forgets the portals that may have been bound after the message that failed, and the unnamed one.
     pub(super) fn drop_unconfirmed_portals(&mut self) {
         (self.portals)
             .retain(|_, portal| portal.is_started() || portal.next_savepoint_index.is_some());
+        self.portals.remove("");
     }
 
     pub(super) fn is_tracking_savepoints(&self) -> bool {
@@ -228,4 +295,11 @@ impl Session {
         }
         Ok(self.portal_charge.resize_beyond_allowance(total_size)?)
     }
+}
+
+pub(super) fn create_time_settings_error() -> SqlError {
+    let message =
+        "fetching from a cursor after TimeZone or IntervalStyle has changed is not supported";
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
+        .with_hint("Set it before you open the cursor.")
 }

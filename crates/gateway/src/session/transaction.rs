@@ -73,6 +73,9 @@ impl Session {
         output: StepOutput,
         can_write: bool,
     ) {
+        if !self.open_cursors.is_empty() {
+            self.invalidate_cursors_with_other_settings();
+        }
         if can_write {
             self.open_bound_queries();
         }
@@ -257,6 +260,7 @@ impl Session {
         self.transaction_loss = None;
         self.savepoints.clear();
         self.parameters.roll_back_changes();
+        self.portals.retain(|_, portal| !portal.is_uncommitted);
         self.drop_portals();
         if self.state.transaction.is_some() {
             self.push_step(Step::Rollback, StepOutput::Discard);

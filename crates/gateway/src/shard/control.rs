@@ -57,6 +57,7 @@ impl Shard {
                 let Some((database, session)) = target else {
                     return GatewayResponse::UnknownSession;
                 };
+                self.state.borrow().sessions[&session].request_cancel();
                 self.update_router(database, |router, now| router.cancel_request(session, now));
                 GatewayResponse::Done
             }

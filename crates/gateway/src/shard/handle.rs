@@ -41,6 +41,7 @@ pub(super) struct SessionEntry {
     mailbox: RefCell<VecDeque<(Delivery, Option<MemoryCharge>)>>,
     waker: Cell<Option<Waker>>,
     may_commit: Cell<bool>,
+    is_cancel_requested: Cell<bool>,
     is_export_requested: Cell<bool>,
 }
 
@@ -57,6 +58,11 @@ impl SessionEntry {
                 }
             }
         }
+        self.wake_session();
+    }
+
+    pub fn request_cancel(&self) {
+        self.is_cancel_requested.set(true);
         self.wake_session();
     }
 
@@ -177,6 +183,7 @@ impl SessionHandle {
                 mailbox: RefCell::new(VecDeque::with_capacity(1)),
                 waker: Cell::new(None),
                 may_commit: Cell::new(false),
+                is_cancel_requested: Cell::new(false),
                 is_export_requested: Cell::new(shard.successor.borrow().is_some()),
             }),
         };
@@ -265,6 +272,17 @@ impl SessionHandle {
         (self.shard).update_router(self.database, |router, _| router.continue_request(self.id));
     }
 
+    pub fn abandon_transaction(&self) {
+        (self.shard).update_router(self.database, |router, _| {
+            router.abandon_transaction(self.id)
+        });
+    }
+
+    /// Returns whether a cancel request has arrived since the last call.
+    pub fn take_cancel_request(&self) -> bool {
+        self.entry.is_cancel_requested.take()
+    }
+
     pub fn update_prepared_pin(&self, has_prepared_statement: bool) {
         self.shard.update_router(self.database, |router, _| {
             router.update_prepared_pin(self.id, has_prepared_statement);
@@ -273,9 +291,10 @@ impl SessionHandle {
 
     /// Returns the next delivery, unless `client` disconnects first.
     pub async fn wait_for_delivery(&self, client: &mut Client) -> Outcome<Delivery> {
+        let mut probe_timer = None;
         poll_fn(|context| match self.poll_delivery(context) {
             Poll::Ready(delivery) => Poll::Ready(Ok(delivery)),
-            Poll::Pending => client.poll_disconnect(context).map(Err),
+            Poll::Pending => client.poll_disconnect(context, &mut probe_timer).map(Err),
         })
         .await
     }

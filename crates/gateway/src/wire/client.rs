@@ -9,11 +9,13 @@ use std::io;
 use std::os::fd::OwnedFd;
 use std::pin::Pin;
 use std::task::{Context, Poll, ready};
+use std::time::Duration;
 
 use bytes::{Buf, BytesMut};
 use tenure_protocol::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
+use tokio::time::{Instant, Sleep, sleep};
 
 use super::frontend::Message;
 use super::socket::{CLOSE_TIMEOUT, Socket, relay_stream};
@@ -30,6 +32,13 @@ const READ_SIZE: usize = 64 << 10;
 const MAX_RETAINED_CAPACITY: usize = 1 << 10;
 /// Room after large rows for the messages that end their result, which would otherwise double the buffer.
 const TRAILER_SIZE: usize = 4 << 10;
+/// A `ParameterStatus` that repeats a constant. The protocol allows one at any time.
+const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
+const MIN_PROBE_DELAY: Duration = Duration::from_millis(5);
+const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
+
+/// Expires at the next probe, and has the delay since the previous one.
+type ProbeTimer = (Pin<Box<Sleep>>, Duration);
 
 thread_local! {
     static READ_BUFFER: RefCell<Box<[u8]>> = RefCell::new(vec![0; READ_SIZE].into());
@@ -42,6 +51,9 @@ pub(crate) struct Client {
     /// For the large message that is being read.
     input_charge: Option<MemoryCharge>,
     has_input_grown: bool,
+    has_input_ended: bool,
+    /// Goes before `output`, none of which has been written while this is not empty.
+    unwritten_probe: &'static [u8],
     pub output: Vec<u8>,
     /// For the capacity of `output`, if that exceeds the allowance.
     output_charge: Option<MemoryCharge>,
@@ -57,6 +69,8 @@ impl Client {
             input: BytesMut::new(),
             input_charge: None,
             has_input_grown: false,
+            has_input_ended: false,
+            unwritten_probe: &[],
             output: Vec::new(),
             output_charge: None,
             written_size: 0,
@@ -94,8 +108,8 @@ impl Client {
         relay_stream(self.socket, session)
     }
 
-    pub fn get_unwritten_output(&self) -> &[u8] {
-        &self.output[self.written_size..]
+    pub fn copy_unwritten_output(&self) -> Vec<u8> {
+        [self.unwritten_probe, &self.output[self.written_size..]].concat()
     }
 
     pub fn restore_buffers(&mut self, input: &[u8], output: &[u8]) {
@@ -113,6 +127,7 @@ impl Client {
             let mut buffer = ReadBuf::new(buffer);
             ready!(Pin::new(&mut self.socket).poll_read(context, &mut buffer))?;
             if buffer.filled().is_empty() {
+                self.has_input_ended = true;
                 return Poll::Ready(Err(Interrupt::Disconnected));
             }
             self.input.extend_from_slice(buffer.filled());
@@ -121,14 +136,49 @@ impl Client {
         })
     }
 
-    /// Reads ahead, up to a limit, to notice a client that disconnects while its request runs.
-    pub fn poll_disconnect(&mut self, context: &mut Context<'_>) -> Poll<Interrupt> {
-        while self.input.len() < READ_SIZE {
-            if let Err(interrupt) = ready!(self.poll_read(context)) {
+    /// Notices a client that disconnects while its request runs. `probe_timer` is `None` at the start of a wait.
+    ///
+    /// Reading ahead cannot tell that by itself: it has to stop at a limit, and a client may close only its
+    /// sending side. In both cases this sends harmless messages, which a closed socket answers with a reset.
+    pub fn poll_disconnect(
+        &mut self,
+        context: &mut Context<'_>,
+        probe_timer: &mut Option<ProbeTimer>,
+    ) -> Poll<Interrupt> {
+        while self.input.len() < READ_SIZE && !self.has_input_ended {
+            match ready!(self.poll_read(context)) {
+                Err(interrupt) if !self.has_input_ended => return Poll::Ready(interrupt),
+                _ => {}
+            }
+        }
+        let first_delay = if self.has_input_ended {
+            MIN_PROBE_DELAY
+        } else {
+            MAX_PROBE_DELAY
+        };
+        let (timer, delay) =
+            probe_timer.get_or_insert_with(|| (Box::pin(sleep(first_delay)), first_delay));
+        loop {
+            ready!(timer.as_mut().poll(context));
+            *delay = (*delay * 2).min(MAX_PROBE_DELAY);
+            timer.as_mut().reset(Instant::now() + *delay);
+            if self.unwritten_probe.is_empty() {
+                self.unwritten_probe = PROBE;
+            }
+            if let Poll::Ready(Err(interrupt)) = self.poll_write_probe(context) {
                 return Poll::Ready(interrupt);
             }
         }
-        Poll::Pending
+    }
+
+    fn poll_write_probe(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
+        while !self.unwritten_probe.is_empty() {
+            match ready!(Pin::new(&mut self.socket).poll_write(context, self.unwritten_probe))? {
+                0 => return Poll::Ready(Err(Interrupt::Disconnected)),
+                size => self.unwritten_probe = &self.unwritten_probe[size..],
+            }
+        }
+        Poll::Ready(Ok(()))
     }
 
     pub fn poll_message(&mut self, context: &mut Context<'_>) -> Poll<Outcome<Message>> {
@@ -141,7 +191,7 @@ impl Client {
         max_size: usize,
     ) -> Poll<Outcome<Message>> {
         loop {
-            if let Some((tag, length)) = self.peek_header() {
+            if let Some((tag, length)) = parse_header(&self.input) {
                 let Some(body_size) = length.checked_sub(size_of::<u32>()) else {
                     let message = format!("message length {length} is invalid");
                     return Poll::Ready(Err(Interrupt::create_violation(message)));
@@ -176,13 +226,15 @@ impl Client {
 
     /// Returns the type and body of the next message if all of it has been read.
     pub fn peek_message(&self) -> Option<(u8, &[u8])> {
-        let (tag, length) = self.peek_header()?;
-        Some((tag, self.input.get(HEADER_SIZE..=length)?))
+        self.peek_messages().next()
     }
 
-    fn peek_header(&self) -> Option<(u8, usize)> {
-        let [tag, length @ ..] = *self.input.first_chunk::<HEADER_SIZE>()?;
-        Some((tag, u32::from_be_bytes(length) as usize))
+    pub fn peek_messages(&self) -> impl Iterator<Item = (u8, &[u8])> {
+        let mut rest = &self.input[..];
+        std::iter::from_fn(move || {
+            let (tag, length) = parse_header(rest)?;
+            Some((tag, rest.split_off(..=length)?.get(HEADER_SIZE..)?))
+        })
     }
 
     pub fn append_rows(&mut self, rows: &[u8]) {
@@ -194,7 +246,7 @@ impl Client {
 
     /// Removes and returns the last message, if it is an unsent `CommandComplete`.
     pub fn retract_command_complete(&mut self) -> Vec<u8> {
-        let offset = backend::find_last_command_complete(self.get_unwritten_output());
+        let offset = backend::find_last_command_complete(&self.output[self.written_size..]);
         offset.map_or_else(Vec::new, |offset| {
             self.output.split_off(self.written_size + offset)
         })
@@ -218,6 +270,7 @@ impl Client {
     }
 
     pub fn poll_flush(&mut self, context: &mut Context<'_>) -> Poll<Outcome> {
+        ready!(self.poll_write_probe(context))?;
         while self.written_size < self.output.len() {
             let unwritten = &self.output[self.written_size..];
             match ready!(Pin::new(&mut self.socket).poll_write(context, unwritten))? {
@@ -256,4 +309,9 @@ impl Client {
             poll_fn(|context| self.poll_read(context)).await?;
         }
     }
+}
+
+fn parse_header(input: &[u8]) -> Option<(u8, usize)> {
+    let [tag, length @ ..] = *input.first_chunk::<HEADER_SIZE>()?;
+    Some((tag, u32::from_be_bytes(length) as usize))
 }

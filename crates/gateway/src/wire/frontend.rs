@@ -12,6 +12,7 @@ use super::{Interrupt, Outcome};
 /// The longest name of a statement or portal. PostgreSQL itself compares only 63 bytes.
 const MAX_NAME_SIZE: usize = 255;
 
+pub(crate) const DESCRIBE_TAG: u8 = b'D';
 pub(crate) const EXECUTE_TAG: u8 = b'E';
 pub(crate) const SYNC_TAG: u8 = b'S';
 
@@ -93,7 +94,7 @@ impl Body {
                 parameters: self.read_list(Self::read_value)?,
                 result_formats: self.read_formats()?,
             }),
-            b'D' => Message::Describe(self.read_target()?),
+            DESCRIBE_TAG => Message::Describe(self.read_target()?),
             EXECUTE_TAG => Message::Execute {
                 portal: self.read_name()?,
                 row_count: self.0.try_get_i32().ok()?.try_into().unwrap_or(0),

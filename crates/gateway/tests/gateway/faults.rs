@@ -297,3 +297,19 @@ async fn revoked_gateway_closes_its_sessions_and_registers_again() {
             .any(|session| session.gateway == Revision(20))
     );
 }
+
+#[tokio::test]
+async fn timeout_in_an_implicit_transaction_waits_for_no_rollback() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    client.push_statement("SELECT 1");
+    client
+        .push_statement("SET statement_timeout = 1")
+        .push_statement("SELECT hang");
+    let transcript = client.run_sync().await;
+    assert!(transcript.ends_with("E(57014) Z(I)"), "{transcript}");
+    assert_eq!(
+        cluster.writer.take_steps(),
+        "Begin Execute | Execute Commit"
+    );
+}

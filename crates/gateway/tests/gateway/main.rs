@@ -1,9 +1,11 @@
 //! Runs a gateway against a scripted controller and scripted writers, over real sockets.
 
 mod cluster;
+mod disconnects;
 mod extended;
 mod faults;
 mod outcomes;
+mod portals;
 mod raw_client;
 mod simple;
 mod startup;

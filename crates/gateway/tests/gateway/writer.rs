@@ -2,7 +2,7 @@
 //!
 //! - `SELECT <n>` returns `n` rows, and `SELECT $1` its parameter. A large result is streamed.
 //! - `fail` makes it fail with `23505`, and `missing` makes even its description fail.
-//!   A rollback to the savepoint `fail` gets `54000`.
+//!   A rollback to the savepoint `fail` gets `54000`, and the parameter value `invalid` gets `22P02`.
 //! - `stale` makes it fail with `0A000`, as after a change of its result type.
 //! - `hang` leaves it unanswered until it is cancelled.
 //! - `TEMP` gives the session temp objects, and `PRAGMA` a changed PRAGMA.
@@ -291,6 +291,9 @@ impl State {
     fn run_execution(&mut self, execution: Execution, reply: &mut Reply) -> Result<(), SqlState> {
         let description = describe_statement(&execution.sql)?;
         let has_rows = !description.columns.is_empty();
+        if execution.parameters.contains(&Some("invalid".into())) {
+            return Err(SqlState::INVALID_TEXT_REPRESENTATION);
+        }
         if contains_word(&execution.sql, "stale") {
             return Err(SqlState::FEATURE_NOT_SUPPORTED);
         }

@@ -1,7 +1,7 @@
 //! Turns the payloads of `CopyData` messages, which may end anywhere, into rows of values.
 
 use bytes::{Buf, Bytes, BytesMut};
-use memchr::{memchr_iter, memchr2, memchr3};
+use memchr::{memchr, memchr_iter, memchr2, memchr3};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{BINARY_SIGNATURE, CopyFormat, CopyOptions, END_MARKER};
@@ -23,6 +23,8 @@ pub struct CopyDecoder {
     /// Whether that prefix ends inside CSV quotes.
     is_in_quotes: bool,
     is_header_pending: bool,
+    /// Whether the first line has ended with CRLF.
+    uses_crlf: Option<bool>,
     has_seen_end_marker: bool,
     is_input_complete: bool,
     /// The lines consumed so far. In the binary format each row counts as one.
@@ -38,6 +40,7 @@ impl CopyDecoder {
             buffer: BytesMut::new(),
             scanned_length: 0,
             is_in_quotes: false,
+            uses_crlf: None,
             has_seen_end_marker: false,
             is_input_complete: false,
             line_count: 0,
@@ -128,21 +131,19 @@ impl CopyDecoder {
     }
 
     fn take_line_row(&mut self) -> Result<Option<Row>, SqlError> {
-        while let Some(mut line) = self.take_line() {
+        while let Some((mut line, has_line_feed)) = self.take_line() {
             let is_first = self.line_count == 0;
             if is_first && line.starts_with("\u{feff}".as_bytes()) {
                 line.advance(3);
             }
-            if line == END_MARKER {
-                return Ok(self.end_data());
-            } else if is_first {
+            if is_first {
                 self.check_first_line(&line)?;
             }
-            // With one column, a blank line is a value.
-            let is_blank = self.column_count > 1
-                && !line.contains(&self.options.delimiter)
-                && line.trim_ascii().is_empty();
-            let is_row = !std::mem::take(&mut self.is_header_pending) && !is_blank;
+            self.strip_line_ending(&mut line, has_line_feed)?;
+            if line == END_MARKER && has_line_feed {
+                return Ok(self.end_data());
+            }
+            let is_row = !std::mem::take(&mut self.is_header_pending) && !self.is_blank(&line);
             let row = is_row.then(|| self.split_line(&line)).transpose()?;
             self.line_count += 1 + memchr_iter(b'\n', &line).count() as u64;
             if is_row {
@@ -152,8 +153,7 @@ impl CopyDecoder {
         Ok(None)
     }
 
-    /// A file in UTF-16, or one whose lines end with CR alone, can look like a single line, which
-    /// HEADER would silently skip.
+    /// A file in UTF-16 can look like a single line, which HEADER would silently skip.
     fn check_first_line(&self, line: &[u8]) -> Result<(), SqlError> {
         if let Err(error) = decode_text(line) {
             let mut located_error = self
@@ -161,12 +161,42 @@ impl CopyDecoder {
                 .with_hint("Save the file as UTF-8.");
             located_error.state = error.state;
             return Err(located_error);
-        } else if self.has_unquoted_carriage_return(line) {
-            return Err(self
-                .create_error("the line contains a carriage return outside a value")
-                .with_hint("End each line with LF or CRLF."));
         }
         Ok(())
+    }
+
+    /// Removes the CR of a CRLF, or a backslash that ends the data.
+    fn strip_line_ending(&mut self, line: &mut Bytes, has_line_feed: bool) -> Result<(), SqlError> {
+        let has_crlf = has_line_feed
+            && (line.strip_suffix(b"\r")).is_some_and(|rest| !self.ends_with_escape(rest));
+        if has_crlf || self.ends_with_escape(line) {
+            line.truncate(line.len() - 1);
+        }
+        let problem = if memchr(b'\r', line).is_some() && self.has_unquoted_carriage_return(line) {
+            "the line contains a carriage return outside a value"
+        } else if has_line_feed
+            && !self.is_blank(line)
+            && *self.uses_crlf.get_or_insert(has_crlf) != has_crlf
+        {
+            "the line ending differs from that of the first line"
+        } else {
+            return Ok(());
+        };
+        Err(self
+            .create_error(problem)
+            .with_hint("End all lines with LF, or all with CRLF."))
+    }
+
+    /// With one column, a blank line is a value.
+    fn is_blank(&self, line: &[u8]) -> bool {
+        self.column_count > 1
+            && !line.contains(&self.options.delimiter)
+            && line.trim_ascii().is_empty()
+    }
+
+    fn ends_with_escape(&self, bytes: &[u8]) -> bool {
+        let backslashes = bytes.iter().rev().take_while(|byte| **byte == b'\\');
+        self.options.format == CopyFormat::Text && backslashes.count() % 2 == 1
     }
 
     fn has_unquoted_carriage_return(&self, line: &[u8]) -> bool {
@@ -177,6 +207,7 @@ impl CopyDecoder {
             match byte {
                 b'\r' if !is_in_quotes => return true,
                 _ if is_csv && byte == quote => is_in_quotes = !is_in_quotes,
+                b'\\' if !is_csv => _ = bytes.next(),
                 _ if is_in_quotes && byte == escape => _ = bytes.next(),
                 _ => {}
             }
@@ -184,19 +215,15 @@ impl CopyDecoder {
         false
     }
 
-    /// Returns the next complete line without its LF or CRLF.
-    fn take_line(&mut self) -> Option<Bytes> {
+    /// Returns the next complete line without its LF, and whether it had one.
+    fn take_line(&mut self) -> Option<(Bytes, bool)> {
         let length = self.find_line_end().or_else(|| {
             (self.is_input_complete && !self.is_in_quotes && !self.buffer.is_empty())
                 .then_some(self.buffer.len())
         })?;
         self.scanned_length = 0;
-        let mut line = self.buffer.split_to(length).freeze();
-        self.buffer.advance(self.buffer.len().min(1));
-        if line.ends_with(b"\r") {
-            line.truncate(length - 1);
-        }
-        Some(line)
+        let line = self.buffer.split_to(length).freeze();
+        Some((line, self.buffer.try_get_u8().is_ok()))
     }
 
     fn find_line_end(&mut self) -> Option<usize> {

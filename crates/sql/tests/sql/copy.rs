@@ -80,7 +80,7 @@ fn decodes_text_and_csv() {
     for (clause, data, expected) in [
         (
             "",
-            "1\t\\N\r\na\\tb\\101\\x42\t\n\\.\nignored",
+            "1\t\\N\r\na\\tb\\101\\x42\t\r\n\\.\r\nignored",
             r#"[[Some(b"1"), None], [Some(b"a\tbAB"), Some(b"")]]"#,
         ),
         (

@@ -142,6 +142,10 @@ impl Parameters {
         self.interval_style
     }
 
+    pub(super) fn get_time_settings(&self) -> (TimeZoneId, IntervalStyle) {
+        (self.time_zone, self.interval_style)
+    }
+
     pub(super) fn is_read_only_by_default(&self) -> bool {
         self.is_read_only_by_default
     }
@@ -197,8 +201,8 @@ impl Parameters {
             self.snapshots = Vec::new();
             if !self.current.local.is_empty() {
                 Rc::make_mut(&mut self.current).local.clear();
-                self.update_derived_values();
             }
+            self.update_derived_values();
         }
     }
 
@@ -275,6 +279,11 @@ impl Parameters {
             Some("iso_8601") => IntervalStyle::Iso8601,
             _ => IntervalStyle::Postgres,
         };
-        self.is_read_only_by_default = self.current.get(DEFAULT_READ_ONLY) == Some("on");
+        // A transaction has the mode that was the default when it began.
+        let committed = self
+            .snapshots
+            .first()
+            .map_or(&self.current, |(_, values)| values);
+        self.is_read_only_by_default = committed.get(DEFAULT_READ_ONLY) == Some("on");
     }
 }

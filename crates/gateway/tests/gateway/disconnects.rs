@@ -1,0 +1,34 @@
+//! Clients that close their connection, or only its sending side, while a request runs.
+
+use tenure_protocol::messages::session::Notice;
+use tokio::io::AsyncWriteExt;
+
+use crate::cluster::{Cluster, wait_until};
+use crate::faults::start_hanging;
+
+#[tokio::test]
+async fn disconnect_behind_a_long_pipeline_releases_the_lease() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    start_hanging(&cluster, &mut client, "SELECT hang").await;
+    client
+        .push_query(&" ".repeat(150_000))
+        .send_messages()
+        .await;
+    drop(client);
+    wait_until(|| cluster.writer.lock_state().leases.is_empty()).await;
+}
+
+#[tokio::test]
+async fn statements_before_a_half_close_are_answered() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    cluster.writer.announce_notice(Notice::Frozen);
+    client.push_query("UPDATE a").push_query("UPDATE b");
+    client.push_message(b'X', &[]).send_messages().await;
+    client.socket.shutdown().await.unwrap();
+    let probe = client.read_until('S').await + " ";
+    cluster.writer.serve_term(1);
+    let transcript = client.read_until('!').await.replace(&probe, "");
+    assert_eq!(transcript, "C(UPDATE 1) Z(I) C(UPDATE 1) Z(I) EOF");
+}

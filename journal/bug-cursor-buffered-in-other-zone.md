@@ -1,0 +1,14 @@
+# A cursor's rows were computed in a time zone that no fetch had
+
+**Found by** an independent tester of clients (a model).
+
+**Symptom.** After `FETCH; SET TimeZone; INSERT; RESET TimeZone`, the next `FETCH` returned dates of the temporary zone.
+
+**Cause.** A write buffers the rest of every open cursor, with the write's settings. The gateway compared settings only at a
+fetch.
+
+**Fix.** A statement under other settings makes the open cursors fail with the `0A000` that a fetch under them gets.
+
+**Cost.** The gateway cannot tell which statements buffer, so a query in between has the same effect.
+
+**Tests.** `cursor_is_refused_after_a_write_in_another_time_zone`.
