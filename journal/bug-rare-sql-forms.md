@@ -18,6 +18,6 @@
 **Not changed.** `Europe/Oslo` in 1962 differs from Debian's PostgreSQL by an hour. The bundled time zone database links that zone to
 Berlin, while Debian's keeps its separate history. Such a result depends on the server's zone data and not on its SQL.
 
-**Cost.** The refusals. Only the two patches also reach views and triggers that an earlier build stored.
+**Cost.** The refusals. [Stored definitions](bug-outdated-stored-definitions.md) with these forms must be created again.
 
 **Tests.** `planner.sql` and `rare_forms.sql` in `tests/postgres/cases`.

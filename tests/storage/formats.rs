@@ -11,7 +11,7 @@ use tokio_postgres::SimpleQueryMessage;
 use super::*;
 
 const KILLED_CLUSTER: &str = "23ea805/killed-cluster.tar.xz";
-const RELEASED_ANSWERS: &str = include_str!("fixtures/23ea805/all-types-answers.jsonl");
+const RELEASES: [&str; 2] = ["23ea805", "deaca46"];
 /// The released build reported `ON DELETE RESTRICT` as a trigger's error. PostgreSQL answers this.
 const CORRECTED_ANSWER: (&str, Option<&str>) =
     ("DELETE FROM products WHERE sku = 'b'", Some("23503"));
@@ -22,7 +22,7 @@ fn get_fixture_path(name: &str) -> PathBuf {
         .join(name)
 }
 
-async fn start_from_fixture(name: &str) -> TestCluster {
+pub async fn start_from_fixture(name: &str) -> TestCluster {
     let arguments = [
         "--no-restart",
         "--compute",
@@ -32,7 +32,7 @@ async fn start_from_fixture(name: &str) -> TestCluster {
     TestCluster::start_from_archive(&get_fixture_path(name), &arguments).await
 }
 
-fn read_credentials(cluster: &TestCluster, name: &str) -> TestDatabase {
+pub fn read_credentials(cluster: &TestCluster, name: &str) -> TestDatabase {
     let path = cluster.get_data_path().join("passwords").join(name);
     TestDatabase {
         name: name.into(),
@@ -63,17 +63,18 @@ async fn fetch_answer(client: &Client, sql: &str) -> Value {
     json!({"sql": sql, "names": names, "rows": rows})
 }
 
-async fn assert_released_answers(cluster: &TestCluster, name: &str) {
+async fn assert_released_answers(cluster: &TestCluster, release: &str, name: &str) {
     let client = cluster.connect(&read_credentials(cluster, name)).await;
     let mut differences = Vec::new();
-    for line in RELEASED_ANSWERS.lines() {
+    let path = get_fixture_path(release).join("all-types-answers.jsonl");
+    for line in fs::read_to_string(path).unwrap().lines() {
         let expected: Value = serde_json::from_str(line).unwrap();
         let sql = expected["sql"].as_str().unwrap();
         let mut actual = fetch_answer(&client, sql).await;
         if actual.get("rows").is_some() {
             // The driver shows types only for a prepared statement, where a column without a
             // declared type is `text`. The recorded types of such columns follow their values.
-            actual["type_oids"] = match sql.contains("FROM untyped") {
+            actual["type_oids"] = match sql.contains("FROM untyped") || sql.starts_with("ALTER") {
                 true => expected["type_oids"].clone(),
                 false => {
                     let statement = client.prepare(sql).await.unwrap();
@@ -96,7 +97,9 @@ async fn assert_acknowledged_commits(cluster: &TestCluster) {
     let counts: [i64; 8] = serde_json::from_slice(&counts).unwrap();
     let client = cluster.connect(&read_credentials(cluster, "ledger")).await;
     for (index, acknowledged_count) in counts.into_iter().enumerate() {
-        let sql = format!("SELECT sequence FROM entries WHERE session_index = {index} ORDER BY 1");
+        let sql = format!(
+            "SELECT sequence::bigint FROM entries WHERE session_index = {index} ORDER BY 1"
+        );
         let rows = client.query_typed(&sql, &[]).await.unwrap();
         let mut actual = Vec::from_iter(rows.iter().map(|row| row.get::<_, i64>(0)));
         actual.pop_if(|last| *last == acknowledged_count + 1);
@@ -122,44 +125,48 @@ async fn assert_databases_writable(cluster: &TestCluster) {
 
 #[tokio::test]
 async fn a_released_schema_gives_the_released_answers() {
-    let cluster = start_from_fixture(KILLED_CLUSTER).await;
-    assert_released_answers(&cluster, "all_types").await;
-    assert_released_answers(&cluster, "all_types_branch").await;
+    for release in RELEASES {
+        let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;
+        assert_released_answers(&cluster, release, "all_types").await;
+        assert_released_answers(&cluster, release, "all_types_branch").await;
+    }
 }
 
 #[tokio::test]
 async fn a_cluster_that_was_killed_before_its_upgrade_runs_the_main_job() {
-    let cluster = start_from_fixture(KILLED_CLUSTER).await;
-    assert_acknowledged_commits(&cluster).await;
-    let options = LoadOptions {
-        workload: Workload::ListAppend,
-        rate: Rate::PerSecond(200),
-        session_count: 12,
-        ..LoadOptions::default()
-    };
-    let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
-    let load = Load::start(&target, options).await.unwrap();
-    let name = load.get_databases().remove(0).name;
-    let ledger = cluster.connect(&read_credentials(&cluster, "ledger")).await;
-    for _ in 0..5 {
-        load.wait_for_commits(20).await.unwrap();
-        let insert = ledger.batch_execute("INSERT INTO entries VALUES (-2, 1)");
-        let handoffs = [name.as_str(), "ledger"].map(|name| cluster.move_writer(name));
-        let (result, _) = tokio::join!(insert, futures::future::join_all(handoffs));
-        result.unwrap();
-    }
-    let writer = cluster.get_database("ledger").await["node"].clone();
-    drop(ledger);
-    cluster.restart_node(writer.as_str().unwrap()).await;
-    load.wait_for_commits(50).await.unwrap();
-    let verdict = load.stop().await.unwrap().verdict;
-    assert!(verdict.is_valid(), "{verdict}");
+    for release in RELEASES {
+        let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;
+        assert_acknowledged_commits(&cluster).await;
+        let options = LoadOptions {
+            workload: Workload::ListAppend,
+            rate: Rate::PerSecond(200),
+            session_count: 12,
+            ..LoadOptions::default()
+        };
+        let target = Target::from_data_dir(cluster.get_data_path()).unwrap();
+        let load = Load::start(&target, options).await.unwrap();
+        let name = load.get_databases().remove(0).name;
+        let ledger = cluster.connect(&read_credentials(&cluster, "ledger")).await;
+        for _ in 0..5 {
+            load.wait_for_commits(20).await.unwrap();
+            let insert = ledger.batch_execute("INSERT INTO entries VALUES (-2, 1)");
+            let handoffs = [name.as_str(), "ledger"].map(|name| cluster.move_writer(name));
+            let (result, _) = tokio::join!(insert, futures::future::join_all(handoffs));
+            result.unwrap();
+        }
+        let writer = cluster.get_database("ledger").await["node"].clone();
+        drop(ledger);
+        cluster.restart_node(writer.as_str().unwrap()).await;
+        load.wait_for_commits(50).await.unwrap();
+        let verdict = load.stop().await.unwrap().verdict;
+        assert!(verdict.is_valid(), "{verdict}");
 
-    assert_databases_writable(&cluster).await;
-    assert_acknowledged_commits(&cluster).await;
-    let ledger = cluster.connect(&read_credentials(&cluster, "ledger")).await;
-    let count = "SELECT count(*) FROM entries WHERE session_index = -2";
-    assert_eq!(query_integer(&ledger, count).await.unwrap(), 5);
+        assert_databases_writable(&cluster).await;
+        assert_acknowledged_commits(&cluster).await;
+        let ledger = cluster.connect(&read_credentials(&cluster, "ledger")).await;
+        let count = "SELECT count(*) FROM entries WHERE session_index = -2";
+        assert_eq!(query_integer(&ledger, count).await.unwrap(), 5);
+    }
 }
 
 async fn restore_released_backup(cluster: &TestCluster) {
@@ -185,20 +192,22 @@ async fn restore_released_backup(cluster: &TestCluster) {
 
 #[tokio::test]
 async fn a_released_backup_restores_with_the_commits_that_followed_it() {
-    let cluster = start_from_fixture(KILLED_CLUSTER).await;
-    let controllers = cluster.list_node_ids("controller");
-    for id in &controllers {
-        cluster.kill_node(id).await;
-        cluster.wipe_node(id);
+    for release in RELEASES {
+        let cluster = start_from_fixture(&format!("{release}/killed-cluster.tar.xz")).await;
+        let controllers = cluster.list_node_ids("controller");
+        for id in &controllers {
+            cluster.kill_node(id).await;
+            cluster.wipe_node(id);
+        }
+        controllers.iter().for_each(|id| cluster.start_node(id));
+        // The backup has other ports than this cluster, and a restart makes a node report its own.
+        for node in (cluster.manifest.nodes.iter()).filter(|node| node.role != "controller") {
+            cluster.restart_node(&node.id).await;
+        }
+        restore_released_backup(&cluster).await;
+        assert_acknowledged_commits(&cluster).await;
+        assert_databases_writable(&cluster).await;
     }
-    controllers.iter().for_each(|id| cluster.start_node(id));
-    // The backup has other ports than this cluster, and a restart makes a node report its own.
-    for node in (cluster.manifest.nodes.iter()).filter(|node| node.role != "controller") {
-        cluster.restart_node(&node.id).await;
-    }
-    restore_released_backup(&cluster).await;
-    assert_acknowledged_commits(&cluster).await;
-    assert_databases_writable(&cluster).await;
 }
 
 /// Stops every node, and gives the cluster the disks of one fixture and the store of another.

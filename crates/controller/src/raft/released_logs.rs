@@ -17,14 +17,20 @@ use super::snapshot::SnapshotFile;
 use super::{Payload, StateMachine};
 use crate::catalog::Catalog;
 
-const FIXTURE: &str = "../../tests/storage/fixtures/23ea805/killed-cluster.tar.xz";
+const RELEASES: [&str; 2] = ["23ea805", "deaca46"];
 const IDENTITY: MemberIdentity = MemberIdentity { index: 0, count: 3 };
 
-fn assert_replay_matches_backup(raft_path: &str, backup_path: &str, has_snapshot: bool) {
+fn assert_replay_matches_backup(
+    release: &str,
+    raft_path: &str,
+    backup_path: &str,
+    has_snapshot: bool,
+) {
+    let fixture = format!("../../tests/storage/fixtures/{release}/killed-cluster.tar.xz");
     let directory = TempDir::new().unwrap();
     let mut tar = process::Command::new("tar");
     tar.args(["--extract", "--no-same-owner", "--file"])
-        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(FIXTURE))
+        .arg(Path::new(env!("CARGO_MANIFEST_DIR")).join(fixture))
         .args([raft_path, backup_path]);
     assert!(tar.current_dir(&directory).status().unwrap().success());
 
@@ -57,14 +63,24 @@ fn assert_replay_matches_backup(raft_path: &str, backup_path: &str, has_snapshot
 
 #[test]
 fn the_log_after_a_released_snapshot_has_its_released_effect() {
-    assert_replay_matches_backup("./nodes/controller-1/raft", "./catalog.backup", true);
+    for release in RELEASES {
+        assert_replay_matches_backup(
+            release,
+            "./nodes/controller-1/raft",
+            "./catalog.backup",
+            true,
+        );
+    }
 }
 
 #[test]
 fn the_log_of_a_released_restore_has_its_released_effect() {
-    assert_replay_matches_backup(
-        "./after-restore/raft",
-        "./after-restore/catalog.backup",
-        false,
-    );
+    for release in RELEASES {
+        assert_replay_matches_backup(
+            release,
+            "./after-restore/raft",
+            "./after-restore/catalog.backup",
+            false,
+        );
+    }
 }

@@ -10,6 +10,7 @@ use hashlink::linked_hash_map::RawEntryMut;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{Column, TypeOid, checksum_names};
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::schema::Schema;
 use tenure_sql::{Insert, ParameterSource, Translation, oid};
 
 use super::Connection;
@@ -104,6 +105,9 @@ impl Plan {
             row_access: RowAccess::default(),
             key_enforcement: KeyEnforcement::default(),
         };
+        let schema = Schema::new(&**handle, &connection.relations.schema);
+        (plan.table_use.nested_names.iter())
+            .try_for_each(|name| schema.check_stored_query(name))?;
         plan.key_enforcement = connection.choose_key_enforcement(&plan, sql.unwrap_or_default())?;
         Ok(plan)
     }

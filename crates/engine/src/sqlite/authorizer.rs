@@ -1,6 +1,7 @@
 //! Decides what a client's SQL may do, and learns what a statement does while it is compiled.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 
 use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
@@ -57,6 +58,8 @@ pub struct TableUse {
     pub read_tables: Vec<TableKey>,
     /// Read by a view or a trigger.
     pub nested_read_tables: Vec<TableKey>,
+    /// The views, triggers and common tables that it uses.
+    pub nested_names: BTreeSet<String>,
     /// The first is the statement's own target.
     pub written_tables: Vec<TableKey>,
     /// The authorizer's code for the write to that target.
@@ -113,15 +116,19 @@ impl Authorizer {
         action: i32,
         arguments: [Option<&str>; 2],
         schema: Option<&str>,
-        is_nested: bool,
+        trigger_or_view: Option<&str>,
     ) -> Result<Decision, SqlError> {
-        let origin = self.origin.get();
+        let (origin, is_nested) = (self.origin.get(), trigger_or_view.is_some());
         if origin == Origin::Engine {
             return Ok(Decision::Allow);
         }
         let [first, second] = arguments.map(Option::unwrap_or_default);
         if origin == Origin::Client {
-            (self.table_use.borrow_mut()).record_action(action, first, is_nested);
+            let mut table_use = self.table_use.borrow_mut();
+            table_use.record_action(action, first, is_nested);
+            table_use
+                .nested_names
+                .extend(trigger_or_view.map(String::from));
         }
         let is_listed = |names: &[&str]| names.iter().any(|name| name.eq_ignore_ascii_case(second));
         let deny = |message: String| Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));

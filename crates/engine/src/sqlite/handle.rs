@@ -339,7 +339,7 @@ unsafe extern "C" fn authorize_action(
             action,
             arguments,
             convert_string(schema),
-            !trigger_or_view.is_null(),
+            convert_string(trigger_or_view),
         )
     };
     match decision.map_err(report_failure) {

@@ -15,7 +15,7 @@ use crate::config::Limits;
 pub fn confine_definition(sql: &str, is_export: bool) -> Result<String, SqlError> {
     let authorize = |action, name: &str| {
         Authorizer::default()
-            .authorize(action, [None, Some(name)], None, false)
+            .authorize(action, [None, Some(name)], None, None)
             .map(drop)
     };
     if let Some(module) = find_module_name(sql) {

@@ -65,6 +65,7 @@ pub(super) fn create_view(
         column_names,
         column_types: Some(column_types),
         ascii_columns: query.ascii_columns,
+        revision: ViewDefinition::CURRENT_REVISION,
         query: Expression {
             sql: query.sql,
             source: Some(source.to_owned()),

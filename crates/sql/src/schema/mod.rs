@@ -9,12 +9,13 @@ pub(crate) mod definition;
 mod foreign_keys;
 mod legacy_view;
 mod load;
+mod outdated;
 mod relation;
 mod sequences;
 mod stored_name;
 
-use std::cell::RefCell;
-use std::collections::HashMap;
+use std::cell::{OnceCell, RefCell};
+use std::collections::{HashMap, HashSet};
 use std::fmt;
 use std::sync::Arc;
 
@@ -53,6 +54,7 @@ pub struct SchemaCache {
     relations: RefCell<HashMap<String, Vec<Arc<Relation>>>>,
     /// The objects of the relations that are not loaded yet. `None` while few relations are in use.
     unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
+    outdated_names: OnceCell<HashSet<String>>,
 }
 
 impl SchemaCache {

@@ -33,6 +33,9 @@ pub(crate) struct Marker {
     /// After a column's name: the sequence that it owns.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub sequence: Option<Sequence>,
+    /// After a view's name: see [`super::ViewDefinition::revision`].
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub revision: Option<u8>,
     /// After a view's name: the object that it stands for.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub placeholder: Option<Placeholder>,

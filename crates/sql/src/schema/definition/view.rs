@@ -18,9 +18,13 @@ pub(crate) struct ViewDefinition {
     /// The indexes of the columns that have the `"C"` collation.
     pub ascii_columns: Vec<usize>,
     pub query: Expression,
+    /// Of the translator that generated `query`. The first one, which was 0, did not record it.
+    pub revision: u8,
 }
 
 impl ViewDefinition {
+    pub const CURRENT_REVISION: u8 = 1;
+
     pub fn parse_stored(sql: &str) -> Result<Self, SqlError> {
         let mut parser = Parser::for_stored(sql);
         parser.expect("CREATE VIEW")?;
@@ -39,6 +43,7 @@ impl ViewDefinition {
             column_names,
             column_types: marker.type_names.map(decode_types).transpose()?,
             ascii_columns: marker.ascii_columns,
+            revision: marker.revision.unwrap_or_default(),
             query: parser.take_expression(&[";"])?,
         })
     }
@@ -52,6 +57,7 @@ impl ViewDefinition {
                 .filter(|index| self.column_names[*index].ignores_case)
                 .collect(),
             ascii_columns: self.ascii_columns.clone(),
+            revision: Some(self.revision).filter(|revision| *revision > 0),
             type_names: self.column_types.as_ref().map(encode_types),
             ..Marker::default()
         };
