@@ -22,6 +22,7 @@ pub struct RowidTable {
     pub rowid_index: usize,
     /// The database has a `sqlite_sequence` table, which remembers the rowids of deleted rows.
     pub has_sequences: bool,
+    pub has_triggers: bool,
 }
 
 /// An `INSERT` or `REPLACE` in SQLite's syntax.
@@ -126,6 +127,8 @@ impl<'a> Insert<'a> {
             Source::Query(query) => format!(
                 "WITH tenure_source({aliases}) AS ({query}) SELECT {values} FROM tenure_source WHERE 1"
             ),
+            // SQLite evaluates a single row of `VALUES` again for a `BEFORE` trigger.
+            _ if table.has_triggers => format!("SELECT {values} WHERE 1"),
             Source::DefaultValues | Source::Row(_) => format!("VALUES ({values})"),
         };
         let names: Vec<_> = names.iter().map(|name| quote_name(name)).collect();
@@ -141,6 +144,26 @@ impl RowidTable {
             Some(index) => index == self.rowid_index,
             None => ROWID_NAMES.into_iter().any(is_match),
         }
+    }
+
+    /// Returns whether the trigger runs before an insert into this table and reads the new rowid, which
+    /// is -1 there unless the statement supplies it.
+    pub fn is_rowid_read_early(&self, trigger_sql: &str) -> bool {
+        let mut cursor = Cursor::for_stored(trigger_sql);
+        let is_before_insert = cursor.take_until(&["AFTER", "INSERT", "ON"]).is_ok()
+            && cursor.accept("INSERT ON")
+            && take_main_table(&mut cursor).is_some_and(|it| it.eq_ignore_ascii_case(&self.name));
+        while is_before_insert && let Some(token) = cursor.advance() {
+            if unquote_text(token.text).eq_ignore_ascii_case("new")
+                && cursor.accept(".")
+                && cursor
+                    .peek()
+                    .is_some_and(|it| self.is_rowid(&unquote_text(it.text)))
+            {
+                return true;
+            }
+        }
+        false
     }
 
     /// Returns a query for the row whose rowid is the parameter.

@@ -5,7 +5,9 @@ use std::collections::{HashMap, HashSet};
 use std::rc::{Rc, Weak};
 
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::schema::{Namespace, RelationKind, Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql::schema::{
+    Namespace, Relation, RelationKind, Row, Schema, SchemaCache, SchemaSource,
+};
 use tenure_sql::{RowidTable, Translation, has_insert_into};
 
 use super::foreign_keys::KeyCache;
@@ -57,7 +59,7 @@ pub enum RowidKind {
     /// No column holds the rowid.
     Hidden,
     Reservable(Rc<RowidTable>),
-    /// A trigger inserts into the table, and would bypass a sequence.
+    /// A trigger would bypass a sequence by inserting into the table, or would notice it.
     Unreservable,
 }
 
@@ -76,8 +78,7 @@ impl ConnectionSchema<'_> {
         let relation = Schema::new(self.handle, &self.relations.schema).find_sqlite_relation(&name);
         let relation = (relation.ok()?)
             .filter(|it| it.namespace == Namespace::Main && it.kind == RelationKind::Table)?;
-        let load_kind =
-            |connection: &_| load_rowid_kind(connection, &relation.name, self.relations);
+        let load_kind = |connection: &_| load_rowid_kind(connection, &relation, self.relations);
         let kind = self.handle.run_trusted(load_kind).ok()?;
         kinds.borrow_mut().insert(name, kind.clone());
         Some(kind)
@@ -111,9 +112,10 @@ impl ConnectionSchema<'_> {
 
 fn load_rowid_kind(
     connection: &rusqlite::Connection,
-    table: &str,
+    relation: &Relation,
     cache: &RelationCache,
 ) -> rusqlite::Result<RowidKind> {
+    let table = &*relation.name;
     // Any other primary key than the rowid has an index.
     const SQL: &str = "SELECT name, pk = 1 AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk') \
          FROM pragma_table_info(?1)";
@@ -134,12 +136,23 @@ fn load_rowid_kind(
     if (sources.triggers.iter()).any(|sql| has_insert_into(sql, table)) {
         return Ok(RowidKind::Unreservable);
     }
-    Ok(RowidKind::Reservable(Rc::new(RowidTable {
+    let table = RowidTable {
         name: table.to_owned(),
         column_names,
         rowid_index,
         has_sequences: sources.has_sequences,
-    })))
+        has_triggers: relation.has_triggers,
+    };
+    Ok(
+        match sources
+            .triggers
+            .iter()
+            .any(|sql| table.is_rowid_read_early(sql))
+        {
+            true => RowidKind::Unreservable,
+            false => RowidKind::Reservable(Rc::new(table)),
+        },
+    )
 }
 
 fn load_rowid_sources(connection: &rusqlite::Connection) -> rusqlite::Result<RowidSources> {

@@ -1,5 +1,8 @@
 //! How definitions and sequences behave across the steps of a session.
 
+use tenure_protocol::ConcurrencyControl;
+
+use crate::optimistic::create_fixture;
 use crate::support::*;
 
 #[tokio::test]
@@ -14,4 +17,27 @@ async fn known_issue_setval_outlasts_a_rollback() {
         .query("INSERT INTO t DEFAULT VALUES RETURNING id")
         .await;
     assert_eq!(ids, ["101"], "the rollback undid setval");
+}
+
+#[tokio::test]
+async fn a_before_trigger_neither_skips_nor_sees_a_reserved_id() {
+    for (value, expected_sum) in [("new.x", "14"), ("new.id", "-2")] {
+        let sql = format!(
+            "CREATE TABLE t (id serial PRIMARY KEY, x int);; CREATE TABLE log (n int);; \
+            CREATE TRIGGER g BEFORE INSERT ON t BEGIN INSERT INTO log VALUES ({value}); END"
+        );
+        let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+        let [mut client] = fixture.connect();
+        client.query(&sql).await;
+        for id in ["1", "2"] {
+            assert_eq!(
+                client
+                    .query("BEGIN;; INSERT INTO t (x) VALUES (7) RETURNING id")
+                    .await,
+                [id]
+            );
+            client.query("COMMIT").await;
+        }
+        assert_eq!(client.query("SELECT sum(n) FROM log").await, [expected_sum]);
+    }
 }
