@@ -103,6 +103,8 @@ define_events! {
     DiskRolledBack,
     DiskCorrupted,
     AcceptorDestroyed,
+    AcceptorSuperseded,
+    AddressesSwapped,
     /// The operator ended a wait for a destroyed acceptor.
     DiskTrusted,
     /// A destroyed acceptor and a damaged disk left a log waiting, so liveness was not checked.

@@ -4,6 +4,8 @@
 //! Only one running acceptor at a time lacks data that it once had. Another may be destroyed as well,
 //! which exceeds the fault model: a log may then wait forever, but must stay safe.
 
+mod identity;
+
 use std::cell::Cell;
 use std::time::Duration;
 
@@ -34,6 +36,10 @@ pub enum FaultKind {
     DamageDisk,
     /// An acceptor never returns.
     DestroyAcceptor,
+    /// An acceptor starts on an empty disk while its previous process keeps its connections.
+    SupersedeAcceptor,
+    /// Two acceptors restart at each other's address.
+    SwapAddresses,
     /// Blocks one or both directions between a node and some others.
     Partition,
     /// Cuts a writer's node off with some gateways and acceptors, long enough for a failover.
@@ -64,6 +70,8 @@ impl FaultKind {
         Self::CorrelatedPowerLoss,
         Self::DamageDisk,
         Self::DestroyAcceptor,
+        Self::SupersedeAcceptor,
+        Self::SwapAddresses,
         Self::Partition,
         Self::SplitCluster,
         Self::LoseServingCandidate,
@@ -91,6 +99,18 @@ pub struct FaultState {
 }
 
 impl FaultState {
+    /// Returns false if another acceptor has yet to recover from its damage.
+    fn reserve_damage(&self, node: NodeIndex) -> bool {
+        let is_allowed = self
+            .get_outdated_acceptor()
+            .is_none_or(|other| other == node);
+        if is_allowed {
+            self.damaged_acceptor.set(Some(node));
+            self.has_damaged_disk.set(true);
+        }
+        is_allowed
+    }
+
     pub fn record_recovery(&self, node: NodeIndex) {
         if self.damaged_acceptor.get() == Some(node) {
             self.has_damaged_disk.set(false);
@@ -236,6 +256,8 @@ async fn inject_fault(node: NodeIndex) {
         }
         FaultKind::DamageDisk => damage_disk(choose(&cluster.list_nodes(Role::Acceptor))).await,
         FaultKind::DestroyAcceptor => destroy_acceptor(node),
+        FaultKind::SupersedeAcceptor => identity::supersede_acceptor(node).await,
+        FaultKind::SwapAddresses => identity::swap_addresses(node),
         FaultKind::Partition => partition_nodes(&[node], &draw_peers(node), wait_for_undo()).await,
         FaultKind::SlowLinks => slow_down_links(node).await,
         FaultKind::SplitCluster => split_cluster().await,
@@ -399,16 +421,9 @@ async fn restart_node(node: NodeIndex, state: ProcessState) {
 
 async fn damage_disk(node: NodeIndex) {
     let cluster = get_cluster();
-    let faults = &cluster.faults;
-    if faults
-        .get_outdated_acceptor()
-        .is_some_and(|other| other != node)
-        || !node.has_process()
-    {
+    if !node.has_process() || !cluster.faults.reserve_damage(node) {
         return;
     }
-    faults.damaged_acceptor.set(Some(node));
-    faults.has_damaged_disk.set(true);
     kill_process(node, ProcessState::Exited);
     if let Some(disk) = cluster.disks.borrow_mut().get_mut(&node) {
         disk.lose_power();

@@ -13,6 +13,7 @@ use std::collections::BTreeMap;
 use std::rc::Weak;
 use std::time::Duration;
 
+use tenure_protocol::Peer;
 use tenure_protocol::messages::links::NetworkPath;
 
 use crate::runtime::random::{draw_bool, draw_duration, draw_integer};
@@ -41,7 +42,14 @@ pub struct Slowdown {
 /// Returns the relay of `path`, if it has one, and then its destination.
 fn list_hops(path: &NetworkPath) -> Vec<NodeIndex> {
     let addresses = path.relay.iter().chain([&path.address]);
-    addresses.map(|address| NodeIndex::find(address)).collect()
+    addresses
+        .map(|address| NodeIndex::find_by_address(address))
+        .collect()
+}
+
+/// Returns the node at the address of `peer`, unless the handshake finds that it is another.
+pub fn find_peer(peer: &Peer) -> Option<NodeIndex> {
+    Some(NodeIndex::find_by_address(&peer.address)).filter(|node| node.get_id() == peer.id)
 }
 
 #[derive(Default)]

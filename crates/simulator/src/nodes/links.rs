@@ -73,8 +73,9 @@ impl Links {
             for address in addresses {
                 let links = self.clone();
                 start_ping(&address.clone().into(), move |result| {
-                    let round_trip =
-                        result.map(|it| links.describe_round_trip(NodeIndex::find(&address), it));
+                    let round_trip = result.map(|it| {
+                        links.describe_round_trip(NodeIndex::find_by_address(&address), it)
+                    });
                     links
                         .monitor
                         .borrow_mut()

@@ -40,6 +40,7 @@ async fn register_node(role: Role) -> Revision {
     let node = get_current_node();
     let nonce = draw_integer(0..=u64::MAX);
     let mut registration = build_registration(node.get_id(), role, nonce);
+    registration.peer = node.get_peer();
     loop {
         let request = ControllerRequest::Register(registration.clone());
         crate::faults::inject_late_request(&request);

@@ -30,6 +30,8 @@ pub enum ProcessState {
 
 struct Node {
     id: NodeId,
+    /// The name of the node that first had it.
+    address: NodeId,
     state: ProcessState,
     /// Counts every change of `state`.
     transition_count: u32,
@@ -59,6 +61,7 @@ impl NodeIndex {
         NODES.with_borrow_mut(|nodes| {
             nodes.push(Node {
                 id: name.into(),
+                address: name.into(),
                 state: ProcessState::Exited,
                 transition_count: 0,
                 clock_offset: Duration::ZERO,
@@ -69,7 +72,6 @@ impl NodeIndex {
         })
     }
 
-    /// A node's name is both its id and its address.
     pub fn find(name: &str) -> Self {
         let index = NODES.with_borrow(|nodes| nodes.iter().position(|it| it.id.as_str() == name));
         Self(index.expect("only simulated nodes register"))
@@ -79,10 +81,24 @@ impl NodeIndex {
         self.update(|node| node.id.clone())
     }
 
+    pub fn find_by_address(address: &str) -> Self {
+        let is_match = |node: &Node| node.address.as_str() == address;
+        let index = NODES.with_borrow(|nodes| nodes.iter().position(is_match));
+        Self(index.expect("every address has a node"))
+    }
+
     pub fn get_peer(self) -> Peer {
-        let id = self.get_id();
-        let address = id.as_str().into();
-        Peer { id, address }
+        let address = self.update(|node| node.address.as_str().into());
+        Peer {
+            id: self.get_id(),
+            address,
+        }
+    }
+
+    pub fn swap_address(self, other: Self) {
+        let address = self.update(|node| node.address.clone());
+        let address = other.update(|node| std::mem::replace(&mut node.address, address));
+        self.update(|node| node.address = address);
     }
 
     pub fn get_state(self) -> ProcessState {

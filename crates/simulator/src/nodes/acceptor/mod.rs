@@ -37,6 +37,11 @@ pub struct Acceptor {
     /// Signalled by each write, sync and commit.
     changed: Signal,
     is_recovering: Cell<bool>,
+    /// Set once another process has the node's id, address and a new disk. This one still serves its
+    /// open connections, until `is_disconnected` is set.
+    pub is_superseded: Cell<bool>,
+    is_disconnected: Cell<bool>,
+    disconnected: Signal,
     /// Set by the operator.
     pub is_disk_trusted: Cell<bool>,
 }
@@ -64,10 +69,14 @@ pub async fn run_acceptor() {
         pending_replies: RefCell::default(),
         changed: Signal::default(),
         is_recovering: Cell::new(true),
+        is_superseded: Cell::new(false),
+        is_disconnected: Cell::new(false),
+        disconnected: Signal::default(),
         is_disk_trusted: Cell::new(false),
     });
     get_current_node().set_server(acceptor.clone());
     spawn(acceptor.clone().run_group_sync());
+    spawn(acceptor.clone().remove_obsolete_logs());
     acceptor.recover_logs().await;
 }
 
@@ -106,6 +115,17 @@ impl Acceptor {
         self.is_recovering.get()
     }
 
+    pub fn close_connections(&self) {
+        self.is_disconnected.set(true);
+        self.disconnected.notify_all();
+    }
+
+    fn update_disk(&self, update: impl FnOnce(&mut Disk)) {
+        if !self.is_superseded.get() {
+            with_disk(update);
+        }
+    }
+
     pub fn is_log_recovering(&self, database: DatabaseId) -> bool {
         let logs = self.logs.borrow();
         (logs.get(&database)).is_none_or(|log| log.machine.is_recovering())
@@ -134,7 +154,7 @@ impl Acceptor {
         }
         if let Some(entry) = entry {
             log.stored.apply_entry(&entry);
-            with_disk(|disk| disk.unsynced_entries.push_back((database, entry)));
+            self.update_disk(|disk| disk.unsynced_entries.push_back((database, entry)));
             self.written_entry_count.update(|count| count + 1);
             log.required_entry_count = self.written_entry_count.get();
         }
@@ -176,7 +196,7 @@ impl Acceptor {
             self.changed.wait_until(has_entries).await;
             let written_count = self.written_entry_count.get();
             sleep(draw_duration(100, max_sync_time_us)).await;
-            with_disk(|disk| {
+            self.update_disk(|disk| {
                 disk.sync_entries((written_count - synced_count) as usize);
                 if draw_bool(2) {
                     disk.backup = disk.logs.clone();
@@ -200,21 +220,36 @@ impl Acceptor {
         self.wait_until_synced(self.written_entry_count.get()).await;
     }
 
-    /// Follows `tenure_acceptor`: drops the logs that the catalog does not list, and lists the others
-    /// until each counts or has left.
-    async fn recover_logs(&self) {
-        let stored_logs: Vec<_> = (self.logs.borrow().iter())
-            .map(|(database, log)| (*database, log.machine.get_metadata().clone()))
-            .filter(|(_, metadata)| metadata.log != LogExtent::default())
-            .collect();
-        let mut catalog = list_logs().await;
-        for (database, metadata) in stored_logs {
-            if !catalog.iter().any(|listed| listed.database == database) {
-                self.update_log(database, |log| {
-                    (log.machine.remove(metadata.promised_term), ())
-                });
+    /// Follows `tenure_acceptor`: drops each unlisted log once the leader confirms that it is obsolete.
+    async fn remove_obsolete_logs(self: Rc<Self>) {
+        loop {
+            let mut logs: BTreeMap<_, _> = (self.logs.borrow().iter())
+                .map(|(database, log)| (*database, log.machine.get_metadata().clone()))
+                .filter(|(_, metadata)| metadata.log != LogExtent::default())
+                .collect();
+            for listed in list_logs().await {
+                logs.remove(&listed.database);
             }
+            if logs.is_empty() {
+                return;
+            }
+            let terms = logs
+                .iter()
+                .map(|(id, it)| (*id, it.log.history.get_newest().term));
+            let response = call_controller(ControllerRequest::FindObsoleteLogs(terms.collect()));
+            if let Ok(ControllerResponse::ObsoleteLogs(databases)) = response.await {
+                for database in databases {
+                    let term = logs[&database].promised_term;
+                    self.update_log(database, |log| (log.machine.remove(term), ()));
+                }
+            }
+            sleep(RELIST_INTERVAL).await;
         }
+    }
+
+    /// Follows `tenure_acceptor`: lists the logs until each counts or has left.
+    async fn recover_logs(&self) {
+        let mut catalog = list_logs().await;
         loop {
             self.adopt_logs(&catalog).await;
             let mut awaited: BTreeSet<_> = catalog.iter().map(|listed| listed.database).collect();
@@ -233,7 +268,9 @@ impl Acceptor {
         }
         self.wait_until_synced(self.written_entry_count.get()).await;
         self.is_recovering.set(false);
-        get_cluster().faults.record_recovery(get_current_node());
+        if !self.is_superseded.get() {
+            get_cluster().faults.record_recovery(get_current_node());
+        }
     }
 }
 

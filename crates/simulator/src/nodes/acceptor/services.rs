@@ -1,8 +1,10 @@
 //! What writers, page servers and the controller ask of an acceptor.
 
+use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use futures::future::select;
 use tenure_consensus::log::Reply;
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
 use tenure_protocol::messages::append::{AcceptorMessage, ProposerMessage};
@@ -24,9 +26,15 @@ impl Call for OpenAppendStream {
     async fn handle(self, acceptor: Rc<Acceptor>, caller: NodeIndex) -> Self::Response {
         let (Stream(sender, mut receiver), remote) = create_stream(caller, true);
         spawn(async move {
-            while let Some((database, message)) = receiver.receive().await {
-                acceptor.handle_message(&sender, database, message);
-            }
+            let serve_messages = async {
+                while let Some((database, message)) = receiver.receive().await {
+                    acceptor.handle_message(&sender, database, message);
+                }
+            };
+            let disconnection = acceptor
+                .disconnected
+                .wait_until(|| acceptor.is_disconnected.get());
+            select(pin!(disconnection), pin!(serve_messages)).await;
         });
         remote
     }

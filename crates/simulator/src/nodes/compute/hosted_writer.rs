@@ -141,13 +141,17 @@ impl HostedWriter {
             Action::ConnectAcceptors(membership) => {
                 (self.acceptors).replace(membership.iter_peers().cloned().collect());
                 for peer in membership.iter_peers() {
-                    if compute.connect_acceptor(&peer.id) {
-                        self.update(|machine, _| machine.handle_acceptor_connected(&peer.id));
-                    }
+                    let is_open = compute.connect_acceptor(peer);
+                    self.update(|machine, _| match is_open {
+                        true => machine.handle_acceptor_connected(&peer.id),
+                        false => machine.handle_acceptor_disconnected(&peer.id),
+                    });
                 }
             }
             Action::SendToAcceptor(acceptor, message) => {
-                if let Some(Some(sender)) = compute.acceptor_links.borrow().get(&acceptor) {
+                if let Some(peer) = self.acceptors.borrow().iter().find(|it| it.id == acceptor)
+                    && let Some(Some(sender)) = compute.acceptor_links.borrow().get(peer)
+                {
                     sender.send((self.database, message));
                 }
             }

@@ -17,12 +17,14 @@ use tenure_protocol::messages::compute_control::{
     ComputeRequest, ComputeResponse, HandoffProgress, WriterCommand, WriterStatus,
 };
 use tenure_protocol::messages::session::{GatewayMessage, WriterMessage};
-use tenure_protocol::{DatabaseId, Lsn, NodeId, Role, SessionId, WriterId};
+use tenure_protocol::{DatabaseId, Lsn, Peer, Role, SessionId, WriterId};
 
 use super::acceptor::OpenAppendStream;
 use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
-use crate::network::{Backoff, CONNECT_TIMEOUT, Call, Sender, Stream, call_node, create_stream};
+use crate::network::{
+    Backoff, CONNECT_TIMEOUT, Call, Sender, Stream, call_node, create_stream, find_peer,
+};
 use crate::runtime::{NodeIndex, get_current_node, get_local_time, spawn};
 use hosted_writer::HostedWriter;
 
@@ -33,7 +35,7 @@ pub struct Compute {
     writers: RefCell<BTreeMap<WriterId, Rc<HostedWriter>>>,
     tombstones: RefCell<Tombstones>,
     /// `None` while connecting.
-    acceptor_links: RefCell<BTreeMap<NodeId, Option<AppendSender>>>,
+    acceptor_links: RefCell<BTreeMap<Peer, Option<AppendSender>>>,
     gateway_links: RefCell<BTreeMap<LinkId, Sender<(WriterId, WriterMessage)>>>,
     gateway_link_count: Cell<u64>,
 }
@@ -74,7 +76,7 @@ impl Compute {
     }
 
     /// Keeps a connection to `acceptor` while a writer uses it. Returns whether it is open now.
-    fn connect_acceptor(self: &Rc<Self>, acceptor: &NodeId) -> bool {
+    fn connect_acceptor(self: &Rc<Self>, acceptor: &Peer) -> bool {
         let mut links = self.acceptor_links.borrow_mut();
         let link = links.entry(acceptor.clone()).or_insert_with(|| {
             spawn(self.clone().maintain_acceptor_link(acceptor.clone()));
@@ -83,34 +85,38 @@ impl Compute {
         link.is_some()
     }
 
-    async fn maintain_acceptor_link(self: Rc<Self>, acceptor: NodeId) {
+    async fn maintain_acceptor_link(self: Rc<Self>, acceptor: Peer) {
         let list_users = || {
             let mut writers = self.list_writers();
-            writers.retain(|it| it.acceptors.borrow().iter().any(|peer| peer.id == acceptor));
+            writers.retain(|it| it.acceptors.borrow().contains(&acceptor));
             writers
         };
         let set_sender =
             |sender| (self.acceptor_links.borrow_mut()).insert(acceptor.clone(), sender);
         let mut backoff = Backoff::default();
         while !list_users().is_empty() {
-            let stream = call_node((&acceptor).into(), OpenAppendStream, CONNECT_TIMEOUT).await;
-            if let Some(Stream(sender, mut receiver)) = stream {
+            if let Some(node) = find_peer(&acceptor)
+                && let Some(Stream(sender, mut receiver)) =
+                    call_node(node, OpenAppendStream, CONNECT_TIMEOUT).await
+            {
                 set_sender(Some(sender));
                 for writer in list_users() {
-                    writer.update(|machine, _| machine.handle_acceptor_connected(&acceptor));
+                    writer.update(|machine, _| machine.handle_acceptor_connected(&acceptor.id));
                 }
-                while let Some((database, message)) = receiver.receive().await {
+                let mut is_current = true;
+                while is_current && let Some((database, message)) = receiver.receive().await {
                     backoff = Backoff::default();
                     for writer in self.writers.borrow().values() {
                         if writer.database == database {
                             let message = message.clone();
-                            writer.update(|it, _| it.handle_acceptor_message(&acceptor, message));
+                            is_current &= writer
+                                .update(|it, _| it.handle_acceptor_message(&acceptor.id, message));
                         }
                     }
                 }
                 set_sender(None);
                 for writer in list_users() {
-                    writer.update(|machine, _| machine.handle_acceptor_disconnected(&acceptor));
+                    writer.update(|machine, _| machine.handle_acceptor_disconnected(&acceptor.id));
                 }
             }
             backoff.wait().await;

@@ -203,6 +203,7 @@ impl Leader {
         request: C,
         timeout: Duration,
     ) -> Option<C::Response> {
+        network::find_peer(peer)?;
         let relayed_paths = self
             .detector
             .borrow()

@@ -66,7 +66,9 @@ impl Leader {
             start_ping(&target.path.clone(), move |ping| {
                 let node = NodeIndex::from(&target.node);
                 let result = match ping {
-                    Ok(elapsed) if node.is_running() => {
+                    Ok(elapsed)
+                        if node.is_running() && node.get_peer().address == target.path.address =>
+                    {
                         let round_trip = Links::get(leader.node).describe_round_trip(node, elapsed);
                         ProbeResult::Answered(answer_probe(node, probe), round_trip)
                     }
