@@ -22,4 +22,5 @@ and it would take the id back.
 **Cost.** Two fields and a request of cluster version 4. A removed node whose process still runs now rejoins by itself.
 
 **Tests.** `superseded_acceptor_stops_counting_and_does_not_take_its_id_back` and
-`gateway_that_was_removed_while_paused_closes_its_sessions_and_rejoins` in `tests/recovery/node_identity.rs`.
+`gateway_that_was_removed_while_paused_closes_its_sessions_and_rejoins` in `tests/recovery/node_identity.rs`. The simulator
+supersedes acceptors, and without the grant's incarnations, 7 of 2,000 seeds fail.
