@@ -18,6 +18,24 @@ pub const PATCHES: &[(&str, &str)] = &[
          finder.xSelectCallback = sqlite3SelectWalkFail; \
          if( sqlite3WalkExpr(&finder, pExpr)==WRC_Abort ) continue; }",
     ),
+    // `table_list` has the order of a hash table, which depends on the connection's history. A replay on
+    // another connection must get the same rows.
+    (
+        "static const char *actionName(u8 action){",
+        "static int compareTableNames(const void *pLeft, const void *pRight){ \
+         return strcmp((*(Table*const*)pLeft)->zName, (*(Table*const*)pRight)->zName); } $0",
+    ),
+    (
+        "for(k=sqliteHashFirst(pHash); k; k=sqliteHashNext(k) ){\n        \
+         Table *pTab = sqliteHashData(k);\n        const char *zType;",
+        "int iTab, nTab = 0; \
+         Table **apTab = sqlite3ParserAddCleanup(pParse, sqlite3DbFree, \
+         sqlite3DbMallocZero(db, (sqliteHashCount(pHash)+1)*sizeof(Table*))); \
+         if( apTab==0 || db->mallocFailed ) break; \
+         for(k=sqliteHashFirst(pHash); k; k=sqliteHashNext(k)) apTab[nTab++] = sqliteHashData(k); \
+         qsort(apTab, nTab, sizeof(Table*), compareTableNames); \
+         for(iTab=0; iTab<nTab; iTab++){ Table *pTab = apTab[iTab]; const char *zType;",
+    ),
     // A seek-scan omits the second pass that `NULLS LAST` needs.
     ("nInMul<2 && OptimizationEnabled(db, SQLITE_SeekScan)", "0"),
     // To estimate a row count, the planner would call a function with arguments that it has converted to

@@ -97,6 +97,8 @@ pub struct Task {
     pub rowid_source: RefCell<Option<RowidSource>>,
     /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
     pub match_count: Cell<u64>,
+    /// FTS5 has stored an option. It keeps that in the connection even if the private pages are dropped.
+    pub has_changed_table_option: Cell<bool>,
     /// Bounds the size of the values that one instruction can process.
     pub largest_allocation_size: Cell<usize>,
     /// The last large value that a function built outside SQLite's memory, where it may yield.
@@ -143,6 +145,7 @@ impl Task {
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
             match_count: Cell::new(0),
+            has_changed_table_option: Cell::new(false),
             step_time_us: Cell::new(None),
             interrupt: Cell::new(None),
             waker: Cell::new(None),

@@ -213,3 +213,7 @@ impl Trace {
 pub fn create_stop_error() -> SqlError {
     SqlError::new(SqlState::QUERY_CANCELED, "the statement must run again")
 }
+
+pub fn is_stop_error(error: &SqlError) -> bool {
+    *error == create_stop_error()
+}

@@ -140,6 +140,7 @@ pub enum Step {
     Execute(Execution),
     /// Continues a suspended [`Execution`] of the open transaction.
     Fetch(RowLimit),
+    /// The cursor need not exist. Like a first read, this fixes the transaction's snapshot.
     CloseCursor(CursorId),
     /// Drops the session's temp objects.
     DiscardTempObjects,
@@ -208,6 +209,11 @@ impl Execution {
 /// Names a suspended statement within a session. The gateway assigns it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct CursorId(pub u32);
+
+impl CursorId {
+    /// No portal has this cursor.
+    pub const UNUSED: Self = Self(u32::MAX);
+}
 
 /// Suspends a statement after `row_count` rows, which may be zero. Inside a transaction it stays
 /// open as `cursor`; outside one, the remaining rows are discarded and the statement commits.

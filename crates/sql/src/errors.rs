@@ -95,6 +95,17 @@ const HINT_PATTERNS: &[(&str, &str)] = &[
     ),
 ];
 
+/// Returns whether the error comes from the circumstances of an execution, and not from the data.
+pub fn is_transient(error: &SqlError) -> bool {
+    [
+        SqlState::QUERY_CANCELED,
+        SqlState::SERIALIZATION_FAILURE,
+        SqlState::IO_ERROR,
+        SqlState::OUT_OF_MEMORY,
+    ]
+    .contains(&error.state)
+}
+
 /// Returns the error that a client receives for SQLite's `extended_code` and `message`.
 pub fn map_error(extended_code: i32, message: &str) -> SqlError {
     let state = match (extended_code & 0xff, extended_code >> 8) {

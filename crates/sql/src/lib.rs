@@ -55,7 +55,7 @@ pub use copy::{
 pub use datetime::{load_time_zone, parse_time_zone};
 pub use ddl::is_schema_edit;
 pub use environment::{Environment, NoEnvironment};
-pub use errors::{encode_function_error, map_error};
+pub use errors::{encode_function_error, is_transient, map_error};
 pub use execute::bind_arguments;
 pub use functions::{
     AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,

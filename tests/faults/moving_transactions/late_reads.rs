@@ -95,3 +95,35 @@ async fn read_finishes_on_a_writer_that_is_deposed_before_it_hears_of_its_succes
     run_script(&client, &format!("{}; COMMIT", format_deposit(2, 5))).await;
     assert_eq!(bank.read_balances().await, ["0", "5", "0"]);
 }
+
+#[tokio::test]
+async fn read_on_the_old_node_follows_a_change_of_page_servers() {
+    const ROW_COUNT: usize = 70_000;
+    let bank = Bank::start().await;
+    let [first, second] = bank.list_node_ids("page-server").try_into().unwrap();
+    let drain_node = async |node: &str| {
+        (bank
+            .post(&format!("/v1/nodes/{node}/drain"), json!({}))
+            .await)
+            .expect_status(202);
+        wait_until("the page server is empty", async || {
+            count_databases(&bank, node).await == 0
+        })
+        .await;
+    };
+    // The table exceeds the writer's cache.
+    let sql = format!(
+        "CREATE TABLE item AS SELECT hex(zeroblob(500)) AS padding FROM generate_series(1, {ROW_COUNT})"
+    );
+    let client = bank.open_session(&sql).await;
+    drain_node(&first).await;
+    let rows = client
+        .query_typed_raw::<i64, _>("SELECT * FROM item", [])
+        .await
+        .unwrap();
+    bank.move_writer(NAME).await;
+    bank.delete(&format!("/v1/nodes/{first}/drain")).await;
+    drain_node(&second).await;
+    bank.kill_node(&second).await;
+    assert_eq!(rows.try_collect::<Vec<_>>().await.unwrap().len(), ROW_COUNT);
+}

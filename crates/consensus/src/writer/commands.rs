@@ -9,6 +9,12 @@ use super::{Action, Phase, Timestamp, Writer};
 
 impl Writer {
     pub fn handle_command(&mut self, command: WriterCommand, now: Timestamp) -> ComputeResponse {
+        // A writer that has moved needs the page servers for its late reads.
+        if let WriterCommand::Configure(config) = &command
+            && config.revision > self.config.revision
+        {
+            self.config = config.clone();
+        }
         match command {
             WriterCommand::Remove => {
                 self.exit_after_late_reads(now);
@@ -20,9 +26,6 @@ impl Writer {
                 return ComputeResponse::Unknown;
             }
             WriterCommand::GetStatus => return ComputeResponse::Status(self.get_status(now)),
-            WriterCommand::Configure(config) if config.revision > self.config.revision => {
-                self.config = config
-            }
             WriterCommand::RenewTerm(term) if self.get_held_term() == Some(term) => {
                 self.begin_renewal()
             }

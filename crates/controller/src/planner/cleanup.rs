@@ -34,7 +34,10 @@ impl Pass<'_> {
             } else if self.is_due(cleanup) {
                 match self.call_node(Revision::ZERO, self.build_cleanup_call(cleanup)) {
                     Some(_) => finished.push(cleanup.clone()),
-                    None => is_call_pending = true,
+                    None => {
+                        is_call_pending = true;
+                        self.configure_late_reader(cleanup);
+                    }
                 }
             }
         }
@@ -42,6 +45,20 @@ impl Pass<'_> {
             && (!is_call_pending || self.has_elapsed(Timer::CleanupBatch, BATCH_DELAY))
         {
             self.propose_command(DatabaseCommand::FinishCleanups(finished));
+        }
+    }
+
+    /// A writer that outlasts its removal still has reads, for which it must know the page servers.
+    fn configure_late_reader(&mut self, cleanup: &Cleanup) {
+        if let Cleanup::RemoveWriter {
+            writer,
+            is_retiring: true,
+        } = cleanup
+            && self.has_elapsed(Timer::Retirement(writer.location.id), 2 * RETIREMENT_DELAY)
+        {
+            let command = WriterCommand::Configure(self.nodes.resolve_config(self.database));
+            let request = ComputeRequest::Writer(writer.location.id, command);
+            self.call_node(Revision::ZERO, build_compute_call(writer, request));
         }
     }
 

@@ -51,6 +51,8 @@ pub struct Connection {
     pub view: Rc<PageView>,
     pub temp: TempState,
     pub pending_violations: PendingViolations,
+    /// The transaction has set `defer_foreign_keys`, under which SQLite compiles no `RESTRICT`.
+    pub has_deferred_keys: bool,
     plans: StatementCache<Rc<Plan>>,
     templates: TemplateCache,
     relations: Rc<RelationCache>,
@@ -81,6 +83,7 @@ impl Connection {
             view,
             temp: TempState::default(),
             pending_violations: PendingViolations::default(),
+            has_deferred_keys: false,
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
             relations: Rc::default(),
@@ -103,7 +106,9 @@ impl Connection {
     ) -> Result<T, SqlError> {
         self.view.check_base()?;
         coroutine::run(task, || {
+            (self.handle).set_last_insert_rowid(task.state.get().last_insert_rowid);
             let result = function(self);
+            self.is_shareable &= !task.has_changed_table_option.take();
             if task.is_committing() {
                 self.refresh_temp_state();
                 self.has_uncommitted_schema &= result.is_err() || !self.handle.is_autocommit();
@@ -119,6 +124,9 @@ impl Connection {
         self.pending_violations = PendingViolations::default();
         self.discard_uncommitted_schema();
         self.has_uncommitted_schema = false;
+        if std::mem::take(&mut self.has_deferred_keys) {
+            (self.plans, self.templates) = Default::default();
+        }
         // A rollback reads only memory.
         if !self.handle.is_autocommit() {
             self.handle.execute_cached("ROLLBACK")?;

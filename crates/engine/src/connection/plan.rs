@@ -16,6 +16,7 @@ use tenure_sql::{Insert, ParameterSource, Translation, oid};
 use super::Connection;
 use super::foreign_keys::KeyEnforcement;
 use super::row_access::RowAccess;
+use crate::locks::TableKey;
 use crate::sqlite::{Effects, Statement, TableUse};
 
 /// A statement that is described without parameter types takes two entries.
@@ -112,8 +113,18 @@ impl Plan {
         Ok(plan)
     }
 
-    pub fn is_explain(&self) -> bool {
-        (self.statement.as_ref()).is_some_and(|statement| statement.borrow().is_explain())
+    /// Returns whether its rows depend on the connection that runs it, and on no table.
+    pub fn describes_connection(&self) -> bool {
+        let TableUse {
+            read_tables,
+            nested_read_tables,
+            ..
+        } = &*self.table_use;
+        let is_list = |table: &TableKey| *table == TableKey::new(b"pragma_module_list");
+        self.effects.lists_modules
+            && self.is_read_only
+            && read_tables.iter().chain(nested_read_tables).all(is_list)
+            || (self.statement.as_ref()).is_some_and(|statement| statement.borrow().is_explain())
     }
 
     pub fn is_script(&self) -> bool {
@@ -136,11 +147,13 @@ impl Plan {
             && matches!(self.key_enforcement, KeyEnforcement::None)
     }
 
-    /// SQLite computes the result of many PRAGMAs when it compiles them.
+    /// SQLite computes the result of many PRAGMAs when it compiles them, and translation converts the
+    /// literals of a definition with the session's time zone and clock.
     pub(super) fn is_reusable(&self) -> bool {
         !self.effects.has_pragma
             && !self.effects.checks_integrity
             && !self.effects.changes_schema
+            && !self.translation.is_definition
             && !self.is_running.get()
     }
 }

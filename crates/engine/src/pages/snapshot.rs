@@ -86,6 +86,10 @@ impl Snapshot {
         numbers.filter_map(copy_page).take(max_count).collect()
     }
 
+    pub fn record_header_read(&self) {
+        self.read_set.borrow_mut().insert(HEADER_PAGE);
+    }
+
     pub fn has_reads(&self) -> bool {
         !self.read_set.borrow().is_empty()
     }

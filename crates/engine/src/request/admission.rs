@@ -12,6 +12,7 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SqlError};
 use tenure_sql::is_schema_statement;
 
 use super::RunningRequest;
+use super::early_lock::EarlyLock;
 use super::replay::is_transient;
 use crate::connection::Plan;
 use crate::locks::{LockMode, LockPurpose, LockRequest, LockTarget, RowKey, TableKey};
@@ -131,6 +132,10 @@ impl RunningRequest<'_> {
             admission.plan = None;
             self.rebuild_workspace_if_needed().await?;
             self.advance_unused_snapshot().await?;
+            // Only a transaction with a log can compare the rows of a reopened cursor.
+            if self.get_log().is_some_and(|log| !log.has_space_for(step)) {
+                self.reopen_evicted_cursors(None).await?;
+            }
             let Step::Execute(execution) = step else {
                 return match step {
                     Step::Fetch(_) | Step::RollbackToSavepoint(_) | Step::DiscardTempObjects => {
@@ -207,6 +212,10 @@ impl RunningRequest<'_> {
         }
         if !can_lock_rows {
             return self.become_exclusive().await.map(|()| Readiness::Restart);
+        } else if self.is_uncontended_batch(lookahead) {
+            self.become_exclusive().await?;
+            self.record_early_lock();
+            return Ok(Readiness::Restart);
         }
         let request = LockRequest::new(LockTarget::Schema, LockMode::Shared, LockPurpose::Read);
         (self.acquire_lock(&request).await)
@@ -220,6 +229,7 @@ impl RunningRequest<'_> {
     /// statements share one SQLite transaction.
     fn is_uncontended_batch(&self, lookahead: Lookahead<'_>) -> bool {
         lookahead.has_commit
+            && matches!(self.early_lock, EarlyLock::Allowed)
             && !lookahead.may_take_advisory_lock()
             && !(self.shared.get_locks()).is_requested(&LockTarget::Schema, LockMode::Shared)
     }
@@ -236,7 +246,6 @@ impl RunningRequest<'_> {
             && transaction.workspace.residence == Residence::Detached
             && !transaction.workspace.defers_foreign_keys
             && !has_temp_objects
-            && !self.is_uncontended_batch(lookahead)
             && !lookahead.has_schema_statement()
             && self.has_private_space_for(step)?)
     }

@@ -61,6 +61,7 @@ impl RunningRequest<'_> {
                     rows.is_empty().then(|| change_count.unwrap_or(row_count))
                 }
             };
+            self.output_row_count = row_count;
             if let Some(row_count) = done_count {
                 self.outputs.push(Output::Done { row_count });
                 return Ok(());
@@ -90,6 +91,14 @@ impl RunningRequest<'_> {
             )
         })?;
         self.send_rows(cursor, Some(limit), sink).await
+    }
+
+    pub(super) fn close_cursor(&mut self, id: CursorId) {
+        self.remove_cursor(id);
+        let transaction = self.session.transaction.as_ref();
+        if let Some(snapshot) = transaction.and_then(|it| it.workspace.snapshot.as_ref()) {
+            snapshot.record_header_read();
+        }
     }
 
     pub(super) fn remove_cursor(&mut self, id: CursorId) -> Option<Cursor> {

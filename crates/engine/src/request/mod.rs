@@ -11,6 +11,7 @@ mod batch;
 mod commit;
 mod commit_batch;
 mod cursor;
+mod early_lock;
 mod output;
 mod prediction;
 mod read_locks;
@@ -32,6 +33,7 @@ use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use self::admission::Lookahead;
 pub use self::batch::execute_batch;
+use self::early_lock::EarlyLock;
 use self::output::OutputBuffer;
 pub use self::transaction::create_conflict_error;
 use crate::connection::Plan;
@@ -40,6 +42,7 @@ use crate::locks::Ticket;
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task, create_suspension_error, is_suspension_error};
+use crate::trace::{create_stop_error, is_stop_error};
 use crate::transaction::Phase;
 use crate::{Completion, OutputSink};
 
@@ -96,6 +99,14 @@ fn can_observe_data(step: &Step) -> bool {
     )
 }
 
+enum StepOutcome {
+    Finished,
+    /// By a freeze. The step has had no effect.
+    Suspended,
+    /// It was stopped, because an [`EarlyLock`] must not be held while a client reads.
+    NeedsPartial,
+}
+
 struct RunningRequest<'a> {
     shared: &'a Shared,
     id: SessionId,
@@ -113,6 +124,9 @@ struct RunningRequest<'a> {
     is_lock_missing: bool,
     /// The plan of the statement that is about to run, if admission has looked it up.
     prepared_plan: Option<Rc<Plan>>,
+    early_lock: EarlyLock,
+    /// The rows that the last statement or fetch has added to the outputs.
+    output_row_count: u64,
     /// Present once the current step has waited for a lock.
     ticket: Option<Ticket>,
     /// The part of `lock_timeout` that the step used before a freeze suspended its wait.
@@ -166,6 +180,8 @@ impl<'a> RunningRequest<'a> {
             can_defer_misses: false,
             is_lock_missing: false,
             prepared_plan: None,
+            early_lock: EarlyLock::default(),
+            output_row_count: 0,
             ticket,
             suspended_wait_time: wait_time.unwrap_or_default(),
             is_finished: false,
@@ -221,7 +237,8 @@ impl<'a> RunningRequest<'a> {
             .steps
             .iter()
             .rposition(|step| matches!(step, Step::Commit));
-        for (index, step) in request.steps.iter().enumerate() {
+        let mut index = 0;
+        while let Some(step) = request.steps.get(index) {
             // A step that ends a transaction frees memory, and is never refused.
             if let (Some(Err(error)), Step::Execute(_) | Step::Describe { .. }) =
                 (&reservation, step)
@@ -232,21 +249,22 @@ impl<'a> RunningRequest<'a> {
                 steps: &request.steps[index + 1..],
                 has_commit: commit_index > Some(index),
             };
-            if !(self.try_run_step(step, lookahead, request.timeouts.statement_ms, sink)).await? {
-                return Ok(Some(index));
+            match (self.try_run_step(step, lookahead, request.timeouts.statement_ms, sink)).await? {
+                StepOutcome::Finished => index += 1,
+                StepOutcome::Suspended => return Ok(Some(index)),
+                StepOutcome::NeedsPartial => index -= self.release_early_lock(),
             }
         }
         Ok(None)
     }
 
-    /// Returns false if a freeze suspended the step, which then has had no effect.
     async fn try_run_step(
         &mut self,
         step: &Step,
         lookahead: Lookahead<'_>,
         timeout_ms: u32,
         sink: &mut impl OutputSink,
-    ) -> Result<bool, SqlError> {
+    ) -> Result<StepOutcome, SqlError> {
         let opens_cursor = matches!(step, Step::Execute(it) if it.row_limit.is_some());
         let was_in_transaction = self.session.transaction.is_some();
         let mobility = (self.session.get_mobility(self.shared, true))
@@ -270,6 +288,9 @@ impl<'a> RunningRequest<'a> {
             Step::Execute(_) => self.run_autocommit_statement(step, sink).await,
             _ => self.run_step(step, sink).await,
         };
+        if result.as_ref().is_err_and(is_stop_error) && self.must_release_early_lock() {
+            return Ok(StepOutcome::NeedsPartial);
+        }
         let ticket = self.ticket.take();
         let wait_time = std::mem::take(&mut self.suspended_wait_time);
         if result.as_ref().is_err_and(is_suspension_error) && self.task.get_interrupt().is_some() {
@@ -288,13 +309,14 @@ impl<'a> RunningRequest<'a> {
             }
             // A cancel or an abort that followed the freeze takes precedence.
             if self.task.get_interrupt() == Some(Interrupt::Suspend) {
-                return Ok(false);
+                return Ok(StepOutcome::Suspended);
             }
             return self
                 .finish_step(step, self.task.check_interrupt())
-                .map(|()| true);
+                .map(|()| StepOutcome::Finished);
         }
-        self.finish_step(step, result).map(|()| true)
+        self.finish_step(step, result)
+            .map(|()| StepOutcome::Finished)
     }
 
     fn finish_step(&mut self, step: &Step, result: Result<(), SqlError>) -> Result<(), SqlError> {
@@ -335,7 +357,7 @@ impl<'a> RunningRequest<'a> {
                 sql,
                 parameter_types,
             } => self.describe_statement(sql, parameter_types).await?,
-            Step::CloseCursor(id) => drop(self.remove_cursor(*id)),
+            Step::CloseCursor(id) => self.close_cursor(*id),
             Step::Begin(mode) => self.begin_transaction(*mode).await?,
             Step::Commit => self.commit_transaction().await?,
             Step::Rollback => self.end_transaction(),
@@ -352,6 +374,8 @@ impl<'a> RunningRequest<'a> {
     async fn flush_outputs(&mut self, sink: &mut impl OutputSink) -> Result<(), SqlError> {
         if !self.outputs.is_full() {
             return Ok(());
+        } else if self.must_release_early_lock() {
+            return Err(create_stop_error());
         }
         self.task.trace.mark_large_result();
         self.task.trace.check_stop()?;

@@ -20,9 +20,7 @@ pub struct OutputBuffer {
 
 impl OutputBuffer {
     pub fn push(&mut self, output: Output) {
-        if let Some(hasher) = &mut self.hasher {
-            hash_output(hasher, &output);
-        }
+        self.extend_digest(&output);
         self.size += output.get_size();
         self.outputs.push(output);
     }
@@ -43,6 +41,13 @@ impl OutputBuffer {
 
     pub fn start_digest(&mut self, key: DigestKey) {
         self.hasher = Some(Box::new(SipHasher13::new_with_key(&key.0)));
+    }
+
+    /// Adds `output` to the digest without sending it.
+    pub fn extend_digest(&mut self, output: &Output) {
+        if let Some(hasher) = &mut self.hasher {
+            hash_output(hasher, output);
+        }
     }
 
     /// Returns the digest of the outputs since [`Self::start_digest`], including those taken.

@@ -11,6 +11,7 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Output, Step};
 use tenure_protocol::{Lsn, SqlError, SqlState};
+pub(super) use tenure_sql::is_transient;
 
 use super::RunningRequest;
 use super::transaction::create_conflict_error;
@@ -34,17 +35,6 @@ pub(super) enum ReplayBase {
     Head,
 }
 
-/// Returns whether the error comes from the circumstances of an execution, and not from the data.
-pub(super) fn is_transient(error: &SqlError) -> bool {
-    [
-        SqlState::QUERY_CANCELED,
-        SqlState::SERIALIZATION_FAILURE,
-        SqlState::IO_ERROR,
-        SqlState::OUT_OF_MEMORY,
-    ]
-    .contains(&error.state)
-}
-
 impl RunningRequest<'_> {
     pub(super) async fn trace_step(
         &mut self,
@@ -62,7 +52,12 @@ impl RunningRequest<'_> {
         if let Some(key) = self.get_log().map(|log| log.digest_key) {
             self.outputs.start_digest(key);
         }
+        self.output_row_count = 0;
         let result = self.run_step(step, sink).await;
+        if result.as_ref().is_err_and(is_transient) {
+            // See `log_interrupted_rows`.
+            self.outputs.extend_digest(&Output::Suspended);
+        }
         self.task.inserted_rows.take();
         let mut footprint = self.task.trace.finish();
         footprint.digest = self.outputs.finish_digest();
@@ -258,11 +253,14 @@ impl RunningRequest<'_> {
         self.shared.replayed_step_count.update(|count| count + 1);
         let has_sent_partial = self.task.progress.has_sent_partial.get();
         let (outputs, inputs) = (std::mem::take(&mut self.outputs), logged.inputs.clone());
+        let early_lock = std::mem::take(&mut self.early_lock);
         let (result, mut footprint) =
             (self.trace_step(&logged.step, inputs, options, &mut DiscardingSink)).await;
-        self.outputs = outputs;
+        (self.outputs, self.early_lock) = (outputs, early_lock);
         self.task.progress.has_sent_partial.set(has_sent_partial);
         match result {
+            // The step has become a write, such as `DROP TABLE IF EXISTS` of a new table.
+            _ if std::mem::take(&mut self.is_lock_missing) => return Ok(false),
             // A recorded rowid is in use. An abort gives the same state, and is noticed later.
             Err(error) if error.state == SqlState::SERIALIZATION_FAILURE => return Ok(false),
             Err(error) if is_transient(&error) => return Err(error),

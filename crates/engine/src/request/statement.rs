@@ -110,7 +110,7 @@ impl RunningRequest<'_> {
             self.outputs.push(describe_plan(&plan, &columns));
         }
         // Its rows depend on the connection, so a replay must not compare them.
-        if self.session.transaction.is_some() && plan.is_explain() {
+        if self.session.transaction.is_some() && plan.describes_connection() {
             self.outputs.finish_digest();
         }
         self.send_rows(cursor, execution.row_limit, sink).await
@@ -209,12 +209,7 @@ impl RunningRequest<'_> {
     ) -> Result<Option<(Cursor, Rc<[Column]>)>, SqlError> {
         // Outside a transaction, `FOR UPDATE` is buffered like a write, to release the lock sooner.
         if plan.is_read_only && (self.session.transaction.is_some() || !plan.needs_write_lock) {
-            let bind_plan = |connection: &mut Connection, task: &Task| {
-                connection
-                    .handle
-                    .set_last_insert_rowid(task.state.get().last_insert_rowid);
-                RunningPlan::start(plan, execution)
-            };
+            let bind_plan = |_: &mut Connection, _: &Task| RunningPlan::start(plan, execution);
             let running_plan = self.run_in_transaction(Effect::Read, bind_plan).await?;
             let columns = running_plan.get_columns();
             return Ok(Some((Cursor::Streaming(running_plan), columns)));
@@ -340,6 +335,7 @@ impl RunningRequest<'_> {
             if let Some(transaction) = &mut self.session.transaction {
                 transaction.workspace.defers_foreign_keys = is_deferred;
             }
+            self.get_connection().0.has_deferred_keys = true;
             let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
             self.execute_if_attached(&sql).await?;
         }

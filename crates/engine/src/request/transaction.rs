@@ -6,15 +6,16 @@
 
 use std::time::Duration;
 
-use tenure_protocol::statement::{SessionState, Step, TransactionMode};
+use tenure_protocol::statement::{CursorId, Output, RowLimit, SessionState, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::RunningRequest;
 use super::admission::{Admission, Lookahead, is_replayable};
+use super::output::compute_digest;
 use super::verdict::Verdict;
 use crate::OutputSink;
 use crate::connection::Connection;
-use crate::trace::{Footprint, Inputs, TraceOptions};
+use crate::trace::{Footprint, Inputs, TraceOptions, is_stop_error};
 use crate::transaction::{
     Cost, LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet,
 };
@@ -50,6 +51,7 @@ impl Workspace {
         }
         self.residence = Residence::Attached;
         connection.pending_violations = Default::default();
+        connection.has_deferred_keys |= self.defers_foreign_keys;
         let handle = &connection.handle;
         let savepoint_count = if is_private { 0 } else { self.savepoints.len() };
         let begin = || {
@@ -126,6 +128,7 @@ impl RunningRequest<'_> {
     pub(super) fn end_transaction(&mut self) {
         self.has_committed |= self.task.is_committing();
         self.session.end_transaction(self.shared, self.id);
+        self.discard_checkpoint();
         self.task.progress.is_writing.set(false);
     }
 
@@ -158,7 +161,9 @@ impl RunningRequest<'_> {
             let attempt = self.run_attempt(step, &mut admission, sink).await;
             self.task.set_miss_deferral(false);
             let (miss, attempt) = (self.task.deferred_miss.take(), attempt?);
-            if let (Some(miss), Err(_)) = (miss, &attempt.result) {
+            if attempt.result.as_ref().is_err_and(is_stop_error) && self.must_release_early_lock() {
+                return attempt.result;
+            } else if let (Some(miss), Err(_)) = (miss, &attempt.result) {
                 // Old snapshots miss often, and would otherwise hold all of the pool's connections.
                 self.undo_attempt(step, &attempt);
                 self.session.release_connection(self.shared);
@@ -174,6 +179,7 @@ impl RunningRequest<'_> {
             };
             if !matches!(verdict, Ok(Verdict::Keep)) {
                 self.undo_attempt(step, &attempt);
+                self.log_interrupted_rows(step, &attempt);
             }
             match verdict? {
                 Verdict::Keep => return self.keep_attempt(step, attempt),
@@ -271,6 +277,47 @@ impl RunningRequest<'_> {
         }
     }
 
+    /// The client may have rows of an undone step, and go on from a savepoint. Logs the step as a
+    /// cursor that was closed after those rows, so that a validation compares them.
+    fn log_interrupted_rows(&mut self, step: &Step, attempt: &Attempt) {
+        if !self.task.progress.has_sent_partial.get() || self.output_row_count == 0 {
+            return;
+        }
+        let (mut step, account) = (
+            StepLog::copy_step(step),
+            &self.shared.task_context.memory_account,
+        );
+        let limit = match &mut step {
+            Step::Execute(execution) => execution.row_limit.get_or_insert(RowLimit {
+                cursor: CursorId::UNUSED,
+                row_count: 0,
+            }),
+            Step::Fetch(limit) => limit,
+            _ => return,
+        };
+        limit.row_count = (self.output_row_count.try_into()).unwrap_or(RowLimit::UNLIMITED);
+        let (close_step, footprint) = (Step::CloseCursor(limit.cursor), &attempt.footprint);
+        let Some(log) = self.get_log() else {
+            return;
+        };
+        let close_digest = compute_digest(log.digest_key, &[Output::Done { row_count: 0 }]);
+        log.cost += attempt.cost;
+        for (step, inputs, digest) in [
+            (step, footprint.inputs.clone(), footprint.digest),
+            (close_step, Inputs::default(), close_digest),
+        ] {
+            let logged = LoggedStep {
+                step,
+                inputs,
+                digest,
+                result: Ok(()),
+                is_query: false,
+                pages: None,
+            };
+            log.append_step(logged, account);
+        }
+    }
+
     fn keep_attempt(&mut self, step: &Step, attempt: Attempt) -> Result<(), SqlError> {
         self.confirm_predictions(&attempt.writes);
         let may_depend_on_writes = self.may_depend_on_writes(step);
@@ -281,6 +328,7 @@ impl RunningRequest<'_> {
         transaction.workspace.add_writes(attempt.writes, account);
         transaction.log.take_if(|log| !log.has_space_for(step));
         let Some(log) = &mut transaction.log else {
+            self.discard_checkpoint();
             return attempt.result;
         };
         let is_query = match step {

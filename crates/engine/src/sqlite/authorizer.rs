@@ -41,6 +41,8 @@ pub struct Effects {
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
     pub checks_integrity: bool,
+    /// It runs `module_list`, which has the modules that the connection has used.
+    pub lists_modules: bool,
     /// It reads a rowid that is no column, or `last_insert_rowid()`.
     pub reads_rowid: bool,
     /// It may read the session's counters, or those of the file header.
@@ -148,6 +150,7 @@ impl Authorizer {
         };
         effects.reads_counters |=
             pragma.is_some() || action == ffi::SQLITE_FUNCTION && is_listed(COUNTER_FUNCTIONS);
+        effects.lists_modules |= pragma.is_some_and(|it| it.eq_ignore_ascii_case("module_list"));
         effects.checks_integrity |= pragma.is_some_and(|name| {
             INTEGRITY_PRAGMAS
                 .iter()

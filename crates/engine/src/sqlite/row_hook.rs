@@ -56,6 +56,14 @@ pub(super) unsafe extern "C" fn handle_row_write(
     let old_row = (!is_insert).then_some((old_rowid, false));
     let new_row = (is_insert || new_rowid != old_rowid).then_some((new_rowid, true));
     with_current_task(|task| {
+        // FTS5's table of options has no rowids.
+        if new_rowid == 0
+            && unsafe { CStr::from_ptr(table) }
+                .to_bytes()
+                .ends_with(b"_config")
+        {
+            task.has_changed_table_option.set(true);
+        }
         let locks = &task.context.locks;
         for (rowid, is_insert) in old_row.into_iter().chain(new_row) {
             let Some(session) = task.autocommit_session.get() else {

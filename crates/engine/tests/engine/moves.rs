@@ -181,7 +181,7 @@ async fn reader_without_a_log_conflicts_only_with_a_write_to_its_pages() {
     }
 }
 
-async fn fill_log(client: &mut Client) {
+pub async fn fill_log(client: &mut Client) {
     let sql = format!("SELECT 1 -- {}", "x".repeat(1 << 20));
     for _ in 0..17 {
         client.query(&sql).await;

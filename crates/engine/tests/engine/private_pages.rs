@@ -255,3 +255,42 @@ async fn rolled_back_reuse_of_free_pages_is_invisible_to_an_older_snapshot() {
     }
     assert_eq!(reader.query("SELECT sum(a) FROM t").await, ["200"]);
 }
+
+/// A gateway sends this for `DECLARE`, and runs the query at the first fetch or write.
+async fn declare_cursor(client: &mut Client, sql: &str) {
+    client.query("BEGIN").await;
+    (client.send_steps(vec![
+        create_describe_step(sql),
+        Step::CloseCursor(CursorId::UNUSED),
+    ]))
+    .await;
+}
+
+#[tokio::test]
+async fn cursor_sees_no_commit_after_its_declaration() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let sql = "SELECT value FROM account";
+    other.query(sql).await;
+    declare_cursor(&mut client, sql).await;
+    other.query(INCREMENT).await;
+    assert_eq!(open_cursor(&mut client, sql).await, ["10"]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the cursor sees a commit after its declaration")]
+async fn known_issue_unfetched_cursor_moves_with_the_snapshot_of_its_transaction() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let sql = "SELECT value FROM account";
+    declare_cursor(&mut client, sql).await;
+    other.query(INCREMENT).await;
+    client
+        .query("SELECT value FROM account WHERE id = 2 FOR UPDATE")
+        .await;
+    assert_eq!(
+        open_cursor(&mut client, sql).await,
+        ["10"],
+        "the cursor sees a commit after its declaration"
+    );
+}

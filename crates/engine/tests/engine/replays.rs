@@ -4,7 +4,7 @@ use std::pin::pin;
 
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
-use crate::moves::hand_off;
+use crate::moves::{fill_log, hand_off};
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
 use crate::private_pages::{fetch_row, open_cursor};
 use crate::support::*;
@@ -187,4 +187,65 @@ async fn replay_keeps_the_time_zones_of_each_statement_and_of_its_request() {
     );
     // A request that a handoff has suspended resumes with the state of its reply.
     assert_eq!(client.state.time_zone, find_zone("Europe/Berlin"));
+}
+
+#[tokio::test]
+async fn rows_of_a_canceled_statement_are_validated() {
+    let columns = "value, zeroblob(300000)";
+    let endless_rows = "WITH RECURSIVE s(i) AS (SELECT 1 UNION ALL SELECT i FROM s)";
+    for sql in [
+        format!("{endless_rows} SELECT {columns} FROM s, account WHERE id + 0 = 1"),
+        format!(
+            "UPDATE file SET data = NULL RETURNING (SELECT value FROM account WHERE id = 1) AS {columns}"
+        ),
+    ] {
+        for (id, expected) in [(1, Some(SqlState::SERIALIZATION_FAILURE)), (2, None)] {
+            let fixture = create_fixture(ConcurrencyControl::Optimistic).await;
+            let [mut client, mut other] = fixture.connect();
+            client
+                .query("INSERT INTO file(id) VALUES (1), (2), (3);; BEGIN;; SAVEPOINT s")
+                .await;
+            {
+                let (session, (sender, mut sink)) = (client.id, GatedSink::create());
+                let mut request = pin!(client.send_with_sink(parse_steps(&sql), &mut sink));
+                assert_blocked(request.as_mut()).await;
+                fixture.database.cancel(session);
+                sender.send_replace(true);
+                request.await;
+            }
+            client.query("ROLLBACK TO s").await;
+            hand_off(&fixture, [&mut client, &mut other]);
+            other
+                .query(&format!("UPDATE account SET value = 60 WHERE id = {id}"))
+                .await;
+            let result = client
+                .try_query("UPDATE account SET value = 11 WHERE id = 1;; COMMIT")
+                .await;
+            assert_eq!(result.err().map(|error| error.state), expected, "{sql}");
+        }
+    }
+}
+
+#[tokio::test]
+async fn reader_goes_on_if_a_replayed_definition_would_now_write() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    client
+        .query("BEGIN;; DROP TABLE IF EXISTS staging;; SELECT count(*) FROM account")
+        .await;
+    other.query("CREATE TABLE staging(x)").await;
+    assert_eq!(
+        client.query(&format!("{SELECT_FIRST};; COMMIT")).await,
+        ["10"]
+    );
+}
+
+#[tokio::test]
+async fn cursor_of_a_reader_outlasts_its_log() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client.query("BEGIN READ ONLY").await;
+    open_cursor(&mut client, "SELECT value FROM account").await;
+    fill_log(&mut client).await;
+    assert_eq!(fetch_row(&mut client).await, ["20"]);
 }

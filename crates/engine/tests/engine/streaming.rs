@@ -267,3 +267,32 @@ async fn cursor_does_not_see_a_rollback_to_a_savepoint() {
     let fetch = Step::Fetch(create_limit(1, RowLimit::UNLIMITED));
     assert_eq!(run_step(&mut client, fetch).await.0, "2 4");
 }
+
+#[tokio::test]
+async fn request_with_a_commit_does_not_hold_the_write_lock_while_its_client_reads() {
+    let fixture =
+        Fixture::create("CREATE TABLE audit(id serial PRIMARY KEY);; CREATE TABLE other(x)").await;
+    let [mut client, mut other] = fixture.connect();
+    for row_count in [1, 3] {
+        let sql = format!(
+            "BEGIN;; SELECT 'first';; SAVEPOINT s;; INSERT INTO audit DEFAULT VALUES;;
+             SELECT zeroblob(200000) FROM generate_series(1, {row_count});; RELEASE s;; COMMIT"
+        );
+        {
+            let (session, (sender, mut sink)) = (client.id, GatedSink::create());
+            let mut request = pin!(client.send_with_sink(parse_steps(&sql), &mut sink));
+            assert_blocked(request.as_mut()).await;
+            assert!(!fixture.database.holds_write_lock(session));
+            other.query("INSERT INTO other VALUES (1)").await;
+            sender.send_replace(true);
+            assert_eq!(request.await.reply.error, None);
+        }
+        assert_eq!(client.query(&sql).await.len(), 1 + row_count);
+    }
+    assert_eq!(
+        client
+            .query("SELECT count(*), total_changes() FROM audit")
+            .await,
+        ["4|4"]
+    );
+}

@@ -245,6 +245,8 @@ impl Router {
                 session.adopt_state(&suspension.reply);
                 if let Some(command) = session.command.as_mut().filter(|_| session.has_lease) {
                     command.apply_suspension(*suspension, now.saturating_sub(command.sent_at));
+                    // A writer has run it since the last hold, so this is another handoff.
+                    command.hold_budget = HOLD_TIMEOUT;
                 }
                 self.resend_command(id, writer, now);
             }

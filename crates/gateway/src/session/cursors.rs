@@ -53,6 +53,9 @@ impl Session {
         self.check_named_portal(name, &portal)?;
         if is_held {
             self.hold_rows(&mut portal).await?;
+        } else {
+            // The query starts at the first fetch, which chooses its formats. Its snapshot starts now.
+            self.push_empty_step();
         }
         self.portals.insert(name.into(), portal);
         (self.batch).push_response(Response::Complete(CommandTag("DECLARE CURSOR")));

@@ -243,7 +243,7 @@ impl Session {
         row_count: u32,
         tag: Option<CommandTag>,
     ) -> Outcome {
-        self.cursor_count = self.cursor_count.wrapping_add(1);
+        self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
         let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
         let portal = self.get_portal(name)?;
         let announcement = match replace(&mut portal.progress, Progress::Started(cursor)) {

@@ -114,7 +114,7 @@ impl Session {
             if portal.progress != Progress::Bound || !is_query {
                 continue;
             }
-            self.cursor_count = self.cursor_count.wrapping_add(1);
+            self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
             let cursor = CursorId(self.cursor_count);
             self.open_cursors.push(cursor);
             portal.progress = Progress::Started(Some(cursor));
@@ -182,6 +182,12 @@ impl Session {
         };
         self.push_step(Step::Execute(execution), StepOutput::Discard);
         self.run_batch().await
+    }
+
+    /// Adds a step that only fixes the transaction's snapshot, and restarts its idle timeout.
+    pub(super) fn push_empty_step(&mut self) {
+        let step = Step::CloseCursor(CursorId::UNUSED);
+        self.push_transactional_step(step, StepOutput::Discard, false);
     }
 
     /// Runs SQL's `CLOSE`, of one portal or of all.

@@ -301,3 +301,22 @@ async fn failed_commit_replaces_the_last_command_tag_of_a_query() {
         .await;
     assert_eq!(transcript, "1 2 C(UPDATE 1) 1 2 E(23503) Z(I)");
 }
+
+#[tokio::test]
+async fn copy_that_fills_no_batch_keeps_its_transaction_from_being_idle() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    client
+        .run_query("SET idle_in_transaction_session_timeout = 160")
+        .await;
+    client.push_query("COPY t FROM STDIN").read_until('G').await;
+    cluster.writer.take_steps();
+    for _ in 0..1000 {
+        client.push_message(b'd', &[b"a\n"]).send_messages().await;
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        if !cluster.writer.take_steps().is_empty() {
+            return;
+        }
+    }
+    panic!("the writer got no request while the client was sending rows");
+}

@@ -203,3 +203,20 @@ fn rollback_that_times_out_in_a_freeze_still_ends_its_transaction() {
     };
     assert_eq!(sessions[0].transaction, None);
 }
+
+#[test]
+fn each_handoff_has_its_own_hold_timeout() {
+    let mut script = start_request(0);
+    for writer in 1..10 {
+        let suspension = Suspension {
+            reply: create_reply(0),
+            resume_step: Some(0),
+            transaction_image: None,
+        };
+        script.send_response(writer, 1, SessionResponse::Suspended(suspension.into()));
+        script.advance_ms(4000);
+        let actions = script.serve_term(writer + 1, writer + 1);
+        assert!(actions.ends_with("execute s1"), "{actions}");
+        script.send_notice(writer + 1, Frozen);
+    }
+}

@@ -126,7 +126,7 @@ impl Schema<'_> {
                 Namespace::Main => self.without_temp(),
                 Namespace::Temp => *self,
             };
-            let types = infer_view_types(&view.query.sql, schema)
+            let types = infer_view_types(&view.query.sql, schema)?
                 .filter(|types| types.len() == relation.columns.len());
             for (column, data_type) in relation.columns.iter_mut().zip(types.into_iter().flatten())
             {

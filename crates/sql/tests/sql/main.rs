@@ -14,6 +14,7 @@ mod portable;
 mod results;
 mod robustness;
 mod routines;
+mod schema_cache;
 mod schema_changes;
 mod stored_values;
 mod triggers;

@@ -12,7 +12,10 @@ use sqlparser::ast::{
 };
 
 use self::expressions::unify_types;
+use tenure_protocol::SqlError;
+
 use super::{Column, Schema};
+use crate::errors::is_transient;
 use crate::parse::parse_query;
 use crate::types::Type;
 
@@ -22,18 +25,23 @@ const MAX_COLUMN_COUNT: usize = 2000;
 const MAX_SOURCE_COUNT: usize = 200;
 
 /// Returns `None` if the query's columns are unknown.
-pub(super) fn infer_view_types(query_sql: &str, schema: Schema<'_>) -> Option<Vec<Type>> {
+pub(super) fn infer_view_types(
+    query_sql: &str,
+    schema: Schema<'_>,
+) -> Result<Option<Vec<Type>>, SqlError> {
     let mut inference = Inference {
         schema,
         common_tables: Vec::new(),
         sources: Vec::new(),
+        failure: None,
     };
-    let columns = inference.infer_query(&*parse_query(query_sql).ok()?)?;
+    let columns = (parse_query(query_sql).ok()).and_then(|query| inference.infer_query(&query));
+    inference.failure.map_or(Ok(()), Err)?;
     let get_type = |column: Column| match column.data_type {
         Type::Unknown => Type::Any,
         data_type => data_type,
     };
-    Some(columns.into_iter().map(get_type).collect())
+    Ok(columns.map(|columns| columns.into_iter().map(get_type).collect()))
 }
 
 struct Inference<'a> {
@@ -41,6 +49,8 @@ struct Inference<'a> {
     common_tables: Vec<Source>,
     /// The tables of the enclosing queries, the innermost last.
     sources: Vec<Source>,
+    /// An interrupt or a lack of resources, after which the result must not be cached.
+    failure: Option<SqlError>,
 }
 
 struct Source {
@@ -211,8 +221,16 @@ impl Inference<'_> {
                 let columns = match find_source(&self.common_tables, name) {
                     Some(table) => table.columns.clone(),
                     None => {
-                        let find_relation =
-                            |name: &str| self.schema.find_relation(None, name).ok()?;
+                        let mut find_relation = |name: &str| {
+                            self.schema
+                                .find_relation(None, name)
+                                .unwrap_or_else(|error| {
+                                    if is_transient(&error) {
+                                        self.failure = Some(error);
+                                    }
+                                    None
+                                })
+                        };
                         find_relation(name)
                             .or_else(|| find_relation(&name.to_ascii_lowercase()))?
                             .columns
