@@ -21,6 +21,7 @@ every trim. The first version wrote the marker at every retry of the first index
 **Cost and limits:** One HEAD and one PUT in a database's life. A page server does not join while one that is up does
 not answer it, or while no acceptor of a recently woken database answers or has expired. Still undetected: a block-level
 snapshot swapped in under a running page server; a copy that every page server uses and that lacks only trims of
-databases other than the 16 that woke last; and a current copy beside a paused page server, until that one answers.
+databases other than the 16 that woke last,
+if the leader has changed since; and a current copy beside a paused page server, until that one answers.
 
 **Tests:** `tests/recovery/store_copies.rs` and `crates/page-server/tests/page_server/verification.rs`.

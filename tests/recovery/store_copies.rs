@@ -3,11 +3,13 @@
 use std::fs;
 use std::path::PathBuf;
 
+use serde_json::json;
+
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_for_value, wait_until};
 
 const REFUSAL: &str = "the object store is an outdated copy";
 
@@ -143,4 +145,58 @@ async fn repeated_restore_does_not_append_the_log_of_a_copy_to_the_original() {
     restart_on_store(&cluster, "page-server-1", &copy_path).await;
     restore_backup(&cluster, ACCEPTORS).await;
     copied_ledger.assert_complete(&cluster).await;
+}
+
+/// The only change since the copy is the trim of a database that woke before 16 others.
+async fn assert_copy_without_one_trim_is_refused(is_leader_restarted: bool) {
+    let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
+    let mut ledger = create_stopped_ledger(&cluster, "ledger").await;
+    let snapshot = cluster.get("/v1/databases/ledger/snapshot").await.body;
+    let id = serde_json::from_value(snapshot["database_id"].clone()).unwrap();
+    ledger.assert_complete(&cluster).await;
+    for index in 0..16 {
+        let database = cluster
+            .create_database(&format!("idle{index}"), json!({}))
+            .await;
+        drop(cluster.connect(&database).await);
+    }
+    let copy_path = copy_store(&cluster, "copy");
+    cluster.kill_node("page-server-1").await;
+    cluster.start_node_with("page-server-1", |argv| {
+        argv.push("--upload-interval-ms=100".into())
+    });
+    wait_until("the log is trimmed past the copy", async || {
+        get_log_status(&cluster, "acceptor-1", id).await.trim_lsn.0
+            > snapshot["lsn"].as_u64().unwrap()
+    })
+    .await;
+    cluster.kill_node("page-server-1").await;
+    if is_leader_restarted {
+        cluster.restart_node("controller-1").await;
+    }
+    cluster.wait_for_node_state("page-server-1", "down").await;
+    cluster.start_node_with("page-server-1", |argv| {
+        set_flag(argv, "--object-store", copy_path.to_str().unwrap())
+    });
+    let is_refused = wait_for_value("the copy is checked", async || {
+        let response = cluster.get("/v1/nodes").await.expect_status(200);
+        let node = response["nodes"]
+            .as_array()?
+            .iter()
+            .find(|it| it["id"] == "page-server-1")?;
+        let is_refused = node.to_string().contains(REFUSAL);
+        (is_refused || node["state"] == "up").then_some(is_refused)
+    });
+    assert!(is_refused.await, "the outdated copy was accepted");
+}
+
+#[tokio::test]
+async fn copy_that_lacks_one_trim_among_many_awake_databases_is_refused() {
+    assert_copy_without_one_trim_is_refused(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outdated copy was accepted")]
+async fn known_issue_new_leader_accepts_a_copy_that_lacks_one_trim() {
+    assert_copy_without_one_trim_is_refused(true).await;
 }

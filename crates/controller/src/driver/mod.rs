@@ -58,6 +58,8 @@ pub(crate) struct Controller {
     pub refusals: refusals::Refusals,
     /// Held by the restore that is running.
     pub restore_lock: tokio::sync::Mutex<()>,
+    /// The most recent first.
+    validated_ids: Mutex<Vec<DatabaseId>>,
     process_nonce: u64,
     started_at: Instant,
     deletion_grace_period: Duration,
@@ -87,6 +89,7 @@ impl Controller {
             acceptors_per_database: options.acceptors_per_database.into(),
             refusals: refusals::Refusals::default(),
             restore_lock: tokio::sync::Mutex::default(),
+            validated_ids: Mutex::default(),
             process_nonce: rand::random(),
             started_at: Instant::now(),
             deletion_grace_period: Duration::from_secs(options.deletion_grace_seconds.into()),

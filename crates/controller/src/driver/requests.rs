@@ -14,7 +14,18 @@ use crate::catalog::{Catalog, Command, Effect};
 use crate::planner::{Call, Reply};
 use crate::requests::{self, RequestError, Watchers};
 
+const MAX_VALIDATED_ID_COUNT: usize = 16;
+
 impl Controller {
+    fn record_validations(&self, generations: &[(DatabaseId, Revision)]) {
+        let mut ids = self.validated_ids.lock();
+        for (id, _) in generations {
+            ids.retain(|it| it != id);
+            ids.insert(0, *id);
+            ids.truncate(MAX_VALIDATED_ID_COUNT);
+        }
+    }
+
     pub async fn answer_request(
         self: &Arc<Self>,
         caller: Option<CatalogId>,
@@ -36,6 +47,9 @@ impl Controller {
                 self.read_catalog(|catalog| catalog.check_caller(caller, &request))
                     .inspect_err(|_| self.refusals.record_other_catalog(&request))
                     .map_err(RequestError::from)?;
+                if let ControllerRequest::ValidateGenerations(generations) = &request {
+                    self.record_validations(generations);
+                }
                 return requests::answer_request(self, request).await;
             }
         };
@@ -59,6 +73,10 @@ impl requests::Leader for Arc<Controller> {
     fn find_command(&self, revision: Revision) -> Option<(Command, u64)> {
         let proposal = self.replica.find_command(revision.get_index())?;
         Some((proposal.command, proposal.time_us))
+    }
+
+    fn list_validated_ids(&self) -> Vec<DatabaseId> {
+        self.validated_ids.lock().clone()
     }
 
     fn get_watchers(&self) -> &Watchers {

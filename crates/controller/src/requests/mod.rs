@@ -50,6 +50,11 @@ pub trait Leader {
         None
     }
 
+    /// Returns the databases whose generations this controller has validated last, as before a trim.
+    fn list_validated_ids(&self) -> Vec<DatabaseId> {
+        Vec::new()
+    }
+
     fn get_watchers(&self) -> &Watchers;
 
     /// Wakes database `id`, or queues its wake. Either outcome notifies the database's watchers.

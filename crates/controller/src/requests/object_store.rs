@@ -81,11 +81,16 @@ async fn list_recent_uploads(leader: &impl Leader) -> Decision<Vec<(DatabaseId, 
             }),
             list_recent_ids(catalog, |it| has_sealed_data(it).then_some(it.id)),
             list_recent_ids(catalog, |it| {
-                it.get_assignment().map(|_| get_generation(it))
+                Some(
+                    it.get_assignment()?
+                        .grant
+                        .consumed_seal
+                        .map(|seal| seal.consumed_at),
+                )
             }),
         ]
     });
-    let ids = BTreeSet::from_iter(ids.concat());
+    let ids = BTreeSet::from_iter(ids.into_iter().flatten().chain(leader.list_validated_ids()));
     let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
     let mut uploads = Vec::new();
     for (id, result) in ids.into_iter().zip(join_all(fetches).await) {

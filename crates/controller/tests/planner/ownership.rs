@@ -140,6 +140,16 @@ fn bound_catalog_accepts_only_its_store_in_its_epoch() {
 
 #[test]
 fn store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits() {
+    assert_commit_times_are_checked(false);
+}
+
+#[test]
+#[should_panic(expected = "the commit at second 9")]
+fn known_issue_store_of_an_identical_cluster_is_adopted_after_a_raft_snapshot() {
+    assert_commit_times_are_checked(true);
+}
+
+fn assert_commit_times_are_checked(is_log_purged: bool) {
     const SECOND_US: u64 = 1_000_000;
     let mut script = Script::create_running();
     script.stop_writer(Lsn(7));
@@ -159,8 +169,13 @@ fn store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits() {
             ..StoreSample::default()
         });
         let catalog_id = catalog.get_id().unwrap();
-        let result = check_commit_times(catalog, catalog_id, &status, find_command);
-        assert_eq!(result.is_ok(), expected, "{commit_seconds}");
-        check_commit_times(catalog, catalog_id, &status, |_| None).unwrap();
+        let result = check_commit_times(catalog, catalog_id, &status, |it| {
+            find_command(it).filter(|_| !is_log_purged)
+        });
+        assert_eq!(
+            result.is_ok(),
+            expected,
+            "the commit at second {commit_seconds}"
+        );
     }
 }

@@ -88,7 +88,7 @@ impl Storage {
         let epoch = self.find_newest_claim().await?;
         let epoch = epoch.max(previous_epoch).max(above.epoch).next();
         self.require_owner(previous).await?;
-        self.create_empty_object(&get_claim_path(epoch)).await?;
+        self.claim_epoch(epoch).await?;
         // A concurrent restore has either replaced the owner by now, or will see this claim.
         self.require_owner(previous).await?;
         let owner = StoreOwner {
@@ -129,8 +129,20 @@ impl Storage {
         Ok(epochs.await?.into_iter().max().unwrap_or_default())
     }
 
-    async fn create_empty_object(&self, path: &Path) -> object_store::Result<()> {
-        let write = (self.object_store).put_opts(path, PutPayload::new(), PutMode::Create.into());
+    /// The S3 client repeats a write whose response was lost, and then finds its own object.
+    async fn claim_epoch(&self, epoch: Epoch) -> Result<(), StorageError> {
+        let (path, nonce) = (get_claim_path(epoch), rand::random::<u64>().to_string());
+        match self.create_object(&path, nonce.clone().into()).await {
+            Err(object_store::Error::AlreadyExists { .. }) => {
+                let is_own = self.read_object(&path).await? == nonce;
+                is_own.then_some(()).ok_or(StorageError::LaterClaim(epoch))
+            }
+            result => Ok(result?),
+        }
+    }
+
+    async fn create_object(&self, path: &Path, contents: PutPayload) -> object_store::Result<()> {
+        let write = (self.object_store).put_opts(path, contents, PutMode::Create.into());
         write.await.map(drop)
     }
 
@@ -141,7 +153,9 @@ impl Storage {
         }
         let nonce = rand::random();
         self.write_probe(nonce).await?;
-        let result = self.create_empty_object(&get_probe_path(nonce)).await;
+        let result = self
+            .create_object(&get_probe_path(nonce), PutPayload::new())
+            .await;
         self.delete_probe(nonce).await?;
         match result {
             Err(object_store::Error::AlreadyExists { .. }) => Ok(true),
