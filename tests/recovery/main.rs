@@ -19,6 +19,7 @@ mod node_identity;
 mod nodes;
 mod operator;
 mod rehearsal;
+mod released_upgrade;
 mod store_copies;
 mod store_ownership;
 mod suspension;

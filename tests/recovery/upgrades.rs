@@ -40,20 +40,28 @@ async fn start_old_cluster(arguments: &[&str]) -> TestCluster {
 }
 
 async fn wait_for_build(cluster: &TestCluster, id: &str, (name, ..): Build) {
+    wait_for_process(cluster, id, Some(name)).await;
+}
+
+async fn wait_for_process(cluster: &TestCluster, id: &str, build_name: Option<&str>) {
     let is_ready = |node: &Value| {
         let is_running = node["state"] == "up" || node["state"] == "draining";
-        node["id"] == id && node["build"] == name && is_running
+        node["id"] == id && build_name.is_none_or(|name| node["build"] == name) && is_running
     };
-    wait_until(&format!("{id} runs the {name} build"), async || {
+    wait_until(&format!("{id} runs the build {build_name:?}"), async || {
         let response = cluster.get("/v1/nodes").await.expect_status(200);
         response["nodes"].as_array().unwrap().iter().any(is_ready)
     })
     .await;
 }
 
-/// Follows `docs/operations.md`.
 async fn switch_build(cluster: &TestCluster, id: &str, build: Build) {
     install_build(cluster, build);
+    replace_process(cluster, id, Some(build.0)).await;
+}
+
+/// Follows `docs/operations.md`.
+pub async fn replace_process(cluster: &TestCluster, id: &str, build_name: Option<&str>) {
     let role = cluster.get_node(id).role;
     if role == "compute" {
         expect_success(cluster, &["node", "drain", id, "--wait"]).await;
@@ -64,7 +72,7 @@ async fn switch_build(cluster: &TestCluster, id: &str, build: Build) {
         cluster.kill_node(id).await;
         cluster.wait_for_node_state(id, "down").await;
         cluster.start_node(id);
-        wait_for_build(cluster, id, build).await;
+        wait_for_process(cluster, id, build_name).await;
     }
     if role == "compute" {
         expect_success(cluster, &["node", "drain", id, "--cancel"]).await;

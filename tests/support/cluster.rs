@@ -43,6 +43,7 @@ pub struct TestCluster {
     /// The nodes that the test started itself.
     pub(super) restarted_nodes: Mutex<BTreeMap<String, Child>>,
     up: Option<Child>,
+    executable_path: PathBuf,
     arguments: Vec<String>,
     environment: Vec<(String, String)>,
     ports: PortRange,
@@ -88,11 +89,21 @@ impl TestCluster {
             http: reqwest::Client::builder().no_proxy().build().unwrap(),
             restarted_nodes: Mutex::default(),
             up: None,
+            executable_path: TENURE.into(),
             arguments: arguments.iter().map(ToString::to_string).collect(),
             environment: environment.iter().map(convert_variable).collect(),
             ports: PortRange::reserve(),
             directory: TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap(),
         }
+    }
+
+    /// Makes each later process run the program at `source_path`. The first call must precede the start.
+    pub fn install_executable(&mut self, source_path: &str) {
+        self.executable_path = self.get_data_path().join("tenure");
+        // A copy by this process could stay open for writing in another test's child, and fail to run.
+        let mut install = Command::new("install");
+        let status = install.arg(source_path).arg(&self.executable_path).status();
+        assert!(status.unwrap().success(), "cannot install {source_path}");
     }
 
     /// Runs `tenure up` on the same directory and ports, after [`Self::stop`].
@@ -151,7 +162,7 @@ impl TestCluster {
 
     /// Returns a `tenure` command that addresses this cluster.
     pub fn create_command(&self, arguments: &[&str]) -> Command {
-        let mut command = Command::new(TENURE);
+        let mut command = Command::new(&self.executable_path);
         command.args(arguments).stdin(Stdio::null());
         command
             .envs(self.environment.iter().cloned())
