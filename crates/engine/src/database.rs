@@ -10,7 +10,9 @@ use tenure_protocol::statement::{Request, StateId};
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
 
 use crate::connection::ConnectionPool;
-use crate::locks::{LockMode, LockTable, LockTarget, Predictions, Tickets, WriteLock};
+use crate::locks::{
+    LockMode, LockTable, LockTarget, Predictions, ReleaseHistory, Tickets, WriteLock,
+};
 use crate::pages::{PageCache, PageStore, Version};
 use crate::request::{execute_batch, execute_request};
 use crate::rowids::RowidSequences;
@@ -35,6 +37,7 @@ pub(crate) struct Shared {
     pub concurrency_control: Cell<ConcurrencyControl>,
     pub tickets: RefCell<Tickets>,
     pub predictions: RefCell<Predictions>,
+    pub advisory_releases: RefCell<ReleaseHistory>,
     pub rowid_sequences: RowidSequences,
     /// For the transactions that begin here.
     pub digest_key: DigestKey,
@@ -122,6 +125,7 @@ impl Database {
                 concurrency_control: Cell::new(config.concurrency_control),
                 tickets: RefCell::default(),
                 predictions: RefCell::new(Predictions::from_hints(&image.writer_hints)),
+                advisory_releases: RefCell::default(),
                 rowid_sequences: RowidSequences::default(),
                 digest_key: DigestKey::generate(),
                 staged_transactions: RefCell::default(),

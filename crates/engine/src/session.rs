@@ -68,15 +68,14 @@ impl Session {
     pub fn end_transaction(&mut self, shared: &Shared, id: SessionId) {
         self.roll_back(shared);
         if !self.advisory_locks.is_empty() {
-            (self.advisory_locks)
-                .release_scopes(shared.get_locks(), id, |it| it > LockScope::Session);
+            (self.advisory_locks).release_scopes(shared, id, |it| it > LockScope::Session);
         }
         shared.release_all_locks(id);
     }
 
     /// Ends the transaction, and also releases the session-level advisory locks.
     pub fn release_locks(&mut self, shared: &Shared, id: SessionId) {
-        std::mem::take(&mut self.advisory_locks).release_scopes(shared.get_locks(), id, |_| true);
+        std::mem::take(&mut self.advisory_locks).release_scopes(shared, id, |_| true);
         self.end_transaction(shared, id);
     }
 

@@ -75,6 +75,14 @@ impl TaskContext {
     }
 }
 
+/// The rows that a statement with `SKIP LOCKED` does not skip.
+pub struct SkipFilter {
+    /// Those of its own transaction. A log cannot list them, because a replay may give them other rowids.
+    pub inserted_rows: Rc<FxHashSet<RowKey>>,
+    /// Sorted. `None` while they are being chosen.
+    pub locked_rows: Option<Vec<RowKey>>,
+}
+
 pub struct Task {
     pub context: Rc<TaskContext>,
     /// The session's state, which SQL functions read and statements update.
@@ -86,9 +94,8 @@ pub struct Task {
     pub progress: StepProgress,
     /// Set while `SKIP LOCKED` skips the rows that this session cannot lock in this mode.
     pub skipping_locker: Cell<Option<(SessionId, LockMode)>>,
-    /// Set for a statement with `SKIP LOCKED`, which skips no row that its transaction has inserted. A
-    /// log cannot list those, because a replay may give them other rowids.
-    pub inserted_rows: RefCell<Option<Rc<FxHashSet<RowKey>>>>,
+    /// Set for a transaction's statement with `SKIP LOCKED`.
+    pub skip_filter: RefCell<Option<Rc<SkipFilter>>>,
     /// Set during this session's autocommit statement, which stops at a write that a lock covers.
     pub autocommit_session: Cell<Option<SessionId>>,
     /// The lock that ended the last execution, for its request to wait for.
@@ -140,7 +147,7 @@ impl Task {
             trace: Trace::default(),
             progress: StepProgress::default(),
             skipping_locker: Cell::new(None),
-            inserted_rows: RefCell::new(None),
+            skip_filter: RefCell::new(None),
             autocommit_session: Cell::new(None),
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
@@ -307,10 +314,13 @@ impl Task {
 
     /// Returns false if `SKIP LOCKED` skips `row`.
     pub fn can_lock_row(&self, row: RowKey) -> bool {
-        if (self.inserted_rows.borrow().as_ref()).is_some_and(|rows| rows.contains(&row)) {
-            return true;
-        }
-        self.trace.has_locked_row(row).unwrap_or_else(|| {
+        let apply_filter = |filter: &SkipFilter| {
+            Some(
+                filter.inserted_rows.contains(&row)
+                    || filter.locked_rows.as_ref()?.binary_search(&row).is_ok(),
+            )
+        };
+        (self.skip_filter.borrow().as_deref().and_then(apply_filter)).unwrap_or_else(|| {
             let autocommit_locker = self.autocommit_session.get().zip(Some(LockMode::Exclusive));
             (self.skipping_locker.get().or(autocommit_locker)).is_none_or(|(session, mode)| {
                 (self.context.locks).make_available(session, &LockTarget::Row(row), mode)

@@ -81,6 +81,8 @@ pub struct Footprint {
     pub writes: Vec<RowWrite>,
     pub is_too_large: bool,
     pub has_large_result: bool,
+    /// How many random bytes the step drew.
+    pub random_size: usize,
     options: TraceOptions,
     /// A named algorithm, which gives the same values in every build.
     generator: Option<Box<ChaCha12Rng>>,
@@ -155,11 +157,6 @@ impl Trace {
         }
     }
 
-    /// Returns `None` unless the step has a list of locked rows.
-    pub fn has_locked_row(&self, row: RowKey) -> Option<bool> {
-        self.update(|it| Some(it.inputs.locked_rows.as_ref()?.binary_search(&row).is_ok()))?
-    }
-
     /// Returns the rowids that an earlier execution of the step generated.
     pub fn list_recorded_rowids(&self) -> Vec<i64> {
         (self.update(|footprint| footprint.inputs.rowids.clone())).unwrap_or_default()
@@ -200,6 +197,7 @@ impl Trace {
         };
         let fill = |footprint: &mut Footprint| {
             let seed = *footprint.inputs.random_seed.get_or_insert_with(create_seed);
+            footprint.random_size += target.len();
             (footprint.generator)
                 .get_or_insert_with(|| Box::new(ChaCha12Rng::from_seed(seed)))
                 .fill_bytes(target);

@@ -11,6 +11,8 @@ pub const CAN_LOCK_ROW_FUNCTION: &str = "tenure_can_lock_row";
 pub struct RowAccess {
     pub scans: Vec<TableScan>,
     pub locking_clauses: Vec<LockingClause>,
+    /// It names a view, whose tables have no scans.
+    pub has_view: bool,
 }
 
 /// One reference to an ordinary or virtual table of the main database. An insert has one for each
@@ -57,8 +59,9 @@ pub enum Operand {
 pub struct LockingClause {
     pub is_exclusive: bool,
     pub wait_policy: WaitPolicy,
-    /// The stored names of the locked tables that have rowids.
+    /// The stored names of the locked tables, other than those of views.
     pub tables: Vec<String>,
+    pub has_view: bool,
     /// The clause's query with the statement's parameters, whose last columns are the rowids of
     /// `tables`. It also returns the rows that `OFFSET` skips. `None` if it cannot run by itself.
     pub rowid_query: Option<String>,

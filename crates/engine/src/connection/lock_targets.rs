@@ -8,7 +8,7 @@ use tenure_sql::{Comparison, KeyCondition, LockingClause, Operand, TableScan, Va
 
 use super::{Connection, Plan, RunningPlan};
 use crate::locks::{ColumnFilter, Key, KeyFilter, LockTarget, RowKey, TableKey};
-use crate::sqlite::StepResult;
+use crate::sqlite::{LockKeyEnvironment, StepResult};
 use crate::task::Task;
 
 /// A longer list of values is left out of a lock's target, which every write is compared with.
@@ -92,6 +92,7 @@ impl Plan {
     /// Returns whether a write depends on rows that it neither changes nor refers to by a foreign key.
     pub fn reads_other_rows(&self) -> bool {
         self.effects.has_nested_query
+            || self.translation.row_access.has_view
             || (self.translation.row_access.scans.iter()).any(|scan| !scan.is_target)
     }
 
@@ -99,11 +100,11 @@ impl Plan {
         (self.translation.row_access.scans.iter()).any(|scan| scan.is_unique)
     }
 
-    pub fn list_scan_targets(&self, execution: &Execution) -> Vec<ScanTarget> {
+    pub fn list_scan_targets(&self, execution: &Execution, task: &Task) -> Vec<ScanTarget> {
         let scans = &self.translation.row_access.scans;
         let (mut arguments, mut targets) = (Arguments::default(), Vec::new());
         // The execution itself reports an invalid parameter.
-        let _ = self.decode_parameters(execution, usize::MAX, |index, value| {
+        let _ = self.decode_parameters(execution, usize::MAX, &LockKeyEnvironment(task), |index, value| {
             let uses_array = |condition: &KeyCondition| {
                 matches!(&condition.comparison, Comparison::OneOf(it) if *it == [Operand::ArrayParameter(index)])
             };
@@ -117,11 +118,22 @@ impl Plan {
             add_scan_targets(scan, &arguments, &mut targets);
         }
         // The translation does not cover the queries of views and triggers, nor SQLite's own tables.
+        // SQLite also reports the reads of a `WITH` query as nested, and those have scans.
+        let has_view = self.translation.row_access.has_view;
         let nested_tables = (self.table_use.nested_read_tables.iter())
-            .filter(|_| self.is_read_only || self.effects.has_nested_query);
-        let other_tables = self.table_use.read_tables.iter();
-        for &table in nested_tables.chain(other_tables.filter(|_| self.is_read_only)) {
-            if (targets.iter()).all(|other| other.target.get_table() != Some(table)) {
+            .filter(|_| self.is_read_only || self.effects.has_nested_query || has_view)
+            .map(|table| (*table, has_view));
+        let other_tables = self
+            .table_use
+            .read_tables
+            .iter()
+            .map(|table| (*table, false));
+        for (table, may_be_in_view) in
+            nested_tables.chain(other_tables.filter(|_| self.is_read_only))
+        {
+            if may_be_in_view
+                || (targets.iter()).all(|other| other.target.get_table() != Some(table))
+            {
                 targets.push(ScanTarget {
                     target: LockTarget::Table(table),
                     is_written: false,

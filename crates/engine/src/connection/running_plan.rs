@@ -9,14 +9,16 @@ use std::rc::Rc;
 
 use tenure_protocol::statement::{Column, Execution, Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CopyRow, Literals, ParameterSource, RowWriter, Value, decode_parameter};
+use tenure_sql::{
+    CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter,
+};
 
 use super::Plan;
 use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
 use crate::sqlite::{StepResult, SystemEnvironment};
-use crate::task::Task;
+use crate::task::{SkipFilter, Task};
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
 /// The values of one row. Encoded, it must fit in a message between nodes.
@@ -40,6 +42,8 @@ pub struct RunningPlan {
     sample: VecDeque<Vec<Value<'static>>>,
     /// How the statement ended, if it did while it was sampled.
     last_step: Option<StepResult>,
+    /// That of the step which started it. A cursor goes on in later steps.
+    skip_filter: Option<Rc<SkipFilter>>,
 }
 
 impl Plan {
@@ -48,6 +52,7 @@ impl Plan {
         &self,
         execution: &Execution,
         max_count: usize,
+        environment: &dyn Environment,
         mut consume: impl FnMut(usize, &Value<'_>) -> Result<(), SqlError>,
     ) -> Result<(), SqlError> {
         let types = &self.translation.parameter_types;
@@ -57,18 +62,14 @@ impl Plan {
                 for (index, (data, type_oid)) in execution.parameters.iter().zip(types).enumerate()
                 {
                     let format = Format::select(&execution.parameter_formats, index);
-                    let value =
-                        decode_parameter(*type_oid, format, data.as_deref(), &SystemEnvironment)?;
+                    let value = decode_parameter(*type_oid, format, data.as_deref(), environment)?;
                     consume(index, &value)?;
                 }
             }
             ParameterSource::Literals => {
                 let literals = Literals::read(&execution.sql, &self.translation)
                     .expect("the plan was found by this statement's template");
-                for (index, value) in literals
-                    .convert_literals(types, &SystemEnvironment)
-                    .enumerate()
-                {
+                for (index, value) in literals.convert_literals(types, environment).enumerate() {
                     consume(index, &value?)?;
                 }
             }
@@ -164,6 +165,7 @@ impl RunningPlan {
             plan,
             sample: VecDeque::new(),
             last_step: None,
+            skip_filter: with_current_task(|task| task.skip_filter.borrow().clone()).flatten(),
         };
         running_plan.bind_parameters(execution)?;
         Ok(running_plan)
@@ -226,9 +228,12 @@ impl RunningPlan {
         };
         let mut statement = statement.borrow_mut();
         let parameter_count = statement.get_parameter_count();
-        (self.plan).decode_parameters(execution, parameter_count, |index, value| {
-            statement.bind_parameter(index, value)
-        })
+        (self.plan).decode_parameters(
+            execution,
+            parameter_count,
+            &SystemEnvironment,
+            |index, value| statement.bind_parameter(index, value),
+        )
     }
 
     fn choose_types(&mut self, execution: &Execution) -> Result<(), SqlError> {
@@ -300,6 +305,20 @@ impl RunningPlan {
     /// Appends `DataRow` messages to `buffer` and counts them in `row_count`, until that reaches
     /// `max_row_count` or the buffer is larger than `max_size`.
     pub fn write_rows(
+        &mut self,
+        buffer: &mut Vec<u8>,
+        max_size: usize,
+        row_count: &mut u64,
+        max_row_count: u64,
+    ) -> Result<Progress, SqlError> {
+        let replace_filter = |filter| with_current_task(|task| task.skip_filter.replace(filter));
+        let step_filter = replace_filter(self.skip_filter.clone());
+        let result = self.encode_rows(buffer, max_size, row_count, max_row_count);
+        replace_filter(step_filter.flatten());
+        result
+    }
+
+    fn encode_rows(
         &mut self,
         buffer: &mut Vec<u8>,
         max_size: usize,

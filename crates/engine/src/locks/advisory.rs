@@ -3,11 +3,13 @@
 //! The [`LockTable`] has the strongest mode of each key. This counts the acquisitions, and knows when
 //! each one ends.
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 use tenure_protocol::statement::StateId;
 
 use super::{LockMode, LockTable, LockTarget};
+use crate::database::Shared;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct AdvisoryKey {
@@ -42,8 +44,10 @@ pub struct AdvisoryLocks {
 }
 
 impl AdvisoryLocks {
-    pub fn get_lock_count(&self) -> usize {
-        self.entries.len()
+    /// Returns whether the session would hold at most `max_key_count` keys with `key`.
+    pub fn has_space_for(&self, key: AdvisoryKey, max_key_count: usize) -> bool {
+        let keys = self.entries.iter().map(|(lock, _)| lock.key).chain([key]);
+        self.entries.len() < max_key_count || FxHashSet::from_iter(keys).len() <= max_key_count
     }
 
     pub fn is_empty(&self) -> bool {
@@ -52,7 +56,18 @@ impl AdvisoryLocks {
 
     /// The caller acquires the lock in the table.
     pub fn record_acquisition(&mut self, lock: AdvisoryLock) {
-        match self.entries.iter_mut().find(|(held, _)| *held == lock) {
+        // A transaction's earlier acquisition ends no sooner than this one.
+        let is_transactional =
+            |it: &AdvisoryLock| matches!(it.scope, LockScope::Transaction { .. });
+        let includes_lock = |held: &AdvisoryLock| {
+            (held.key, held.mode) == (lock.key, lock.mode)
+                && (held.scope == lock.scope || is_transactional(held) && is_transactional(&lock))
+        };
+        match self
+            .entries
+            .iter_mut()
+            .find(|(held, _)| includes_lock(held))
+        {
             Some((_, count)) => *count += 1,
             None => self.entries.push((lock, 1)),
         }
@@ -61,7 +76,7 @@ impl AdvisoryLocks {
     /// Undoes one acquisition. Returns false if there is none.
     pub fn release_once(
         &mut self,
-        table: &LockTable,
+        shared: &Shared,
         session: SessionId,
         lock: AdvisoryLock,
     ) -> bool {
@@ -71,14 +86,14 @@ impl AdvisoryLocks {
         self.entries[index].1 -= 1;
         if self.entries[index].1 == 0 {
             self.entries.remove(index);
-            self.update_table(table, session, lock.key);
+            self.finish_release(shared, session, lock);
         }
         true
     }
 
     pub fn release_scopes(
         &mut self,
-        table: &LockTable,
+        shared: &Shared,
         session: SessionId,
         has_ended: impl Fn(LockScope) -> bool,
     ) {
@@ -86,8 +101,16 @@ impl AdvisoryLocks {
             .entries
             .extract_if(.., |(lock, _)| has_ended(lock.scope));
         for (lock, _) in Vec::from_iter(released) {
-            self.update_table(table, session, lock.key);
+            self.finish_release(shared, session, lock);
         }
+    }
+
+    fn finish_release(&self, shared: &Shared, session: SessionId, lock: AdvisoryLock) {
+        if lock.scope != LockScope::Wait {
+            let lsn = shared.store.get_head().content_lsn;
+            (shared.advisory_releases.borrow_mut()).record_release(lock.key, session, lsn);
+        }
+        self.update_table(shared.get_locks(), session, lock.key);
     }
 
     /// Moves the locks of all greater scopes to `scope`.

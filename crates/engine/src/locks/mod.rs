@@ -1,17 +1,19 @@
 //! The locks of one database.
 //!
 //! Only validation and the [`WriteLock`] make transactions serializable. A lock on data in the
-//! [`LockTable`] only turns a likely failure of validation into a wait. So it may cover too much or too
-//! little, and a deadlock can end with one side ignoring it. A client's advisory lock is never ignored.
+//! [`LockTable`] turns a likely failure of validation into a wait. It may cover too much, and a
+//! deadlock can end with one side ignoring it. A client's advisory lock is never ignored.
 
 mod advisory;
 mod deadlock;
 mod expiry;
 mod holders;
 mod key;
+mod overlap;
 mod predictions;
 mod queue;
 mod range_index;
+mod release_history;
 mod table;
 mod target;
 mod ticket;
@@ -21,6 +23,7 @@ pub use advisory::{AdvisoryKey, AdvisoryLock, AdvisoryLocks, LockScope};
 pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
 pub use key::Key;
 pub use predictions::{Fingerprint, Predictions, ReadContext};
+pub use release_history::ReleaseHistory;
 pub use table::{HeldLock, LockTable, WaitOutcome};
 #[cfg(test)]
 pub use target::COMPARISON_COUNT;

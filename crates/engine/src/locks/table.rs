@@ -7,9 +7,11 @@ use std::task::{Poll, Waker};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
+use tenure_protocol::version::FieldSince;
 use tokio::time::Instant;
 
 use super::expiry::WriteDelay;
+use super::overlap::{RangeStatus, UnlistedRanges};
 use super::queue::Lock;
 use super::range_index::RangeIndex;
 use super::{LockMode, LockPurpose, LockRequest, LockTarget, RowWrite, TableKey, Ticket};
@@ -32,6 +34,8 @@ pub struct HeldLock {
     target: LockTarget,
     mode: LockMode,
     is_predicted: bool,
+    #[serde(with = "FieldSince::<4>")]
+    is_unlisted: bool,
 }
 
 /// A session that holds or awaits a lock.
@@ -43,7 +47,7 @@ pub(super) struct Owner {
     /// It has ignored the lock of another session, or the other way around.
     pub was_deadlocked: bool,
     /// May include predicted locks that it has lost.
-    held_targets: Vec<LockTarget>,
+    pub held_targets: Vec<LockTarget>,
     wait_outcome: WaitOutcome,
     waker: Option<Waker>,
     pub last_wait_end: Option<Instant>,
@@ -58,6 +62,7 @@ pub(super) struct TableState {
     pub owners: FxHashMap<SessionId, Owner>,
     /// The keys of `locks` that cover several rows.
     multi_row_targets: FxHashMap<TableKey, RangeIndex>,
+    pub unlisted_ranges: UnlistedRanges,
     pub write_delay: WriteDelay,
     last_owner_number: u64,
     /// No session can use its predicted locks during a freeze, so they do not expire then.
@@ -73,9 +78,7 @@ impl LockTable {
     }
 
     pub fn holds_lock(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
-        let mut state = self.0.borrow_mut();
-        let lock = state.locks.get_mut(target);
-        lock.is_some_and(|lock| lock.holders.find_covering_entry(session, mode).is_some())
+        self.0.borrow_mut().holds_lock(session, target, mode)
     }
 
     /// Returns whether any session holds or awaits `target` in `mode`.
@@ -137,9 +140,15 @@ impl LockTable {
     /// Returns false if `session` would have to wait.
     pub fn try_acquire(&self, session: SessionId, request: &LockRequest) -> bool {
         let is_predicted = request.purpose == LockPurpose::Prediction;
-        (self.0.borrow_mut()).add_holder(session, &request.target, is_predicted, |lock| {
-            lock.try_grant(session, request.mode, is_predicted)
-        })
+        let (mut state, target, mode) = (self.0.borrow_mut(), &request.target, request.mode);
+        let is_granted = !state.is_delayed_by_overlap(session, request)
+            && state.add_holder(session, target, is_predicted, |lock| {
+                lock.try_grant(session, mode, is_predicted)
+            });
+        if is_granted && request.is_unlisted {
+            (state.unlisted_ranges).set_status(session, target, mode, Some(RangeStatus::Granted));
+        }
+        is_granted
     }
 
     /// Returns whether [`Self::try_acquire`] would succeed. It first revokes the predicted locks on
@@ -160,20 +169,100 @@ impl LockTable {
         }) {
             state.abandon_predictions(target);
         }
-        state.locks.get_mut(target).is_none_or(|lock| {
-            lock.holders.find_covering_entry(session, mode).is_some()
-                || lock.is_free_for(session, mode)
-        })
+        let request = LockRequest::new(target.clone(), mode, LockPurpose::LockingClause);
+        !state.is_delayed_by_overlap(session, &request)
+            && state.locks.get_mut(target).is_none_or(|lock| {
+                lock.holders.find_covering_entry(session, mode).is_some()
+                    || lock.is_free_for(session, mode)
+            })
     }
 
-    /// Waits in the lock's queue, after [`Self::try_acquire`] has failed. Dropping the future
-    /// leaves the queue, but keeps a lock that has been granted meanwhile.
+    /// Follows a failed [`Self::try_acquire`]. Dropping the future ends the wait, but keeps a lock that
+    /// has been granted meanwhile.
     pub async fn wait_for_lock(
         &self,
         session: SessionId,
         request: &LockRequest,
         ticket: Ticket,
     ) -> WaitOutcome {
+        struct RangeGuard<'a>(&'a LockTable, SessionId, &'a LockRequest);
+        impl RangeGuard<'_> {
+            fn set_status(&self, status: Option<RangeStatus>) {
+                let Self(table, session, request) = *self;
+                if request.is_unlisted {
+                    (table.0.borrow_mut().unlisted_ranges).set_status(
+                        session,
+                        &request.target,
+                        request.mode,
+                        status,
+                    );
+                }
+            }
+        }
+        impl Drop for RangeGuard<'_> {
+            fn drop(&mut self) {
+                self.set_status(None);
+            }
+        }
+
+        let range = RangeGuard(self, session, request);
+        let acquisition = async {
+            // Holding the row meanwhile would delay the commit of the range's holder.
+            if !request.is_unlisted {
+                self.wait_for_overlaps(session, request, ticket).await?;
+            }
+            if !self.holds_lock(session, &request.target, request.mode) {
+                self.wait_in_queue(session, request, ticket).await?;
+            }
+            range.set_status(Some(RangeStatus::Pending));
+            self.wait_for_overlaps(session, request, ticket).await?;
+            range.set_status(Some(RangeStatus::Granted));
+            Ok(())
+        };
+        acquisition.await.err().unwrap_or(WaitOutcome::Granted)
+    }
+
+    /// Takes each lock that overlaps `request` and releases it at once, so that deadlocks are found.
+    async fn wait_for_overlaps(
+        &self,
+        session: SessionId,
+        request: &LockRequest,
+        ticket: Ticket,
+    ) -> Result<(), WaitOutcome> {
+        let find_target = |ignored_targets: &[_]| {
+            (self
+                .0
+                .borrow()
+                .find_overlapping_target(session, request, ignored_targets))
+            .cloned()
+        };
+        let mut ignored_targets = Vec::new();
+        while let Some(target) = find_target(&ignored_targets) {
+            let modes = [LockMode::Shared, LockMode::Exclusive].into_iter();
+            let new_modes =
+                Vec::from_iter(modes.filter(|mode| !self.holds_lock(session, &target, *mode)));
+            if new_modes.contains(&request.mode) {
+                let overlap = LockRequest::new(target.clone(), request.mode, request.purpose);
+                self.wait_in_queue(session, &overlap, ticket).await?;
+            }
+            self.0.borrow_mut().update_lock(&target, |lock| {
+                // A deadlock has ended with the other holder being ignored.
+                if lock.holders.has_conflict(session, request.mode) {
+                    ignored_targets.push(target.clone());
+                }
+                (lock.holders).remove_entries(session, |it| new_modes.contains(&it.mode));
+            });
+        }
+        Ok(())
+    }
+
+    /// Fails with any outcome other than a grant.
+    async fn wait_in_queue(
+        &self,
+        session: SessionId,
+        request: &LockRequest,
+        ticket: Ticket,
+    ) -> Result<(), WaitOutcome> {
         struct CancelOnDrop<'a>(&'a LockTable, SessionId);
         impl Drop for CancelOnDrop<'_> {
             fn drop(&mut self) {
@@ -204,7 +293,9 @@ impl LockTable {
                 None => event.await,
             };
             if let Some(outcome) = outcome {
-                return outcome;
+                return (outcome == WaitOutcome::Granted)
+                    .then_some(())
+                    .ok_or(outcome);
             }
             next_check = (self.0.borrow_mut()).expire_predictions(&request.target, next_check);
         }
@@ -243,6 +334,7 @@ impl LockTable {
     pub fn release_all_locks(&self, session: SessionId) {
         let mut state = self.0.borrow_mut();
         let owner = state.owners.remove(&session);
+        state.unlisted_ranges.remove_session(session);
         for target in owner.into_iter().flat_map(|owner| owner.held_targets) {
             match target {
                 LockTarget::Advisory(_) => state.get_owner(session).held_targets.push(target),
@@ -318,6 +410,7 @@ impl LockTable {
                 target: target.clone(),
                 mode: holder.mode,
                 is_predicted: holder.is_predicted,
+                is_unlisted: (state.unlisted_ranges).is_granted(session, target, holder.mode),
             }));
         }
         held_locks
@@ -337,6 +430,10 @@ impl LockTable {
                 }
                 true
             });
+            if held.is_unlisted {
+                let status = Some(RangeStatus::Granted);
+                (state.unlisted_ranges).set_status(session, &held.target, held.mode, status);
+            }
             let owner = state.get_owner(session);
             owner.was_deadlocked = was_deadlocked;
             // The timeout starts with the first waiter, since this writer may not serve yet.
@@ -346,6 +443,11 @@ impl LockTable {
 }
 
 impl TableState {
+    pub fn holds_lock(&mut self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
+        let lock = self.locks.get_mut(target);
+        lock.is_some_and(|lock| lock.holders.find_covering_entry(session, mode).is_some())
+    }
+
     pub fn get_owner(&mut self, session: SessionId) -> &mut Owner {
         self.owners.entry(session).or_insert_with(|| {
             self.last_owner_number += 1;
@@ -430,6 +532,7 @@ impl TableState {
             target,
             mode,
             purpose,
+            ..
         } = request;
         let is_stalled = self.get_or_create_lock(target).timer.is_stalled;
         let owner = self.get_owner(session);

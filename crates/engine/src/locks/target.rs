@@ -40,7 +40,8 @@ impl TableKey {
     }
 }
 
-/// Two locks conflict only if their targets are equal. A lock also delays each write that it covers.
+/// Two locks conflict if their targets are equal, or by the rule in `overlap`. A lock also delays each
+/// write that it covers.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LockTarget {
     /// Shared by the transactions that write or lock rows. An exclusive transaction writes it.
@@ -77,7 +78,7 @@ pub struct ColumnRanges {
     pub ranges: Vec<RangeInclusive<Key>>,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum LockMode {
     Shared,
     Exclusive,
@@ -106,6 +107,8 @@ pub struct LockRequest {
     pub target: LockTarget,
     pub mode: LockMode,
     pub purpose: LockPurpose,
+    /// `target` is a range whose rows have no locks of their own.
+    pub is_unlisted: bool,
 }
 
 /// An insert, update or deletion of one row.
@@ -129,7 +132,14 @@ impl LockRequest {
             target,
             mode,
             purpose,
+            is_unlisted: false,
         }
+    }
+
+    pub fn with_unlisted_rows(mut self, has_unlisted_rows: bool) -> Self {
+        self.is_unlisted = has_unlisted_rows
+            && matches!(self.target, LockTarget::Range(..) | LockTarget::Table(_));
+        self
     }
 
     pub fn for_own_write(target: LockTarget) -> Self {
@@ -180,6 +190,22 @@ impl LockTarget {
             column_index: None,
             ranges: Vec::from([rowids]),
         }]
+    }
+
+    /// Returns false only if no row can be in both targets.
+    pub(super) fn may_overlap(&self, other: &Self) -> bool {
+        self.get_table() == other.get_table()
+            && match (self, other) {
+                (Self::Range(_, filters), Self::Row(row)) => (filters.iter()).all(|it| {
+                    it.column_index.is_some() || it.keys.contains_key(&row.get_rowid_key())
+                }),
+                (Self::Range(_, filters), Self::Range(_, others)) => filters.iter().all(|filter| {
+                    (others.iter()).all(|it| {
+                        it.column_index != filter.column_index || it.keys.intersects(&filter.keys)
+                    })
+                }),
+                _ => true,
+            }
     }
 
     pub fn covers_write(&self, write: &RowWrite) -> bool {
@@ -256,6 +282,17 @@ impl RowWrite {
 }
 
 impl KeyFilter {
+    fn intersects(&self, other: &Self) -> bool {
+        match (self, other) {
+            (Self::OneOf(keys), filter) | (filter, Self::OneOf(keys)) => {
+                keys.iter().any(|key| filter.contains_key(key))
+            }
+            (Self::AtLeast(start), Self::AtMost(end))
+            | (Self::AtMost(end), Self::AtLeast(start)) => start.is_at_most(end),
+            _ => true,
+        }
+    }
+
     fn contains_key(&self, key: &Key) -> bool {
         match self {
             Self::OneOf(keys) => keys.contains(key),

@@ -17,6 +17,7 @@ use super::replay::is_transient;
 use crate::connection::Plan;
 use crate::locks::{LockMode, LockPurpose, LockRequest, LockTarget, RowKey, TableKey};
 use crate::pages::Version;
+use crate::trace::Inputs;
 use crate::transaction::{Phase, Residence};
 
 /// A step that keeps finding more to lock becomes exclusive, which guarantees its progress.
@@ -47,7 +48,12 @@ pub(super) struct Admission {
     pub required_lsn: Lsn,
     /// What the statement reads, other than the rows that it writes.
     pub read_targets: Vec<LockTarget>,
-    pub locked_rows: Option<Vec<RowKey>>,
+    /// What the queries of its locking clauses used and locked, so that it selects the same rows.
+    pub clause_inputs: Inputs,
+    /// For each locking clause, how many random bytes its query drew. `None` if its rows are unlisted.
+    pub clause_random_sizes: Vec<Option<usize>>,
+    /// An attempt drew other random values than those queries, so they cannot list its rows.
+    pub has_unpredictable_rows: bool,
     /// The row locks that its locking clauses have added. No client has relied on them yet.
     pub clause_locks: FxHashMap<RowKey, LockMode>,
     /// What the last attempt turned out to need.
@@ -309,6 +315,8 @@ impl RunningRequest<'_> {
                 (request.target.get_table()).filter(|_| admission.locks_whole_tables)
                 && request.purpose != LockPurpose::LockingClause
             {
+                request.is_unlisted |= request.purpose == LockPurpose::OwnWrite
+                    && matches!(request.target, LockTarget::Row(_));
                 request.target = LockTarget::Table(table);
             }
             has_new_lock |= !locks.holds_lock(self.id, &request.target, request.mode);

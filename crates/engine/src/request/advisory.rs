@@ -75,11 +75,11 @@ impl RunningRequest<'_> {
             },
             scope: LockScope::Session,
         };
-        let (table, held_locks) = (self.shared.get_locks(), &mut self.session.advisory_locks);
+        let (shared, held_locks) = (self.shared, &mut self.session.advisory_locks);
         let is_done = match call.action {
-            AdvisoryAction::Unlock => held_locks.release_once(table, self.id, lock),
+            AdvisoryAction::Unlock => held_locks.release_once(shared, self.id, lock),
             AdvisoryAction::UnlockAll => {
-                held_locks.release_scopes(table, self.id, |scope| scope == LockScope::Session);
+                held_locks.release_scopes(shared, self.id, |scope| scope == LockScope::Session);
                 true
             }
             AdvisoryAction::Lock {
@@ -103,7 +103,7 @@ impl RunningRequest<'_> {
         lock: AdvisoryLock,
         waits: bool,
     ) -> Result<bool, SqlError> {
-        if self.session.advisory_locks.get_lock_count() >= MAX_LOCK_COUNT {
+        if !(self.session.advisory_locks).has_space_for(lock.key, MAX_LOCK_COUNT) {
             let message = format!("a session may hold at most {MAX_LOCK_COUNT} advisory locks");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
@@ -127,21 +127,31 @@ impl RunningRequest<'_> {
         self.publish_mobility();
         let mut result = self.acquire_lock(&request).await.map(drop);
         if result.is_ok() {
-            result = self.refresh_reading_snapshot().await;
+            result = self.refresh_for_lock(lock.key).await;
         }
         let held_locks = &mut self.session.advisory_locks;
         if result.is_ok() {
             held_locks.record_acquisition(lock);
         }
-        held_locks.release_once(table, self.id, awaited_lock);
+        held_locks.release_once(self.shared, self.id, awaited_lock);
         result.map(|()| true)
     }
 
-    /// Makes the previous holder's commits visible, unless that would change an earlier result. Even
-    /// preparing the lock call fixes the snapshot, if that reads the schema's pages. A transaction that
-    /// writes refreshes its snapshot for each statement.
-    async fn refresh_reading_snapshot(&mut self) -> Result<(), SqlError> {
-        if matches!(self.get_phase(), Some(Phase::Reading | Phase::ReadOnly))
+    /// Makes the previous holders' commits visible, and fails if that changes an earlier result. Even
+    /// preparing the lock call fixes the snapshot, if that reads the schema's pages.
+    async fn refresh_for_lock(&mut self, key: AdvisoryKey) -> Result<(), SqlError> {
+        let required_lsn = (self.shared.advisory_releases.borrow()).get_required_lsn(key, self.id);
+        if self.get_snapshot_version().lsn < required_lsn {
+            return self
+                .refresh_snapshot()
+                .await
+                .map_err(|error| match error.state {
+                    SqlState::SERIALIZATION_FAILURE => error.with_hint(
+                        "Retry the transaction. Take the advisory lock before its first query.",
+                    ),
+                    _ => error,
+                });
+        } else if matches!(self.get_phase(), Some(Phase::Reading | Phase::ReadOnly))
             && !self.try_advance_snapshot()?
             && !self.get_workspace()?.needs_connection()
             && !self.has_exceeded_refresh_limit()
@@ -169,12 +179,12 @@ impl RunningRequest<'_> {
 
     /// Applies `step`, which has succeeded, to the locks that were taken under savepoints.
     pub(super) fn update_advisory_scopes(&mut self, step: &Step) {
-        let (table, current) = (self.shared.get_locks(), self.get_transaction_scope());
+        let (shared, current) = (self.shared, self.get_transaction_scope());
         let held_locks = &mut self.session.advisory_locks;
         match step {
             Step::ReleaseSavepoint(_) => held_locks.extend_scopes_to(current),
             Step::RollbackToSavepoint(_) => {
-                held_locks.release_scopes(table, self.id, |scope| scope >= current)
+                held_locks.release_scopes(shared, self.id, |scope| scope >= current)
             }
             _ => {}
         }

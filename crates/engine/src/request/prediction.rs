@@ -43,9 +43,9 @@ impl RunningRequest<'_> {
         if !can_predict {
             return Ok(Readiness::Ready);
         }
-        let is_new =
-            |target: &_| !(transaction.observed_reads.iter()).any(|it| it.target == *target);
-        let mut scans = plan.list_scan_targets(execution).into_iter();
+        let mut scans = plan.list_scan_targets(execution, &self.task).into_iter();
+        let observed_reads = &self.get_transaction()?.observed_reads;
+        let is_new = |target: &_| !observed_reads.iter().any(|it| it.target == *target);
         let Some(scan) = scans.find(|scan| scan.is_unique && is_new(&scan.target)) else {
             return Ok(Readiness::Ready);
         };

@@ -1,5 +1,7 @@
 //! The locks on what a statement reads, once its transaction has written or has asked for a lock.
 
+use std::rc::Rc;
+
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{LockingClause, WaitPolicy};
@@ -11,9 +13,13 @@ use crate::connection::{Plan, ScanTarget};
 use crate::locks::{
     Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, ReadContext, RowKey, TableKey,
 };
+use crate::task::SkipFilter;
+use crate::trace::TraceOptions;
 
-/// A locking clause that selects more rows locks their key range instead.
-const MAX_CLAUSE_ROW_COUNT: usize = 10_000;
+/// A locking clause or a write with more rows locks their key range instead.
+pub(super) const MAX_LOCKED_ROW_COUNT: usize = 10_000;
+/// A query that reads more of its transaction's writes locks only their key range.
+const MAX_REREAD_ROW_COUNT: usize = 64;
 
 impl RunningRequest<'_> {
     pub(super) async fn lock_reads(
@@ -43,13 +49,20 @@ impl RunningRequest<'_> {
         };
         let mut requests = Vec::new();
         admission.read_targets.clear();
-        for scan in plan.list_scan_targets(execution) {
+        for scan in plan.list_scan_targets(execution, &self.task) {
             if scan.is_written {
                 continue;
             }
             admission.read_targets.push(scan.target.clone());
-            match clauses.iter().find(|it| locks_table_of(it, &scan)) {
-                Some(clause) => requests.extend(self.choose_clause_lock(clause, scan, admission)?),
+            let mut matching_clauses = (clauses.iter().enumerate())
+                .filter(|(_, clause)| locks_table_of(plan, clause, &scan))
+                .peekable();
+            match matching_clauses.peek() {
+                Some(_) => {
+                    for clause in matching_clauses {
+                        requests.extend(self.choose_clause_lock(clause, &scan, admission)?);
+                    }
+                }
                 None if plan.translation.needs_write_lock
                     && clauses
                         .iter()
@@ -78,7 +91,7 @@ impl RunningRequest<'_> {
         let (target, write_set) = (scan.target, &self.get_workspace()?.write_set);
         // Two transactions that shared this lock would each wait for the other at their commits.
         if write_set.has_write_in(&target) {
-            let rows = write_set.list_changed_rows(&target);
+            let rows = write_set.list_changed_rows(&target, MAX_REREAD_ROW_COUNT);
             let targets = rows.into_iter().flatten().map(LockTarget::Row);
             requests.extend(
                 targets
@@ -101,19 +114,21 @@ impl RunningRequest<'_> {
     /// Returns the lock that keeps other rows from entering the clause's result.
     fn choose_clause_lock(
         &self,
-        clause: &LockingClause,
-        scan: ScanTarget,
+        (index, clause): (usize, &LockingClause),
+        scan: &ScanTarget,
         admission: &Admission,
     ) -> Result<Option<LockRequest>, SqlError> {
         let (locks, mode) = (self.shared.get_locks(), get_clause_mode(clause));
         let is_needed = match clause.wait_policy {
             WaitPolicy::Wait => true,
-            WaitPolicy::SkipLocked => admission.locked_rows.is_none(),
+            WaitPolicy::SkipLocked => admission.clause_inputs.locked_rows.is_none(),
             WaitPolicy::NoWait if locks.make_available(self.id, &scan.target, mode) => true,
             WaitPolicy::NoWait if scan.is_unique => return Err(create_unavailable_error(clause)),
             WaitPolicy::NoWait => false,
         };
-        Ok(is_needed.then(|| LockRequest::new(scan.target, mode, LockPurpose::LockingClause)))
+        let request = LockRequest::new(scan.target.clone(), mode, LockPurpose::LockingClause);
+        Ok(is_needed
+            .then(|| request.with_unlisted_rows(admission.clause_random_sizes[index].is_none())))
     }
 
     /// Returns whether another session has any lock on a table of `clause`.
@@ -163,16 +178,36 @@ impl RunningRequest<'_> {
         let skips_rows = (clauses.iter()).any(|it| it.wait_policy == WaitPolicy::SkipLocked);
         let inserted_rows = skips_rows.then(|| workspace.write_set.get_inserted_rows());
         let is_inserted = |row: &RowKey| inserted_rows.as_ref().is_some_and(|it| it.contains(row));
+        let skip_filter = (inserted_rows.clone()).map(|inserted_rows| {
+            Rc::new(SkipFilter {
+                inserted_rows,
+                locked_rows: None,
+            })
+        });
+        admission.clause_random_sizes = vec![None; clauses.len()];
+        self.task.replace_step_time_us(None);
         for (index, clause) in clauses.iter().enumerate() {
             let mode = get_clause_mode(clause);
             let (connection, task) = self.get_connection();
             task.skipping_locker.set(Some((id, mode)));
-            task.inserted_rows.replace(inserted_rows.clone());
-            let query =
-                connection.query_clause_rows(task, (plan, execution), index, MAX_CLAUSE_ROW_COUNT);
-            let result = query.await;
+            task.skip_filter.replace(skip_filter.clone());
+            (task.trace).start(admission.clause_inputs.clone(), TraceOptions::default());
+            let result = match admission.has_unpredictable_rows {
+                true => Ok(None),
+                false => {
+                    (connection.query_clause_rows(
+                        task,
+                        (plan, execution),
+                        index,
+                        MAX_LOCKED_ROW_COUNT,
+                    ))
+                    .await
+                }
+            };
+            let footprint = task.trace.finish();
+            admission.clause_inputs.random_seed = footprint.inputs.random_seed;
             task.skipping_locker.set(None);
-            task.inserted_rows.take();
+            task.skip_filter.take();
             let mut rows = match result {
                 Ok(Some(rows)) => rows,
                 Err(error) if is_transient(&error) => return Err(error),
@@ -180,7 +215,8 @@ impl RunningRequest<'_> {
                     if clause.wait_policy != WaitPolicy::Wait && self.has_locked_table(clause) =>
                 {
                     return Err(create_unavailable_error(clause).with_hint(format!(
-                        "Select at most {MAX_CLAUSE_ROW_COUNT} rows with NOWAIT or SKIP LOCKED."
+                        "Select at most {MAX_LOCKED_ROW_COUNT} rows with NOWAIT or SKIP LOCKED, \
+                         and use random values only in the query that has the clause."
                     )));
                 }
                 // The statement itself reports any other error.
@@ -217,18 +253,21 @@ impl RunningRequest<'_> {
             {
                 return Ok(Readiness::Restart);
             }
+            admission.clause_random_sizes[index] = Some(footprint.random_size);
             rows.retain(|row| !is_inserted(row));
             locked_rows.iter_mut().for_each(|all| all.extend(&rows));
         }
-        admission.locked_rows = locked_rows.filter(|_| skips_rows);
-        (admission.locked_rows.iter_mut()).for_each(|rows| rows.sort_unstable());
+        admission.clause_inputs.time_us = self.task.replace_step_time_us(None);
+        admission.clause_inputs.locked_rows = locked_rows.filter(|_| skips_rows);
+        (admission.clause_inputs.locked_rows.iter_mut()).for_each(|rows| rows.sort_unstable());
         Ok(Readiness::Ready)
     }
 }
 
-fn locks_table_of(clause: &LockingClause, scan: &ScanTarget) -> bool {
-    let mut tables = clause.tables.iter();
-    tables.any(|name| Some(TableKey::new(name.as_bytes())) == scan.target.get_table())
+fn locks_table_of(plan: &Plan, clause: &LockingClause, scan: &ScanTarget) -> bool {
+    let tables = (clause.tables.iter()).map(|name| TableKey::new(name.as_bytes()));
+    let view_tables = (plan.table_use.nested_read_tables.iter()).filter(|_| clause.has_view);
+    (tables.chain(view_tables.copied())).any(|table| Some(table) == scan.target.get_table())
 }
 
 fn get_clause_mode(clause: &LockingClause) -> LockMode {

@@ -17,6 +17,7 @@ use super::RunningRequest;
 use super::transaction::create_conflict_error;
 use crate::OutputSink;
 use crate::pages::Snapshot;
+use crate::task::SkipFilter;
 use crate::trace::{Footprint, Inputs, TraceOptions};
 use crate::transaction::{LoggedStep, Phase, Residence, Workspace, WriteSet};
 
@@ -45,8 +46,10 @@ impl RunningRequest<'_> {
     ) -> (Result<(), SqlError>, Box<Footprint>) {
         self.task.replace_step_time_us(inputs.time_us);
         if let (Some(_), Some(transaction)) = (&inputs.locked_rows, &mut self.session.transaction) {
-            let rows = transaction.workspace.write_set.get_inserted_rows();
-            self.task.inserted_rows.replace(Some(rows));
+            self.task.skip_filter.replace(Some(Rc::new(SkipFilter {
+                inserted_rows: transaction.workspace.write_set.get_inserted_rows(),
+                locked_rows: inputs.locked_rows.clone(),
+            })));
         }
         self.task.trace.start(inputs, options);
         if let Some(key) = self.get_log().map(|log| log.digest_key) {
@@ -58,7 +61,7 @@ impl RunningRequest<'_> {
             // See `log_interrupted_rows`.
             self.outputs.extend_digest(&Output::Suspended);
         }
-        self.task.inserted_rows.take();
+        self.task.skip_filter.take();
         let mut footprint = self.task.trace.finish();
         footprint.digest = self.outputs.finish_digest();
         footprint.inputs.time_us = self.task.replace_step_time_us(None);

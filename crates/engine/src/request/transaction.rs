@@ -228,8 +228,8 @@ impl RunningRequest<'_> {
             // A replay may need these although this execution does not.
             time_zone: Some(self.task.time_zone),
             interval_style: Some(self.task.interval_style),
-            locked_rows: admission.locked_rows.take(),
-            ..Inputs::default()
+            locked_rows: admission.clause_inputs.locked_rows.take(),
+            ..admission.clause_inputs.clone()
         };
         let options = TraceOptions {
             records_writes: is_private,

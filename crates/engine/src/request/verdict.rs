@@ -9,6 +9,7 @@ use tenure_protocol::statement::{Execution, Output, Step};
 
 use super::RunningRequest;
 use super::admission::Admission;
+use super::read_locks::MAX_LOCKED_ROW_COUNT;
 use super::replay::is_transient;
 use super::transaction::Attempt;
 use crate::connection::Plan;
@@ -68,20 +69,26 @@ impl RunningRequest<'_> {
         admission: &mut Admission,
     ) -> Result<Verdict, SqlError> {
         admission.has_large_result = attempt.footprint.has_large_result;
-        let mut targets = match plan.is_read_only {
+        let (footprint, mut random_sizes) = (
+            &attempt.footprint,
+            admission.clause_random_sizes.iter().flatten(),
+        );
+        if footprint.inputs.locked_rows.is_none()
+            && random_sizes.any(|size| ![0, footprint.random_size].contains(size))
+        {
+            admission.has_unpredictable_rows = true;
+            return Ok(Verdict::Retry);
+        }
+        let mut requests = match plan.is_read_only {
             true => Vec::new(),
-            false => self.choose_write_targets((plan, execution), attempt, admission)?,
+            false => self.choose_write_locks((plan, execution), attempt, admission)?,
         };
         for (table, rowids) in self.list_shown_rowids(plan, attempt, admission)? {
             match rowids {
                 GeneratedRowids::Reservable => admission.missing_sequences.push(table),
-                _ => targets.push(LockTarget::Inserts(table)),
+                _ => requests.push(LockRequest::for_own_write(LockTarget::Inserts(table))),
             }
         }
-        let mut requests: Vec<_> = targets
-            .into_iter()
-            .map(LockRequest::for_own_write)
-            .collect();
         if !self.try_acquire_step_locks(&mut requests, admission) {
             admission.missing_locks = requests;
             return Ok(Verdict::Retry);
@@ -106,12 +113,12 @@ impl RunningRequest<'_> {
     }
 
     /// Returns what must not change for a write to give the same outputs in a replay.
-    fn choose_write_targets(
+    fn choose_write_locks(
         &mut self,
         (plan, execution): (&Plan, &Execution),
         attempt: &Attempt,
         admission: &Admission,
-    ) -> Result<Vec<LockTarget>, SqlError> {
+    ) -> Result<Vec<LockRequest>, SqlError> {
         let has_locking_clause = self.get_transaction()?.has_locking_clause;
         let locks_key_ranges = self.get_transaction()?.locks_key_ranges();
         let is_penalized = admission.is_penalized == Some(true);
@@ -128,19 +135,27 @@ impl RunningRequest<'_> {
         if !needs_locks {
             return Ok(Vec::new());
         }
-        let rows = (attempt.writes).list_changed_rows(&LockTarget::Table(table));
+        // SQLite reports no row of a table that it empties as a whole.
+        let rows = ((attempt.writes)
+            .list_changed_rows(&LockTarget::Table(table), MAX_LOCKED_ROW_COUNT))
+        .filter(|rows| !rows.is_empty() || plan.table_use.get_cleared_table().is_none());
+        let has_unlisted_rows = rows.is_none();
         let needs_scan_lock = is_penalized
-            || locks_key_ranges && (is_insert || rows.as_ref().is_none_or(|rows| rows.len() != 1));
-        let mut targets: Vec<_> = rows.into_iter().flatten().map(LockTarget::Row).collect();
+            || (rows.as_ref())
+                .is_none_or(|rows| locks_key_ranges && (is_insert || rows.len() != 1));
+        let targets = rows.into_iter().flatten().map(LockTarget::Row);
+        let mut requests = Vec::from_iter(targets.map(LockRequest::for_own_write));
         // `SKIP LOCKED` has fixed the rows that the statement can find.
         if needs_scan_lock && attempt.footprint.inputs.locked_rows.is_none() {
-            let scans = plan.list_scan_targets(execution).into_iter();
-            targets.extend(scans.filter(|it| it.is_written).map(|it| it.target));
+            let scans = plan.list_scan_targets(execution, &self.task).into_iter();
+            requests.extend((scans.filter(|it| it.is_written)).map(|it| {
+                LockRequest::for_own_write(it.target).with_unlisted_rows(has_unlisted_rows)
+            }));
         }
-        if is_penalized && is_insert && targets.is_empty() {
-            targets.push(LockTarget::Inserts(table));
+        if is_penalized && is_insert && requests.is_empty() {
+            requests.push(LockRequest::for_own_write(LockTarget::Inserts(table)));
         }
-        Ok(targets)
+        Ok(requests)
     }
 
     /// Returns the tables in which SQLite chose rowids that the statement may show or copy.

@@ -184,6 +184,10 @@ impl Authorizer {
                 }
             }
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
+                // SQLite then deletes a trigger's rows one by one, and reports each to the row hook.
+                if is_nested && action == ffi::SQLITE_DELETE {
+                    decision = Decision::Ignore;
+                }
                 effects.writes_rows = true;
                 effects.writes_main_database |=
                     schema == Some("main") && first != "sqlite_temp_master";

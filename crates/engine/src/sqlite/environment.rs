@@ -67,6 +67,27 @@ impl Environment for SystemEnvironment {
     }
 }
 
+/// Decodes parameters outside a coroutine to the values that they have inside one.
+pub struct LockKeyEnvironment<'a>(pub &'a Task);
+
+impl Environment for LockKeyEnvironment<'_> {
+    fn get_unix_time_micros(&self) -> i64 {
+        (self.0.state.get().transaction_time_us).unwrap_or_else(get_unix_time_us) as i64
+    }
+
+    fn get_time_zone(&self) -> TimeZone {
+        load_time_zone(self.0.time_zone)
+    }
+
+    fn get_interval_style(&self) -> IntervalStyle {
+        self.0.interval_style
+    }
+
+    fn fill_random(&self, target: &mut [u8]) {
+        fill_fresh_random(target);
+    }
+}
+
 /// A collation may yield but cannot fail, and must give the same order during an interrupt.
 pub(super) struct CollationEnvironment;
 

@@ -29,7 +29,7 @@ mod vfs;
 use std::sync::LazyLock;
 
 pub use authorizer::{Effects, TableUse};
-pub use environment::SystemEnvironment;
+pub use environment::{LockKeyEnvironment, SystemEnvironment};
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::{confine_definition, load_schema_with_limits};

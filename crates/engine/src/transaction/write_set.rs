@@ -14,8 +14,6 @@ use crate::locks::{LockTable, LockTarget, RowKey, RowWrite, TableKey};
 use crate::sqlite::TableUse;
 use crate::trace::Footprint;
 
-/// A statement that shows more of its transaction's writes locks only their key range.
-const MAX_LOCKED_ROW_COUNT: usize = 64;
 /// This many writes are cheaper to compare with a lock than to index.
 const MAX_UNINDEXED_COUNT: usize = 64;
 
@@ -152,12 +150,12 @@ impl WriteSet {
     }
 
     /// Returns the updated or deleted rows that `target` covers, sorted so that transactions tend to
-    /// lock them in one order. Returns `None` if they are too many, or have no rowids.
-    pub fn list_changed_rows(&self, target: &LockTarget) -> Option<Vec<RowKey>> {
+    /// lock them in one order. Returns `None` if they exceed `max_count`, or have no rowids.
+    pub fn list_changed_rows(&self, target: &LockTarget, max_count: usize) -> Option<Vec<RowKey>> {
         let mut rows = BTreeSet::new();
         let is_unlistable = self.search_writes(target, false, |write| {
             rows.insert(write.row);
-            rows.len() > MAX_LOCKED_ROW_COUNT || write.row.rowid == 0
+            rows.len() > max_count || write.row.rowid == 0
         });
         (!is_unlistable).then(|| Vec::from_iter(rows))
     }

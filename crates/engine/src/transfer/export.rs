@@ -163,6 +163,7 @@ impl TransactionExporter {
                 tickets: shared.tickets.borrow().clone(),
                 rowid_sequences: shared.rowid_sequences.clone(),
                 predictions: shared.predictions.borrow().clone(),
+                advisory_releases: Some(shared.advisory_releases.borrow().clone()),
             },
         )
     }

@@ -9,6 +9,7 @@ use tenure_protocol::statement::StateId;
 use super::image::TransactionImage;
 use super::workspace::StagedWorkspace;
 use super::{AheadBatch, AheadPart, FinalPart, LatePart, decode};
+use crate::locks::ReleaseHistory;
 use crate::pages::{ReadSet, Snapshot, Version};
 use crate::session::{Session, SessionSlot, SessionTable};
 use crate::transaction::{LoggedStep, Phase};
@@ -84,6 +85,9 @@ impl Database {
             .rowid_sequences
             .replace_sequences(part.rowid_sequences);
         shared.predictions.replace(part.predictions);
+        let releases =
+            (part.advisory_releases).unwrap_or(ReleaseHistory::start_at(part.head.content_lsn));
+        shared.advisory_releases.replace(releases);
         self.discard_staged_transactions();
         Ok(())
     }

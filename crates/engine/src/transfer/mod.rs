@@ -28,7 +28,7 @@ pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 use self::workspace::WorkspaceDelta;
 use crate::EngineError;
 use crate::database::Shared;
-use crate::locks::{AdvisoryLocks, Predictions, Tickets};
+use crate::locks::{AdvisoryLocks, Predictions, ReleaseHistory, Tickets};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
 use crate::rowids::RowidSequences;
 
@@ -67,6 +67,8 @@ struct FinalPart<'a> {
     tickets: Tickets,
     rowid_sequences: RowidSequences,
     predictions: Predictions,
+    #[serde(with = "FieldSince::<4>")]
+    advisory_releases: Option<ReleaseHistory>,
 }
 
 /// A transaction whose read outlasted the freeze.

@@ -30,6 +30,11 @@ async fn probe_lock(client: &mut Client) -> &'static str {
     }
 }
 
+/// Returns the values that `sql` selects, or its SQLSTATE.
+async fn query_value(client: &mut Client, sql: &str) -> String {
+    (client.try_query(sql).await).map_or_else(|error| error.state.to_string(), |rows| rows.concat())
+}
+
 #[tokio::test]
 async fn lock_lasts_as_long_as_its_scope() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
@@ -77,7 +82,7 @@ async fn lock_advances_a_snapshot_unless_that_changes_a_result() {
             "BEGIN READ ONLY;; SAVEPOINT a;; SELECT * FROM added_0",
             "11",
         ),
-        (&format!("BEGIN READ ONLY;; {SELECT_FIRST}"), "10"),
+        (&format!("BEGIN READ ONLY;; {SELECT_FIRST}"), "40001"),
     ] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut holder, mut waiter] = fixture.connect();
@@ -89,12 +94,92 @@ async fn lock_advances_a_snapshot_unless_that_changes_a_result() {
         }
         waiter.query(begin).await;
         let sql = format!("{LOCK_FOR_TRANSACTION};; {SELECT_FIRST}");
-        let mut wait = pin!(waiter.query(&sql));
+        let mut wait = pin!(query_value(&mut waiter, &sql));
         assert_blocked(wait.as_mut()).await;
         let sql = format!("{INCREMENT};; DROP TABLE added_1;; {UNLOCK}");
         holder.query(&sql).await;
-        assert_eq!(wait.await, ["", expected], "{begin}");
+        assert_eq!(wait.await, expected, "{begin}");
     }
+}
+
+#[tokio::test]
+async fn holder_sees_the_previous_holders_commit_or_gets_no_lock() {
+    for mode in [ConcurrencyControl::Hybrid, ConcurrencyControl::Optimistic] {
+        for (first_statement, expected) in [
+            ("INSERT INTO event(body) VALUES ('a')", ("11", "exclusive")),
+            (
+                "CREATE TEMP TABLE staging(id);; INSERT INTO staging VALUES (1)",
+                ("11", "exclusive"),
+            ),
+            ("SELECT sum(value) FROM account", ("40001", "free")),
+        ] {
+            let [mut previous, mut client] = create_fixture(mode).await.connect();
+            client.query(&format!("BEGIN;; {first_statement}")).await;
+            previous
+                .query(&format!(
+                    "BEGIN;; {LOCK_FOR_TRANSACTION};; {INCREMENT};; COMMIT"
+                ))
+                .await;
+            let value = query_value(&mut client, &format!("{LOCK};; {SELECT_FIRST}")).await;
+            assert_eq!(
+                (&*value, probe_lock(&mut previous).await),
+                expected,
+                "{first_statement}"
+            );
+            client.query("COMMIT").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn changed_result_fails_a_lock_call_only_after_another_holder() {
+    for is_moved in [false, true] {
+        // The last case has more keys than a writer remembers.
+        for (other_keys, expected) in [(2..3, "10"), (1..2, "40001"), (1..3000, "40001")] {
+            let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+            let [mut reader, mut other] = fixture.connect();
+            other.query(&format!("{LOCK};; {UNLOCK}")).await;
+            reader
+                .query(&format!("BEGIN READ ONLY;; {SELECT_FIRST}"))
+                .await;
+            other.query(INCREMENT).await;
+            reader.query(&format!("{LOCK};; {UNLOCK}")).await;
+            for key in other_keys {
+                other
+                    .query(&format!("SELECT pg_advisory_xact_lock({key})"))
+                    .await;
+            }
+            if is_moved {
+                hand_off(&fixture, [&mut reader, &mut other]);
+            }
+            let sql = format!("{LOCK};; {SELECT_FIRST}");
+            assert_eq!(query_value(&mut reader, &sql).await, expected);
+        }
+    }
+}
+
+#[tokio::test]
+async fn limit_counts_each_key_once() {
+    let [mut client] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    client.query("BEGIN").await;
+    for suffix in [";; RELEASE s", ""] {
+        for _ in 0..1100 {
+            client
+                .query(&format!("SAVEPOINT s;; {LOCK_FOR_TRANSACTION}{suffix}"))
+                .await;
+        }
+    }
+    for key in (1..=1000).chain([1]) {
+        client
+            .query(&format!("SELECT pg_advisory_lock({key})"))
+            .await;
+    }
+    client
+        .expect_error(
+            "SELECT pg_advisory_lock(0)",
+            SqlState::PROGRAM_LIMIT_EXCEEDED,
+        )
+        .await;
 }
 
 #[tokio::test]

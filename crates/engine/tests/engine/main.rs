@@ -19,6 +19,7 @@ mod interrupts;
 mod large_statements;
 mod limits;
 mod literals;
+mod lock_coverage;
 mod lock_queues;
 mod locks;
 mod many_statements;

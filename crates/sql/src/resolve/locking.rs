@@ -29,6 +29,7 @@ pub(super) type PendingLock = (LockingClause, Vec<Expression>);
 struct LockedTables {
     names: Vec<String>,
     rowids: Vec<Expression>,
+    has_view: bool,
     /// Describes a part of the query whose rows cannot be locked one by one.
     obstacle: Option<&'static str>,
 }
@@ -71,6 +72,7 @@ impl Resolver<'_> {
                 is_exclusive: source.lock_type == ast::LockType::Update,
                 wait_policy,
                 tables: tables.names,
+                has_view: tables.has_view,
                 rowid_query: None,
             };
             locks.push((clause, tables.rowids));
@@ -102,10 +104,13 @@ impl Resolver<'_> {
                 (Origin::Subquery(subquery), _) => {
                     self.lock_subquery((source, subquery), wait_policy, &mut tables)
                 }
-                (_, RelationKind::View { .. }) => tables.obstacle = Some("a view"),
+                (_, RelationKind::View { .. }) => {
+                    (tables.obstacle, tables.has_view) = (Some("a view"), true)
+                }
                 (Origin::Relation { arguments, .. }, kind)
                     if relation.namespace == Namespace::Main && arguments.is_empty() =>
                 {
+                    tables.names.push(relation.name.clone());
                     let rowid = self.create_rowid_reference(source);
                     let Some(rowid) = rowid.filter(|_| *kind == RelationKind::Table) else {
                         tables.obstacle = Some("a virtual or WITHOUT ROWID table");
@@ -114,7 +119,6 @@ impl Resolver<'_> {
                     let operands = [Expression::from_text(&relation.name), rowid.clone()];
                     let syntax = &["tenure_can_lock_row(", ", ", ")"];
                     conditions.push(Expression::from_syntax(syntax, operands, Type::Bool));
-                    tables.names.push(relation.name.clone());
                     tables.rowids.push(rowid);
                 }
                 _ => {}
@@ -142,6 +146,7 @@ impl Resolver<'_> {
         tables.obstacle = (tables.obstacle.or(inner.obstacle))
             .or(depends_on_other_rows.then_some("a subquery with OFFSET or in an outer join"));
         tables.names.extend(inner.names);
+        tables.has_view |= inner.has_view;
         for rowid in inner
             .rowids
             .into_iter()

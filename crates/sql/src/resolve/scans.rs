@@ -92,6 +92,10 @@ impl Resolver<'_> {
                 terms,
             );
             self.row_access.scans.extend(scan);
+            self.row_access.has_view |= matches!(
+                self.sources[source].relation.kind,
+                RelationKind::View { .. }
+            );
         }
     }
 

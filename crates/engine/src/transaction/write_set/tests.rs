@@ -9,6 +9,7 @@ use super::*;
 use crate::locks::{COMPARISON_COUNT, ColumnFilter, Key, KeyFilter, LockRequest};
 
 const TABLE: &[u8] = b"line";
+const MAX_LOCKED_ROW_COUNT: usize = 64;
 const HOLDER: SessionId = SessionId {
     gateway: Revision(1),
     sequence: 1,
@@ -87,7 +88,10 @@ fn indexes_find_what_comparing_all_pairs_finds() {
             let rows =
                 BTreeSet::from_iter(covered.iter().filter(|it| !it.is_insert).map(|it| it.row));
             let expected = (rows.len() <= MAX_LOCKED_ROW_COUNT).then(|| Vec::from_iter(rows));
-            assert_eq!(write_set.list_changed_rows(&target), expected);
+            assert_eq!(
+                write_set.list_changed_rows(&target, MAX_LOCKED_ROW_COUNT),
+                expected
+            );
             let mut single_write = WriteSet::default();
             append_writes(&mut single_write, vec![write]);
             assert_blocking_targets(&single_write, &locks, &targets);

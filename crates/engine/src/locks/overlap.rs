@@ -1,0 +1,125 @@
+//! Conflicts between locks whose targets differ.
+//!
+//! A statement normally locks each row that it shows. Where it cannot list them, its key range is
+//! *unlisted*, and conflicts with every row lock and every other unlisted range that may overlap it.
+
+use rustc_hash::FxHashMap;
+use tenure_protocol::SessionId;
+
+use super::table::TableState;
+use super::{LockMode, LockRequest, LockTarget, TableKey};
+
+/// More ranges of one session and table overlap everything, so that the time of a search is bounded.
+const MAX_COMPARED_RANGE_COUNT: usize = 1000;
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum RangeStatus {
+    /// Its holder waits for overlapping locks. Meanwhile it delays only the sessions that have no lock
+    /// on the table, so it neither starves nor deadlocks with those that it waits for.
+    Pending,
+    Granted,
+}
+
+type SessionRanges = FxHashMap<(LockTarget, LockMode), RangeStatus>;
+
+#[derive(Default)]
+pub(super) struct UnlistedRanges(FxHashMap<SessionId, FxHashMap<TableKey, SessionRanges>>);
+
+impl UnlistedRanges {
+    pub fn is_granted(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
+        let find_status = || {
+            self.0
+                .get(&session)?
+                .get(&target.get_table()?)?
+                .get(&(target.clone(), mode))
+        };
+        find_status() == Some(&RangeStatus::Granted)
+    }
+
+    /// A granted range keeps its status until [`Self::remove_session`].
+    pub fn set_status(
+        &mut self,
+        session: SessionId,
+        target: &LockTarget,
+        mode: LockMode,
+        status: Option<RangeStatus>,
+    ) {
+        let Some(table) = (target.get_table()).filter(|_| !self.is_granted(session, target, mode))
+        else {
+            return;
+        };
+        let ranges = self.0.entry(session).or_default().entry(table).or_default();
+        match status {
+            Some(status) => ranges.insert((target.clone(), mode), status),
+            None => ranges.remove(&(target.clone(), mode)),
+        };
+    }
+
+    pub fn remove_session(&mut self, session: SessionId) {
+        self.0.remove(&session);
+    }
+}
+
+impl TableState {
+    /// Returns another target whose holders `session` must wait for, other than `ignored_targets`.
+    pub(super) fn find_overlapping_target(
+        &self,
+        session: SessionId,
+        request: &LockRequest,
+        ignored_targets: &[LockTarget],
+    ) -> Option<&LockTarget> {
+        let is_row =
+            matches!(request.target, LockTarget::Row(_)) && request.mode != LockMode::Write;
+        let table = (request.target.get_table()).filter(|_| is_row || request.is_unlisted)?;
+        let is_conflict = |target: &LockTarget| {
+            *target != request.target
+                && (self.locks.get(target))
+                    .is_some_and(|it| it.holders.has_conflict(session, request.mode))
+                && !ignored_targets.contains(target)
+        };
+        let has_lock_on_table = || {
+            let mut targets =
+                (self.owners.get(&session).into_iter()).flat_map(|it| &it.held_targets);
+            targets.any(|target| target.get_table() == Some(table))
+        };
+        let other_sessions =
+            (self.unlisted_ranges.0.iter()).filter(|(other, _)| **other != session);
+        for ranges in other_sessions.filter_map(|(_, tables)| tables.get(&table)) {
+            for ((target, mode), status) in ranges {
+                if mode.conflicts_with(request.mode)
+                    && (ranges.len() > MAX_COMPARED_RANGE_COUNT
+                        || target.may_overlap(&request.target))
+                    && is_conflict(target)
+                    && (*status == RangeStatus::Granted || !has_lock_on_table())
+                {
+                    return Some(target);
+                }
+            }
+        }
+        request.is_unlisted.then_some(())?;
+        let other_owners = self.owners.iter().filter(|(other, _)| **other != session);
+        (other_owners.flat_map(|(_, owner)| &owner.held_targets)).find(|target| {
+            matches!(target, LockTarget::Row(_))
+                && request.target.may_overlap(target)
+                && is_conflict(target)
+        })
+    }
+
+    /// Returns whether `session` must wait for an overlapping lock. It need not for a lock that it has.
+    pub(super) fn is_delayed_by_overlap(
+        &mut self,
+        session: SessionId,
+        request: &LockRequest,
+    ) -> bool {
+        let (target, mode) = (&request.target, request.mode);
+        if request.is_unlisted {
+            return !self.unlisted_ranges.is_granted(session, target, mode)
+                && self
+                    .find_overlapping_target(session, request, &[])
+                    .is_some();
+        }
+        self.find_overlapping_target(session, request, &[])
+            .is_some()
+            && !self.holds_lock(session, target, mode)
+    }
+}

@@ -1,0 +1,57 @@
+//! When each advisory lock was last released, which tells how new its next holder's snapshot must be.
+
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+use tenure_protocol::{Lsn, SessionId};
+
+use super::AdvisoryKey;
+
+const MAX_KEY_COUNT: usize = 1024;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct ReleaseHistory {
+    releases: FxHashMap<AdvisoryKey, Release>,
+    /// No release that `releases` lacks was later.
+    pruned_lsn: Lsn,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Release {
+    session: SessionId,
+    lsn: Lsn,
+    lsn_of_others: Lsn,
+}
+
+impl ReleaseHistory {
+    /// Assumes that every lock was released at `pruned_lsn`.
+    pub fn start_at(pruned_lsn: Lsn) -> Self {
+        Self {
+            pruned_lsn,
+            ..Self::default()
+        }
+    }
+
+    pub fn record_release(&mut self, key: AdvisoryKey, session: SessionId, lsn: Lsn) {
+        let release = Release {
+            session,
+            lsn,
+            lsn_of_others: self.get_required_lsn(key, session),
+        };
+        self.releases.insert(key, release);
+        if self.releases.len() > MAX_KEY_COUNT {
+            let mut lsns = Vec::from_iter(self.releases.values().map(|release| release.lsn));
+            let median_lsn = *lsns.select_nth_unstable(MAX_KEY_COUNT / 2).1;
+            self.releases.retain(|_, release| release.lsn > median_lsn);
+            self.pruned_lsn = self.pruned_lsn.max(median_lsn);
+        }
+    }
+
+    /// Returns an LSN that includes all that sessions other than `session` committed under the lock.
+    pub fn get_required_lsn(&self, key: AdvisoryKey, session: SessionId) -> Lsn {
+        match self.releases.get(&key) {
+            Some(release) if release.session == session => release.lsn_of_others,
+            Some(release) => release.lsn,
+            None => self.pruned_lsn,
+        }
+    }
+}

@@ -1,0 +1,293 @@
+//! A lock covers the rows that its statement shows, whichever way the statement reaches them.
+
+use std::pin::pin;
+
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
+use tenure_protocol::{ConcurrencyControl, SqlState};
+
+use crate::moves::hand_off;
+use crate::optimistic::create_fixture;
+use crate::support::*;
+
+const UNAVAILABLE: SqlState = SqlState::LOCK_NOT_AVAILABLE;
+const LOCK_VIEW: &str = "BEGIN;; SELECT id FROM open_job WHERE id = 2 FOR UPDATE";
+
+async fn create_jobs(mode: ConcurrencyControl, job_count: u64) -> Fixture {
+    let fixture = create_fixture(mode).await;
+    let sql = format!(
+        "CREATE TABLE job(id INTEGER PRIMARY KEY, state TEXT);;\
+         INSERT INTO job SELECT i, 'new' FROM {};;\
+         CREATE VIEW open_job AS SELECT id FROM job WHERE state = 'new';;\
+         CREATE TABLE counter(name TEXT PRIMARY KEY, value INTEGER) WITHOUT ROWID;;\
+         INSERT INTO counter VALUES ('a', 2), ('b', 3), ('c', 4)",
+        format_series(job_count)
+    );
+    Client::new(&fixture.database, 0).query(&sql).await;
+    fixture
+}
+
+fn format_row_lock(id: u64) -> String {
+    format!("BEGIN;; SELECT state FROM job WHERE id = {id} FOR UPDATE")
+}
+
+#[tokio::test(start_paused = true)]
+async fn statement_excludes_other_locks_on_its_rows_through_a_handoff() {
+    use ConcurrencyControl::{Hybrid, Optimistic};
+    let update = |count| format!("UPDATE job SET state = 'taken' WHERE id <= {count} RETURNING id");
+    for (mode, sql, first_free_id) in [
+        (Hybrid, &*update(65), Some("66")),
+        (Optimistic, &update(65), Some("66")),
+        (Hybrid, &update(10_005), Some("10006")),
+        (Optimistic, &update(10_005), Some("10006")),
+        (Hybrid, "DELETE FROM job", None),
+        (Hybrid, LOCK_VIEW, None),
+        (
+            Hybrid,
+            "SELECT id FROM job WHERE id <= 10005 FOR UPDATE",
+            Some("10006"),
+        ),
+        (
+            Hybrid,
+            "SELECT id FROM job WHERE id <= 10005 FOR SHARE SKIP LOCKED",
+            Some("10006"),
+        ),
+        (
+            Hybrid,
+            "SELECT id FROM account JOIN open_job USING (id) FOR UPDATE",
+            None,
+        ),
+        (
+            Hybrid,
+            "SELECT id FROM counter, LATERAL (SELECT id FROM job WHERE id = value FOR UPDATE) AS a",
+            None,
+        ),
+        (
+            Hybrid,
+            "WITH a AS (SELECT 2 AS n), b AS (SELECT id FROM job, a WHERE id = n FOR UPDATE) SELECT * FROM b",
+            None,
+        ),
+    ] {
+        let fixture = create_jobs(mode, 10_010).await;
+        let [mut holder, mut other] = fixture.connect();
+        holder.query(&format!("BEGIN;; {sql}")).await;
+        other.timeouts.lock_ms = 1000;
+        let lock_row = format_row_lock(2);
+        for is_moved in [false, true] {
+            if is_moved {
+                hand_off(&fixture, [&mut holder, &mut other]);
+            }
+            let claim = "BEGIN;; SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+            assert_eq!(other.query(claim).await, first_free_id.as_slice(), "{sql}");
+            for suffix in ["", " NOWAIT"] {
+                other
+                    .expect_error(&format!("{lock_row}{suffix}"), UNAVAILABLE)
+                    .await;
+            }
+        }
+        let mut wait = pin!(other.query(&lock_row));
+        assert_blocked(wait.as_mut()).await;
+        holder.query("ROLLBACK").await;
+        assert_eq!(wait.await, ["new"]);
+        // The waiter has kept no lock on the range.
+        holder.timeouts.lock_ms = 1000;
+        holder.query("DELETE FROM job WHERE id = 3").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn lock_on_a_view_waits_for_row_locks_and_precedes_later_ones() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 8).await;
+    let [mut holder, mut waiter, mut later] = fixture.connect();
+    holder.query(&format_row_lock(1)).await;
+    let later_sql = format_row_lock(5);
+    let mut later_wait = pin!(later.query(&later_sql));
+    {
+        let mut wait = pin!(waiter.query(LOCK_VIEW));
+        assert_blocked(wait.as_mut()).await;
+        assert_blocked(later_wait.as_mut()).await;
+        holder.query(&format_row_lock(2)).await;
+        holder
+            .query("UPDATE job SET state = 'done' WHERE id = 2;; COMMIT")
+            .await;
+        assert!(wait.await.is_empty());
+    }
+    assert_blocked(later_wait.as_mut()).await;
+    waiter.query("COMMIT").await;
+    later_wait.await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn failed_lock_on_a_view_makes_no_row_skipped() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 2).await;
+    let [mut holder, mut waiter, mut other] = fixture.connect();
+    holder.query(&format_row_lock(2)).await;
+    waiter.timeouts.lock_ms = 1000;
+    waiter.query("BEGIN;; SAVEPOINT a").await;
+    waiter.expect_error(LOCK_VIEW, UNAVAILABLE).await;
+    assert_eq!(
+        other
+            .query("SELECT id FROM job FOR UPDATE SKIP LOCKED")
+            .await,
+        ["1"]
+    );
+    waiter.expect_error(LOCK_VIEW, UNAVAILABLE).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn ranges_of_a_table_without_rowids_conflict_if_they_overlap() {
+    for (held, requested, is_conflict) in [
+        (
+            "name = 'a' FOR UPDATE",
+            "name IN ('a', 'b') FOR UPDATE",
+            true,
+        ),
+        ("name <= 'b' FOR SHARE", "name >= 'b' FOR UPDATE", true),
+        ("name <= 'b' FOR SHARE", "name = 'a' FOR SHARE", false),
+        ("name <= 'b' FOR UPDATE", "name = 'c' FOR UPDATE", false),
+    ] {
+        let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1).await.connect();
+        let select = "BEGIN;; SELECT value FROM counter WHERE";
+        holder.query(&format!("{select} {held}")).await;
+        other.timeouts.lock_ms = 1000;
+        let error = other
+            .try_query(&format!("{select} {requested}"))
+            .await
+            .err();
+        assert_eq!(
+            error.map(|it| it.state),
+            is_conflict.then_some(UNAVAILABLE),
+            "{requested}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn cursor_skips_locked_rows_in_every_fetch() {
+    for first_row_count in [0, 2] {
+        for write in [
+            "SELECT 1",
+            "DELETE FROM job WHERE id = (SELECT id FROM job WHERE id = 8 FOR UPDATE SKIP LOCKED)",
+        ] {
+            let [mut holder, mut other] =
+                create_jobs(ConcurrencyControl::Hybrid, 8).await.connect();
+            holder
+                .query("BEGIN;; SELECT id FROM job WHERE id IN (3, 4) FOR UPDATE")
+                .await;
+            let create_limit = |row_count| RowLimit {
+                cursor: CursorId(1),
+                row_count,
+            };
+            let mut steps = parse_steps("BEGIN");
+            steps.push(Step::Execute(Execution {
+                row_limit: Some(create_limit(first_row_count)),
+                ..create_execution("SELECT id FROM job ORDER BY id LIMIT 4 FOR UPDATE SKIP LOCKED")
+            }));
+            steps.extend(parse_steps(write));
+            steps.push(Step::Fetch(create_limit(9)));
+            let mut ids = decode_rows(&other.send_steps(steps).await.reply.outputs);
+            ids.sort();
+            ids.dedup();
+            assert_eq!(ids, ["1", "2", "5", "6"], "{write}");
+            holder.query("DELETE FROM job WHERE id = 3;; COMMIT").await;
+            other.query("COMMIT").await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn random_choice_locks_the_rows_that_it_returns() {
+    let choice = "SELECT id FROM job ORDER BY random() LIMIT 3 FOR UPDATE";
+    for (sql, is_exact) in [
+        (choice, true),
+        (&format!("{choice} SKIP LOCKED"), true),
+        (
+            "SELECT id FROM job WHERE random() < 0.2 LIMIT 3 FOR UPDATE SKIP LOCKED",
+            true,
+        ),
+        (
+            &format!(
+                "UPDATE job SET state = random() WHERE id IN ({choice} SKIP LOCKED) RETURNING id"
+            ),
+            true,
+        ),
+        (
+            &format!("SELECT 0 WHERE random() > 2 UNION ALL SELECT * FROM ({choice}) AS a"),
+            false,
+        ),
+    ] {
+        let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1000)
+            .await
+            .connect();
+        let chosen_ids = holder.query(&format!("BEGIN;; {sql}")).await;
+        let free_ids = other
+            .query("SELECT id FROM job FOR UPDATE SKIP LOCKED")
+            .await;
+        assert_eq!(chosen_ids.len(), 3, "{sql}");
+        assert!(chosen_ids.iter().all(|id| !free_ids.contains(id)), "{sql}");
+        assert!(!is_exact || free_ids.len() == 997, "{sql}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn trigger_that_empties_a_table_waits_for_its_row_locks() {
+    for (prefix, suffix) in [("", ""), ("BEGIN;;", ";; COMMIT")] {
+        let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+        let trigger = "CREATE TRIGGER clear AFTER INSERT ON event BEGIN DELETE FROM job; END";
+        holder
+            .query(&format!("{trigger};; {}", format_row_lock(1)))
+            .await;
+        other.timeouts.lock_ms = 1000;
+        let insert = format!("{prefix}INSERT INTO event(body) VALUES ('a'){suffix}");
+        other.expect_error(&insert, UNAVAILABLE).await;
+        holder.query("COMMIT").await;
+        assert!(
+            other
+                .query(&format!("{insert};; SELECT * FROM job"))
+                .await
+                .is_empty()
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn view_locks_its_table_beside_a_row_of_that_table() {
+    for sql in [
+        "SELECT state, (SELECT sum(id) FROM open_job) FROM job WHERE id = 1",
+        "UPDATE job SET state = (SELECT sum(id) FROM open_job) WHERE id = 1 RETURNING state",
+    ] {
+        let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+        holder
+            .query(&format!(
+                "BEGIN;; INSERT INTO event(body) VALUES ('a');; {sql}"
+            ))
+            .await;
+        other.timeouts.lock_ms = 1000;
+        other
+            .expect_error("DELETE FROM job WHERE id = 2", UNAVAILABLE)
+            .await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_range_uses_the_sessions_time_zone() {
+    let [mut holder, mut other] = Fixture::create("CREATE TABLE booking(slot timestamptz)")
+        .await
+        .connect();
+    holder.state.time_zone = find_zone("Europe/Berlin");
+    holder.query("BEGIN").await;
+    let lock = Step::Execute(Execution {
+        parameters: vec![Some("2027-03-01 10:00".into())],
+        ..create_execution("SELECT * FROM booking WHERE slot = $1 FOR UPDATE")
+    });
+    assert_eq!(holder.send_steps(vec![lock]).await.reply.error, None);
+    other.timeouts.lock_ms = 1000;
+    other
+        .expect_error(
+            "INSERT INTO booking VALUES ('2027-03-01 09:00Z')",
+            UNAVAILABLE,
+        )
+        .await;
+    other
+        .query("INSERT INTO booking VALUES ('2027-03-01 10:00Z')")
+        .await;
+}
