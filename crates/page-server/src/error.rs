@@ -119,6 +119,11 @@ pub enum StorageError {
         "no index reaches LSN {0}, which the acceptors have trimmed; restore the missing objects"
     )]
     MissingIndex(Lsn),
+    #[error(
+        "a writer's clock was wrong between LSN {0} and LSN {1}, so the timestamp names no single \
+         state; give an LSN instead"
+    )]
+    UnorderedCommits(Lsn, Lsn),
     #[error("another process published a newer index")]
     IndexConflict,
     #[error("the task was cancelled")]
@@ -150,7 +155,9 @@ impl From<tokio::task::JoinError> for StorageError {
 impl From<StorageError> for PageServerError {
     fn from(error: StorageError) -> Self {
         match error {
-            StorageError::Deleted(_) => Self::InvalidRequest(error.to_string()),
+            StorageError::Deleted(_) | StorageError::UnorderedCommits(..) => {
+                Self::InvalidRequest(error.to_string())
+            }
             _ => Self::Storage(error.to_string()),
         }
     }

@@ -14,6 +14,7 @@ use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedServi
 use tenure_protocol::{DatabaseId, Peer};
 use tenure_rpc::{Backoff, ClusterSecret, RpcError, Sender};
 use tokio::sync::Notify;
+use tokio::time::MissedTickBehavior;
 
 use crate::context::Context;
 
@@ -24,6 +25,7 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// A message of this size shows a bulk load or a catch-up, for [`BACKLOG_DURATION`].
 const MIN_BACKLOG_SIZE: usize = 128 << 10;
 const BACKLOG_DURATION: Duration = Duration::from_secs(2);
+const PROGRESS_CHECK_INTERVAL: Duration = Duration::from_millis(50);
 
 #[derive(Debug)]
 pub struct Feed {
@@ -38,6 +40,7 @@ pub struct Link {
     request_queued: Notify,
     is_closed: AtomicBool,
     backlogged_until: Mutex<Instant>,
+    is_receiving: AtomicBool,
 }
 
 #[derive(Debug)]
@@ -74,6 +77,7 @@ impl Link {
             outbox: Mutex::new(Outbox::Connecting(Vec::new())),
             request_queued: Notify::new(),
             is_closed: AtomicBool::new(false),
+            is_receiving: AtomicBool::new(false),
             backlogged_until: Mutex::new(Instant::now()),
         })
     }
@@ -92,6 +96,11 @@ impl Link {
     /// Returns whether a database's records may be queued behind those of others.
     pub fn has_backlog(&self, now: Instant) -> bool {
         now < *self.backlogged_until.lock()
+    }
+
+    /// Returns whether one large message occupies the link, and is making progress.
+    pub fn is_receiving(&self) -> bool {
+        self.is_receiving.load(Ordering::Relaxed)
     }
 
     pub fn is_closed(&self) -> bool {
@@ -143,8 +152,25 @@ async fn receive_messages(
         *outbox = Outbox::Open(sender);
     }
     let record_counter = metrics::counter!("tenure_page_server_received_records_total");
+    let mut progress_checks = tokio::time::interval(PROGRESS_CHECK_INTERVAL);
+    progress_checks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+    let mut has_received = false;
+    let (mut missing_size, mut progressed_at) = (0, Instant::now());
     loop {
-        let mut received = Some(receiver.receive().await?);
+        let mut received = tokio::select! {
+            received = receiver.receive() => Some(received?),
+            _ = progress_checks.tick() => {
+                if missing_size != receiver.get_missing_size() {
+                    (missing_size, progressed_at) = (receiver.get_missing_size(), Instant::now());
+                }
+                let is_receiving = !std::mem::take(&mut has_received)
+                    && missing_size > 0
+                    && progressed_at.elapsed() < BACKLOG_DURATION;
+                link.is_receiving.store(is_receiving, Ordering::Relaxed);
+                continue;
+            }
+        };
+        has_received = true;
         let now = Instant::now();
         while let Some((id, message)) = received {
             if let FeedMessage::Records { records, .. } = &message {

@@ -141,7 +141,9 @@ impl Handler {
                     max_lsn,
                 };
                 let read = |snapshot: Snapshot, lsn| async move {
-                    snapshot.find_lsn(storage, timestamp_us, lsn).await
+                    snapshot
+                        .find_lsn(storage, &context.config, timestamp_us, lsn)
+                        .await
                 };
                 return self
                     .run_read(&target, read)
@@ -182,11 +184,13 @@ impl Handler {
                 pinned_lsn,
                 is_stopped,
                 released_lsn,
+                leader_time_us,
             } => {
                 let database = self.open_for_upload(&source)?;
                 (database.wait_for_index_through(released_lsn, context.config.wait_timeout))
                     .await?;
-                let time_us = get_unix_time_us().saturating_sub(retention_ms.saturating_mul(1000));
+                let now_us = get_unix_time_us().min(leader_time_us.unwrap_or(u64::MAX));
+                let time_us = now_us.saturating_sub(retention_ms.saturating_mul(1000));
                 let collection = database.collect_garbage(
                     generation,
                     Cutoff {

@@ -14,6 +14,7 @@
 
 mod bundles;
 mod capacity;
+mod commit_times;
 mod config;
 mod context;
 mod creation;

@@ -145,6 +145,12 @@ impl MemoryLayer {
         self.segments.front().map(|segment| segment.created_at)
     }
 
+    /// Returns the timestamp of each record. Ingest has checked that they all decode.
+    pub fn list_timestamps_us(&self) -> Vec<u64> {
+        let records = self.iter_records().flat_map(Record::decode);
+        records.map(|record| record.timestamp_us).collect()
+    }
+
     pub fn append(&mut self, record: &[u8], now: Instant) -> Result<(), RecordError> {
         let mut size = LENGTH_SIZE + record.len();
         for delta in Record::decode(record)?.iter_deltas() {

@@ -18,6 +18,8 @@ use crate::snapshot::Snapshot;
 
 /// How often one read starts over because garbage collection deleted a layer under it.
 const MAX_READ_RETRY_COUNT: usize = 8;
+/// A read lasts at most this many wait timeouts, since the progress may be that of others.
+const MAX_WAIT_COUNT: usize = 12;
 
 /// What a read needs from its snapshot.
 #[derive(Debug)]
@@ -107,6 +109,21 @@ impl Handler {
         let _ = self.run_read(&target, read).await;
     }
 
+    /// Gives up once the object store is silent. On a slow link, cancelling would discard what has
+    /// arrived, and the writer's next attempt would fetch it again.
+    async fn run_while_receiving<T>(&self, read: impl Future<Output = T>) -> Option<T> {
+        let (storage, wait_timeout) = (&self.context.storage, self.context.config.wait_timeout);
+        let mut read = std::pin::pin!(read);
+        for _ in 0..MAX_WAIT_COUNT {
+            let received_size = storage.get_received_size();
+            let result = timeout(wait_timeout, &mut read).await;
+            if result.is_ok() || storage.get_received_size() == received_size {
+                return result.ok();
+            }
+        }
+        None
+    }
+
     /// Waits for ingest and for a turn, then calls `read` with a snapshot and the LSN to read at.
     pub(crate) async fn run_read<T, F: Future<Output = Result<T, StorageError>>>(
         &self,
@@ -134,12 +151,12 @@ impl Handler {
                 return Err(PageServerError::Overloaded);
             };
             permit.wait_for_throttle().await;
-            let result = timeout(wait_timeout, read(snapshot, lsn)).await;
+            let result = self.run_while_receiving(read(snapshot, lsn)).await;
             drop(permit);
             let error = match result {
-                Ok(Ok(value)) => return Ok(value),
-                Ok(Err(error)) => error,
-                Err(_) => {
+                Some(Ok(value)) => return Ok(value),
+                Some(Err(error)) => error,
+                None => {
                     return Err(PageServerError::Storage(
                         "timed out reading the object store".into(),
                     ));

@@ -33,28 +33,6 @@ impl Snapshot {
         }
     }
 
-    /// Returns the last LSN through `max_lsn` that was committed at or before `timestamp_us`, or
-    /// `None` if it is not retained.
-    pub async fn find_lsn(
-        &self,
-        storage: &Storage,
-        timestamp_us: u64,
-        max_lsn: Lsn,
-    ) -> Result<Option<Lsn>, StorageError> {
-        let mut candidates = self.index.oldest_lsn.0..max_lsn.0 + 1;
-        let mut found_lsn = None;
-        while !candidates.is_empty() {
-            let lsn = Lsn(candidates.start.midpoint(candidates.end));
-            if self.read_commit(storage, lsn).await?.timestamp_us <= timestamp_us {
-                found_lsn = Some(lsn);
-                candidates.start = lsn.0 + 1;
-            } else {
-                candidates.end = lsn.0;
-            }
-        }
-        Ok(found_lsn)
-    }
-
     /// Returns verified pages in the order of `page_numbers`, which must all exist at `lsn`.
     pub async fn read_pages(
         &self,

@@ -110,6 +110,7 @@ impl Verifier {
         let status = StoreStatus::Owned(self.owner);
         let (_, evidence) = request_acceptance(&self.controller, status).await?;
         check_recent_changes(&self.storage, &evidence).await?;
+        self.storage.sync_store().await?;
         let _guard = self.probe_lock.lock().await;
         let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
         let silent_peers =

@@ -180,6 +180,11 @@ async fn write_frames(write_half: &mut WriteHalf, shared: &Shared) -> std::io::R
                     yield_now().await;
                 }
                 write_half.write_all(chunk).await?;
+                if index > 0 {
+                    // A peer that takes a large message is alive, although its own frames may be unread.
+                    shared.silent_interval_count.store(0, Ordering::Relaxed);
+                    shared.outbox.lock().writing_size -= chunk.len();
+                }
             }
         }
         batch.clear(MAX_RETAINED_CAPACITY);
@@ -317,7 +322,7 @@ impl<M: DeserializeOwned> Receiver<M> {
 
     /// Returns how much the buffer lacks of its first frame. Reserving that at once copies a large
     /// message less often than doubling does.
-    fn get_missing_size(&self) -> usize {
+    pub fn get_missing_size(&self) -> usize {
         let first_frame = self.buffer.split_first_chunk::<LENGTH_SIZE>();
         first_frame.map_or(0, |(length, rest)| {
             u32::from_le_bytes(*length) as usize - rest.len()

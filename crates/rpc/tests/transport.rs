@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use futures::future::join_all;
 use tenure_protocol::{Service, ServiceKind};
 use tenure_rpc::{
@@ -193,4 +194,35 @@ async fn fair_sender_survives_a_burst_and_lets_other_keys_pass() {
         .chain(2..bulk_count)
         .collect();
     assert_eq!(indexes, expected);
+}
+
+#[tokio::test]
+async fn peer_that_slowly_reads_a_large_message_keeps_its_connection() {
+    enum Bulk {}
+    impl Service for Bulk {
+        const KIND: ServiceKind = ServiceKind::Probe;
+        type Request = ();
+        type Response = Bytes;
+    }
+    let (mut listener, endpoint) = bind_listener().await;
+    let accept = async { listener.accept().await.accept_stream::<Bulk>().await };
+    let secret = create_secret();
+    let ((sender, mut receiver), (_sender, mut slow_receiver)) =
+        tokio::try_join!(accept, connect::<Bulk>(&endpoint, &secret)).unwrap();
+    // Like an acceptor's feed, the sender abandons a read and then only writes.
+    assert!(receiver.receive().now_or_never().is_none());
+    let message = Bytes::from(vec![7; 128 << 20]);
+    sender.send_sharing(&message, std::slice::from_ref(&message));
+    for missing_mib in (1..=8).rev().map(|step| 40 + step * 10) {
+        while !(1..=missing_mib << 20).contains(&slow_receiver.get_missing_size()) {
+            // Two polls make at most one read of a large message.
+            let mut receive = std::pin::pin!(slow_receiver.receive());
+            for _ in 0..2 {
+                assert!(receive.as_mut().now_or_never().is_none());
+                tokio::task::yield_now().await;
+            }
+        }
+        tokio::time::sleep(Duration::from_secs(1)).await;
+    }
+    assert!(slow_receiver.receive().await.unwrap() == message);
 }

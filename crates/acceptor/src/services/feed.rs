@@ -202,13 +202,15 @@ impl Feed<'_> {
     /// A page server that reads nothing must not keep segments pinned through queued reads.
     async fn wait_for_capacity(&self) -> Result<(), ServiceError> {
         const STALL_TIMEOUT: Duration = Duration::from_secs(30);
-        if self.sender.get_queued_size() > MAX_UNSENT_SIZE {
-            tokio::time::timeout(
-                STALL_TIMEOUT,
-                self.sender.wait_for_capacity(MAX_UNSENT_SIZE),
-            )
-            .await
-            .or(Err(tenure_rpc::RpcError::Timeout))?;
+        while let queued_size = self.sender.get_queued_size()
+            && queued_size > MAX_UNSENT_SIZE
+        {
+            let capacity = self.sender.wait_for_capacity(MAX_UNSENT_SIZE);
+            if tokio::time::timeout(STALL_TIMEOUT, capacity).await.is_ok() {
+                break;
+            } else if self.sender.get_queued_size() >= queued_size {
+                return Err(tenure_rpc::RpcError::Timeout.into());
+            }
         }
         Ok(())
     }

@@ -238,6 +238,7 @@ fn build_collection_call(
         }),
         is_stopped: database.get_seal().is_some(),
         released_lsn,
+        leader_time_us: Some(tenure_node::get_unix_time_us()),
     };
     node.is_up()
         .then(|| Call::PageServer(node.get_peer(), request))

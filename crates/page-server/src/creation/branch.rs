@@ -20,13 +20,27 @@ pub async fn create_branch(
     lsn: Lsn,
 ) -> Result<Vec<BorrowedObject>, PageServerError> {
     let mut retry_count = 0;
-    let index = loop {
+    let mut index = loop {
         match build_branch_index(&context.storage, ancestor, lsn).await {
             Err(error) if error.is_not_found() && retry_count < MAX_RETRY_COUNT => retry_count += 1,
             result => break result??,
         }
     };
-    context.storage.write_index(database, &index).await?;
+    match context.storage.write_index(database, &index).await {
+        // An earlier call has taken effect. Its index has the same state, maybe in other layers.
+        Err(StorageError::ObjectStore(object_store::Error::AlreadyExists { .. })) => {
+            index = context
+                .storage
+                .read_index(database, FIRST_INDEX_VERSION)
+                .await?;
+            if index.get_end_lsn() != lsn
+                || !context.storage.confirm_index(database, &index).await?
+            {
+                return Err(StorageError::IndexConflict.into());
+            }
+        }
+        result => result?,
+    }
     context.storage.check_owner().await?;
     Ok(index.layers.list_borrowed_objects(database))
 }

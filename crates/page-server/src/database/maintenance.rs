@@ -11,7 +11,7 @@ use tenure_rpc::Backoff;
 
 use super::Database;
 use super::state::Attachment;
-use super::uploader::Uploader;
+use super::uploader::{Merges, Uploader};
 use crate::StorageError;
 use crate::context::Context;
 use crate::index::{Index, IndexVersion};
@@ -113,10 +113,10 @@ impl Maintenance {
     async fn run_uploads(&self) {
         let operator = self.context.node.get_operator_channel();
         let mut failures = operator.track_failures("upload to the object store");
-        let mut uploader = None;
+        let (mut uploader, mut merges) = (None, None);
         let mut backoff = RETRY_BACKOFF;
         while !self.database.state.lock().is_unloaded {
-            match self.run_upload_step(&mut uploader).await {
+            match self.run_upload_step(&mut uploader, &mut merges).await {
                 Ok(true) => {}
                 Ok(false) => {
                     self.record_idleness(&mut uploader);
@@ -135,19 +135,26 @@ impl Maintenance {
     }
 
     /// Returns whether it published an index.
-    async fn run_upload_step(&self, uploader: &mut Option<Uploader>) -> Result<bool, StorageError> {
+    async fn run_upload_step(
+        &self,
+        uploader: &mut Option<Uploader>,
+        merges: &mut Option<Merges>,
+    ) -> Result<bool, StorageError> {
         let generation = self.database.get_generation();
-        uploader.take_if(|uploader| Some(uploader.get_generation()) != generation);
+        if let Some(previous) = uploader.take_if(|it| Some(it.get_generation()) != generation) {
+            *merges = Some(previous.into_merges());
+        }
         match (uploader, generation) {
             (_, None) => Ok(false),
             (Some(uploader), _) => uploader.run_step().await,
             // Starting takes requests that would compete with the wake.
             (None, _) if !self.database.state.lock().has_upload_work() => Ok(false),
             (uploader, Some(generation)) => {
-                uploader
-                    .insert(self.start_uploader(generation).await?)
-                    .run_step()
-                    .await
+                let uploader = uploader.insert(self.start_uploader(generation).await?);
+                if let Some(merges) = merges.take() {
+                    uploader.inherit_merges(merges);
+                }
+                uploader.run_step().await
             }
         }
     }

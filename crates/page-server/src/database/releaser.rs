@@ -164,9 +164,6 @@ impl Shared {
             garbage.objects.iter().copied().partition(is_pinned);
         storage.delete_objects(id, &unpinned).await?;
         garbage.objects = pinned;
-        if is_search_due {
-            storage.refill_reserve().await;
-        }
         for sender in publication.report_senders {
             let _ = sender.send(self.build_report(index, &pins).await?);
         }

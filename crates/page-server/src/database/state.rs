@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use tenure_node::get_unix_time_us;
 use tenure_protocol::messages::page_server::{CollectionReport, LogSource, PageServerError};
 use tenure_protocol::{DatabaseId, Lsn, Revision};
 use tokio::sync::oneshot;
@@ -308,10 +309,11 @@ impl State {
         };
         let (oldest_time, is_deferred) = (self.memory.get_oldest_time(), self.can_defer_layer());
         let is_boundary_passed = self.poll_upload_phase(config, now);
+        let is_backlog_due = self.is_backlog_due(config);
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
             attachment.is_upload_due =
-                is_boundary_passed || is_upload_due(oldest_time, is_deferred);
+                is_boundary_passed || is_backlog_due || is_upload_due(oldest_time, is_deferred);
             return attachment.is_upload_due.then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
@@ -320,6 +322,17 @@ impl State {
         (is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE)
             && self.poll_refresh(config.upload_size, now))
         .then_some(Work::Refresh)
+    }
+
+    /// The records that a new uploader finds are older than their ingest shows. A wrong clock of their
+    /// writer costs at most one early upload in each generation.
+    fn is_backlog_due(&self, config: &Config) -> bool {
+        let index_generation = self.get_index_version().map(|version| version.generation);
+        self.get_generation() > index_generation
+            && (self.memory.find_commit(self.memory.get_start_lsn().next())).is_some_and(|commit| {
+                let age_us = get_unix_time_us().saturating_sub(commit.timestamp_us);
+                Duration::from_micros(age_us) >= config.upload_interval
+            })
     }
 
     /// Returns whether a boundary has passed since the last upload. Only a database that would reach

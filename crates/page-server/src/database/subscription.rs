@@ -145,6 +145,7 @@ impl Subscription {
             let silence = now.duration_since(time);
             let has_backlog = || self.link.as_ref().is_some_and(|link| link.has_backlog(now));
             silence >= stall_timeout
+                && !self.link.as_ref().is_some_and(|link| link.is_receiving())
                 && (silence >= stall_timeout * BACKLOG_STALL_FACTOR || !has_backlog())
         });
         self.consecutive_stall_count += usize::from(is_stalled);

@@ -9,7 +9,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_node::get_unix_time_us;
 use tenure_protocol::Revision;
 
 use super::Database;
@@ -17,9 +16,9 @@ use super::compactor::Compactor;
 use super::releaser::{Publication, Releaser};
 use super::state::CollectionRequest;
 use crate::StorageError;
+use crate::commit_times::fetch_latest_commit_time_us;
 use crate::context::Context;
 use crate::index::{Archive, Index, IndexVersion, find_stack};
-use crate::layer::Layer;
 use crate::layer::history::write_history_layer;
 use crate::memory::MemoryLayer;
 use crate::policy::{Cutoff, find_oldest_lsn, plan_collection};
@@ -50,6 +49,13 @@ pub struct Uploader {
     releaser: Releaser,
 }
 
+/// The merges that an uploader has left, and its last index.
+#[derive(Debug)]
+pub struct Merges {
+    index_version: IndexVersion,
+    compactor: Compactor,
+}
+
 /// The next index, whose new objects are already in the store.
 #[derive(Debug, Default)]
 struct Draft {
@@ -61,6 +67,8 @@ struct Draft {
     is_collected: bool,
     is_written: bool,
     is_retry: bool,
+    /// Whether another process may have written `index`.
+    may_be_foreign: bool,
 }
 
 impl Uploader {
@@ -81,6 +89,22 @@ impl Uploader {
             draft: None,
             compactor: Compactor::new(context, database),
             releaser: Releaser::start(context, database),
+        }
+    }
+
+    /// Ends this uploader, and returns its merges for a successor.
+    pub fn into_merges(self) -> Merges {
+        Merges {
+            index_version: self.index.version,
+            compactor: self.compactor,
+        }
+    }
+
+    /// Continues a predecessor's merges, so that frequent wakes do not cancel every one. That is safe
+    /// only if no other uploader has published since, and so none has deleted their objects as orphans.
+    pub fn inherit_merges(&mut self, merges: Merges) {
+        if merges.index_version == self.index.version {
+            self.compactor = merges.compactor;
         }
     }
 
@@ -171,17 +195,27 @@ impl Uploader {
         mut records: Option<MemoryLayer>,
     ) -> Result<Vec<IndexVersion>, StorageError> {
         let (storage, id) = (&self.context.storage, self.database.id);
-        if !draft.is_written {
-            // A failed write may have taken effect, and a missing object may mean a newer index.
-            if draft.is_retry
-                && storage.list_indexes(id).await?.into_iter().max() >= Some(draft.index.version)
-            {
+        // A failed write may have taken effect, and a missing object may mean a newer index.
+        if draft.is_retry
+            && !draft.is_written
+            && storage.list_indexes(id).await?.into_iter().max() >= Some(draft.index.version)
+        {
+            // Without a new layer, a second process with this generation may have written the same
+            // bytes, and would then take the object of a running merge for an orphan.
+            let can_adopt = draft.is_collected && (draft.has_records || !self.compactor.is_busy());
+            if !can_adopt || !storage.confirm_index(id, &draft.index).await? {
                 return Err(StorageError::IndexConflict);
             }
+            (draft.is_written, draft.may_be_foreign) = (true, !draft.has_records);
+        }
+        if !draft.is_written {
+            let storage = &match draft.collection {
+                Some(_) => storage.with_reserve(),
+                None => Arc::clone(storage),
+            };
             // The store may be full, and then only the collection can make space for the records.
             if draft.is_retry && draft.collection.is_some() {
                 records = None;
-                storage.shrink_reserve().await;
             }
             if let Some(records) = records.filter(|it| !draft.has_records && it.get_size() > 0) {
                 self.upload_records(records, &mut draft.index).await?;
@@ -192,7 +226,7 @@ impl Uploader {
                 let mut index = draft.index.clone();
                 draft
                     .garbage
-                    .extend(self.collect_garbage(&mut index, cutoff).await?);
+                    .extend(self.collect_garbage(storage, &mut index, cutoff).await?);
                 (draft.index, draft.is_collected) = (index, true);
             }
             self.add_startup_pages(&mut draft.index).await;
@@ -255,7 +289,9 @@ impl Uploader {
             }
         });
         // The object of a running merge would pass for an orphan.
-        let is_search_due = !self.compactor.is_busy() && std::mem::take(&mut self.may_have_orphans);
+        let is_search_due = !self.compactor.is_busy()
+            && !draft.may_be_foreign
+            && std::mem::take(&mut self.may_have_orphans);
         self.releaser.add_publication(Publication {
             index: Arc::clone(&self.index),
             old_indexes,
@@ -340,12 +376,11 @@ impl Uploader {
     /// archive if there are too many. Returns the objects that `index` no longer refers to.
     async fn collect_garbage(
         &self,
+        storage: &Arc<Storage>,
         index: &mut Index,
         cutoff: Option<Cutoff>,
     ) -> Result<Vec<ObjectId>, StorageError> {
-        let Context {
-            config, storage, ..
-        } = &*self.context;
+        let config = &self.context.config;
         let superseded_count = index.layers.as_slice().len() - index.get_stack()?.len();
         if superseded_count <= config.max_inline_history_count && cutoff.is_none() {
             return Ok(Vec::new());
@@ -354,7 +389,7 @@ impl Uploader {
             || StorageError::Corrupt(format!("the layer list of index {}", self.index.version));
         let layers = index.load_all_layers(storage).await?;
         if let Some(cutoff) = cutoff {
-            let fetch_time_us = |layer| fetch_commit_time_us(storage, layer);
+            let fetch_time_us = |layer| fetch_latest_commit_time_us(storage, layer);
             index.oldest_lsn =
                 find_oldest_lsn(&layers, index.oldest_lsn, cutoff, fetch_time_us).await?;
         }
@@ -381,13 +416,5 @@ impl Uploader {
             index.layers = stack.into_iter().collect();
         }
         Ok(garbage)
-    }
-}
-
-/// A timestamp in the future comes from a wrong clock, so the time of the upload replaces it.
-async fn fetch_commit_time_us(storage: &Storage, layer: Layer) -> Result<u64, StorageError> {
-    match layer.end_commit.timestamp_us {
-        time_us if time_us <= get_unix_time_us() => Ok(time_us),
-        _ => storage.fetch_write_time_us(layer.object).await,
     }
 }

@@ -63,10 +63,33 @@ impl Layer {
         let leaves = find_leaves(storage, self.object, root, &[key]).await?;
         let offset = (key.lsn_offset as usize - 1) % COMMITS_PER_LEAF * Commit::ENCODED_SIZE;
         let encoded = leaves.first().and_then(|(leaf, _)| leaf.get(offset..));
-        let mut encoded = encoded.unwrap_or_default();
-        Ok(Commit {
-            timestamp_us: encoded.try_get_u64_le()?,
-            page_count: encoded.try_get_u32_le()?,
-        })
+        decode_commit(encoded.unwrap_or_default())
     }
+
+    /// Returns the timestamp of each commit of a history layer.
+    pub async fn read_timestamps_us(&self, storage: &Storage) -> Result<Vec<u64>, StorageError> {
+        let mut timestamps_us = Vec::new();
+        if let Some(root) = self.commit_tree {
+            let commit_count = self.get_lsn_offset(self.end_lsn);
+            let offsets = (1..=commit_count).step_by(COMMITS_PER_LEAF);
+            let keys = Vec::from_iter(offsets.map(|lsn_offset| Key {
+                page_number: 0,
+                lsn_offset,
+            }));
+            for (leaf, _) in find_leaves(storage, self.object, root, &keys).await? {
+                for encoded in leaf.chunks(Commit::ENCODED_SIZE) {
+                    timestamps_us.push(decode_commit(encoded)?.timestamp_us);
+                }
+            }
+            timestamps_us.truncate(commit_count as usize);
+        }
+        Ok(timestamps_us)
+    }
+}
+
+fn decode_commit(mut encoded: &[u8]) -> Result<Commit, StorageError> {
+    Ok(Commit {
+        timestamp_us: encoded.try_get_u64_le()?,
+        page_count: encoded.try_get_u32_le()?,
+    })
 }

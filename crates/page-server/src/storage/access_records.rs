@@ -26,12 +26,10 @@ impl Storage {
             encode_envelope(MAGIC, FORMAT_VERSION, record),
         );
         let path = get_path(id, record.revision);
-        let write = self.start_write(id, path, contents.into(), PutMode::Overwrite)?;
-        if let Err(error) = write.await? {
-            // The store may be full, and the next attempt needs space.
-            self.shrink_reserve().await;
-            return Err(error);
-        }
+        (self
+            .with_reserve()
+            .start_write(id, path, contents.into(), PutMode::Overwrite)?)
+        .await??;
         self.check_owner().await?;
         self.delete_access_records(id, record.revision).await
     }

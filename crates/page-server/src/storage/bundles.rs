@@ -123,7 +123,7 @@ impl Storage {
             return Ok(());
         }
         self.check_owner().await?;
-        self.delete_paths(ids.iter().map(BundleId::get_path).collect())
+        self.delete_atomically(ids.iter().map(BundleId::get_path).collect())
             .await
     }
 

@@ -128,7 +128,7 @@ pub(super) async fn list_file_names(directory: PathBuf) -> Result<Vec<String>, S
     Ok(tokio::task::spawn_blocking(read_names).await??)
 }
 
-fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+pub(super) fn ignore_not_found<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         result => result.map(Some),

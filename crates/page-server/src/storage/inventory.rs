@@ -10,8 +10,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use object_store::PutMode;
 use object_store::path::Path;
-use object_store::{ObjectStoreExt, PutMode, PutPayload};
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
 };
@@ -131,7 +131,7 @@ impl Storage {
     ) -> Result<(), StorageError> {
         let path = get_creation_marker_path(id);
         if self.has_object(&path).await? {
-            return Ok(());
+            return self.sync_name(&path).await;
         }
         self.start_write(id, path, Bytes::new(), PutMode::Overwrite)?
             .await?
@@ -154,20 +154,17 @@ impl Storage {
 
     /// Returns once every later restore will find the tombstone. `name` is for the operator.
     pub async fn ensure_tombstone(&self, id: DatabaseId, name: &str) -> Result<(), StorageError> {
-        if !self.has_tombstone(id).await? {
+        let path = get_tombstone_path(id);
+        if self.has_tombstone(id).await? {
+            // The write that left it may have failed in its sync.
+            self.sync_name(&path).await?;
+        } else {
             // A catalog that has lost the store must not condemn a database of the new owner.
             self.check_owner().await?;
-            self.usage.lock().write_count += 1;
-            let contents = PutPayload::from(format!("{name}\n"));
-            if let Err(error) = self
-                .object_store
-                .put(&get_tombstone_path(id), contents)
-                .await
-            {
-                // The store may be full, and the next attempt needs space.
-                self.shrink_reserve().await;
-                return Err(error.into());
-            }
+            let (storage, contents) = (self.with_reserve(), format!("{name}\n").into());
+            storage
+                .write_object(&path, contents, PutMode::Overwrite)
+                .await?;
         }
         self.check_owner().await
     }

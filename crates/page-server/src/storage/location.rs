@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -11,6 +12,7 @@ use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
 use tenure_protocol::StoreOwner;
 
+use super::durability::sync_path;
 use super::inventory::parse_id;
 use crate::Error;
 
@@ -58,9 +60,12 @@ pub async fn is_object_store_used(location: &str) -> Result<bool, Error> {
 /// The store syncs the directories below its root, but not those that lead to the root.
 fn create_durable_directory(path: &Path) -> io::Result<()> {
     std::fs::create_dir_all(path)?;
+    let device = path.metadata()?.dev();
     for directory in path.canonicalize()?.ancestors() {
         match File::open(directory) {
-            Ok(file) => file.sync_all()?,
+            // A mount point exists already, and its file system may not support a sync.
+            Ok(file) if file.metadata()?.dev() != device => break,
+            Ok(_) => sync_path(directory)?,
             // This user did not create a directory that it cannot read, nor any above it.
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => break,
             Err(error) => return Err(error),

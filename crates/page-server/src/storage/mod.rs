@@ -7,6 +7,7 @@ mod access_records;
 mod bundles;
 mod directory;
 mod disk_cache;
+mod durability;
 mod envelope;
 mod inventory;
 mod location;
@@ -22,9 +23,11 @@ mod writer;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use object_store::{ObjectStore, ObjectStoreExt, coalesce_ranges};
+use futures::TryStreamExt;
+use object_store::{GetOptions, ObjectStore, coalesce_ranges, collect_bytes};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::DatabaseId;
@@ -118,6 +121,9 @@ pub struct Storage {
     memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
     disk_cache: Arc<DiskCache>,
     upload_window: Arc<UploadWindow>,
+    can_use_reserve: bool,
+    /// The bytes of blocks that have arrived from the store.
+    received_size: Arc<AtomicU64>,
 }
 
 impl Storage {
@@ -149,6 +155,8 @@ impl Storage {
             memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
             upload_window: Arc::default(),
+            can_use_reserve: false,
+            received_size: Arc::default(),
         }))
     }
 
@@ -239,6 +247,14 @@ impl Storage {
         }
     }
 
+    pub fn get_received_size(&self) -> u64 {
+        self.received_size.load(Ordering::Relaxed)
+    }
+
+    fn count_received_bytes(&self, bytes: &[u8]) {
+        (self.received_size).fetch_add(bytes.len() as u64, Ordering::Relaxed);
+    }
+
     async fn fetch_ranges(
         &self,
         part: PartId,
@@ -246,11 +262,16 @@ impl Storage {
     ) -> Result<Vec<Bytes>, StorageError> {
         let (store, path) = (&self.object_store, &part.get_path());
         if self.object_directory.is_some() {
-            return Ok(store.get_ranges(path, &ranges).await?);
+            let blocks = store.get_ranges(path, &ranges).await?;
+            blocks.iter().for_each(|it| self.count_received_bytes(it));
+            return Ok(blocks);
         }
         // S3 shortens a range that passes the end of its object, and `get_ranges` then panics.
         let fetch_range = |range: Range<u64>| async move {
-            let bytes = store.get_range(path, range.clone()).await?;
+            let options = GetOptions::new().with_range(Some(range.clone()));
+            let chunks = store.get_opts(path, options).await?.into_stream();
+            let chunks = chunks.inspect_ok(|chunk| self.count_received_bytes(chunk));
+            let bytes = collect_bytes(chunks, Some(range.end - range.start)).await?;
             match bytes.len() as u64 == range.end - range.start {
                 true => Ok(bytes),
                 false => Err(StorageError::Corrupt(format!("the size of {path}"))),

@@ -29,6 +29,8 @@ const INDEX_MAGIC: &[u8; 4] = b"TNIX";
 const FORMAT_VERSION: u16 = 2;
 /// The most names that one request to S3 lists.
 const NAMES_PER_LISTING: usize = 1000;
+/// One request to S3, or one read of a directory, returns at least this many names of indexes.
+const MAX_ATOMIC_LISTING_SIZE: usize = 500;
 
 /// Names a layer or an archive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -103,8 +105,15 @@ impl Storage {
         &self,
         database: DatabaseId,
     ) -> Result<Vec<IndexVersion>, StorageError> {
-        let versions =
-            (self.list_names(format!("{database}/indexes"), IndexVersion::parse)).await?;
+        let list_versions = || self.list_names(format!("{database}/indexes"), IndexVersion::parse);
+        let mut versions = list_versions().await?;
+        // A listing of several pages can miss both the current index and its replacement.
+        while versions.len() > MAX_ATOMIC_LISTING_SIZE {
+            let previous = std::mem::replace(&mut versions, list_versions().await?);
+            if previous.iter().max() == versions.iter().max() && previous.len() <= versions.len() {
+                break;
+            }
+        }
         // An index of a later epoch continues another history than the one that this storage serves.
         let epochs = versions
             .iter()
@@ -177,17 +186,28 @@ impl Storage {
         database: DatabaseId,
         index: &Index,
     ) -> Result<(), StorageError> {
-        let bytes = encode_envelope(
-            INDEX_MAGIC,
-            FORMAT_VERSION,
-            &(index, &index.startup_pages, &index.writer_hints),
-        );
+        let bytes = encode_index(index);
         if index.version.sequence == 1 {
             self.ensure_creation_marker(database).await?;
         }
         let path = index.version.get_path(database);
         self.start_write(database, path, bytes.into(), PutMode::Create)?
             .await?
+    }
+
+    /// Returns whether the store has exactly `index`, which a write that reported a failure may have
+    /// left. If so, it is durable.
+    pub async fn confirm_index(
+        &self,
+        database: DatabaseId,
+        index: &Index,
+    ) -> Result<bool, StorageError> {
+        let path = index.version.get_path(database);
+        match self.read_object(&path).await {
+            Ok(bytes) if bytes == encode_index(index) => self.sync_name(&path).await.map(|()| true),
+            Err(error) if !error.is_not_found() => Err(error),
+            _ => Ok(false),
+        }
     }
 
     /// The write is a task, since dropping a future would release its permit without stopping it.
@@ -221,20 +241,31 @@ impl Storage {
         }
         let write = async {
             self.check_root().await?;
-            match (&self.object_directory, mode) {
-                (Some(root), PutMode::Overwrite) if size > SYNC_CHUNK_SIZE => {
-                    write_large_file(root.clone(), path.to_string(), contents).await?;
-                }
-                (_, mode) => {
-                    self.object_store
-                        .put_opts(path, contents.into(), mode.into())
-                        .await?;
-                }
-            }
-            Ok::<_, StorageError>(())
+            let put = || self.put_object(path, contents.clone(), mode.clone());
+            self.run_with_reserve(size, put).await?;
+            self.sync_name(path).await
         };
         self.upload_window.run_write(size, write).await?;
         self.check_root().await
+    }
+
+    async fn put_object(
+        &self,
+        path: &Path,
+        contents: Bytes,
+        mode: PutMode,
+    ) -> Result<(), StorageError> {
+        match (&self.object_directory, mode) {
+            (Some(root), PutMode::Overwrite) if contents.len() > SYNC_CHUNK_SIZE => {
+                write_large_file(root.clone(), path.to_string(), contents).await
+            }
+            (_, mode) => {
+                let put = self
+                    .object_store
+                    .put_opts(path, contents.into(), mode.into());
+                Ok(put.await.map(drop)?)
+            }
+        }
     }
 
     /// Ignores the `objects` that `database` does not own.
@@ -263,14 +294,14 @@ impl Storage {
         self.usage.lock().deleted_object_count += paths.len() as u64;
         let mut results = self
             .object_store
-            .delete_stream(futures::stream::iter(paths).map(Ok).boxed());
+            .delete_stream(futures::stream::iter(paths.clone()).map(Ok).boxed());
         while let Some(result) = results.next().await {
             match result {
                 Ok(_) | Err(object_store::Error::NotFound { .. }) => {}
                 Err(error) => return Err(error.into()),
             }
         }
-        Ok(())
+        self.sync_deletions(&paths).await
     }
 
     /// Deletes all of `database` but the objects with the ascending `pinned_nonces`.
@@ -319,6 +350,11 @@ impl Storage {
             .filter_map(|object| parse(object.location.filename()?))
             .collect())
     }
+}
+
+fn encode_index(index: &Index) -> Vec<u8> {
+    let body = (index, &index.startup_pages, &index.writer_hints);
+    encode_envelope(INDEX_MAGIC, FORMAT_VERSION, &body)
 }
 
 fn list_paths(database: DatabaseId, indexes: &[IndexVersion], parts: &[PartId]) -> Vec<Path> {

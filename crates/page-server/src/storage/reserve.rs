@@ -1,11 +1,13 @@
-//! Keeps space for the indexes that free a full directory store.
+//! Keeps space for the writes that free a full directory store.
 //!
 //! A collection deletes only after it has written an index. The file `reserve` holds nothing but
-//! that space, and all page servers share it.
+//! that space, and all page servers share it. Every other write refills it first, so none can take
+//! what a collection has released.
 
 use std::fs::File;
-use std::io;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
+use std::sync::Arc;
 
 use rand::Rng;
 
@@ -14,30 +16,58 @@ use crate::StorageError;
 
 const FILE_NAME: &str = "reserve";
 const RESERVE_SIZE: u64 = 4 << 20;
-/// Uploads compete for what is released, so one attempt does not get it all.
-const RELEASE_SIZE: u64 = 128 << 10;
+/// What a write needs beyond its contents: directories, and the rest of its last block.
+const WRITE_OVERHEAD: u64 = 128 << 10;
 
 impl Storage {
-    /// Grows the reserve to its full size, or as far as the store has space.
-    pub async fn refill_reserve(&self) {
+    /// Returns a storage whose writes may take space from the reserve.
+    pub fn with_reserve(&self) -> Arc<Self> {
+        Arc::new(Self {
+            can_use_reserve: true,
+            ..self.clone()
+        })
+    }
+
+    /// Runs `put`, which writes `size` bytes.
+    pub(super) async fn run_with_reserve<F: Future<Output = Result<(), StorageError>>>(
+        &self,
+        size: usize,
+        put: impl Fn() -> F,
+    ) -> Result<(), StorageError> {
+        if self.object_directory.is_none() {
+            return put().await;
+        }
+        if !self.can_use_reserve {
+            self.refill_reserve().await?;
+        } else if put().await.is_ok() {
+            return Ok(());
+        } else {
+            let released_size = size as u64 + WRITE_OVERHEAD;
+            self.update_reserve(move |file, size| file.set_len(size.saturating_sub(released_size)))
+                .await?;
+        }
+        put().await
+    }
+
+    /// Grows the reserve to its full size, and fails if the store lacks the space.
+    async fn refill_reserve(&self) -> Result<(), StorageError> {
         self.update_reserve(|file, size| {
             // A compressing file system would store zeros in no space.
             let mut contents = vec![0; RESERVE_SIZE.saturating_sub(size) as usize];
             rand::rng().fill_bytes(&mut contents);
             file.write_all_at(&contents, size)
         })
-        .await;
+        .await
     }
 
-    pub async fn shrink_reserve(&self) {
-        self.update_reserve(|file, size| file.set_len(size.saturating_sub(RELEASE_SIZE)))
-            .await;
-    }
-
-    /// Passes the file and its size to `update`, if the store is a directory.
-    async fn update_reserve(&self, update: fn(&File, u64) -> io::Result<()>) {
+    /// Passes the file and its size to `update`, if the store is a directory. Only a lack of space
+    /// is an error, since the store works without a reserve.
+    async fn update_reserve(
+        &self,
+        update: impl FnOnce(&File, u64) -> io::Result<()> + Send + 'static,
+    ) -> Result<(), StorageError> {
         let Some(root) = &self.object_directory else {
-            return;
+            return Ok(());
         };
         let path = root.join(FILE_NAME);
         let update_file = move || {
@@ -48,12 +78,15 @@ impl Storage {
                 .open(path)?;
             update(&file, file.metadata()?.len())
         };
-        let check_and_update = async {
-            self.check_root().await?;
-            Ok::<_, StorageError>(tokio::task::spawn_blocking(update_file).await??)
-        };
-        if let Err(error) = check_and_update.await {
+        if let Err(error) = tokio::task::spawn_blocking(update_file).await? {
+            if matches!(
+                error.kind(),
+                ErrorKind::StorageFull | ErrorKind::QuotaExceeded
+            ) {
+                return Err(error.into());
+            }
             tracing::debug!(%error, "cannot resize the object store's reserve");
         }
+        Ok(())
     }
 }

@@ -248,3 +248,66 @@ async fn an_objection_holds_although_another_restore_announces_itself() {
     let (first, second) = tokio::join!(storage.wait_for_objections(), object_and_repeat);
     assert_eq!((first.is_ok(), second.is_ok()), (false, true));
 }
+
+/// Every path that this crate has synced, in any test.
+pub(super) static SYNCED_PATHS: parking_lot::Mutex<Vec<PathBuf>> =
+    parking_lot::Mutex::new(Vec::new());
+
+/// Returns the sorted paths in the store of `root` that were synced since the last call.
+fn take_synced_paths(root: &TempDir) -> Vec<String> {
+    let store = root.path().join("objects");
+    let mut synced_paths = SYNCED_PATHS.lock();
+    let paths = synced_paths.extract_if(.., |path| path.starts_with(&store));
+    let mut names =
+        Vec::from_iter(paths.map(|it| it.strip_prefix(&store).unwrap().display().to_string()));
+    names.sort();
+    names.dedup();
+    names
+}
+
+#[tokio::test]
+async fn names_and_deletions_are_synced_whoever_created_their_directories() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    take_synced_paths(&root);
+    let (database, indexes) = (&*DATABASE.to_string(), &*format!("{DATABASE}/indexes"));
+    storage.sync_store().await.unwrap();
+    assert_eq!(
+        take_synced_paths(&root),
+        ["", database, indexes, &format!("{indexes}/1-1")]
+    );
+
+    let index = Index::default();
+    storage.write_index(DATABASE, &index).await.unwrap();
+    assert_eq!(take_synced_paths(&root), ["", database, indexes]);
+    storage.delete_index(DATABASE, index.version).await.unwrap();
+    assert_eq!(take_synced_paths(&root), [indexes]);
+    for _ in 0..2 {
+        storage.ensure_tombstone(DATABASE, "shop").await.unwrap();
+        assert_eq!(take_synced_paths(&root), ["", "deleted"]);
+    }
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_directory_above_the_mount_point_is_synced() {
+    let root = TempDir::new_in("/dev/shm").unwrap();
+    open_directory_storage(&root);
+    let is_synced = |path: &str| SYNCED_PATHS.lock().contains(&path.into());
+    assert!(is_synced("/dev/shm") && !is_synced("/dev"));
+}
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn only_the_writes_that_free_space_go_ahead_of_the_reserve() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    std::os::unix::fs::symlink("/dev/full", root.path().join("objects/reserve")).unwrap();
+    let index = Index::default();
+    storage.write_index(DATABASE, &index).await.unwrap_err();
+    storage
+        .with_reserve()
+        .write_index(DATABASE, &index)
+        .await
+        .unwrap();
+}

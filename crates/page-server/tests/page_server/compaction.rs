@@ -75,7 +75,8 @@ async fn read_cost_and_index_size_do_not_grow_with_history() {
 
 #[tokio::test]
 async fn expired_history_is_deleted_and_the_rest_stays_readable() {
-    let cluster = Cluster::start().await;
+    let mut cluster = Cluster::start().await;
+    cluster.object_age = Duration::from_hours(2);
     let generation = cluster.controller.issue_generation();
     let config = Config {
         max_inline_history_count: 2,

@@ -2,6 +2,7 @@
 //! store whose faults the tests control.
 
 mod bundles;
+mod clocks;
 mod compaction;
 mod feed;
 mod generations;
@@ -10,6 +11,7 @@ mod random_faults;
 mod reads;
 mod retries;
 mod startup_image;
+mod store_faults;
 mod support;
 mod uploads;
 mod verification;

@@ -68,7 +68,8 @@ struct Scenario {
 
 impl Scenario {
     async fn start(seed: u64, config: Config) -> Self {
-        let cluster = Cluster::start().await;
+        let mut cluster = Cluster::start().await;
+        cluster.object_age = RETENTION * 2;
         let mut reference = Reference::new(seed);
         reference.record_age = RETENTION * 2;
         Self {

@@ -99,7 +99,8 @@ struct Scenario {
 
 impl Scenario {
     async fn start(seed: u64, config: Config) -> Self {
-        let cluster = Cluster::start().await;
+        let mut cluster = Cluster::start().await;
+        cluster.object_age = RETENTION * 2;
         let servers = futures::future::join_all(
             (0..SERVER_COUNT).map(|_| cluster.start_server(config.clone())),
         )

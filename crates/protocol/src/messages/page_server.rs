@@ -92,6 +92,9 @@ pub enum PageServerRequest {
         pinned_lsn: Option<Lsn>,
         is_stopped: bool,
         released_lsn: Lsn,
+        /// The leader's Unix time. A state expires only by both this clock and the page server's.
+        #[serde(with = "FieldSince::<4>")]
+        leader_time_us: Option<u64>,
     },
     /// Writes the first index of `database`, which refers to the objects of `ancestor` as of `lsn`.
     /// That LSN must be uploaded, and the catalog must already show the branch as pending.

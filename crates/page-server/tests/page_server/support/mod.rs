@@ -41,7 +41,9 @@ const OBJECT_STORE_VARIABLE: &str = "TENURE_TEST_OBJECT_STORE";
 const SECRET: &str = "the secret of the test cluster";
 
 pub fn create_secret() -> ClusterSecret {
-    ClusterSecret::new(SECRET)
+    let secret = ClusterSecret::new(SECRET);
+    secret.raise_cluster_version(tenure_protocol::version::ClusterVersion::NEWEST);
+    secret
 }
 
 /// Uploads happen only on `Flush`, unless a test lowers a limit.
@@ -77,6 +79,8 @@ pub struct Cluster {
     pub controller: ScriptedController,
     pub store: Arc<dyn ObjectStore>,
     pub object_directory: Option<PathBuf>,
+    /// How much older than it is each object appears to the page servers that start from now on.
+    pub object_age: Duration,
 }
 
 impl Cluster {
@@ -94,6 +98,7 @@ impl Cluster {
             acceptors,
             controller: ScriptedController::start().await,
             store,
+            object_age: Duration::ZERO,
             object_directory: Some(PathBuf::from(location)).filter(|path| path.is_dir()),
         };
         cluster.set_owner(OWNER).await;
@@ -107,7 +112,12 @@ impl Cluster {
 
     /// Starts a page server with an empty disk and its own view of the object store's faults.
     pub async fn start_server(&self, config: Config) -> TestServer {
-        TestServer::start(self, FaultyStore::new(Arc::clone(&self.store)), config).await
+        TestServer::start(
+            self,
+            FaultyStore::new(Arc::clone(&self.store), self.object_age),
+            config,
+        )
+        .await
     }
 
     pub fn get_source(&self, database: DatabaseId) -> LogSource {

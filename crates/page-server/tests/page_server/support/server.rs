@@ -139,6 +139,7 @@ impl TestServer {
             pinned_lsn: None,
             is_stopped: false,
             released_lsn: Lsn::ZERO,
+            leader_time_us: None,
         };
         match self.call(request).await? {
             PageServerResponse::Collected(report) => Ok(report),

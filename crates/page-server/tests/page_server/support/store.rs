@@ -4,13 +4,15 @@ use std::fmt;
 use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
 use object_store::path::Path;
 use object_store::{
-    CopyOptions, GetOptions, GetResult, ListResult, MultipartUpload, ObjectMeta, ObjectStore,
-    PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
+    CopyOptions, GetOptions, GetResult, GetResultPayload, ListResult, MultipartUpload, ObjectMeta,
+    ObjectStore, ObjectStoreExt, PutMultipartOptions, PutOptions, PutPayload, PutResult, Result,
 };
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -46,15 +48,23 @@ pub struct FaultyStore {
     counters: Mutex<Counters>,
     /// A directory, and the size that writes may not take it past.
     capacity: Mutex<Option<(PathBuf, u64)>>,
+    object_age: Duration,
+    /// The next listing omits it.
+    pub unlisted_path: Mutex<Option<Path>>,
+    /// The time that each eighth of a ranged read takes.
+    pub chunk_delay: Mutex<Option<Duration>>,
 }
 
 impl FaultyStore {
-    pub fn new(inner: Arc<dyn ObjectStore>) -> Arc<Self> {
+    pub fn new(inner: Arc<dyn ObjectStore>, object_age: Duration) -> Arc<Self> {
         Arc::new(Self {
             inner,
             write_fault: watch::Sender::default(),
             counters: Mutex::default(),
             capacity: Mutex::default(),
+            object_age,
+            unlisted_path: Mutex::default(),
+            chunk_delay: Mutex::default(),
         })
     }
 
@@ -163,7 +173,21 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
-        let result = self.inner.get_opts(path, options).await?;
+        let chunk_delay = self.chunk_delay.lock().filter(|_| options.range.is_some());
+        let mut result = self.inner.get_opts(path, options).await?;
+        result.meta.last_modified -= self.object_age;
+        if let Some(delay) = chunk_delay {
+            let bytes = self.inner.get_range(path, result.range.clone()).await?;
+            let chunks = bytes
+                .chunks(bytes.len().div_ceil(8))
+                .map(|it| bytes.slice_ref(it));
+            let chunks =
+                futures::stream::iter(Vec::from_iter(chunks)).then(move |chunk| async move {
+                    tokio::time::sleep(delay).await;
+                    Ok(chunk)
+                });
+            result.payload = GetResultPayload::Stream(chunks.boxed());
+        }
         self.count_read(result.range.end - result.range.start);
         Ok(result)
     }
@@ -186,7 +210,10 @@ impl ObjectStore for FaultyStore {
 
     fn list(&self, prefix: Option<&Path>) -> BoxStream<'static, Result<ObjectMeta>> {
         self.counters.lock().list_count += 1;
-        self.inner.list(prefix)
+        let unlisted_path = self.unlisted_path.lock().take();
+        let is_listed =
+            move |it: &ObjectMeta| std::future::ready(Some(&it.location) != unlisted_path.as_ref());
+        self.inner.list(prefix).try_filter(is_listed).boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
