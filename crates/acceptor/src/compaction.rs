@@ -9,7 +9,7 @@ use std::time::Duration;
 use tenure_protocol::DatabaseId;
 
 use crate::acceptor::{Acceptor, Log};
-use crate::journal::JournalError;
+use crate::journal::{FULL_DISK_RETRY_INTERVAL, JournalError};
 use crate::store::Store;
 
 /// Relocation waits for a sync once this many bytes need one.
@@ -53,6 +53,14 @@ async fn relocate_log(acceptor: &Acceptor, database: DatabaseId) -> Result<(), J
         });
         if let Some((extent, read)) = read.flatten() {
             let records = read?.finish().await?;
+            let size = records.iter().map(|record| record.len()).sum();
+            let lacks_space = |store: &mut Store, log: &mut Log| {
+                Store::find_remainder(&log.stored, &extent).is_some()
+                    && !store.journal.admit_entry(size)
+            };
+            while access_log(acceptor, database, lacks_space) == Some(true) {
+                tokio::time::sleep(FULL_DISK_RETRY_INTERVAL).await;
+            }
             access_log(acceptor, database, |store, log| {
                 store.relocate_extent(database, &mut log.stored, &extent, records);
             });

@@ -196,8 +196,9 @@ async fn report_full_disk(acceptor: &Acceptor, node: &Node) -> Infallible {
     loop {
         node.set_disk_full(acceptor.is_disk_full());
         let text = "the disk is full; appends are refused until it has space";
-        let _notice =
-            (acceptor.is_disk_full()).then(|| node.get_operator_channel().post_notice(text));
+        let _notice = (acceptor.is_disk_full()
+            || acceptor.state.borrow().store.journal.lacks_space())
+        .then(|| node.get_operator_channel().post_notice(text));
         tokio::time::sleep(DISK_CHECK_INTERVAL).await;
     }
 }

@@ -2,9 +2,11 @@
 
 mod hung_syncs;
 mod registration;
+mod store_link;
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
@@ -49,6 +51,7 @@ struct Shared {
     links: Arc<Links>,
     leader_path: Arc<Mutex<Option<NetworkPath>>>,
     is_recovering: AtomicBool,
+    store_answered_at: Mutex<Option<Instant>>,
     operator_channel: OperatorChannel,
     is_draining: AtomicBool,
     is_stopping: AtomicBool,
@@ -119,6 +122,7 @@ impl Node {
             live_gateways: watch::Sender::default(),
             probed_incarnation: watch::Sender::default(),
             operator_channel: OperatorChannel::default(),
+            store_answered_at: Mutex::default(),
             is_recovering: AtomicBool::new(role == Role::Acceptor),
             is_draining: AtomicBool::new(false),
             is_stopping: AtomicBool::new(false),
@@ -331,7 +335,7 @@ impl Node {
                 .get()
                 .map(|source| source.measure_load()),
             notices: self.shared.operator_channel.list_notices(),
-            abnormal_links: self.get_links().list_abnormal_links(),
+            abnormal_links: self.list_abnormal_links(),
             scheduling_delay: self.get_links().get_scheduling_delay(),
             build: self.get_oldest_build(),
         }

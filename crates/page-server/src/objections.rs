@@ -20,7 +20,8 @@ impl PageServer {
         let controller = self.node.create_controller_client();
         loop {
             sleep(RESTORE_POLL_INTERVAL).await;
-            if let Ok(true) = self.storage.is_restore_requested().await
+            let result = self.storage.is_restore_requested().await;
+            if let Ok(true) = result.inspect(|_| self.node.record_store_answer())
                 && !self.is_restore_expected(&controller).await
             {
                 let result = self.storage.delete_restore_request().await;

@@ -7,6 +7,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 
@@ -17,6 +18,8 @@ use super::{Directory, DiskReader, EntrySource, JournalError, Position};
 
 /// The number of images kept, beyond which only unsynced ones stay.
 const CACHED_SEGMENT_COUNT: usize = 4;
+/// How long the disk counts as short of space after it refused an entry, whose writer will repeat it.
+const SHORTAGE_DURATION: Duration = Duration::from_secs(10);
 
 /// The entries that one sync makes durable.
 #[derive(Debug)]
@@ -65,6 +68,7 @@ pub struct Appender {
     batched_end: Position,
     synced_end: Position,
     is_release_pending: bool,
+    refused_at: Option<Instant>,
     is_disk_full: Arc<AtomicBool>,
 }
 
@@ -91,6 +95,7 @@ impl Appender {
             batched_end: start,
             synced_end: start,
             is_release_pending: false,
+            refused_at: None,
             is_disk_full,
         };
         appender.start_segment();
@@ -194,6 +199,28 @@ impl Appender {
 
     pub fn is_disk_full(&self) -> bool {
         self.is_disk_full.load(Ordering::Relaxed)
+    }
+
+    /// Returns whether the disk has space for an entry of `size` bytes. One that outgrows its spare
+    /// and finds no space would block all later entries, including the trims that free the disk.
+    pub fn admit_entry(&mut self, size: usize) -> bool {
+        // The margin covers the entry's encoding.
+        if size < self.segment_size as usize / 2 {
+            return true;
+        }
+        // The pool replaces the spares meanwhile.
+        let required_size = (size + self.get_unsynced_size()) as u64 + 3 * self.get_segment_size();
+        let is_admitted =
+            (self.directory.get_available_size()).is_none_or(|it| it >= required_size);
+        if !is_admitted {
+            self.refused_at = Some(Instant::now());
+        }
+        is_admitted
+    }
+
+    /// Returns whether the disk is full, or has recently refused a large entry.
+    pub fn lacks_space(&self) -> bool {
+        self.is_disk_full() || (self.refused_at).is_some_and(|it| it.elapsed() < SHORTAGE_DURATION)
     }
 
     /// Releases the oldest segment, which is not the open one. Its file is reused once the entries

@@ -71,6 +71,12 @@ impl Directory {
         }
     }
 
+    /// Returns `None` if the file system reports no capacity.
+    pub(super) fn get_available_size(&self) -> Option<u64> {
+        let status = rustix::fs::fstatvfs(&self.handle).ok()?;
+        (status.f_blocks > 0).then(|| status.f_bavail.saturating_mul(status.f_frsize))
+    }
+
     pub(super) fn sync(&self) -> Result<(), JournalError> {
         self.handle.sync_all().add_context("sync", &self.path)
     }

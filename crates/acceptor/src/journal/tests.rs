@@ -250,3 +250,12 @@ fn segment_loses_its_name_before_its_blocks() {
     locked.remove_segment(1).unwrap_err();
     assert_eq!(locked.list_segments().unwrap(), [0; 0]);
 }
+
+#[test]
+fn entry_larger_than_the_free_space_is_refused_and_blocks_no_other() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut appender = TestJournal::open(directory.path()).unwrap().appender;
+    assert!(appender.admit_entry(3 * SEGMENT_SIZE as usize) && !appender.lacks_space());
+    assert!(!appender.admit_entry(usize::MAX / 2) && appender.lacks_space());
+    assert!(appender.admit_entry(1) && !appender.is_disk_full());
+}

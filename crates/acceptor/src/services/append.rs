@@ -44,7 +44,7 @@ pub async fn serve_appends(
             received = receiver.receive() => Some(received?),
         };
         while let Some((database, message)) = received {
-            if needs_space(&message) && acceptor.is_disk_full() {
+            if !has_space(acceptor, &message) {
                 // A full disk lowers the threshold, and no sync may follow to check it.
                 acceptor.compaction_needed.notify_one();
                 // The protocol allows a message to be lost only with its connection.
@@ -67,9 +67,15 @@ pub async fn serve_appends(
     }
 }
 
-/// Other messages write only metadata, for which the spare segments are a reserve.
-fn needs_space(message: &ProposerMessage) -> bool {
-    matches!(message, ProposerMessage::Append(append) if !append.records.is_empty())
+/// A message without records writes only metadata, for which the spare segments are a reserve.
+fn has_space(acceptor: &Acceptor, message: &ProposerMessage) -> bool {
+    match message {
+        ProposerMessage::Append(append) if !append.records.is_empty() => {
+            let size = append.records.iter().map(|record| record.len()).sum();
+            !acceptor.is_disk_full() && acceptor.state.borrow_mut().store.journal.admit_entry(size)
+        }
+        _ => true,
+    }
 }
 
 impl Connection<'_> {

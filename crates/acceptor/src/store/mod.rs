@@ -158,7 +158,7 @@ impl Store {
     /// Returns whether the oldest segment should be released. Waiting until half of the journal is
     /// garbage bounds both its size and the bytes written again for each byte released.
     pub fn needs_compaction(&self) -> bool {
-        let slack_count = if self.journal.is_disk_full() {
+        let slack_count = if self.journal.lacks_space() {
             1
         } else {
             SLACK_SEGMENT_COUNT

@@ -7,6 +7,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use tenure_protocol::messages::links::OBJECT_STORE_PEER;
 use tenure_protocol::{NodeId, Role};
 
 use super::{Database, NodeEntry, Nodes};
@@ -144,10 +145,12 @@ impl Nodes {
         })
     }
 
-    /// Returns the grade of the best link on which `page_server` can follow the log of `database`.
+    /// Returns the grade of the best link on which `page_server` can follow the log of `database`, or
+    /// that of its link to the object store if it is worse.
     pub(super) fn grade_log_feed(&self, page_server: &NodeEntry, database: &Database) -> Grade {
         let grade_link = |peer| self.grade_link(&page_server.link_faults, peer);
-        database.acceptors.iter().map(grade_link).min().flatten()
+        let feed_grade = database.acceptors.iter().map(grade_link).min().flatten();
+        feed_grade.max(page_server.get_link_fault(&OBJECT_STORE_PEER.into()))
     }
 
     pub(super) fn set_link_faults(&mut self, changes: Vec<(NodeId, LinkFaults)>) {

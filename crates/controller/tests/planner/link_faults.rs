@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_controller::catalog::{DatabaseCommand, HandoffRequester, HandoffState, Health};
 use tenure_protocol::messages::compute_control::ComputeResponse;
-use tenure_protocol::messages::links::LinkStatus;
+use tenure_protocol::messages::links::{LinkStatus, OBJECT_STORE_PEER};
 
 use crate::failure_detector::Leader;
 use crate::script::Script;
@@ -226,4 +226,17 @@ fn page_server_that_cannot_follow_the_log_stops_being_the_uploader() {
     leader.report_links(&["pages-1"], &ACCEPTORS, CUT);
     leader.heal_links(200);
     assert_eq!(get_uploader(&leader), "pages-2".into());
+}
+
+#[test]
+fn page_server_that_cannot_reach_the_store_stops_being_the_uploader() {
+    for (cut_nodes, expected) in [
+        (&["pages-1"][..], "pages-2"),
+        (&["pages-1", "pages-2"], "pages-1"),
+    ] {
+        let mut leader = Leader::create_running();
+        leader.report_links(cut_nodes, &[OBJECT_STORE_PEER], CUT);
+        let uploader = leader.script.get_entry().uploader.clone().unwrap();
+        assert_eq!(uploader.node, expected.into());
+    }
 }

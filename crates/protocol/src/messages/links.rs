@@ -70,6 +70,9 @@ impl LinkPlan {
     }
 }
 
+/// The peer of a page server's link to the object store, from cluster version 4 on.
+pub const OBJECT_STORE_PEER: &str = "the object store";
+
 /// What is abnormal about a link. The default describes a healthy one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LinkStatus {

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tenure_node::links::{ROUND_INTERVAL, RoundTrip};
-use tenure_protocol::messages::links::{LinkStatus, NetworkPath};
+use tenure_protocol::messages::links::{LinkStatus, NetworkPath, OBJECT_STORE_PEER};
 use tenure_protocol::messages::probe::{NodeLoad, Probe, ProbeResponse};
 use tenure_protocol::{NodeId, Peer, Revision, Role};
 use tenure_rpc::Endpoint;
@@ -316,7 +316,10 @@ impl FailureDetector {
     }
 
     fn create_report(&self, peer: &NodeId, status: LinkStatus) -> Report {
-        let responsive_time = self.observations.get(peer).map(|seen| seen.responsive_time);
+        let responsive_time = match peer.as_str() {
+            OBJECT_STORE_PEER => Some(Duration::MAX),
+            _ => self.observations.get(peer).map(|seen| seen.responsive_time),
+        };
         Report {
             status,
             unexplained_silence: status.silence.min(responsive_time.unwrap_or_default()),
