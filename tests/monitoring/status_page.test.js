@@ -171,11 +171,79 @@ test("a redraw of a row keeps its link and the selection", async (context) => {
   assert.deepEqual(actual, [true, database.name]);
 });
 
+/** Lets `edit` change each answer that `page` gets from `path`. */
+function editResponses(page, path, edit) {
+  return page.route(
+    ({ pathname }) => pathname === `/v1/${path}`,
+    async (route) => {
+      // The page may close during the call.
+      const json = await route.fetch().then((response) => response.json()).catch(() => {});
+      if (json && !json.error) edit(json);
+      await (json && !json.error ? route.fulfill({ json }) : route.abort()).catch(() => {});
+    },
+  );
+}
+
+test("the rows keep their order under the pointer", async (context) => {
+  const page = await openPage(context);
+  await logIn(page);
+  await page.getByLabel("Search by name").fill("Shop-1");
+  const names = Array.from({ length: 10 }, (_, index) => `Shop-1${index}`);
+  await waitForTexts(page, "#databases a", names);
+  await page.getByRole("link", { name: names[0] }).hover();
+  await editResponses(page, "databases", ({ databases }) => databases.reverse().pop());
+  for (let count = 0; count < 3; count++) await page.waitForResponse(/databases\?/);
+  assert.deepEqual(await page.locator("#databases a").allTextContents(), names);
+  await page.mouse.move(0, 0);
+  await waitForTexts(page, "#databases a", names.slice(1).reverse());
+});
+
+/** Opens the page with only the row of a new database, which has a session. */
+async function showRunningDatabase(context) {
+  const database = await Database.create();
+  const client = new Client({ connectionString: database.uri }).on("error", () => {});
+  await client.connect();
+  context.after(() => client.end());
+  const page = await openPage(context);
+  await logIn(page);
+  await page.getByLabel("Search by name").fill(database.name);
+  await waitForTexts(page, "#databases :is(a, td:nth-child(2))", [database.name, "running"]);
+  return page;
+}
+
+test("a writer on another size shows both sizes", async (context) => {
+  const page = await showRunningDatabase(context);
+  await editResponses(page, "databases", ({ databases }) => databases.forEach((it) => (it.size = "large")));
+  await waitForTexts(page, "#databases td:nth-child(3)", ["small (large requested)"]);
+});
+
+test("a draining node counts as up", async (context) => {
+  const page = await openPage(context);
+  await logIn(page);
+  const { id } = manifest.nodes.findLast((node) => node.role === "compute");
+  const headers = { Authorization: `Bearer ${manifest.admin_token}` };
+  const callDrain = (method) => fetch(`${manifest.admin_urls[0]}/v1/nodes/${id}/drain`, { method, headers });
+  context.after(() => callDrain("DELETE"));
+  assert.equal((await callDrain("POST")).status, 202);
+  await page.locator("#nodes .draining").waitFor();
+  await waitForTexts(page, "#summary", [`${manifest.nodes.length} of ${manifest.nodes.length} nodes up`]);
+});
+
 /** Pauses `nodes` until `context`'s test ends. */
 function pauseNodes(context, nodes) {
   for (const { pid } of nodes) process.kill(pid, "SIGSTOP");
   context.after(() => nodes.forEach(({ pid }) => process.kill(pid, "SIGCONT")));
 }
+
+test("a database without a majority of acceptors is not shown as running", async (context) => {
+  const page = await showRunningDatabase(context);
+  await context.test("while they are paused", async (context) => {
+    pauseNodes(context, manifest.nodes.filter((node) => node.role === "acceptor").slice(1));
+    await page.locator("#nodes .down").nth(1).waitFor();
+    assert.equal(await page.locator("#databases .running").count(), 0);
+  });
+  await page.locator("#databases .running").waitFor();
+});
 
 test("a handoff that a failover ended is not shown as completed", async (context) => {
   const database = await Database.create();
@@ -192,6 +260,15 @@ test("a handoff that a failover ended is not shown as completed", async (context
   await page.getByText("writer was lost").waitFor();
 });
 
+test("a controller is blamed only if it does not serve its own files", async (context) => {
+  const page = await openPage(context);
+  await page.route("**/v1/**", (route) => route.abort("timedout"));
+  await logIn(page);
+  await page.getByRole("alert").getByText("reaches no leader with a majority").waitFor();
+  await page.route("**/status.css", (route) => route.abort("timedout"));
+  await page.getByRole("alert").getByText("This controller does not answer").waitFor();
+});
+
 test("nothing stays green without a majority of controllers", async (context) => {
   const page = await openPage(context);
   await logIn(page);
@@ -200,4 +277,5 @@ test("nothing stays green without a majority of controllers", async (context) =>
   pauseNodes(context, manifest.nodes.filter((node) => node.role === "controller").slice(0, 2));
   await page.locator("#summary").getByText("State unknown").waitFor();
   assert.notEqual(await getColor(), green);
+  assert.doesNotMatch(await page.getByRole("alert").textContent(), /This controller does not answer/);
 });

@@ -12,6 +12,8 @@ let cursors = [];
 let nextCursor;
 let sortField = "name";
 let shownName;
+/** The query and the names of the rows on screen. */
+let shownList = {};
 let refreshCount = 0;
 let refreshTimer;
 
@@ -62,9 +64,14 @@ function rejectToken() {
 async function fetchJson(path) {
   if (/[^ -~]/.test(sessionStorage.token)) rejectToken();
   const headers = { Authorization: `Bearer ${sessionStorage.token}` };
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(`v1/${path}`, { headers, signal }).catch(() => {
-    throw new Error("This controller does not answer, so the page may be out of date.");
+  const fetchWithTimeout = (url, options) => fetch(url, { ...options, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) });
+  const response = await fetchWithTimeout(`v1/${path}`, { headers }).catch(async () => {
+    // The controller serves its files without the others.
+    const cause = await fetchWithTimeout("status.css", { cache: "no-store" }).then(
+      () => "This controller is up, but reaches no leader with a majority",
+      () => "This controller does not answer",
+    );
+    throw new Error(`${cause}, so the page may be out of date.`);
   });
   if (response.status === 401) rejectToken();
   const body = await response.json();
@@ -72,13 +79,46 @@ async function fetchJson(path) {
   return body;
 }
 
-function drawDatabases({ databases, next_cursor }, selectedName) {
+const isUp = (node) => node.state === "up" || node.state === "draining";
+
+/** Keeps the rows in their order while the user points at one, so that a click opens that database. */
+async function fetchDatabases() {
+  const query = buildListQuery().toString();
+  const list = { query, ...(await fetchJson(`databases?${query}`)) };
+  if (!isOrderHeld(query)) return list;
+  const findDatabase = (name) => list.databases.find((it) => it.name === name) ?? fetchJson(`databases/${name}`);
+  const results = await Promise.allSettled(shownList.names.map(findDatabase));
+  // One of them has been deleted.
+  if (results.some((result) => result.reason)) return { ...list, hasDeletion: true };
+  return { ...list, databases: results.map((result) => result.value), isHeld: true };
+}
+
+function isOrderHeld(query) {
+  return query === shownList.query && getElement("databases").matches(":hover, :has(:focus-visible)");
+}
+
+/** The catalog's state does not depend on acceptors, without a majority of which a writer answers nothing. */
+function createDatabaseState({ state, acceptors, next_acceptors }, nodes) {
+  const lacksMajority = (ids) => 2 * nodes.filter((it) => ids.includes(it.id) && !isUp(it)).length >= ids.length;
+  if (state !== "running" || ![acceptors, next_acceptors ?? acceptors].some(lacksMajority)) return createState(state);
+  return Object.assign(createState("stalled"), { title: "No majority of its acceptors is up" });
+}
+
+function formatSize({ size, node }, nodes) {
+  const actualSize = nodes.find(({ id }) => id === node)?.size ?? size;
+  return actualSize === size ? size : `${actualSize} (${size} requested)`;
+}
+
+function drawDatabases({ query, databases, next_cursor, isHeld, hasDeletion }, nodes, selectedName) {
+  // The pointer has arrived during the fetch.
+  if (!isHeld && !hasDeletion && isOrderHeld(query)) return;
+  shownList = { query, names: databases.map(({ name }) => name) };
   const rows = databases.map((database) =>
     createElement(
       "tr",
       { ariaCurrent: database.name === selectedName ? "true" : null },
       createCell(createElement("a", { href: `#${database.name}` }, database.name)),
-      ...[createState(database.state), database.size, database.node].map(createCell),
+      ...[createDatabaseState(database, nodes), formatSize(database, nodes), database.node].map(createCell),
       ...[database.term, database.commit_lsn, database.session_count].map(createNumberCell),
       ...[database.running_request_count, database.requests_per_second].map(createNumberCell),
       createNumberCell(database.cpu_percent?.toFixed(1).concat("%")),
@@ -91,7 +131,7 @@ function drawDatabases({ databases, next_cursor }, selectedName) {
   getElement("previous").disabled = cursors.length === 0;
   getElement("next").disabled = !nextCursor;
   const offset = cursors.length * PAGE_SIZE;
-  const range = `${offset + 1} to ${offset + rows.length}`;
+  const range = `${offset + 1} to ${offset + rows.length}${isHeld ? " · order paused" : ""}`;
   getElement("range").textContent = rows.length ? range : "No database matches.";
 }
 
@@ -112,7 +152,7 @@ function drawNodes({ nodes }) {
     ),
   );
   updateChildren("nodes", rows);
-  const upCount = nodes.filter((node) => node.state === "up").length;
+  const upCount = nodes.filter(isUp).length;
   getElement("summary").textContent = `${upCount} of ${formatCount(nodes.length, "node")} up`;
 }
 
@@ -217,7 +257,7 @@ async function refresh() {
 
   const name = location.hash.slice(1);
   const results = await Promise.allSettled([
-    fetchJson(`databases?${buildListQuery()}`),
+    fetchDatabases(),
     fetchJson("nodes"),
     name && fetchDetails(name),
   ]);
@@ -225,7 +265,7 @@ async function refresh() {
   getElement("error").textContent = results.find((result) => result.reason)?.reason.message ?? "";
   if (!showLoginOrCluster()) return;
   const [databases, nodes, details] = results.map((result) => result.value);
-  if (databases) drawDatabases(databases, name);
+  if (databases) drawDatabases(databases, nodes?.nodes ?? [], name);
   if (nodes) drawNodes(nodes);
   else getElement("summary").textContent = "State unknown: no leading controller answers";
   document.body.classList.toggle("outdated", !nodes);
