@@ -9,6 +9,7 @@ mod limits;
 mod memory;
 mod protocol;
 mod runaways;
+mod stalls;
 mod tls;
 
 use serde_json::json;

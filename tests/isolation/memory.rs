@@ -142,6 +142,44 @@ async fn messages_and_prepared_statements_stay_within_the_limit() {
 }
 
 #[tokio::test]
+async fn parameters_under_savepoints_stay_within_the_limit() {
+    let mut scenario = Scenario::start().await;
+    let value = "x".repeat(4096);
+    let changes = String::from_iter((0..50).map(|index| format!("SET app.v{index} = '{value}';")));
+    let change_parameters = async |session: &Client| {
+        session.batch_execute("BEGIN").await?;
+        for _ in 0..900 {
+            session
+                .batch_execute(&format!("SAVEPOINT s; {changes}"))
+                .await?;
+        }
+        Ok(())
+    };
+    scenario.exhaust_memory(change_parameters).await;
+}
+
+#[tokio::test]
+async fn session_statements_of_millions_of_tokens_are_refused_within_the_limit() {
+    let mut scenario = Scenario::start().await;
+    let session = &scenario.tenant.session;
+    session
+        .batch_execute("PREPARE p AS SELECT $1")
+        .await
+        .unwrap();
+    for (template, item) in [
+        ("EXECUTE p(#1)", "1+"),
+        ("EXECUTE p(#1); SELECT 1", "1,"),
+        ("SET app.value = #a", "a,"),
+        ("COPY items (#a) TO STDOUT", "a,"),
+    ] {
+        let sql = template.replace('#', &item.repeat(15_000_000));
+        let result = session.batch_execute(&sql).await;
+        assert_eq!(get_sqlstate(&result), Some("54000"), "{template}");
+    }
+    scenario.check_recovery().await;
+}
+
+#[tokio::test]
 async fn unread_last_rows_errors_and_copy_data_stay_within_the_limit() {
     let mut scenario = Scenario::start().await;
     let null_string = "x".repeat(1_000_000);

@@ -299,19 +299,21 @@ pub fn record_instructions(count: usize) -> Result<(), SqlError> {
 }
 
 /// Like [`record_work`], where SQLite could not be told of an interrupt.
+#[inline]
+pub fn record_uninterruptible_work(cost: usize) {
+    if add_work(cost) && check_progress().is_err() {
+        // In a periodic statement, every check can fall on such work.
+        UNCHECKED_WORK.set(WORK_PER_PROGRESS_CHECK);
+    }
+}
+
 pub fn record_allocation(size: usize) {
     with_current_frame(|frame| {
         let largest_size = &frame.task.largest_allocation_size;
         largest_size.update(|largest| largest.max(size));
         (frame.max_stack_depth).update(|depth| depth.max(frame.get_stack_depth()));
         // A function may scan the largest value between any two allocations.
-        if add_work(size + (largest_size.get() / 16).max(MIN_ALLOCATION_COST)) {
-            frame.yield_if_slice_expired();
-            // In a periodic statement, every check can fall on an allocation.
-            if !frame.task.is_committing() && frame.task.check_interrupt().is_err() {
-                UNCHECKED_WORK.set(WORK_PER_PROGRESS_CHECK);
-            }
-        }
+        record_uninterruptible_work(size + (largest_size.get() / 16).max(MIN_ALLOCATION_COST));
     });
 }
 

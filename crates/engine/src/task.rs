@@ -47,6 +47,8 @@ pub struct TaskContext {
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
     pub translation_queue: Arc<Semaphore>,
+    /// The same for calls of slow functions.
+    pub function_queue: Arc<Semaphore>,
     pub memory_account: Arc<MemoryAccount>,
     pub sqlite_account: Rc<SqliteAccount>,
     pub temp_space: Rc<TempSpace>,
@@ -67,6 +69,7 @@ impl TaskContext {
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
+            function_queue: Arc::new(Semaphore::new(1)),
             temp_space: Rc::new(TempSpace::new(&memory_account, limits.max_temp_size_bytes)),
             sqlite_account: SqliteAccount::new(&memory_account),
             memory_account,

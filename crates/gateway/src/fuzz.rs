@@ -36,7 +36,8 @@ pub async fn read_startup(input: &[u8]) -> bool {
     let Ok(startup) = negotiation::read_startup(&mut client, &config).await else {
         return false;
     };
-    let has_valid_settings = Parameters::new(&startup.user, &startup.settings).is_ok();
+    let has_valid_settings =
+        Parameters::new(&startup.user, &startup.settings, &client.slot.limits).is_ok();
     match authentication::authenticate_client(&mut client, &config, &startup, None).await {
         Ok(_) => panic!("a client logged in to a database that does not exist"),
         Err(Interrupt::Error(error)) => {

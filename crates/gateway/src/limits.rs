@@ -2,18 +2,20 @@
 //!
 //! Each session has a small allowance that is never counted, so the common path touches nothing
 //! shared. Beyond it, a session draws on one pool and is refused when that is empty. The last quarter
-//! of the pool serves only small messages and results in transit, so the sessions that fill the pool
-//! are the ones that get refused.
+//! of the pool serves only databases that use little, so the databases that fill the pool are the ones
+//! that get refused.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, PoisonError, Weak};
 
 use bytes::Bytes;
+use rustc_hash::FxHashMap;
 use rustix::process::{Resource, getrlimit};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{DatabaseId, SqlError, SqlState};
 
 pub(crate) const ALLOWANCE_SIZE: usize = 64 << 10;
-const MAX_SMALL_SIZE: usize = 1 << 20;
+/// A database that uses 4 MiB still has room for a message of 1 MiB.
+const MAX_LIGHT_USE_SIZE: usize = 5 << 20;
 /// Half of these are for connections to other nodes, and half for clients that are being refused.
 const MAX_SPARE_DESCRIPTOR_COUNT: u64 = 1024;
 
@@ -24,6 +26,7 @@ pub(crate) struct Limits {
     connection_count: AtomicUsize,
     max_memory_size: usize,
     memory_size: AtomicUsize,
+    databases: Mutex<FxHashMap<DatabaseId, Weak<DatabaseLimits>>>,
 }
 
 impl Limits {
@@ -38,6 +41,7 @@ impl Limits {
             // The rest is for the allowances, and for the copies that buffers of sockets hold.
             max_memory_size: memory_limit_bytes / 2,
             memory_size: AtomicUsize::new(0),
+            databases: Mutex::default(),
         })
     }
 
@@ -45,7 +49,7 @@ impl Limits {
     pub fn open_connection(self: &Arc<Self>) -> Option<ConnectionSlot> {
         let previous_count = self.connection_count.fetch_add(1, Relaxed);
         let slot = ConnectionSlot {
-            limits: Arc::clone(self),
+            limits: self.create_database_limits(),
             is_admitted: previous_count < self.max_connection_count,
         };
         (previous_count < self.max_connection_count + self.max_refused_count).then_some(slot)
@@ -55,13 +59,52 @@ impl Limits {
     pub fn adopt_connection(self: &Arc<Self>) -> ConnectionSlot {
         self.connection_count.fetch_add(1, Relaxed);
         ConnectionSlot {
-            limits: Arc::clone(self),
+            limits: self.create_database_limits(),
             is_admitted: true,
         }
     }
 
     pub fn get_connection_count(&self) -> usize {
         self.connection_count.load(Relaxed)
+    }
+
+    fn create_database_limits(self: &Arc<Self>) -> Arc<DatabaseLimits> {
+        Arc::new(DatabaseLimits {
+            gateway: Arc::clone(self),
+            memory_size: AtomicUsize::new(0),
+            turn_queue: Default::default(),
+        })
+    }
+
+    fn find_database_limits(self: &Arc<Self>, database: DatabaseId) -> Arc<DatabaseLimits> {
+        let mut databases = (self.databases.lock()).unwrap_or_else(PoisonError::into_inner);
+        if let Some(limits) = databases.get(&database).and_then(Weak::upgrade) {
+            return limits;
+        }
+        if databases.len() == databases.capacity() {
+            databases.retain(|_, limits| limits.strong_count() > 0);
+            let live_count = databases.len();
+            databases.reserve(live_count);
+        }
+        let limits = self.create_database_limits();
+        databases.insert(database, Arc::downgrade(&limits));
+        limits
+    }
+}
+
+/// What the sessions of one database share, on all shards.
+#[derive(Debug)]
+pub(crate) struct DatabaseLimits {
+    gateway: Arc<Limits>,
+    memory_size: AtomicUsize,
+    turn_queue: tokio::sync::Mutex<()>,
+}
+
+impl DatabaseLimits {
+    /// Lets the thread run its other tasks and poll its sockets, once for each session that waits here.
+    pub async fn wait_for_turn(&self) {
+        let _turn = self.turn_queue.lock().await;
+        tokio::task::yield_now().await;
     }
 
     /// Returns an empty charge, for memory that a session keeps.
@@ -75,23 +118,28 @@ impl Limits {
     /// Charges for a message or a result in transit.
     pub fn charge_transfer(self: &Arc<Self>, size: usize) -> Result<MemoryCharge, SqlError> {
         let mut charge = self.create_charge();
-        charge.resize_for_transfer(size)?;
+        charge.resize(size)?;
         Ok(charge)
     }
 }
 
 /// Counts one connection until it is dropped.
 pub(crate) struct ConnectionSlot {
-    pub limits: Arc<Limits>,
+    /// The connection's own until it has logged in.
+    pub limits: Arc<DatabaseLimits>,
     is_admitted: bool,
 }
 
 impl ConnectionSlot {
+    pub fn assign_database(&mut self, database: DatabaseId) {
+        self.limits = self.limits.gateway.find_database_limits(database);
+    }
+
     pub fn check_admission(&self) -> Result<(), SqlError> {
         if self.is_admitted {
             return Ok(());
         }
-        let max_count = self.limits.max_connection_count;
+        let max_count = self.limits.gateway.max_connection_count;
         let message = format!("the gateway has reached its limit of {max_count} connections");
         Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message))
     }
@@ -99,26 +147,17 @@ impl ConnectionSlot {
 
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        self.limits.connection_count.fetch_sub(1, Relaxed);
+        self.limits.gateway.connection_count.fetch_sub(1, Relaxed);
     }
 }
 
 /// Counts memory against the pool until it is dropped.
 pub(crate) struct MemoryCharge {
-    limits: Arc<Limits>,
+    limits: Arc<DatabaseLimits>,
     size: usize,
 }
 
 impl MemoryCharge {
-    pub fn resize(&mut self, size: usize) -> Result<(), SqlError> {
-        self.resize_within(size, false)
-    }
-
-    /// Like [`Self::resize`], for a message or a result in transit.
-    pub fn resize_for_transfer(&mut self, size: usize) -> Result<(), SqlError> {
-        self.resize_within(size, size <= MAX_SMALL_SIZE)
-    }
-
     /// Like [`Self::resize`], but the first [`ALLOWANCE_SIZE`] bytes are free.
     pub fn resize_beyond_allowance(&mut self, size: usize) -> Result<(), SqlError> {
         self.resize(size.saturating_sub(ALLOWANCE_SIZE))
@@ -127,6 +166,7 @@ impl MemoryCharge {
     pub fn shrink_to(&mut self, size: usize) {
         if size < self.size {
             self.limits.memory_size.fetch_sub(self.size - size, Relaxed);
+            (self.limits.gateway.memory_size).fetch_sub(self.size - size, Relaxed);
             self.size = size;
         }
     }
@@ -148,24 +188,24 @@ impl MemoryCharge {
         })
     }
 
-    fn resize_within(&mut self, size: usize, can_use_reserve: bool) -> Result<(), SqlError> {
+    pub fn resize(&mut self, size: usize) -> Result<(), SqlError> {
         if size <= self.size {
             self.shrink_to(size);
             return Ok(());
         }
-        let max_size = self.limits.max_memory_size;
-        let limit = if can_use_reserve {
-            max_size
-        } else {
-            max_size / 4 * 3
+        let (gateway, growth) = (&self.limits.gateway, size - self.size);
+        let database_size = self.limits.memory_size.fetch_add(growth, Relaxed) + growth;
+        let limit = match database_size <= MAX_LIGHT_USE_SIZE {
+            true => gateway.max_memory_size,
+            false => gateway.max_memory_size / 4 * 3,
         };
-        let add_growth = |used: usize| Some(used + size - self.size).filter(|sum| *sum <= limit);
-        if (self
-            .limits
+        let add_growth = |used: usize| Some(used + growth).filter(|sum| *sum <= limit);
+        if (gateway
             .memory_size
             .fetch_update(Relaxed, Relaxed, add_growth))
         .is_err()
         {
+            self.limits.memory_size.fetch_sub(growth, Relaxed);
             let message = format!(
                 "the messages, results and prepared statements of all sessions on the gateway \
                  exceed the limit of {limit} bytes"
@@ -180,5 +220,26 @@ impl MemoryCharge {
 impl Drop for MemoryCharge {
     fn drop(&mut self) {
         self.shrink_to(0);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn small_messages_of_one_database_leave_the_reserve_to_others() {
+        let limits = Limits::new(1000, 256 << 20);
+        let charge_message = |database| {
+            let mut slot = limits.adopt_connection();
+            slot.assign_database(DatabaseId(database));
+            slot.limits.charge_transfer(1 << 20).ok()
+        };
+        let fill_pool = |database| Vec::from_iter(std::iter::from_fn(|| charge_message(database)));
+        for databases in [[1, 2], [2, 1]] {
+            assert_eq!(databases.map(fill_pool).map(|it| it.len()), [96, 5]);
+        }
+        assert!((0..1000).all(|database| charge_message(database).is_some()));
+        assert!(limits.databases.lock().unwrap().len() < 100);
     }
 }

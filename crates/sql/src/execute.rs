@@ -63,6 +63,7 @@ pub fn bind_arguments(
         return Ok(execution);
     }
 
+    check_substituted_length(arguments.iter().map(|argument| argument.len()).sum())?;
     let mut definitions = Vec::new();
     let format_value = |(index, argument): (usize, &&str)| {
         if !has_name(argument) {
@@ -88,11 +89,7 @@ pub fn bind_arguments(
             ")",
         ]);
         offset = token.get_end_offset();
-        if substituted.len() > MAX_SUBSTITUTED_LENGTH {
-            let message =
-                format!("the statement with its arguments exceeds {MAX_SUBSTITUTED_LENGTH} bytes");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
+        check_substituted_length(substituted.len())?;
     }
     substituted += &sql[offset..];
     if !definitions.is_empty() {
@@ -108,6 +105,15 @@ pub fn bind_arguments(
     Ok(execution)
 }
 
+fn check_substituted_length(length: usize) -> Result<(), SqlError> {
+    if length > MAX_SUBSTITUTED_LENGTH {
+        let message =
+            format!("the statement with its arguments exceeds {MAX_SUBSTITUTED_LENGTH} bytes");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    Ok(())
+}
+
 fn has_name(argument: &str) -> bool {
     Lexer::new(argument).any(|token| token.is_name() && !token.is_any(&["NULL", "TRUE", "FALSE"]))
 }
@@ -118,7 +124,7 @@ fn parse_literal(
     argument: &str,
     parameter_type: Option<TypeOid>,
 ) -> Option<(TypeOid, Option<Bytes>)> {
-    let (type_oid, text) = match Lexer::new(argument).collect::<Vec<_>>()[..] {
+    let (type_oid, text) = match Lexer::new(argument).take(2).collect::<Vec<_>>()[..] {
         _ if argument
             .parse::<i64>()
             .is_ok_and(|it| it.to_string() == argument) =>

@@ -3,6 +3,10 @@
 //! It skips whitespace and comments, never allocates and never fails: text that has no closing
 //! delimiter becomes one [`Kind::Unterminated`] token, which its consumer reports.
 
+use tenure_protocol::{SqlError, SqlState};
+
+pub(crate) const MAX_TOKEN_COUNT: usize = 1_000_000;
+
 /// The keywords that an operand can follow.
 const PREFIX_KEYWORDS: &str = "all and asymmetric between both by case default distinct else escape \
     for from glob having ilike in into is leading like limit match not offset on or \
@@ -296,7 +300,12 @@ fn scan_dollar(text: &str) -> Option<(Kind, usize)> {
     ))
 }
 
-/// Counts the tokens of `sql`, up to `max_count`.
-pub fn count_tokens(sql: &str, max_count: usize) -> usize {
-    Lexer::new(sql).take(max_count).count()
+/// Reads at most [`MAX_TOKEN_COUNT`] tokens of the statement `sql`, and fails if it has more.
+pub fn check_token_count(sql: &str) -> Result<(), SqlError> {
+    if sql.len() > MAX_TOKEN_COUNT && Lexer::new(sql).nth(MAX_TOKEN_COUNT).is_some() {
+        let message = format!("the statement exceeds the limit of {MAX_TOKEN_COUNT} tokens");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
+            .with_hint("Split the statement, or load the rows with COPY."));
+    }
+    Ok(())
 }

@@ -67,7 +67,7 @@ pub use insert::{
     CHOOSE_ROWID_FUNCTION, INITIAL_ROWID_FUNCTION, Insert, RowidTable, has_insert_into,
 };
 pub use jiff::tz::TimeZone;
-pub use lexer::count_tokens;
+pub use lexer::check_token_count;
 pub use parse::estimate_tree_size;
 pub use split::split_statements;
 pub use table_scan::{

@@ -1,10 +1,10 @@
 //! Splits the text of a simple Query into statements.
 
 use crate::cursor::Cursor;
-use crate::lexer::Lexer;
+use crate::lexer::{Lexer, MAX_TOKEN_COUNT};
 
 /// Returns the statements of `sql` as subslices, without their semicolons or the comments before
-/// them. Empty statements are skipped.
+/// them. Empty statements are skipped. One with too many tokens, which cannot run, includes all that follows.
 pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> + Clone {
     let mut lexer = Lexer::new(sql);
     std::iter::from_fn(move || {
@@ -21,9 +21,13 @@ pub fn split_statements(sql: &str) -> impl Iterator<Item = &str> + Clone {
             first.is_any(&["CREATE", "EXPLAIN"]) && is_create_trigger(&sql[first.start..]);
         let mut is_in_body = false;
         let mut last = first;
-        for token in lexer.by_ref() {
+        for (previous_count, token) in (1..).zip(lexer.by_ref()) {
             if token.matches_text(";") && !is_in_body {
                 break;
+            }
+            if previous_count == MAX_TOKEN_COUNT {
+                lexer = Lexer::new("");
+                return Some(rest);
             }
             if is_trigger {
                 let is_body_end = last.matches_text(";") && token.matches_text("END");

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
-use tenure_sql::{Translation, count_tokens, estimate_tree_size, translate};
+use tenure_sql::{Translation, check_token_count, estimate_tree_size, translate};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::HotStatement;
@@ -17,7 +17,6 @@ use crate::coroutine_stack::STACK_SIZE;
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 
 const MIN_BACKGROUND_SQL_SIZE: usize = 16 << 10;
-const MAX_TOKEN_COUNT: usize = 1_000_000;
 /// The copies of the text take at most about this much.
 const TRANSLATION_BYTES_PER_BYTE: usize = 8;
 /// For the whole process, since a drain starts hundreds of candidates.
@@ -134,12 +133,7 @@ fn reserve_translation(
     if sql.len() < MIN_RESERVED_SIZE {
         return Ok(None);
     }
-    let token_count = count_tokens(sql, MAX_TOKEN_COUNT + 1);
-    if token_count > MAX_TOKEN_COUNT {
-        let message = format!("the statement exceeds the limit of {MAX_TOKEN_COUNT} tokens");
-        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
-            .with_hint("Split the statement, or load the rows with COPY."));
-    }
+    check_token_count(sql)?;
     let size = estimate_tree_size(sql) + sql.len() * TRANSLATION_BYTES_PER_BYTE;
     Reservation::try_new(account, size).map(Some)
 }

@@ -1,12 +1,16 @@
 //! Gives SQL functions and codecs the clock, time zone, random bytes and limits of the current task.
 
+use std::ffi::c_int;
+
 use rusqlite::ffi;
 use tenure_protocol::statement::IntervalStyle;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
 
 use crate::config::create_limit_error;
-use crate::coroutine::{record_work, with_current_task};
+use crate::coroutine::{
+    record_uninterruptible_work, record_work, report_failure, with_current_task,
+};
 use crate::memory::{MIN_RESERVED_SIZE, Reservation};
 use crate::task::{Task, get_unix_time_us};
 
@@ -103,6 +107,21 @@ impl Environment for CollationEnvironment {
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {
         record_work(cost).or(Ok(()))
     }
+}
+
+/// The loops that `build/progress_patches.rs` changes call this.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_record_work(cost: u64) -> c_int {
+    match record_work(cost as usize).map_err(report_failure) {
+        Ok(()) => ffi::SQLITE_OK,
+        Err(()) => ffi::SQLITE_INTERRUPT,
+    }
+}
+
+/// Like [`tenure_record_work`], for a loop that cannot fail.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_record_uninterruptible_work(cost: u64) {
+    record_uninterruptible_work(cost as usize);
 }
 
 fn fill_fresh_random(target: &mut [u8]) {

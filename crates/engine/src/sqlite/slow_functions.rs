@@ -1,15 +1,16 @@
 //! Keeps the functions that can be slow, and that cannot report progress, off the databases' thread.
 //!
 //! Each call's cost is estimated from its arguments. A cheap call runs in place, an expensive one on
-//! the process's one background thread, and one that could take minutes is refused.
+//! a background thread, and one that could take minutes is refused. A database uses one such thread
+//! at a time, so the kernel makes databases take turns, and none waits for another's call to end.
 
 use std::cell::Cell;
-use std::sync::{LazyLock, mpsc};
+use std::sync::LazyLock;
 
 use rusqlite::types::{Value, ValueRef};
 use rusqlite::{Connection, params_from_iter};
 use tenure_protocol::{SqlError, SqlState};
-use tokio::sync::oneshot;
+use tokio::runtime::{Builder, Runtime};
 
 use super::functions::{convert_result, convert_value};
 use super::handle::convert_error;
@@ -25,18 +26,23 @@ const REGEXP_STATE_COST: usize = 32;
 /// The cost of translating and compiling one byte of a pattern.
 const REGEXP_BYTE_COST: usize = 256;
 
+const MAX_THREAD_COUNT: usize = 128;
+const THREAD_STACK_SIZE: usize = 1 << 20;
+const THREAD_NICE_INCREMENT: i32 = 5;
+
 /// The built-in functions to replace, all of two arguments.
 pub(super) const SLOW_BUILT_INS: [&str; 3] = ["json_patch", "jsonb_patch", "unhex"];
 
-type Job = Box<dyn FnOnce() + Send>;
-
-/// The queue is bounded by the number of running statements, as each waits for its job.
-static BACKGROUND_THREAD: LazyLock<mpsc::Sender<Job>> = LazyLock::new(|| {
-    let (sender, jobs) = mpsc::channel::<Job>();
-    let builder = std::thread::Builder::new().name("sql-functions".into());
-    // If the thread cannot start, the receiver is dropped and every job fails.
-    let _ = builder.spawn(move || jobs.into_iter().for_each(|job| job()));
-    sender
+/// Only its pool of blocking threads is used. That of a shard's runtime also resolves host names.
+static BACKGROUND_RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    Builder::new_current_thread()
+        .thread_name("sql-functions")
+        .max_blocking_threads(MAX_THREAD_COUNT)
+        .thread_stack_size(THREAD_STACK_SIZE)
+        // On Linux this sets the priority of one thread.
+        .on_thread_start(|| _ = rustix::process::nice(THREAD_NICE_INCREMENT))
+        .build()
+        .expect("a runtime without drivers needs no resource")
 });
 
 thread_local! {
@@ -52,15 +58,31 @@ fn copy_value(value: ValueRef<'_>) -> Result<Value, SqlError> {
     convert_value(value).map(convert_result)
 }
 
+/// A bound such as `{2,5}` copies what precedes it, and adds a state to each copy.
+fn estimate_state_count(pattern: &[u8]) -> usize {
+    let mut state_count = pattern.len();
+    for index in memchr::memchr_iter(b'{', pattern) {
+        if state_count >= MAX_REGEXP_STATE_COUNT {
+            break;
+        }
+        let bound = pattern[index + 1..].split(|byte| *byte == b'}').next();
+        let bound = bound.and_then(|it| str::from_utf8(it).ok());
+        let copy_count = (bound
+            .and_then(|it| it.rsplit_terminator(',').next()?.parse::<u8>().ok()))
+        .map_or(MAX_REGEXP_STATE_COUNT, usize::from);
+        let is_one_character = (pattern[..index].last())
+            .is_some_and(|byte| byte.is_ascii_alphanumeric() || b"].".contains(byte));
+        state_count += copy_count * if is_one_character { 2 } else { state_count };
+    }
+    state_count.min(MAX_REGEXP_STATE_COUNT)
+}
+
 /// Returns an upper bound, or `None` if `name` takes linear time.
 pub(super) fn estimate_cost(name: &str, [first, second]: [ValueRef<'_>; 2]) -> Option<usize> {
     let (first_size, second_size) = (get_bytes(first).len(), get_bytes(second).len());
     match name {
         "regexp" | "pg_regexp" | "pg_iregexp" => {
-            let state_count = match get_bytes(first).contains(&b'{') {
-                true => MAX_REGEXP_STATE_COUNT,
-                false => first_size.min(MAX_REGEXP_STATE_COUNT),
-            };
+            let state_count = estimate_state_count(get_bytes(first));
             // The function itself refuses a long text.
             Some(
                 (first_size * REGEXP_BYTE_COST + state_count * second_size * REGEXP_STATE_COST)
@@ -94,22 +116,21 @@ pub(super) fn run_slow_function(
         let message = format!("the arguments of {name}() are too large to process together");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
+    let Some(context) = with_current_task(|task| task.context.clone()) else {
+        return function(arguments);
+    };
+    let permit = suspend_until(context.function_queue.clone().acquire_owned())?;
     let size = arguments.iter().map(|value| get_bytes(*value).len()).sum();
-    let reservation =
-        with_current_task(|task| Reservation::try_new(&task.context.memory_account, size));
-    let reservation = reservation.transpose()?;
+    let reservation = Reservation::try_new(&context.memory_account, size)?;
     let [first, second] = arguments.map(copy_value);
     let copies = [first?, second?];
-    let (sender, result) = oneshot::channel();
-    let _ = BACKGROUND_THREAD.send(Box::new(move || {
-        let _reservation = reservation;
-        // The statement may have been canceled during the wait.
-        if !sender.is_closed() {
-            let _ = sender.send(function(copies.each_ref().map(ValueRef::from)));
-        }
-    }));
-    suspend_until(result)?.unwrap_or_else(|_| {
-        let message = "the thread for slow functions is not running";
+    let result = BACKGROUND_RUNTIME.spawn_blocking(move || {
+        // The call keeps these even if its statement is canceled.
+        let _held = (permit, reservation);
+        function(copies.each_ref().map(ValueRef::from))
+    });
+    suspend_until(result)?.unwrap_or_else(|error| {
+        let message = format!("the background call of {name}() failed: {error}");
         Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
     })
 }

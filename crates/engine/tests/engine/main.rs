@@ -29,6 +29,7 @@ mod neighbours;
 mod optimistic;
 mod predictions;
 mod private_pages;
+mod ranking;
 mod rebuilds;
 mod replays;
 mod rowids;

@@ -113,6 +113,7 @@ impl Session {
             portals,
             portal_savepoints,
             portal_charge: _,
+            parsed_size: _,
             open_cursors,
             cursor_count,
             is_running_script: _,
@@ -182,6 +183,7 @@ impl SessionImage {
         counted: CountedSession,
     ) -> Result<Session, ReplacementError> {
         let create_index_error = || ReplacementError::Malformed("an index is out of range".into());
+        client.slot.assign_database(self.handle.database);
         let limits = client.slot.limits.clone();
         let shared = self.statements.into_iter().map(|it| it.restore(&limits));
         let shared = shared.collect::<Result<Vec<_>, _>>()?;
@@ -212,13 +214,17 @@ impl SessionImage {
         }
         let mut portal_charge = limits.create_charge();
         portal_charge.resize_beyond_allowance(portals.values().map(Portal::get_size).sum())?;
-        let parameters = self.parameters.restore().ok_or_else(create_index_error)?;
+        let parameters = self
+            .parameters
+            .charge_memory(&limits)?
+            .restore()
+            .ok_or_else(create_index_error)?;
         let mut savepoints = Savepoints::new(self.savepoints, limits.create_charge());
         savepoints.reserve_memory(0)?;
         let (lost_transaction, transaction_loss) = self.lost_block.unzip();
         client.restore_buffers(&self.input, &self.output);
         // Nothing may fail after this, because dropping the handle would end the lease.
-        let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted)?;
+        let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted, &limits)?;
         handle.set_application_name(parameters.get_application_name());
         Ok(Session {
             client,
@@ -239,6 +245,7 @@ impl SessionImage {
             portals,
             portal_savepoints: self.portal_savepoints,
             portal_charge,
+            parsed_size: 0,
             open_cursors: self.open_cursors,
             cursor_count: self.cursor_count,
             is_running_script: false,

@@ -155,7 +155,12 @@ impl Session {
 
     fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Outcome {
         if name != READ_ONLY {
-            return Ok(self.parameters.set_value(name, value, is_local)?);
+            return Ok(self.parameters.set_value(
+                name,
+                value,
+                is_local,
+                self.handle.get_limits(),
+            )?);
         }
         let is_read_only = value.map(|value| parameters::parse_boolean(name, value));
         self.set_transaction_options(TransactionOptions {

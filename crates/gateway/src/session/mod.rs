@@ -22,6 +22,7 @@ mod savepoints;
 mod statements;
 mod transaction;
 mod transfer;
+mod turns;
 
 use std::task::{Context, Poll};
 
@@ -72,6 +73,8 @@ pub(crate) struct Session {
     /// The cursors that are suspended on the writer, or will be unless their statement finishes.
     open_cursors: Vec<CursorId>,
     cursor_count: u32,
+    /// Since the session last waited for its turn.
+    parsed_size: usize,
     /// Set during a `Query` of several statements, which share a transaction.
     is_running_script: bool,
     /// Set by an error in an extended-protocol message.
@@ -104,6 +107,7 @@ impl Session {
             portal_savepoints: Vec::new(),
             open_cursors: Vec::new(),
             cursor_count: 0,
+            parsed_size: 0,
             is_running_script: false,
             is_skipping_to_sync: false,
             is_awaiting_sync: false,
@@ -223,7 +227,10 @@ impl Session {
                 name,
                 sql,
                 parameter_types,
-            } => self.parse_statement(name, &sql, parameter_types).await,
+            } => {
+                self.wait_to_parse(sql.len()).await;
+                self.parse_statement(name, &sql, parameter_types).await
+            }
             Message::Bind(bind) => self.bind_portal(bind).await,
             Message::Describe(target) => self.describe_target(target),
             Message::Execute { portal, row_count } => {

@@ -15,7 +15,7 @@ use tenure_protocol::statement::{
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{EngineStatement, Statement, classify_statement};
 
-use crate::limits::{Limits, MemoryCharge};
+use crate::limits::{DatabaseLimits, MemoryCharge};
 use crate::wire::{Interrupt, Outcome};
 
 const MAX_STATEMENT_COUNT: usize = 10_000;
@@ -61,7 +61,7 @@ pub(super) struct PreparedImage {
 }
 
 impl PreparedImage {
-    pub fn restore(self, limits: &Arc<Limits>) -> Result<Rc<Prepared>, SqlError> {
+    pub fn restore(self, limits: &Arc<DatabaseLimits>) -> Result<Rc<Prepared>, SqlError> {
         let classify = |can_write| match classify_statement(&self.sql)? {
             Statement::Engine(statement) => Ok(EngineStatement {
                 can_write,
@@ -138,13 +138,17 @@ impl Prepared {
     }
 
     /// Keeps an earlier description. Even a short statement can have a large one.
-    pub fn set_description(&self, description: Description, limits: &Arc<Limits>) -> Outcome {
+    pub fn set_description(
+        &self,
+        description: Description,
+        limits: &Arc<DatabaseLimits>,
+    ) -> Outcome {
         self.store_description(description, limits)
             .map_err(Interrupt::Fatal)
     }
 
     /// Like [`Self::set_description`], but changes nothing if memory has no room for it.
-    pub fn adopt_description(&self, description: Description, limits: &Arc<Limits>) {
+    pub fn adopt_description(&self, description: Description, limits: &Arc<DatabaseLimits>) {
         if self
             .charge_description(measure_description(&description), limits)
             .is_ok()
@@ -156,13 +160,17 @@ impl Prepared {
     fn store_description(
         &self,
         description: Description,
-        limits: &Arc<Limits>,
+        limits: &Arc<DatabaseLimits>,
     ) -> Result<(), SqlError> {
         self.description.get_or_init(|| description);
         self.charge_description(self.get_description_size(), limits)
     }
 
-    fn charge_description(&self, size: usize, limits: &Arc<Limits>) -> Result<(), SqlError> {
+    fn charge_description(
+        &self,
+        size: usize,
+        limits: &Arc<DatabaseLimits>,
+    ) -> Result<(), SqlError> {
         if size > TYPICAL_DESCRIPTION_SIZE && self.description_charge.get().is_none() {
             let mut charge = limits.create_charge();
             charge.resize(size)?;

@@ -11,6 +11,7 @@ use super::Session;
 use super::batch::{Announcement, Response, StepOutput};
 use super::portals::Arguments;
 use super::transaction::Transaction;
+use crate::routing::create_cancel_error;
 use crate::wire::backend::Signal;
 use crate::wire::{Interrupt, Outcome};
 
@@ -35,6 +36,9 @@ impl ResultOptions {
 impl Session {
     pub(super) async fn run_query(&mut self, query: Bytes) -> Outcome {
         self.check_unnamed_statement();
+        // A cancel that arrived earlier was meant for another statement.
+        self.handle.take_cancel_request();
+        self.wait_to_parse(query.len()).await;
         let mut statements = split_statements(decode_sql(&query)?).peekable();
         if statements.peek().is_none() {
             (self.batch).push_response(Response::Signal(Signal::EmptyQueryResponse));
@@ -43,6 +47,10 @@ impl Session {
             self.is_running_script |= statements.peek().is_some();
             if self.batch.is_full() {
                 self.run_batch().await?;
+            }
+            self.wait_to_parse(text.len()).await;
+            if self.handle.take_cancel_request() {
+                return Err(create_cancel_error(false).into());
             }
             let sql = query.slice_ref(text.as_bytes());
             (self.run_statement(classify_statement(text)?, &sql, ResultOptions::SIMPLE_QUERY))
@@ -121,7 +129,7 @@ impl Session {
                 return Ok(());
             }
             Statement::Execute { name, arguments } => {
-                return self.execute_prepared(&name, &arguments, options);
+                return self.execute_prepared(&name, &arguments, options).await;
             }
             Statement::Declare { name, is_held, sql } => {
                 return self
@@ -158,7 +166,7 @@ impl Session {
         Ok(())
     }
 
-    fn execute_prepared(
+    async fn execute_prepared(
         &mut self,
         name: &str,
         arguments: &[&str],
@@ -172,6 +180,7 @@ impl Session {
                 message,
             ));
         };
+        self.wait_to_parse(statement.sql.len()).await;
         let execution =
             bind_arguments(&statement.sql, &statement.get_execution_types(), arguments)?;
         let execution = statement.guard_execution(execution, self.get_literal_context());

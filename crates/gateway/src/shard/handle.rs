@@ -21,7 +21,7 @@ use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
 
 use super::{Database, Shard};
 use crate::drain::{CountedSession, create_shutdown_error};
-use crate::limits::{ALLOWANCE_SIZE, Limits, MemoryCharge};
+use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::replacement::{self, ReplacementError};
 use crate::routing::{Delivery, Router, create_unknown_outcome_error};
 use crate::wire::{Client, Interrupt, Outcome, abbreviate_error};
@@ -37,6 +37,7 @@ fn generate_cancel_key(sequence: u64) -> CancelKey {
 pub(super) struct SessionEntry {
     pub client_address: SocketAddr,
     pub application_name: RefCell<SmolStr>,
+    limits: Arc<DatabaseLimits>,
     /// Bounded by the writer's window of partial results.
     mailbox: RefCell<VecDeque<(Delivery, Option<MemoryCharge>)>>,
     waker: Cell<Option<Waker>>,
@@ -46,9 +47,9 @@ pub(super) struct SessionEntry {
 }
 
 impl SessionEntry {
-    pub fn deliver(&self, mut delivery: Delivery, limits: &Arc<Limits>) {
+    pub fn deliver(&self, mut delivery: Delivery) {
         let mut mailbox = self.mailbox.borrow_mut();
-        match charge_delivery(&mut delivery, limits) {
+        match charge_delivery(&mut delivery, &self.limits) {
             Ok(charge) => mailbox.push_back((delivery, charge)),
             Err(error) => {
                 mailbox.push_back((Delivery::Terminated(error), None));
@@ -81,7 +82,7 @@ impl SessionEntry {
 /// Returns the charge for the time that `delivery` spends in the mailbox.
 fn charge_delivery(
     delivery: &mut Delivery,
-    limits: &Arc<Limits>,
+    limits: &Arc<DatabaseLimits>,
 ) -> Result<Option<MemoryCharge>, SqlError> {
     let outputs = match delivery {
         Delivery::Partial(outputs) => outputs,
@@ -100,7 +101,7 @@ fn charge_delivery(
 /// What another process's shard needs to take over a [`SessionHandle`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HandleImage {
-    database: DatabaseId,
+    pub database: DatabaseId,
     id: SessionId,
     cancel_key: CancelKey,
     client_address: SocketAddr,
@@ -128,6 +129,7 @@ impl SessionHandle {
         client_address: SocketAddr,
         timeout: Duration,
         counted: CountedSession,
+        limits: &Arc<DatabaseLimits>,
     ) -> Option<Self> {
         let gateway = (*shard.incarnation.borrow())?;
         let image = HandleImage {
@@ -138,7 +140,7 @@ impl SessionHandle {
             pins: Pins::default(),
             route: credentials.route,
         };
-        let handle = Self::register(shard, &image, counted);
+        let handle = Self::register(shard, &image, counted, limits);
         shard.update_router(handle.database, |router, now| {
             if let Some(route) = image.route {
                 router.handle_route(route, now);
@@ -153,13 +155,14 @@ impl SessionHandle {
         image: HandleImage,
         state: &SessionState,
         counted: CountedSession,
+        limits: &Arc<DatabaseLimits>,
     ) -> Result<Self, ReplacementError> {
         if *shard.incarnation.borrow() != Some(image.id.gateway) {
             return Err(ReplacementError::Refused(
                 "the session's incarnation is revoked".into(),
             ));
         }
-        let handle = Self::register(shard, &image, counted);
+        let handle = Self::register(shard, &image, counted, limits);
         shard.update_router(handle.database, |router, now| {
             router.adopt_session(image.id, image.pins, TransactionVersion::from_state(state));
             if let Some(route) = image.route {
@@ -170,7 +173,12 @@ impl SessionHandle {
     }
 
     /// Enters the session in the shard's tables, and gives its database a router.
-    fn register(shard: &Rc<Shard>, image: &HandleImage, counted: CountedSession) -> Self {
+    fn register(
+        shard: &Rc<Shard>,
+        image: &HandleImage,
+        counted: CountedSession,
+        limits: &Arc<DatabaseLimits>,
+    ) -> Self {
         let handle = Self {
             shard: shard.clone(),
             database: image.database,
@@ -180,6 +188,7 @@ impl SessionHandle {
             entry: Rc::new(SessionEntry {
                 client_address: image.client_address,
                 application_name: RefCell::default(),
+                limits: limits.clone(),
                 mailbox: RefCell::new(VecDeque::with_capacity(1)),
                 waker: Cell::new(None),
                 may_commit: Cell::new(false),
@@ -249,8 +258,8 @@ impl SessionHandle {
         }
     }
 
-    pub fn get_limits(&self) -> &Arc<Limits> {
-        &self.shard.limits
+    pub fn get_limits(&self) -> &Arc<DatabaseLimits> {
+        &self.entry.limits
     }
 
     pub fn get_cancel_key(&self) -> CancelKey {

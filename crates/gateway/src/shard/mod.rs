@@ -34,7 +34,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use self::handle::SessionEntry;
 pub(crate) use self::handle::{HandleImage, SessionHandle};
 use self::link::Link;
-use crate::limits::{ConnectionSlot, Limits};
+use crate::limits::ConnectionSlot;
 use crate::replacement::{Channel, Responder};
 use crate::routing::{Action, Router};
 use crate::session::Session;
@@ -71,7 +71,6 @@ pub(crate) struct Shard {
     /// Unique among the shards of all processes of the incarnation.
     number: u32,
     pub node: Node,
-    limits: Arc<Limits>,
     pub controller: ControllerClient,
     incarnation: watch::Sender<Option<Revision>>,
     /// Becomes `incarnation` once the previous one's sessions have ended.
@@ -116,7 +115,6 @@ pub(crate) async fn run_shard(
         number,
         controller: node.create_controller_client(),
         node,
-        limits: config.limits.clone(),
         incarnation: watch::Sender::default(),
         next_incarnation: Cell::new(None),
         started_at: Instant::now(),
@@ -209,7 +207,7 @@ impl Shard {
                 }
                 Action::Deliver(session, delivery) => {
                     if let Some(entry) = state.sessions.get(&session) {
-                        entry.deliver(delivery, &self.limits);
+                        entry.deliver(delivery);
                     }
                 }
             }

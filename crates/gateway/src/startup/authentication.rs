@@ -20,13 +20,14 @@ use crate::wire::{Client, Interrupt, Outcome};
 const MECHANISM: &str = "SCRAM-SHA-256";
 const CHANNEL_BINDING_MECHANISM: &str = "SCRAM-SHA-256-PLUS";
 
-/// Returns `credentials` once the client has proved that it knows them.
+/// Succeeds if the client proves that it knows `credentials`, and returns them with the server's final
+/// message. The client has not yet been told either outcome.
 pub(crate) async fn authenticate_client(
     client: &mut Client,
     config: &StartupConfig,
     startup: &StartupRequest,
     credentials: Option<Credentials>,
-) -> Outcome<Credentials> {
+) -> Outcome<(Credentials, String)> {
     let (scram, mechanisms) = match config.tls.as_ref().filter(|_| startup.is_encrypted) {
         Some(tls) => (&tls.scram, &[CHANNEL_BINDING_MECHANISM, MECHANISM][..]),
         None => (&ScramServerAuth::new(), &[MECHANISM][..]),
@@ -58,18 +59,18 @@ pub(crate) async fn authenticate_client(
         (Ok(server_final), Some(credentials))
             if server_final.starts_with("v=") && credentials.user == startup.user =>
         {
-            let output = &mut client.output;
-            backend::write_authentication(output, Authentication::SaslFinal, &server_final);
-            Ok(credentials)
+            Ok((credentials, server_final))
         }
-        _ => Err(Interrupt::create_error(
-            SqlState::INVALID_PASSWORD,
-            format!(
-                "password authentication failed for user {:?} of database {:?}",
-                startup.user, startup.database
-            ),
-        )),
+        _ => Err(create_password_error(startup)),
     }
+}
+
+pub(super) fn create_password_error(startup: &StartupRequest) -> Interrupt {
+    let message = format!(
+        "password authentication failed for user {:?} of database {:?}",
+        startup.user, startup.database
+    );
+    Interrupt::create_error(SqlState::INVALID_PASSWORD, message)
 }
 
 async fn exchange_messages(

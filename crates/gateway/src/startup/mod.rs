@@ -33,6 +33,8 @@ use crate::wire::{Client, Interrupt, Outcome};
 
 /// How long a client may take for its side of the startup.
 const STARTUP_TIMEOUT: Duration = Duration::from_secs(30);
+/// What is left for the gateway's side, however long the client has taken.
+const MIN_ADMISSION_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// What all shards need to admit a client.
 pub(crate) struct StartupConfig {
@@ -82,21 +84,25 @@ async fn admit_client(
     let counted = config.session_counter.admit_session(&shard.node)?;
     let deadline = Instant::now() + HOLD_TIMEOUT;
     let (throttle, host) = (&config.login_throttle, address.ip());
-    let delay = throttle.reserve_attempt(host, &startup.database, Instant::now().into_std())?;
+    throttle.check_delay(host, &startup.database, Instant::now().into_std())?;
+    let credentials = fetch_credentials(shard, &startup.database, deadline).await?;
+    let outcome = authentication::authenticate_client(client, config, &startup, credentials).await;
+    if let Err(Interrupt::Disconnected) = outcome {
+        return Err(Interrupt::Disconnected);
+    }
+    let now = Instant::now().into_std();
+    let delay = throttle.record_attempt(host, &startup.database, outcome.is_ok(), now)?;
     if !delay.is_zero() {
         sleep(delay).await;
     }
-    let credentials = timeout_at(deadline, fetch_credentials(shard, &startup.database))
-        .await
-        .map_err(|_| create_refusal("no controller is reachable"))??;
-    let credentials =
-        authentication::authenticate_client(client, config, &startup, credentials).await;
-    if let Err(Interrupt::Error(_) | Interrupt::Fatal(_)) = credentials
-        && delay.is_zero()
-    {
-        throttle.record_failure(host, &startup.database, Instant::now().into_std());
-    }
-    let credentials = credentials?;
+    let (proven_credentials, server_final) = outcome?;
+    // The client chooses when it sends its proof, and the catalog may have changed until then.
+    let deadline = deadline.max(Instant::now() + MIN_ADMISSION_TIMEOUT);
+    let credentials = (fetch_credentials(shard, &startup.database, deadline).await?)
+        .filter(|credentials| credentials.verifier == proven_credentials.verifier)
+        .ok_or_else(|| authentication::create_password_error(&startup))?;
+    client.slot.assign_database(credentials.database);
+    backend::write_authentication(&mut client.output, Authentication::SaslFinal, &server_final);
     backend::write_authentication(&mut client.output, Authentication::Ok, "");
     if credentials.is_suspended {
         let message = format!("database {:?} is suspended", startup.database);
@@ -105,7 +111,7 @@ async fn admit_client(
             message,
         ));
     }
-    let parameters = Parameters::new(&startup.user, &startup.settings)?;
+    let parameters = Parameters::new(&startup.user, &startup.settings, &client.slot.limits)?;
 
     let lease_timeout = deadline.saturating_duration_since(Instant::now());
     let handle = SessionHandle::open(
@@ -115,6 +121,7 @@ async fn admit_client(
         address,
         lease_timeout,
         counted,
+        &client.slot.limits,
     )
     .ok_or_else(|| create_refusal("the gateway is not registered with the controller"))?;
     match handle.wait_for_delivery(client).await? {
@@ -133,15 +140,22 @@ async fn admit_client(
 }
 
 /// Returns `None` if there is no such database.
-async fn fetch_credentials(shard: &Shard, database_name: &str) -> Outcome<Option<Credentials>> {
+async fn fetch_credentials(
+    shard: &Shard,
+    database_name: &str,
+    deadline: Instant,
+) -> Outcome<Option<Credentials>> {
+    let create_timeout_error = |_| create_refusal("no controller is reachable");
     let mut revoked_incarnation = None;
     loop {
-        let gateway = shard.wait_for_incarnation(revoked_incarnation).await;
+        let gateway = timeout_at(deadline, shard.wait_for_incarnation(revoked_incarnation));
+        let gateway = gateway.await.map_err(create_timeout_error)?;
         let request = ControllerRequest::GetCredentials {
             database_name: database_name.to_owned(),
             gateway,
         };
-        match shard.controller.call(&request).await {
+        let response = timeout_at(deadline, shard.controller.call(&request)).await;
+        match response.map_err(create_timeout_error)? {
             Ok(ControllerResponse::Credentials(credentials)) => return Ok(Some(credentials)),
             Ok(_) => return Err(create_refusal("the controller sent no credentials")),
             Err(ControllerError::GatewayRevoked) => revoked_incarnation = gateway,

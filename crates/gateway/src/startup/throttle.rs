@@ -3,6 +3,9 @@
 //! Only failures spend a budget, so a burst of valid logins from one address is never slowed. Once a
 //! budget is spent, attempts queue for it instead of being refused. So a client with a stale password
 //! delays the valid clients behind the same proxy, and does not lock them out.
+//!
+//! The wait is between the client's proof and its answer. Any earlier, many attempts could pass before
+//! the first of them has failed.
 
 use std::hash::{BuildHasher, Hash, RandomState};
 use std::net::IpAddr;
@@ -32,8 +35,8 @@ impl LoginThrottle {
         }
     }
 
-    /// Returns how long an attempt must wait. Unless that is zero, it has been charged as a failure.
-    pub fn reserve_attempt(
+    /// Returns how long an attempt would wait, and fails if that is too long.
+    pub fn check_delay(
         &self,
         address: IpAddr,
         database: &str,
@@ -47,16 +50,24 @@ impl LoginThrottle {
             return Err(SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message)
                 .with_hint("Stop the clients that have a wrong password, and retry."));
         }
-        if !delay.is_zero() {
-            self.record_failure(address, database, now);
-        }
         Ok(delay)
     }
 
-    pub fn record_failure(&self, address: IpAddr, database: &str, now: Instant) {
-        for bucket in self.find_buckets(address, database) {
-            bucket.charge_attempt(now - self.origin);
+    /// Returns how long the answer to a proof must wait. Unless that is zero, even a valid one is charged.
+    pub fn record_attempt(
+        &self,
+        address: IpAddr,
+        database: &str,
+        is_valid: bool,
+        now: Instant,
+    ) -> Result<Duration, SqlError> {
+        let delay = self.check_delay(address, database, now)?;
+        if !is_valid || !delay.is_zero() {
+            for bucket in self.find_buckets(address, database) {
+                bucket.charge_attempt(now - self.origin);
+            }
         }
+        Ok(delay)
     }
 
     fn find_buckets(&self, address: IpAddr, database: &str) -> [Bucket<'_>; 2] {
@@ -129,7 +140,7 @@ mod tests {
     fn valid_logins_are_never_delayed() {
         let throttle = LoginThrottle::new();
         for _ in 0..100_000 {
-            let delay = throttle.reserve_attempt(ADDRESS, "shop", throttle.origin);
+            let delay = throttle.record_attempt(ADDRESS, "shop", true, throttle.origin);
             assert_eq!(delay, Ok(Duration::ZERO));
         }
     }
@@ -139,21 +150,23 @@ mod tests {
         let throttle = LoginThrottle::new();
         let now = throttle.origin;
         for _ in 0..100 {
-            let delay = throttle.reserve_attempt(ADDRESS, "shop", now);
+            let delay = throttle.record_attempt(ADDRESS, "shop", false, now);
             assert_eq!(delay, Ok(Duration::ZERO));
-            throttle.record_failure(ADDRESS, "shop", now);
         }
         for index in 1..=250 {
-            let delay = throttle.reserve_attempt(ADDRESS, "shop", now);
+            let delay = throttle.record_attempt(ADDRESS, "shop", true, now);
             assert_eq!(delay, Ok(index * Duration::from_millis(20)));
         }
-        let error = throttle.reserve_attempt(ADDRESS, "shop", now).unwrap_err();
+        let error = throttle
+            .record_attempt(ADDRESS, "shop", true, now)
+            .unwrap_err();
         assert_eq!(error.state, SqlState::TOO_MANY_CONNECTIONS);
 
         // One other name could share the bucket.
-        let is_admitted = |name| throttle.reserve_attempt(ADDRESS, name, now) == Ok(Duration::ZERO);
+        let is_admitted =
+            |name| throttle.record_attempt(ADDRESS, name, true, now) == Ok(Duration::ZERO);
         assert!(["blog", "wiki", "mail"].into_iter().any(is_admitted));
-        let delay = throttle.reserve_attempt(ADDRESS, "shop", now + 2 * MAX_DELAY);
+        let delay = throttle.record_attempt(ADDRESS, "shop", true, now + 2 * MAX_DELAY);
         assert_eq!(delay, Ok(Duration::ZERO));
     }
 
@@ -161,8 +174,12 @@ mod tests {
     fn failures_on_many_names_delay_their_address() {
         let throttle = LoginThrottle::new();
         let now = throttle.origin;
-        (0..1000).for_each(|index| throttle.record_failure(ADDRESS, &index.to_string(), now));
-        let delay = throttle.reserve_attempt(ADDRESS, "shop", now);
+        for index in 0..1000 {
+            throttle
+                .record_attempt(ADDRESS, &index.to_string(), false, now)
+                .unwrap();
+        }
+        let delay = throttle.record_attempt(ADDRESS, "shop", true, now);
         assert_eq!(delay, Ok(Duration::from_millis(2)));
     }
 }

@@ -260,7 +260,7 @@ impl Client {
             return Ok(());
         }
         let charge = (self.output_charge).get_or_insert_with(|| self.slot.limits.create_charge());
-        charge.resize_for_transfer(size).map_err(|error| {
+        charge.resize(size).map_err(|error| {
             (self.output, self.output_charge) = (Vec::new(), None);
             match std::mem::take(&mut self.written_size) {
                 0 => Interrupt::Fatal(error),

@@ -31,6 +31,7 @@ pub struct Catalog {
     /// `None` while the database has no writer.
     pub route: Option<Route>,
     pub is_unavailable: bool,
+    pub password_suffix: &'static str,
     pub revoked_incarnation: Option<Revision>,
     pub lookup_count: usize,
     pub registration_count: u64,
@@ -183,7 +184,10 @@ impl Catalog {
                 "shop" | "blog" => Ok(ControllerResponse::Credentials(Credentials {
                     is_suspended: false,
                     database: DATABASE,
-                    verifier: create_verifier(&format!("password of {database_name}")),
+                    verifier: create_verifier(&format!(
+                        "password of {database_name}{}",
+                        self.password_suffix
+                    )),
                     user: database_name,
                     route: self.route.clone(),
                 })),

@@ -5,6 +5,7 @@ mod disconnects;
 mod extended;
 mod faults;
 mod outcomes;
+mod pending_logins;
 mod portals;
 mod raw_client;
 mod simple;

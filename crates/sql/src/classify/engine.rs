@@ -99,7 +99,7 @@ pub(super) fn classify_command(
     }
 }
 
-fn find_command(token: Token<'_>) -> Option<EngineStatement> {
+pub(super) fn find_command(token: Token<'_>) -> Option<EngineStatement> {
     let &(_, tag, can_write) = COMMANDS
         .iter()
         .find(|(keyword, ..)| token.matches_text(keyword))?;

@@ -15,6 +15,7 @@ use tenure_protocol::statement::{TransactionMode, TypeOid};
 
 use crate::copy::{CopyDirection, CopyOptions, CopyStatement};
 use crate::cursor::Cursor;
+use crate::lexer::check_token_count;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Statement<'a> {
@@ -155,8 +156,8 @@ impl CommandTag {
 ///
 /// # Errors
 ///
-/// `42601` for an unknown command or a malformed session statement, and `0A000` for a PostgreSQL
-/// command that Tenure does not have.
+/// `42601` for an unknown command or a malformed session statement, `0A000` for a PostgreSQL
+/// command that Tenure does not have, and `54000` for too many tokens.
 pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
     let mut cursor = Cursor::new(sql);
     let Some(command) = cursor.advance() else {
@@ -166,6 +167,10 @@ pub fn classify_statement(sql: &str) -> Result<Statement<'_>, SqlError> {
         && let Some(statement) = session::parse_set_config(cursor.clone())
     {
         return Ok(statement);
+    }
+    // These are read beyond their first words. The engine counts the tokens of the others.
+    if engine::find_command(command).is_none() {
+        check_token_count(sql)?;
     }
     if let Some(statement) = engine::classify_command(command, &mut cursor)? {
         return Ok(Statement::Engine(statement));

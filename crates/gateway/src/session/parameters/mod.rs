@@ -8,6 +8,7 @@ mod definitions;
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
@@ -23,11 +24,17 @@ pub(super) use self::definitions::{
     DEFAULT_READ_ONLY, READ_ONLY, format_boolean, get_canonical_name, iter_names, parse_boolean,
 };
 use super::image::SharedValues;
+use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
 use crate::wire::backend;
 
 const MAX_PARAMETER_COUNT: usize = 256;
 /// Each change under a new savepoint keeps a copy of all values.
 const MAX_SNAPSHOT_COUNT: usize = 1000;
+/// This many small sets of values fit in a session's allowance.
+const UNCHARGED_SET_COUNT: usize = 8;
+/// What a set of values and each of its entries take, besides the text.
+const SET_SIZE: usize = 1280;
+const ENTRY_SIZE: usize = 128;
 
 /// The values that differ from their defaults, by canonical name.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -35,9 +42,30 @@ struct Values {
     session: BTreeMap<SmolStr, SmolStr>,
     /// Overrides `session` until the transaction ends.
     local: BTreeMap<SmolStr, SmolStr>,
+    #[serde(skip)]
+    charge: Option<Rc<MemoryCharge>>,
 }
 
 impl Values {
+    /// The session has `index` other sets. Text that they share counts for each, since an image copies it.
+    fn charge_memory(
+        &mut self,
+        index: usize,
+        limits: &Arc<DatabaseLimits>,
+    ) -> Result<(), SqlError> {
+        let entries = self.session.iter().chain(&self.local);
+        let size = entries.fold(SET_SIZE, |size, (name, value)| {
+            size + ENTRY_SIZE + name.len() + value.len()
+        });
+        self.charge = None;
+        if index >= UNCHARGED_SET_COUNT || size > ALLOWANCE_SIZE / UNCHARGED_SET_COUNT {
+            let mut charge = limits.create_charge();
+            charge.resize(size)?;
+            self.charge = Some(Rc::new(charge));
+        }
+        Ok(())
+    }
+
     fn get(&self, name: &str) -> Option<&str> {
         let value = self.local.get(name).or_else(|| self.session.get(name));
         (value.map(SmolStr::as_str)).or_else(|| Some(find_definition(name)?.default))
@@ -70,6 +98,13 @@ pub(super) struct ParametersImage {
 }
 
 impl ParametersImage {
+    pub fn charge_memory(mut self, limits: &Arc<DatabaseLimits>) -> Result<Self, SqlError> {
+        for (index, values) in self.values.iter_mut().enumerate() {
+            values.charge_memory(index, limits)?;
+        }
+        Ok(self)
+    }
+
     /// Returns `None` if an index is out of range.
     pub fn restore(self) -> Option<Parameters> {
         let values: Vec<_> = self.values.into_iter().map(Rc::new).collect();
@@ -93,7 +128,11 @@ impl ParametersImage {
 }
 
 impl Parameters {
-    pub fn new(user: &str, settings: &[(String, String)]) -> Result<Self, SqlError> {
+    pub fn new(
+        user: &str,
+        settings: &[(String, String)],
+        limits: &Arc<DatabaseLimits>,
+    ) -> Result<Self, SqlError> {
         let mut values = Values::default();
         values
             .session
@@ -109,7 +148,7 @@ impl Parameters {
             is_read_only_by_default: false,
         };
         for (name, value) in settings {
-            parameters.set_value(&name.to_ascii_lowercase(), Some(value), false)?;
+            parameters.set_value(&name.to_ascii_lowercase(), Some(value), false, limits)?;
         }
         parameters.snapshots = Vec::new();
         parameters.initial = parameters.current.clone();
@@ -165,6 +204,7 @@ impl Parameters {
         name: &str,
         value: Option<&str>,
         is_local: bool,
+        limits: &Arc<DatabaseLimits>,
     ) -> Result<(), SqlError> {
         let name = get_canonical_name(name);
         let value = value.or(self.initial.get(name)).unwrap_or_default();
@@ -184,6 +224,7 @@ impl Parameters {
             let message = format!("cannot set a parameter under {MAX_SNAPSHOT_COUNT} savepoints");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
+        values.charge_memory(self.snapshots.len(), limits)?;
         self.change_values(Rc::new(values));
         Ok(())
     }
