@@ -35,6 +35,11 @@ impl RunningRequest<'_> {
         sql: &[u8],
         parameter_types: &[TypeOid],
     ) -> Result<(), SqlError> {
+        // DDL has the description of an empty statement, and is checked against the schema only when it runs.
+        let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
+            true => b"",
+            false => sql,
+        };
         let plan = self.prepare_plan(sql, parameter_types).await?;
         self.outputs.push(describe_plan(&plan, &plan.columns));
         Ok(())

@@ -1,6 +1,7 @@
 //! How definitions and sequences behave across the steps of a session.
 
 use tenure_protocol::ConcurrencyControl;
+use tenure_protocol::statement::{Output, Step};
 
 use crate::optimistic::create_fixture;
 use crate::support::*;
@@ -40,4 +41,19 @@ async fn a_before_trigger_neither_skips_nor_sees_a_reserved_id() {
         }
         assert_eq!(client.query("SELECT sum(n) FROM log").await, [expected_sum]);
     }
+}
+
+#[tokio::test]
+async fn a_definition_is_described_although_it_cannot_run_yet() {
+    let fixture = Fixture::create("CREATE TABLE t (a int)").await;
+    let [mut client] = fixture.connect();
+    let step = Step::Describe {
+        sql: "CREATE TABLE t (a int)".into(),
+        parameter_types: Vec::new(),
+    };
+    let reply = client.send_steps(vec![step]).await.reply;
+    assert!(
+        matches!(reply.outputs[..], [Output::Description(_), ..]),
+        "{reply:?}"
+    );
 }
