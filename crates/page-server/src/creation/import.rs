@@ -195,5 +195,5 @@ async fn write_import(
         layers: [layer].into_iter().collect(),
         ..Index::default()
     };
-    Ok(context.storage.write_index(database, &index).await?)
+    Ok(context.storage.ensure_index(database, &index).await?)
 }

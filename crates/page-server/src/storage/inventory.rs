@@ -122,7 +122,19 @@ impl Storage {
             None => Index::default(),
         };
         index.version.generation = epoch.build_revision(0);
-        self.write_index(id, &index).await
+        self.ensure_index(id, &index).await
+    }
+
+    /// The S3 client repeats a write whose response was lost, and then finds its own object.
+    pub async fn ensure_index(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        index: &Index,
+    ) -> Result<(), StorageError> {
+        match self.write_index(id, index).await {
+            Err(_) if self.confirm_index(id, index).await? => self.check_root().await,
+            result => result,
+        }
     }
 
     pub(super) async fn ensure_creation_marker(

@@ -1,7 +1,7 @@
 //! Reads, creates and replaces the object that names the store's owner.
 //!
 //! A restore replaces the owner with one of a new epoch, which it first claims by creating the
-//! empty object `epochs/<number>`. So restoring one backup twice never yields the same epoch. Of
+//! object `epochs/<number>`. So restoring one backup twice never yields the same epoch. Of
 //! two concurrent restores, the later claim wins. Only the claim is conditional, since a directory
 //! cannot replace a file conditionally, so the winner's page servers undo a late write of the loser.
 //!

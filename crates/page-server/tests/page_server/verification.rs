@@ -1,4 +1,4 @@
-//! A page server writes only to a store that it has verified.
+//! A page server writes only to a store that it has verified, and verifies a write that reports a failure.
 
 use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::PageServerRequest;
@@ -38,4 +38,19 @@ async fn store_that_takes_no_probe_is_not_accepted_beside_another_page_server() 
         let error = write_tombstone(&server).await.unwrap_err();
         assert!(error.contains(expected), "{error}");
     }
+}
+
+#[tokio::test]
+async fn fence_of_a_restore_succeeds_although_the_response_to_its_write_is_lost() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    server
+        .store
+        .set_write_fault(WriteFault::LoseResponse("indexes"));
+    let request = PageServerRequest::FenceStoredDatabase {
+        database: DATABASE,
+        version: None,
+    };
+    server.call(request).await.unwrap();
+    assert_eq!(server.store.get_counters().fault_count, 1);
 }
