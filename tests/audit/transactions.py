@@ -115,6 +115,26 @@ def run_cursor(recorder: Recorder) -> None:
         recorder.execute(ADD_BALANCE, random.choice([-1, 1]), random.randrange(ACCOUNT_COUNT))
 
 
+def run_ignored_cleanup(recorder: Recorder) -> None:
+    """Ignores errors as drivers and ORMs do, and takes a `COMMIT` without an error for a commit."""
+    recorder.transaction.may_conflict = True
+    recorder.begin_transaction()
+    recorder.insert_ledger_row()
+    if random.random() < 0.5:
+        recorder.send("DECLARE numbers CURSOR FOR SELECT * FROM generate_series(1, 10)")
+        recorder.send("MOVE 3 IN numbers")
+        cleanup = ["CLOSE numbers"]
+    else:
+        recorder.send("SAVEPOINT optional")
+        cleanup = ["SELECT 1", "ROLLBACK TO optional", "RELEASE optional"][random.randrange(2) :]
+    time.sleep(random.expovariate(20))
+    for sql in cleanup:
+        with contextlib.suppress(psycopg.errors.SerializationFailure):
+            recorder.send(sql)
+    recorder.is_committing = True
+    recorder.send("COMMIT")
+
+
 def run_write_after_long_read(recorder: Recorder) -> None:
     """Its read can outlast a handoff, after which the transaction follows alone."""
     recorder.transaction.may_conflict = True
@@ -253,6 +273,7 @@ MIXED_WEIGHTS: dict[Script, float] = AUTOCOMMIT_WEIGHTS | {
     run_order: 12,
     run_savepoints: 5,
     run_cursor: 3,
+    run_ignored_cleanup: 3,
     run_write_after_long_read: 1,
     run_purge: 3,
     run_claim: 5,

@@ -96,3 +96,28 @@ async fn cancel_and_timeout_end_a_statement_that_no_writer_answers() {
     })
     .await;
 }
+
+#[tokio::test]
+async fn cancel_that_a_paused_gateway_receives_late_spares_the_next_statement() {
+    let (cluster, client) = start_session().await;
+    let sql = format!("SELECT count(*) FROM ({ENDLESS_QUERY} LIMIT 1000000) AS numbers");
+    for _ in 0..3 {
+        cluster.wait_for_node_state("gateway-1", "up").await;
+        // This connects the gateways.
+        let endless_sql = format!("SELECT count(*) FROM ({ENDLESS_QUERY}) AS numbers");
+        run_until_canceled(&client, &endless_sql, &cluster.manifest.gateways[1]).await;
+        send_cancel(&client, &cluster.manifest.gateways[1]).await;
+        cluster.pause_node("gateway-1");
+        send_cancel(&client, &cluster.manifest.gateways[1]).await;
+        let resume_gateway = async {
+            sleep(Duration::from_millis(100)).await;
+            cluster.resume_node("gateway-1");
+        };
+        let (result, ()) = tokio::join!(client.batch_execute(&sql), resume_gateway);
+        // A long pause breaks the connection to the writer.
+        assert!(
+            result.is_ok() || get_sqlstate(&result) == Some("40001"),
+            "{result:?}"
+        );
+    }
+}

@@ -11,6 +11,7 @@ mod migrations;
 mod outcomes;
 mod pgbench;
 mod psql;
+mod scripts;
 mod session_state;
 mod sqlx;
 mod tokio_postgres;

@@ -13,6 +13,7 @@ use tenure_node::Node;
 use tenure_protocol::messages::gateway_control::{
     CancelKey, GatewayControlService, GatewayRequest, GatewayResponse,
 };
+use tenure_protocol::version::ClusterVersion;
 use tenure_rpc::{Client, Endpoint};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -50,17 +51,41 @@ pub(crate) async fn serve_cancel_requests<F: Future<Output = GatewayResponse> + 
                 || Client::new(Endpoint::new(address, 0), node.get_secret().clone());
             peers.entry(address.clone()).or_insert_with(create_client);
         }
-        let request = GatewayRequest::CancelStatement(key);
-        let (local_response, peers) = (ask_shards(request.clone()), peers.clone());
+        let local_response = ask_shards(GatewayRequest::CancelStatement(key));
+        let (peers, version) = (peers.clone(), node.get_secret().get_cluster_version());
         tasks.spawn(async move {
             if local_response.await != GatewayResponse::Done {
                 let calls = peers
                     .values()
-                    .map(|peer| peer.call(&request, FORWARD_TIMEOUT));
-                let is_done = async |response| matches!(response, Ok(GatewayResponse::Done));
-                calls.collect::<FuturesUnordered<_>>().any(is_done).await;
+                    .map(|peer| forward_request(peer, key, version));
+                calls
+                    .collect::<FuturesUnordered<_>>()
+                    .any(std::future::ready)
+                    .await;
             }
             drop(completion);
         });
     }
+}
+
+/// Returns whether `peer` has the session.
+async fn forward_request(
+    peer: &Client<GatewayControlService>,
+    key: CancelKey,
+    version: ClusterVersion,
+) -> bool {
+    let call = async |request| peer.call(&request, FORWARD_TIMEOUT).await;
+    if version < ClusterVersion(4) {
+        return matches!(
+            call(GatewayRequest::CancelStatement(key)).await,
+            Ok(GatewayResponse::Done)
+        );
+    }
+    let Ok(GatewayResponse::CancelTarget(target)) =
+        call(GatewayRequest::FindCancelTarget(key)).await
+    else {
+        return false;
+    };
+    let _ = call(GatewayRequest::CancelTarget(target)).await;
+    true
 }

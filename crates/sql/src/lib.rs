@@ -17,6 +17,7 @@ mod cursor;
 mod datetime;
 mod ddl;
 mod decimal;
+mod directives;
 mod environment;
 mod errors;
 mod execute;
@@ -54,6 +55,7 @@ pub use copy::{
 };
 pub use datetime::{load_time_zone, parse_time_zone};
 pub use ddl::is_schema_edit;
+pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use environment::{Environment, NoEnvironment};
 pub use errors::{encode_function_error, is_transient, map_error};
 pub use execute::bind_arguments;

@@ -13,6 +13,7 @@ use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
 use crate::ddl::{check_temp_triggers, translate_definition};
+use crate::directives::{self, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE};
 use crate::errors::create_unsupported_error;
 use crate::parse::parse_data_statement;
 use crate::pragma::find_pragma_column_type;
@@ -25,7 +26,7 @@ use crate::template::Literals;
 use crate::tree::Statement;
 use crate::types::{Type, VOID, oid};
 
-const DATA_COMMANDS: &[&str] = &[
+pub(crate) const DATA_COMMANDS: &[&str] = &[
     "SELECT", "INSERT", "UPDATE", "DELETE", "WITH", "VALUES", "TABLE", "REPLACE", "(",
 ];
 
@@ -113,6 +114,8 @@ pub fn translate(
     declared_types: &[TypeOid],
     schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
+    let is_syntax_check = sql.starts_with(SYNTAX_CHECK_DIRECTIVE);
+    let has_empty_path = sql.starts_with(EMPTY_PATH_DIRECTIVE);
     let mut statements = split_statements(sql);
     let sql = adapt_client_query(statements.next().unwrap_or_default());
     if statements.next().is_some() {
@@ -121,6 +124,13 @@ pub fn translate(
     }
     let mut cursor = Cursor::new(&sql);
     let is_definition = is_definition(&sql);
+    if is_syntax_check {
+        return directives::check_syntax(&sql, schema).map(|()| Translation::default());
+    } else if has_empty_path && is_definition {
+        directives::check_definition_targets(&sql, schema)?;
+    }
+    // A definition also resolves stored text, whose names need no schema.
+    let schema = schema.with_public_in_path(!has_empty_path || is_definition);
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command)

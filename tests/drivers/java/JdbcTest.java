@@ -61,6 +61,25 @@ final class JdbcTest {
     System.exit(failureCount);
   }
 
+  void testRetryAfterAnOutdatedLiteralRepeatsNoCommit() throws Exception {
+    var sql = "BEGIN; INSERT INTO items DEFAULT VALUES; COMMIT; SELECT 'now'::timestamptz";
+    try (var script = connection.prepareStatement(sql);
+        var query = connection.prepareStatement("SELECT count(*), 'now'::timestamptz FROM items")) {
+      for (int callCount = 1; callCount <= REPEAT_COUNT; callCount++) {
+        try {
+          script.execute();
+        } catch (SQLException error) {
+          assertEquals("0A000", error.getSQLState());
+        }
+      }
+      for (int index = 0; index < REPEAT_COUNT; index++) {
+        var rows = query.executeQuery();
+        rows.next();
+        assertEquals(REPEAT_COUNT, rows.getInt(1));
+      }
+    }
+  }
+
   void testValuesRoundTripThroughAHandoffAndAWake() throws Exception {
     execute("""
         CREATE TABLE kinds (a bigint, b double precision, c numeric(10, 2), d text, e boolean,

@@ -44,3 +44,24 @@ FETCH ALL FROM failing;
 ROLLBACK TO s;
 CLOSE failing;
 COMMIT;
+
+-- With an empty search_path, only temp and catalog relations need no schema.
+CREATE TABLE t AS SELECT 1 AS n;
+CREATE VIEW v AS SELECT n FROM t;
+CREATE TEMP TABLE scratch (n int);
+DELETE FROM t WHERE n = 2;
+DELETE FROM t WHERE n = 3;
+SET search_path = '';
+DELETE FROM t WHERE n = 1;
+INSERT INTO public.t SELECT * FROM v;
+COPY t TO STDOUT;
+TRUNCATE scratch, t;
+ALTER TABLE t ADD m int;
+CREATE INDEX ON t (n);
+CREATE TABLE other (n int);
+-- refused
+DROP VIEW IF EXISTS v;
+CREATE INDEX by_n ON public.t (n);
+WITH c AS (SELECT * FROM public.v) INSERT INTO scratch SELECT c.n FROM c, pg_namespace WHERE nspname = 'public' RETURNING n;
+DROP TABLE scratch;
+RESET search_path;

@@ -124,9 +124,10 @@ impl MockNode {
                     .extend(routes.into_iter().map(|(_, route)| route));
                 GatewayResponse::Done
             }
-            GatewayRequest::CancelStatement(_) | GatewayRequest::ReplaceProcess => {
-                GatewayResponse::UnknownSession
-            }
+            GatewayRequest::CancelStatement(_)
+            | GatewayRequest::FindCancelTarget(_)
+            | GatewayRequest::CancelTarget(_)
+            | GatewayRequest::ReplaceProcess => GatewayResponse::UnknownSession,
             GatewayRequest::CountSessions(_) => {
                 GatewayResponse::SessionCount(state.session.is_some().into())
             }

@@ -111,7 +111,7 @@ impl Plan {
         {
             let message =
                 "a literal of this prepared statement depends on TimeZone, which has changed";
-            return Err(create_stale_plan_error(message).with_hint(
+            return Err(create_stale_literal_error(message).with_hint(
                 "Prepare the statement again, or write the literal with a UTC offset.",
             ));
         }
@@ -126,7 +126,7 @@ impl Plan {
         {
             let message = "a literal of this prepared statement, such as 'now' or 'today', \
                 has changed its value since the statement was prepared";
-            return Err(create_stale_plan_error(message).with_hint("Use now() or CURRENT_DATE."));
+            return Err(create_stale_literal_error(message).with_hint("Use now() or CURRENT_DATE."));
         }
         Ok(())
     }
@@ -136,6 +136,14 @@ impl Plan {
 fn create_stale_plan_error(message: &str) -> SqlError {
     let mut error = SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message);
     error.routine = Some("RevalidateCachedQuery".into());
+    error
+}
+
+/// PostgreSQL has no such error. With this routine pgJDBC still prepares the statement again, and
+/// postgres.js does not: it would repeat the statement behind the later ones of its pipeline.
+fn create_stale_literal_error(message: &str) -> SqlError {
+    let mut error = create_stale_plan_error(message);
+    error.routine = Some("RevalidateCachedPlan".into());
     error
 }
 

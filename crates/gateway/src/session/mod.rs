@@ -163,6 +163,7 @@ impl Session {
 
     /// Processes `first_message` with those that arrived together with it, up to a `Sync`.
     async fn serve_messages(&mut self, first_message: Message) -> Outcome {
+        self.handle.advance_cancel_sequence();
         // This future is large and seldom waits, so all sessions reuse one block that stays in the CPU's cache.
         let is_at_sync_point = Box::pin(self.plan_messages(first_message)).await?;
         self.is_awaiting_sync = !is_at_sync_point;

@@ -3,8 +3,10 @@
 use bytes::Bytes;
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{Execution, Format, RowLimit, Step, TypeOid};
+use tenure_protocol::version::ClusterVersion;
 use tenure_sql::{
-    CommandTag, EngineStatement, Statement, bind_arguments, classify_statement, split_statements,
+    CommandTag, EngineStatement, SYNTAX_CHECK_DIRECTIVE, Statement, bind_arguments,
+    classify_statement, is_grammar_error, split_statements,
 };
 
 use super::Session;
@@ -39,12 +41,22 @@ impl Session {
         // A cancel that arrived earlier was meant for another statement.
         self.handle.take_cancel_request();
         self.wait_to_parse(query.len()).await;
-        let mut statements = split_statements(decode_sql(&query)?).peekable();
+        let script = decode_sql(&query)?;
+        let (mut statements, mut is_checked) = (split_statements(script).peekable(), false);
         if statements.peek().is_none() {
             (self.batch).push_response(Response::Signal(Signal::EmptyQueryResponse));
         }
         while let Some(text) = statements.next() {
             self.is_running_script |= statements.peek().is_some();
+            // A failed or lost block sends no request, and commits nothing.
+            if self.is_running_script
+                && !is_checked
+                && self.transaction != Transaction::Failed
+                && self.transaction_loss.is_none()
+            {
+                Box::pin(self.check_syntax_after_commit(script)).await?;
+                is_checked = true;
+            }
             if self.batch.is_full() {
                 self.run_batch().await?;
             }
@@ -57,6 +69,37 @@ impl Session {
                 .await?;
         }
         self.end_implicit_transaction(StepOutput::ImplicitCommit);
+        Ok(())
+    }
+
+    /// PostgreSQL parses a whole `Query` first, so no `COMMIT` in it runs before a syntax error.
+    async fn check_syntax_after_commit(&mut self, script: &str) -> Outcome {
+        let mut follows_commit = false;
+        for text in split_statements(script) {
+            tokio::task::coop::consume_budget().await;
+            let sql = match classify_statement(text) {
+                Ok(Statement::Commit { .. }) => {
+                    follows_commit = true;
+                    continue;
+                }
+                _ if !follows_commit => continue,
+                Err(error) if is_grammar_error(&error) => return Err(error.into()),
+                Ok(Statement::Engine(_)) => text,
+                Ok(Statement::Prepare { sql, .. } | Statement::Declare { sql, .. }) => sql,
+                _ => continue,
+            };
+            // An older writer would also resolve the statement's names.
+            if self.handle.get_cluster_version() >= ClusterVersion(4) {
+                let step = Step::Describe {
+                    sql: format!("{SYNTAX_CHECK_DIRECTIVE}{sql}").into(),
+                    parameter_types: Vec::new(),
+                };
+                self.push_step(step, StepOutput::Discard);
+            }
+            if self.batch.is_full() {
+                self.run_batch().await?;
+            }
+        }
         Ok(())
     }
 

@@ -6,9 +6,11 @@
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::statement::{Step, TransactionMode};
+use tenure_protocol::statement::{Execution, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::{CommandTag, Statement, TransactionOptions};
+use tenure_sql::{
+    CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, Statement, TransactionOptions,
+};
 
 use super::Session;
 use super::batch::{Response, StepOutput};
@@ -56,7 +58,13 @@ impl Session {
         }
     }
 
-    pub(super) fn push_step(&mut self, step: Step, output: StepOutput) {
+    pub(super) fn push_step(&mut self, mut step: Step, output: StepOutput) {
+        if self.parameters.has_empty_search_path()
+            && let Step::Execute(Execution { sql, .. }) | Step::Describe { sql, .. } = &mut step
+            && !sql.starts_with(SYNTAX_CHECK_DIRECTIVE.as_bytes())
+        {
+            *sql = [EMPTY_PATH_DIRECTIVE.as_bytes(), sql].concat().into();
+        }
         // Any later step can fail, even a `Describe`, and must then roll the statement back.
         if matches!(self.transaction, Transaction::Lone { step_index }
             if step_index < self.batch.steps.len())

@@ -3,7 +3,9 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse, SessionInfo};
+use tenure_protocol::messages::gateway_control::{
+    CancelKey, CancelTarget, GatewayRequest, GatewayResponse, SessionInfo,
+};
 use tenure_protocol::{DatabaseId, Revision, SqlError, SqlState};
 use tokio::task::spawn_local;
 use tokio::time::sleep;
@@ -61,8 +63,29 @@ impl Shard {
                 self.update_router(database, |router, now| router.cancel_request(session, now));
                 GatewayResponse::Done
             }
+            GatewayRequest::FindCancelTarget(key) => (self.find_cancel_target(*key)).map_or(
+                GatewayResponse::UnknownSession,
+                GatewayResponse::CancelTarget,
+            ),
+            GatewayRequest::CancelTarget(target) => match self.find_cancel_target(target.key) {
+                Some(current) if current == *target => {
+                    self.answer_request(&GatewayRequest::CancelStatement(target.key))
+                }
+                _ => GatewayResponse::UnknownSession,
+            },
             GatewayRequest::ReplaceProcess => unreachable!("the main thread answers it"),
         }
+    }
+
+    fn find_cancel_target(&self, key: CancelKey) -> Option<CancelTarget> {
+        let state = self.state.borrow();
+        let (_, session) = state.cancel_keys.get(&key)?;
+        let sequence = state.sessions.get(session)?.cancel_sequence.get();
+        Some(CancelTarget {
+            key,
+            shard: self.number,
+            sequence,
+        })
     }
 
     pub(super) fn terminate_all_sessions(self: &Rc<Self>, error: &SqlError) {

@@ -17,6 +17,7 @@ use tenure_protocol::messages::controller::Credentials;
 use tenure_protocol::messages::gateway_control::CancelKey;
 use tenure_protocol::messages::session::{LeaseHolder, Pins, TransactionVersion};
 use tenure_protocol::statement::{Output, Request, SessionState};
+use tenure_protocol::version::ClusterVersion;
 use tenure_protocol::{DatabaseId, Route, SessionId, SqlError, SqlState};
 
 use super::{Database, Shard};
@@ -43,6 +44,7 @@ pub(super) struct SessionEntry {
     waker: Cell<Option<Waker>>,
     may_commit: Cell<bool>,
     is_cancel_requested: Cell<bool>,
+    pub cancel_sequence: Cell<u64>,
     is_export_requested: Cell<bool>,
 }
 
@@ -193,6 +195,7 @@ impl SessionHandle {
                 waker: Cell::new(None),
                 may_commit: Cell::new(false),
                 is_cancel_requested: Cell::new(false),
+                cancel_sequence: Cell::new(0),
                 is_export_requested: Cell::new(shard.successor.borrow().is_some()),
             }),
         };
@@ -260,6 +263,15 @@ impl SessionHandle {
 
     pub fn get_limits(&self) -> &Arc<DatabaseLimits> {
         &self.entry.limits
+    }
+
+    pub fn get_cluster_version(&self) -> ClusterVersion {
+        self.shard.node.get_secret().get_cluster_version()
+    }
+
+    /// Precedes new messages of the client, which no earlier cancel request may affect.
+    pub fn advance_cancel_sequence(&self) {
+        self.entry.cancel_sequence.update(|sequence| sequence + 1);
     }
 
     pub fn get_cancel_key(&self) -> CancelKey {

@@ -28,6 +28,20 @@ pub enum GatewayRequest {
     /// Closes every session of a suspended database with `57P01`.
     #[serde(with = "VariantSince::<3>")]
     TerminateAllSessions(DatabaseId),
+    /// With the next one, replaces `CancelStatement` between gateways. That may arrive after its caller
+    /// has given up, and the client has sent another statement.
+    #[serde(with = "VariantSince::<4>")]
+    FindCancelTarget(CancelKey),
+    #[serde(with = "VariantSince::<4>")]
+    CancelTarget(CancelTarget),
+}
+
+/// Names the messages that a session is processing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CancelTarget {
+    pub key: CancelKey,
+    pub shard: u32,
+    pub sequence: u64,
 }
 
 /// The process id and secret of `BackendKeyData`, which a `CancelRequest` repeats.
@@ -50,6 +64,8 @@ pub enum GatewayResponse {
     Done,
     /// After an error, the old process serves on.
     Replaced(Result<Replacement, String>),
+    #[serde(with = "VariantSince::<4>")]
+    CancelTarget(CancelTarget),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -72,6 +72,8 @@ pub struct Schema<'a> {
     source: &'a dyn SchemaSource,
     cache: &'a SchemaCache,
     searches_temp: bool,
+    /// Whether a client's name without a schema can denote a relation in `public`.
+    is_public_in_path: bool,
     /// How deeply the inference of a legacy view's types is nested.
     inference_depth: usize,
 }
@@ -166,6 +168,7 @@ impl<'a> Schema<'a> {
             source,
             cache,
             searches_temp: true,
+            is_public_in_path: true,
             inference_depth: 0,
         }
     }
@@ -175,6 +178,13 @@ impl<'a> Schema<'a> {
     pub fn without_temp(self) -> Self {
         Self {
             searches_temp: false,
+            ..self
+        }
+    }
+
+    pub(crate) fn with_public_in_path(self, is_public_in_path: bool) -> Self {
+        Self {
+            is_public_in_path,
             ..self
         }
     }

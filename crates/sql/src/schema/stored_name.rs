@@ -64,7 +64,10 @@ impl Schema<'_> {
         path: &[Identifier],
     ) -> Result<Option<Arc<Relation>>, SqlError> {
         match path {
-            [name] => self.find_relation(None, name),
+            [name] => self.find_relation(
+                (!self.is_public_in_path).then_some(super::Namespace::Temp),
+                name,
+            ),
             [schema, name] => {
                 let name = QualifiedName::new(Some(schema), name.clone());
                 self.find_relation(name.namespace, &name.name)

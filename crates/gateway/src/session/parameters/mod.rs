@@ -85,6 +85,7 @@ pub(crate) struct Parameters {
     time_zone: TimeZoneId,
     interval_style: IntervalStyle,
     is_read_only_by_default: bool,
+    has_empty_search_path: bool,
 }
 
 /// [`Parameters`] with indexes into `values`.
@@ -121,6 +122,7 @@ impl ParametersImage {
             time_zone: TimeZoneId::default(),
             interval_style: Default::default(),
             is_read_only_by_default: false,
+            has_empty_search_path: false,
         };
         parameters.update_derived_values();
         Some(parameters)
@@ -146,6 +148,7 @@ impl Parameters {
             time_zone: TimeZoneId::default(),
             interval_style: IntervalStyle::default(),
             is_read_only_by_default: false,
+            has_empty_search_path: false,
         };
         for (name, value) in settings {
             parameters.set_value(&name.to_ascii_lowercase(), Some(value), false, limits)?;
@@ -187,6 +190,10 @@ impl Parameters {
 
     pub(super) fn is_read_only_by_default(&self) -> bool {
         self.is_read_only_by_default
+    }
+
+    pub(super) fn has_empty_search_path(&self) -> bool {
+        self.has_empty_search_path
     }
 
     pub(super) fn get_application_name(&self) -> &str {
@@ -320,6 +327,8 @@ impl Parameters {
             Some("iso_8601") => IntervalStyle::Iso8601,
             _ => IntervalStyle::Postgres,
         };
+        self.has_empty_search_path = (self.current.get("search_path"))
+            .is_some_and(|path| path.trim().trim_matches('"').is_empty());
         // A transaction has the mode that was the default when it began.
         let committed = self
             .snapshots
