@@ -118,31 +118,27 @@ impl Run {
         }
     }
 
-    /// Applies PostgreSQL's rule for a failed transaction block to the reference, which lacks it.
     async fn run_transaction(&mut self, statements: Vec<String>) {
         let session = &self.sessions[self.random.random_range(0..self.sessions.len())];
-        let mut is_failed = false;
+        let mut block = Block::default();
         for sql in statements {
-            let expected = match &*sql {
-                "BEGIN READ ONLY" => run_query(&self.reference, "BEGIN"),
-                "COMMIT" | "ROLLBACK" if self.reference.is_autocommit() => Some(Vec::new()),
-                "COMMIT" if is_failed => run_query(&self.reference, "ROLLBACK"),
-                _ if is_failed && !sql.starts_with("ROLLBACK") => None,
-                _ => run_query(&self.reference, &sql),
-            };
-            is_failed = expected.is_none();
+            let expects_loss_error = block.expects_loss_error(&sql);
+            let expected = block.run_statement(&self.reference, &sql);
             let result = match self.random.random() {
                 true => run_simple_query(session, &sql).await,
                 false => run_prepared_query(session, &sql).await,
             };
             assert!(
-                is_same_outcome(&result, &expected),
+                match expects_loss_error {
+                    true => support::get_sqlstate(&result) == Some("40001"),
+                    false => is_same_outcome(&result, &expected),
+                },
                 "seed {}: {sql}\n{:.500}",
                 self.seed,
                 format!("{result:?}\nexpected {expected:?}")
             );
             self.row_count += expected.map_or(0, |rows| rows.len());
-            self.error_count += usize::from(is_failed);
+            self.error_count += usize::from(result.is_err());
         }
     }
 
@@ -153,6 +149,56 @@ impl Run {
         let other_queries = [query.to_owned(), "PRAGMA integrity_check".to_owned()];
         self.run_transaction(queries.chain(other_queries).collect())
             .await;
+    }
+}
+
+/// Applies the rules for a failed transaction block to the reference, which lacks them.
+#[derive(Default)]
+struct Block {
+    is_failed: bool,
+    /// An error has ended the transaction in spite of its savepoints.
+    is_lost: bool,
+    savepoints: Vec<String>,
+}
+
+impl Block {
+    fn expects_loss_error(&self, sql: &str) -> bool {
+        let is_cleanup = ["SAVEPOINT", "RELEASE", "ROLLBACK"]
+            .iter()
+            .any(|it| sql.starts_with(it));
+        self.is_lost && (sql == "COMMIT" || !self.is_failed && !is_cleanup)
+    }
+
+    fn run_statement(&mut self, reference: &Connection, sql: &str) -> Outcome {
+        let outcome = match sql {
+            "BEGIN READ ONLY" => run_query(reference, "BEGIN"),
+            "COMMIT" | "ROLLBACK" if reference.is_autocommit() => Some(Vec::new()),
+            "COMMIT" if self.is_lost => run_query(reference, "ROLLBACK").and(None),
+            "COMMIT" if self.is_failed => run_query(reference, "ROLLBACK"),
+            _ if self.is_failed && !sql.starts_with("ROLLBACK") || self.expects_loss_error(sql) => {
+                None
+            }
+            _ => run_query(reference, sql),
+        };
+        self.is_failed = outcome.is_none();
+        let (command, name) = sql.rsplit_once(' ').unwrap_or_default();
+        match (command, self.savepoints.iter().rposition(|it| it == name)) {
+            _ if self.is_failed => {}
+            ("SAVEPOINT", _) => self.savepoints.push(name.to_owned()),
+            ("RELEASE", Some(index)) => self.savepoints.truncate(index),
+            ("ROLLBACK TO", Some(index)) => self.savepoints.truncate(index + 1),
+            _ => {}
+        }
+        if self.is_failed
+            && sql != "COMMIT"
+            && reference.is_autocommit()
+            && !self.savepoints.is_empty()
+        {
+            self.is_lost = true;
+            let script = format!("BEGIN; SAVEPOINT {}", self.savepoints.join("; SAVEPOINT "));
+            reference.execute_batch(&script).unwrap();
+        }
+        outcome
     }
 }
 

@@ -76,7 +76,7 @@ impl Session {
     async fn check_syntax_after_commit(&mut self, script: &str) -> Outcome {
         let mut follows_commit = false;
         for text in split_statements(script) {
-            tokio::task::coop::consume_budget().await;
+            self.wait_to_parse(text.len()).await;
             let sql = match classify_statement(text) {
                 Ok(Statement::Commit { .. }) => {
                     follows_commit = true;
