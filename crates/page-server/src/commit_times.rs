@@ -23,7 +23,11 @@ pub async fn fetch_latest_commit_time_us(
     storage: &Storage,
     layer: Layer,
 ) -> Result<u64, StorageError> {
-    let upload_us = storage.fetch_write_time_us(layer.object).await?;
+    let upload_us = match storage.fetch_write_time_us(layer.object).await {
+        // A lost layer must not block collections, and the uploads that wait behind them.
+        Err(error) if error.is_not_found() => 0,
+        result => result?,
+    };
     let now_us = get_unix_time_us();
     let commit_us = Some(layer.end_commit.timestamp_us).filter(|time_us| *time_us <= now_us);
     let upload_us = Some(upload_us.saturating_sub(TOLERANCE_US))

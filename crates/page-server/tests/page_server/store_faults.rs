@@ -126,3 +126,18 @@ async fn a_long_listing_that_misses_the_current_index_is_repeated() {
     other.call(request).await.unwrap();
     assert_eq!(*other.store.unlisted_path.lock(), None);
 }
+
+#[tokio::test]
+async fn a_lost_layer_blocks_neither_collections_nor_uploads() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let (generation, mut reference) = (cluster.controller.issue_generation(), Reference::new(1));
+    cluster.commit_records(DATABASE, &reference.generate_records(10));
+    server.flush_database(generation, Lsn(10)).await.unwrap();
+    let path = cluster.list_objects("7/layers").await.remove(0);
+    cluster.store.delete(&path).await.unwrap();
+    let collection = server.collect_garbage(generation, Duration::from_hours(1));
+    assert!(!collection.await.unwrap().is_complete);
+    cluster.commit_records(DATABASE, &reference.generate_records(10));
+    server.flush_database(generation, Lsn(20)).await.unwrap();
+}
