@@ -309,3 +309,29 @@ async fn a_quiet_commit_is_uploaded_although_the_first_polls_are_lost() {
         wait_until("the quiet commit is uploaded", is_uploaded).await;
     }
 }
+
+/// The catalog begins a stop only for a writer that has served.
+#[tokio::test]
+#[should_panic(expected = "the damaged database stops")]
+async fn known_issue_a_database_whose_writer_cannot_start_can_be_stopped() {
+    let (cluster, _, client) = start_shop(&["--no-restart"], json!({})).await;
+    let directory = get_object_directory(&cluster, "shop").await;
+    for id in PAGE_SERVERS {
+        restart_with_flags(&cluster, id, &["--upload-interval-ms=20"]).await;
+    }
+    let commit_lsn = get_commit_lsn(&cluster, "shop").await;
+    let is_uploaded = async || get_trim_lsn(&cluster, "shop").await >= commit_lsn;
+    wait_until("the log is uploaded", is_uploaded).await;
+    for entry in fs::read_dir(directory.join("layers")).unwrap() {
+        fs::write(entry.unwrap().path(), "damaged").unwrap();
+    }
+    for id in PAGE_SERVERS {
+        cluster.restart_node(id).await;
+    }
+    let node = cluster.get_writer_node("shop").await;
+    cluster.kill_node(&node).await;
+    drop(client);
+    cluster.wait_for_node_state(&node, "down").await;
+    let response = cluster.post("/v1/databases/shop/stop", json!({})).await;
+    assert_eq!(response.status, 200, "the damaged database stops");
+}
