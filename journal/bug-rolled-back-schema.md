@@ -10,3 +10,6 @@
   resets SQLite's copy before the next statement, whatever made SQLite forget.
 - **Cost:** One more load of the schema after such a rollback.
 - **Test:** `connection_keeps_no_schema_that_was_rolled_back` in `crates/engine/tests/engine/connection_state.rs`.
+- **A fault in the first fix:** it no longer dropped the plans after a commit of the change, so an older snapshot could
+  get those of the new schema. The differential test failed in about one run of 25 of one seed. A commit now leaves the
+  connection's schema version unknown. `older_snapshot_gets_no_plan_of_a_committed_migration` shows it.

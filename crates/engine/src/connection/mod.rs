@@ -57,8 +57,9 @@ pub struct Connection {
     templates: TemplateCache,
     relations: Rc<RelationCache>,
     shared_relations: Rc<SharedRelationCache>,
-    /// The schema version that the caches above belong to. `None` before the first statement.
+    /// The schema version that the caches above belong to, if it is known.
     schema_lsn: Option<Lsn>,
+    has_initial_pragmas: bool,
     /// SQLite's copy of the schema may have changes that no commit has confirmed.
     has_uncommitted_schema: bool,
     /// Such changes have been rolled back.
@@ -89,6 +90,7 @@ impl Connection {
             relations: Rc::default(),
             shared_relations,
             schema_lsn: None,
+            has_initial_pragmas: false,
             has_uncommitted_schema: false,
             has_invalid_schema: false,
             pragmas: PragmaSet::default(),
@@ -111,7 +113,9 @@ impl Connection {
             self.is_shareable &= !task.has_changed_table_option.take();
             if task.is_committing() {
                 self.refresh_temp_state();
-                self.has_uncommitted_schema &= result.is_err() || !self.handle.is_autocommit();
+                if self.has_uncommitted_schema && result.is_ok() && self.handle.is_autocommit() {
+                    (self.schema_lsn, self.has_uncommitted_schema) = (None, false);
+                }
             }
             result
         })
@@ -224,8 +228,10 @@ impl Connection {
         if self.schema_lsn != schema_lsn || self.has_invalid_schema {
             self.clear_plans();
             let schema_load = self.pool_slot.as_ref().map(PoolSlot::start_schema_load);
-            if self.schema_lsn.is_none() {
+            self.schema_lsn = None;
+            if !self.has_initial_pragmas {
                 self.handle.execute_trusted(INITIAL_PRAGMAS)?;
+                self.has_initial_pragmas = true;
             } else if self.has_invalid_schema {
                 self.handle.reset_schema()?;
             }

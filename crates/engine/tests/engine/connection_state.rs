@@ -118,3 +118,18 @@ async fn lists_of_tables_and_modules_do_not_fail_a_rebuild() {
         assert_eq!(client.try_query("COMMIT").await, Ok(Vec::new()), "{sql}");
     }
 }
+
+#[tokio::test]
+async fn older_snapshot_gets_no_plan_of_a_committed_migration() {
+    let fixture =
+        Fixture::create("CREATE TABLE item(a integer);; INSERT INTO item VALUES (1)").await;
+    let [mut reader, mut migration] = fixture.connect();
+    let sql = "SELECT * FROM item";
+    reader.query(&format!("BEGIN READ ONLY;;{sql}")).await;
+    migration
+        .query(&format!(
+            "BEGIN;; ALTER TABLE item ADD COLUMN b integer;;{sql};; COMMIT"
+        ))
+        .await;
+    assert_eq!(reader.query(sql).await, ["1"]);
+}

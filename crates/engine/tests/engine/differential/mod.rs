@@ -113,6 +113,7 @@ impl Run {
                     is_failed = true;
                 }
                 Some(error) if error.state.as_str().starts_with("XX") => panic!("{sql}: {error}"),
+                Some(error) if sql.starts_with("SELECT") => panic!("{sql}: {error}"),
                 _ if sql.starts_with("BEGIN") || sql == "COMMIT" || sql == "ROLLBACK" => {
                     assert_eq!(reply.error, None)
                 }
