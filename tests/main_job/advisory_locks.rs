@@ -4,7 +4,7 @@ use serde_json::json;
 use tokio_postgres::Client;
 
 use crate::support::{get_sqlstate, wait_until};
-use crate::{insert_item, start_default_shop};
+use crate::{insert_item, start_default_shop, start_shop};
 
 async fn try_lock(client: &Client) -> Result<bool, tokio_postgres::Error> {
     let rows = client
@@ -54,4 +54,29 @@ async fn failover_grants_no_advisory_lock_until_its_holder_is_closed() {
     cluster.resume_node("gateway-1");
     assert!(try_lock(&other).await.unwrap());
     wait_until("the holder is closed", async || holder.is_closed()).await;
+}
+
+#[tokio::test]
+async fn holder_is_closed_although_its_gateway_missed_the_failover() {
+    let arguments = ["--gateways", "2", "--compute", "small=3", "--no-restart"];
+    let (cluster, database) = start_shop(&arguments, json!({})).await;
+    let holder = cluster.try_connect(&database, 0).await.unwrap();
+    let other = cluster.try_connect(&database, 1).await.unwrap();
+    assert!(try_lock(&holder).await.unwrap());
+    cluster.pause_node("gateway-1");
+    cluster.wait_for_node_state("gateway-1", "down").await;
+    cluster
+        .kill_node(&cluster.get_writer_node("shop").await)
+        .await;
+    wait_until("a new writer serves", async || {
+        insert_item(&other, "a").await.is_ok()
+    })
+    .await;
+    let path = cluster
+        .request_handoff("shop", json!({ "session_state": "migrate" }))
+        .await;
+    cluster.wait_for_handoff_state(&path, "completed").await;
+    cluster.resume_node("gateway-1");
+    wait_until("the holder is closed", async || holder.is_closed()).await;
+    assert!(try_lock(&other).await.unwrap());
 }

@@ -124,6 +124,9 @@ impl HostedWriter {
             Action::CloseSession(session) => {
                 self.with_engine(|engine| engine.close_session(session))
             }
+            Action::ReleaseAdvisoryLocks(session) => {
+                self.with_engine(|engine| engine.release_advisory_locks(session))
+            }
             Action::AppendThawRecord => self.with_engine(|engine| {
                 engine.append_empty_record();
             }),

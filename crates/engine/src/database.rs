@@ -182,6 +182,14 @@ impl Database {
         self.shared.predictions.borrow_mut().remove_session(session);
     }
 
+    /// Also rolls back the session's transaction. It must have no running request.
+    pub fn release_advisory_locks(&self, id: SessionId) {
+        if let Some(SessionSlot::Idle(session)) = self.shared.sessions.borrow_mut().get_mut(&id) {
+            session.release_locks(&self.shared, id);
+        }
+        self.abort_transaction(id);
+    }
+
     fn interrupt_session(&self, id: SessionId, interrupt: Interrupt) {
         let mut sessions = self.shared.sessions.borrow_mut();
         match sessions.get_mut(&id) {

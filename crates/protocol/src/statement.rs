@@ -146,6 +146,14 @@ pub enum Step {
     DiscardTempObjects,
 }
 
+impl Step {
+    /// Returns whether it executes a statement that contains `text`, in any letter case.
+    pub fn contains_sql(&self, text: &str) -> bool {
+        matches!(self, Self::Execute(execution)
+            if (execution.sql.windows(text.len())).any(|it| it.eq_ignore_ascii_case(text.as_bytes())))
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum TransactionMode {
     /// Takes locks as its statements need them.

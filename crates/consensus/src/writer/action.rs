@@ -35,6 +35,8 @@ pub enum Action {
     AbortTransaction(SessionId),
     /// Abort the session's transaction and drop its temp objects.
     CloseSession(SessionId),
+    /// The session has no running request.
+    ReleaseAdvisoryLocks(SessionId),
     /// Commit a record that changes no page, and report it like any other.
     AppendThawRecord,
     /// Interrupt all requests. The engine must commit nothing from now on.

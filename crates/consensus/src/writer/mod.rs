@@ -20,6 +20,7 @@
 //! - Once it has sent its final LSN, the writer takes no new work until a thaw record commits.
 
 mod action;
+mod advisory_locks;
 mod blockers;
 mod commands;
 mod freeze;
@@ -396,6 +397,12 @@ impl Writer {
                 ..earlier
             });
         self.announce_term(phases);
+        for id in Vec::from_iter(self.sessions.table.keys().copied()) {
+            self.reconcile_advisory_locks(id);
+        }
+        if !self.sessions.are_complete {
+            self.sessions.schedule_verification(now);
+        }
         if phases.is_some() {
             self.actions.push_back(Action::ReleasePredecessor(route));
         }

@@ -53,12 +53,13 @@ impl Writer {
             return;
         };
         session.temp_objects = reply.state.temp_objects;
+        session.pins.set_advisory_locks(reply.state.advisory_locks);
         if request.link.is_none() {
-            return self.abort_transaction(id);
+            self.abort_transaction(id);
+            return self.reconcile_advisory_locks(id);
         }
         session.transaction = TransactionVersion::from_state(&reply.state);
-        session.has_lost_lock = false;
-        session.pins.has_advisory_lock = reply.state.advisory_locks.is_some();
+        (session.has_lost_lock, session.unchecked_pins) = (false, None);
         session.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
         let mut transaction_image = None;
         if request.late_read_round.is_some() && session.transaction.is_some() {

@@ -122,6 +122,7 @@ impl Writer {
             lease.update_pins(session.pins);
             if !session.is_awaiting_reply {
                 self.abort_unexpected_work(session.id, session.transaction);
+                self.handle_stated_pins(session.id, session.pins);
             }
         }
         self.notify_state(link);
@@ -207,11 +208,7 @@ impl Writer {
             SessionCommand::ExpectTransaction(expected) => {
                 self.abort_unexpected_work(session_id, expected)
             }
-            SessionCommand::UpdatePins(pins) => {
-                if let Some(session) = self.sessions.table.get_mut(&session_id) {
-                    session.update_pins(pins);
-                }
-            }
+            SessionCommand::UpdatePins(pins) => self.handle_stated_pins(session_id, pins),
         }
     }
 
@@ -399,7 +396,10 @@ impl Writer {
             self.actions
                 .push_back(Action::CallController(WriterRequest::ReportIdle));
         }
-        if self.sessions.poll_verification(now) {
+        if self
+            .sessions
+            .poll_verification(self.get_stable_term().is_some(), now)
+        {
             self.actions
                 .push_back(Action::CallController(WriterRequest::ListSessions));
         }

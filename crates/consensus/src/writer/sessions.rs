@@ -35,6 +35,8 @@ pub(super) struct Session {
     pub temp_objects: Option<StateId>,
     /// Its gateway states an advisory lock that this writer does not have.
     pub has_lost_lock: bool,
+    /// What its gateway has stated, until the advisory locks are compared with that.
+    pub unchecked_pins: Option<Pins>,
     pub transaction: Option<TransactionVersion>,
     pub request: Option<RunningRequest>,
 }
@@ -57,6 +59,7 @@ impl Session {
             pins: Pins::default(),
             temp_objects: None,
             has_lost_lock: false,
+            unchecked_pins: None,
             transaction: None,
             request: None,
         }
@@ -65,12 +68,19 @@ impl Session {
     /// Adopts what the gateway states. That may have crossed the reply to a PRAGMA, so only the
     /// result of a later request clears that pin.
     pub fn update_pins(&mut self, pins: Pins) {
-        self.has_lost_lock = pins.has_advisory_lock && !self.pins.has_advisory_lock;
+        self.has_lost_lock = self.lacks_locks_of(pins);
         self.pins = Pins {
             has_pragma: self.pins.has_pragma || pins.has_pragma,
             has_advisory_lock: self.pins.has_advisory_lock,
+            advisory_locks: self.pins.advisory_locks,
             ..pins
         };
+    }
+
+    pub fn lacks_locks_of(&self, stated_pins: Pins) -> bool {
+        let ids = stated_pins.advisory_locks.zip(self.pins.advisory_locks);
+        stated_pins.has_advisory_lock && !self.pins.has_advisory_lock
+            || ids.is_some_and(|(stated_id, id)| stated_id != id)
     }
 
     /// Returns the state with which this session postpones a handoff under `policy`.
@@ -303,13 +313,16 @@ impl Sessions {
         }
     }
 
-    /// Returns whether the controller must be asked which sessions still exist.
-    pub fn poll_verification(&mut self, now: Timestamp) -> bool {
+    /// Returns whether the controller must be asked which sessions still exist. Under a stable term that
+    /// is also a census, so that a later lock call does not depend on the controller.
+    pub fn poll_verification(&mut self, has_stable_term: bool, now: Timestamp) -> bool {
         if !matches!(self.verification, Verification::Due(due_at) if due_at <= now) {
             return false;
         }
         let unattached = self.list_unattached();
+        self.census.is_requested = !self.are_complete && has_stable_term;
         let is_needed = std::mem::take(&mut self.has_reached_limit)
+            || !self.are_complete
             || !unattached.is_empty()
             || !self.down_gateways.is_empty();
         self.verification = if is_needed {

@@ -93,6 +93,7 @@ pub enum Work {
     Commit,
     CreateTempTable,
     SetPragma,
+    TakeAdvisoryLock,
 }
 
 pub struct Host {
@@ -101,6 +102,7 @@ pub struct Host {
     pub gateway_messages: Vec<WriterMessage>,
     pub controller_calls: Vec<WriterRequest>,
     pub aborted_sessions: Vec<SessionId>,
+    pub unlocked_sessions: Vec<SessionId>,
     pub final_state: Option<FinalState>,
     pub has_exited: bool,
     pub is_engine_closed: bool,
@@ -153,6 +155,7 @@ impl Host {
             Work::BeginWrite | Work::LongRead => state.transaction = Some(id),
             Work::Update | Work::UpdateReturning => state.step_count += 1,
             Work::CreateTempTable => state.temp_objects = Some(id),
+            Work::TakeAdvisoryLock => state.advisory_locks = Some(id),
             Work::SetPragma => state.pragmas = PragmaSet(1),
         }
         match self.work {
@@ -308,6 +311,7 @@ impl Cluster {
             gateway_messages: Vec::new(),
             controller_calls: Vec::new(),
             aborted_sessions: Vec::new(),
+            unlocked_sessions: Vec::new(),
             final_state: None,
             has_exited: false,
             is_engine_closed: false,
@@ -550,6 +554,7 @@ impl Cluster {
             Action::AbortTransaction(session) | Action::CloseSession(session) => {
                 host.aborted_sessions.push(session)
             }
+            Action::ReleaseAdvisoryLocks(session) => host.unlocked_sessions.push(session),
             Action::ListBlockers => host.writer.handle_blockers(host.blockers.clone(), self.now),
             Action::FreezeEngine => host.freeze_engine(self.now),
             Action::InstallTransaction(session, _) => host.installed_sessions.push(session),

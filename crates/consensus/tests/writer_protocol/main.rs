@@ -1,5 +1,6 @@
 //! Scripted schedules for the writer state machine, on production acceptors.
 
+mod advisory_locks;
 mod feed;
 mod handoff;
 mod host;

@@ -79,14 +79,9 @@ pub(super) enum Readiness {
 
 impl Lookahead<'_> {
     fn may_take_advisory_lock(self) -> bool {
-        const NAME_PART: &[u8] = b"advisory";
-        let has_name = |sql: &[u8]| {
-            sql.windows(NAME_PART.len())
-                .any(|it| it.eq_ignore_ascii_case(NAME_PART))
-        };
         (self.steps.iter())
             .take_while(|step| !matches!(step, Step::Commit))
-            .any(|step| matches!(step, Step::Execute(execution) if has_name(&execution.sql)))
+            .any(|step| step.contains_sql("advisory"))
     }
 
     fn has_schema_statement(self) -> bool {

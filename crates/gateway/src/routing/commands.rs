@@ -63,7 +63,7 @@ pub(super) enum Stage {
 impl Session {
     fn adopt_state(&mut self, reply: &Reply) {
         self.pins.has_temp_object = reply.state.temp_objects.is_some();
-        self.pins.has_advisory_lock = reply.state.advisory_locks.is_some();
+        self.pins.set_advisory_locks(reply.state.advisory_locks);
         self.pins.has_pragma = reply.state.pragmas != PragmaSet::default();
         self.transaction = TransactionVersion::from_state(&reply.state);
     }
@@ -159,10 +159,7 @@ impl Router {
             return;
         };
         session.pins.has_prepared_statement = has_prepared_statement;
-        let command = SessionCommand::UpdatePins(session.pins);
-        if let Some(recipient) = self.get_attached_recipient() {
-            self.send_message(recipient, GatewayMessage::Session(id, command));
-        }
+        self.state_pins(id);
     }
 
     /// Removes a session and releases its lease.
@@ -232,6 +229,8 @@ impl Router {
             }
             SessionResponse::Reply(mut reply) => {
                 let previous_transaction = session.transaction;
+                let involves_lock =
+                    session.pins.has_advisory_lock || reply.state.advisory_locks.is_some();
                 session.adopt_state(&reply);
                 if let Some(command) = &mut session.command {
                     command.prepend_earlier_result(&mut reply);
@@ -239,6 +238,9 @@ impl Router {
                 self.finish_command(id, Delivery::Reply(reply));
                 if previous_transaction.is_some() && self.get_writer() != Some(writer) {
                     self.state_transaction(id);
+                }
+                if involves_lock && self.get_writer() != Some(writer) {
+                    self.state_pins(id);
                 }
             }
             SessionResponse::Suspended(suspension) => {
@@ -256,6 +258,9 @@ impl Router {
 
     /// Takes back a command that `writer` has returned.
     fn resend_command(&mut self, id: SessionId, writer: WriterId, now: Duration) {
+        if self.get_writer() != Some(writer) && self.sessions[&id].pins.has_advisory_lock {
+            self.state_pins(id);
+        }
         self.hold_command(id, now);
         self.check_interrupt(id, now);
         if self.get_writer() != Some(writer) {

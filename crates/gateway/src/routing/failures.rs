@@ -3,6 +3,7 @@
 //! | The command | Error |
 //! | --- | --- |
 //! | was sent, or partly run, and may have committed | `08007` |
+//! | was sent, and may have changed the advisory locks of a session that has some | FATAL `57P02` |
 //! | was sent and cannot have committed, or continues a transaction that has ended | `40001` |
 //! | is held and starts a session or a transaction | `57P03` |
 
@@ -112,6 +113,17 @@ impl Router {
     /// Ends a command and its transaction with `error`, unless the command may have committed.
     pub(super) fn abandon_command(&mut self, id: SessionId, error: SqlError, now: Duration) {
         let session = &self.sessions[&id];
+        let is_sent = session.get_recipient().is_some();
+        if is_sent && session.pins.has_advisory_lock && session.may_change_advisory_locks() {
+            let message =
+                "the request ended without its result, so the session's advisory locks are unknown";
+            return self.terminate_session(
+                id,
+                SqlError::new(SqlState::CRASH_SHUTDOWN, message),
+                now,
+            );
+        }
+        let may_have_lock = is_sent && session.may_have_advisory_lock();
         let error = match (session.command.as_ref()).is_some_and(Command::may_have_committed) {
             true => create_unknown_outcome_error(),
             false => error,
@@ -124,6 +136,9 @@ impl Router {
         self.deliver_failure(id, error, now);
         if may_have_transaction && self.has_session(id) {
             self.state_transaction(id);
+        }
+        if may_have_lock {
+            self.state_pins(id);
         }
     }
 }

@@ -15,6 +15,7 @@
 //! it through a handoff, `failures` chooses its error, `termination` ends a session, and `timeouts` bounds
 //! every wait.
 
+mod advisory_locks;
 mod attachment;
 mod commands;
 mod failures;
@@ -29,7 +30,7 @@ use std::time::Duration;
 
 use tenure_protocol::messages::session::{GatewayMessage, LeaseHolder, Pins, WriterMessage};
 use tenure_protocol::statement::{Output, Reply};
-use tenure_protocol::{Route, SessionId, SqlError, Term, WriterId, WriterLocation};
+use tenure_protocol::{Route, SessionId, SqlError, SqlState, Term, WriterId, WriterLocation};
 use tenure_rpc::Endpoint;
 
 use self::attachment::Attachment;
@@ -115,11 +116,17 @@ impl Router {
             WriterMessage::Response(session, id, response) => {
                 self.handle_response(writer, session, id, response, now);
             }
+            WriterMessage::Terminated(..) if self.get_writer() != Some(writer) => {}
+            WriterMessage::Terminated(session, error)
+                if error.state == SqlState::CRASH_SHUTDOWN =>
+            {
+                self.request_termination(session, error, now)
+            }
             WriterMessage::Terminated(session, error) => {
                 // The router may have ended the transaction whose idle timeout this reports.
                 let has_work = (self.sessions.get(&session))
                     .is_some_and(|it| it.transaction.is_some() || it.command.is_some());
-                if has_work && self.get_writer() == Some(writer) {
+                if has_work {
                     self.terminate_session(session, error, now);
                 }
             }

@@ -1,5 +1,6 @@
 //! Scripts for the routing state machine. Each line is an event and all the actions it causes.
 
+mod advisory_locks;
 mod random;
 mod resumption;
 mod script;

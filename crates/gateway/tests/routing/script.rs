@@ -11,7 +11,9 @@ use tenure_protocol::messages::controller::ControllerError;
 use tenure_protocol::messages::session::{
     GatewayMessage, LeaseHolder, Notice, RequestId, SessionCommand, SessionResponse, WriterMessage,
 };
-use tenure_protocol::statement::{Reply, Request, SessionState, StateId, Step, Timeouts};
+use tenure_protocol::statement::{
+    Execution, Reply, Request, SessionState, StateId, Step, Timeouts,
+};
 use tenure_protocol::{Peer, Revision, Route, SessionId, Term, WriterId, WriterLocation};
 use tenure_rpc::Endpoint;
 
@@ -119,6 +121,14 @@ impl Script {
         self.change_state(writer, session, |state, id| state.temp_objects = id);
     }
 
+    pub fn take_advisory_lock(&mut self, writer: u64, session: u64) {
+        self.change_state(writer, session, |state, id| state.advisory_locks = id);
+    }
+
+    pub fn submit_query(&mut self, session: u64, sql: &'static str) -> String {
+        self.submit_step(session, Step::Execute(Execution::new(sql.into())), false)
+    }
+
     pub fn send_reply(&mut self, writer: u64, session: u64) -> String {
         let reply = Reply {
             outputs: Vec::new(),
@@ -195,10 +205,14 @@ impl Script {
     }
 
     fn submit_request(&mut self, session: u64, may_commit: bool) -> String {
+        self.submit_step(session, Step::Commit, may_commit)
+    }
+
+    fn submit_step(&mut self, session: u64, step: Step, may_commit: bool) -> String {
         let request = Request {
             state: *self.states.entry(session).or_default(),
             timeouts: Timeouts::default(),
-            steps: vec![Step::Commit],
+            steps: vec![step],
         };
         let id = create_session_id(session);
         (self.router).submit_request(id, request, false, may_commit, self.now);
@@ -223,7 +237,7 @@ impl Script {
         );
     }
 
-    fn receive_message(&mut self, writer: u64, message: WriterMessage) -> String {
+    pub fn receive_message(&mut self, writer: u64, message: WriterMessage) -> String {
         self.router
             .handle_message(WriterId(writer), message, self.now);
         self.drain_actions()

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
 use crate::statement::{Output, Reply, Request, SessionState, StateId};
+use crate::version::FieldSince;
 use crate::{Revision, Route, SessionId, SqlError, WriterId, WriterLocation};
 
 define_service! {
@@ -37,6 +38,9 @@ pub struct Pins {
     pub has_prepared_statement: bool,
     pub has_pragma: bool,
     pub has_advisory_lock: bool,
+    /// Names those locks, if the sender knows their id.
+    #[serde(default, with = "FieldSince::<4>")]
+    pub advisory_locks: Option<StateId>,
 }
 
 /// Why a session postpones a handoff.
@@ -54,6 +58,10 @@ pub enum PinReason {
 }
 
 impl Pins {
+    pub fn set_advisory_locks(&mut self, id: Option<StateId>) {
+        (self.has_advisory_lock, self.advisory_locks) = (id.is_some(), id);
+    }
+
     pub fn iter_reasons(self) -> impl Iterator<Item = PinReason> {
         [
             (self.has_temp_object, PinReason::TempObject),
@@ -133,7 +141,7 @@ pub enum SessionCommand {
     Continue(RequestId),
     /// Interrupts the request with `57014` if it is still running.
     Cancel(RequestId),
-    /// The session's pins changed without a request.
+    /// The pins of a session that awaits no reply.
     UpdatePins(Pins),
     /// The session's request has ended without a reply from this writer, which rolls back any other
     /// transaction of the session.

@@ -167,6 +167,9 @@ impl HostedWriter {
             Action::Continue(_) => {}
             Action::Cancel(session) => interrupt(session, Interrupt::Cancel),
             Action::AbortTransaction(session) => interrupt(session, Interrupt::Abort),
+            Action::ReleaseAdvisoryLocks(_) => {
+                unreachable!("no simulated client takes an advisory lock")
+            }
             Action::CloseSession(session) => interrupt(session, Interrupt::Close),
             Action::AppendThawRecord => self.update_engine(|it| it.commit_writes(Vec::new())),
             Action::CloseEngine => {

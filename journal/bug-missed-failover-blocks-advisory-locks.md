@@ -1,0 +1,17 @@
+# A gateway that missed a failover blocked every advisory lock call
+
+- **Found by:** independent testers of clients and of histories under faults (models).
+- **Symptom:** A lock's holder stayed connected after its writer was lost, and calls on any key waited for it without a
+  bound.
+- **Cause:** A gateway closed holders only if a route named its own writer as lost. A later handoff clears that name,
+  and a failover during a handoff can name the candidate instead.
+- **Fix:** The writer compares a session's locks with those that its gateway states whenever the session awaits no
+  reply, and ends the session with `57P02` if they differ. From cluster version 4 it compares their ids, which also
+  finds locks that were taken on a lost candidate.
+- **Not chosen:** A list of lost writers in the route has no bound, since a gateway can miss any number of them.
+- **Left:** A gateway that cannot reach the new writer still delays all lock calls until it does, or is revoked. The
+  lost writer stored no list of holders, so any of that gateway's clients may hold any key, and an earlier grant could
+  give a lock two holders. `lock_timeout` bounds the wait.
+- **Cost:** One optional id for each session in an attachment and in a handoff's leases.
+- **Test:** `holder_is_closed_although_its_gateway_missed_the_failover` in `tests/main_job/advisory_locks.rs`, and
+  `crates/consensus/tests/writer_protocol/advisory_locks.rs`. The simulator's clients take no advisory locks.
