@@ -6,14 +6,19 @@
 //! Nothing is stored: once no transaction is writing, the tables themselves have the largest rowids.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::version::FieldSince;
 use tenure_protocol::{Lsn, SessionId, SqlError};
 
 use crate::locks::TableKey;
 use crate::request::create_conflict_error;
+
+/// With more ranges of explicit rowids, a sequence moves past the lowest.
+const MAX_EXPLICIT_RANGE_COUNT: usize = 1024;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct RowidSequences(RefCell<FxHashMap<TableKey, Rc<Sequence>>>);
@@ -27,6 +32,10 @@ pub struct Sequence {
     /// session skips only the latter, so that without concurrency it gets SQLite's rowids.
     last_session: Cell<Option<SessionId>>,
     last_rowid_of_others: Cell<i64>,
+    /// The rowids that clients have supplied: from a range's first rowid and session to its last. Other
+    /// sessions skip them, but do not continue above them, since their rows may never be stored.
+    #[serde(with = "FieldSince::<4>")]
+    explicit_ranges: RefCell<BTreeMap<(i64, SessionId), i64>>,
 }
 
 /// One statement's use of a sequence.
@@ -68,7 +77,19 @@ impl Sequence {
             last_rowid: Cell::new(i64::MIN),
             last_session: Cell::new(None),
             last_rowid_of_others: Cell::new(i64::MIN),
+            explicit_ranges: RefCell::default(),
         })
+    }
+
+    fn advance_to(&self, rowid: i64, session: SessionId) {
+        let last_rowid = self.last_rowid.get();
+        if self.last_session.get() != Some(session) {
+            (self.last_rowid_of_others).update(|other| other.max(rowid.min(last_rowid)));
+        }
+        if rowid > last_rowid {
+            self.last_rowid.set(rowid);
+            self.last_session.set(Some(session));
+        }
     }
 }
 
@@ -87,7 +108,15 @@ impl RowidSource {
             true => self.sequence.last_rowid_of_others.get(),
             false => self.sequence.last_rowid.get(),
         };
-        (largest_rowid.max(reserved_rowid).max(self.last_rowid)).checked_add(1)
+        let mut rowid = (largest_rowid.max(reserved_rowid).max(self.last_rowid)).checked_add(1)?;
+        for (&(first, session), last) in self.sequence.explicit_ranges.borrow().iter() {
+            if first > rowid {
+                break;
+            } else if session != self.session {
+                rowid = rowid.max(last.checked_add(1)?);
+            }
+        }
+        Some(rowid)
     }
 
     /// Fails in a replay whose statement now has a key at or above the recorded `rowid`.
@@ -95,20 +124,26 @@ impl RowidSource {
         if rowid <= self.last_rowid {
             return Err(create_conflict_error());
         }
-        self.reserve_rowid(rowid);
+        self.last_rowid = rowid;
+        self.sequence.advance_to(rowid, self.session);
         Ok(())
     }
 
-    pub fn reserve_rowid(&mut self, rowid: i64) {
+    pub fn reserve_explicit_rowid(&mut self, rowid: i64) {
         self.last_rowid = self.last_rowid.max(rowid);
-        let (sequence, session) = (&self.sequence, Some(self.session));
-        let last_rowid = sequence.last_rowid.get();
-        if sequence.last_session.get() != session {
-            (sequence.last_rowid_of_others).update(|other| other.max(rowid.min(last_rowid)));
+        let mut ranges = self.sequence.explicit_ranges.borrow_mut();
+        match ranges.range_mut(..=(rowid, self.session)).next_back() {
+            Some((&(_, session), last))
+                if session == self.session && rowid <= last.saturating_add(1) =>
+            {
+                *last = rowid.max(*last)
+            }
+            _ => drop(ranges.insert((rowid, self.session), rowid)),
         }
-        if rowid > last_rowid {
-            sequence.last_rowid.set(rowid);
-            sequence.last_session.set(session);
+        if ranges.len() > MAX_EXPLICIT_RANGE_COUNT
+            && let Some(((_, session), last)) = ranges.pop_first()
+        {
+            self.sequence.advance_to(last, session);
         }
     }
 }

@@ -111,7 +111,7 @@ fn choose_rowid(context: &mut Context<'_>) -> rusqlite::Result<OwnedValue> {
         let mut source = task.rowid_source.borrow_mut();
         let source = source.as_mut()?;
         if value != OwnedValue::Null {
-            source.reserve_rowid(convert_to_rowid(&value)?);
+            source.reserve_explicit_rowid(convert_to_rowid(&value)?);
             return None;
         }
         let rowid = (task.trace).exchange_rowid(source.get_next_rowid(largest_rowid)?);

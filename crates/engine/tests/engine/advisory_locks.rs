@@ -340,6 +340,28 @@ async fn take_random_locks(mut client: Client, session: u64, grants: &Grants) ->
     deadlock_count
 }
 
+pub async fn run_with_handoffs<T>(
+    fixture: &Fixture,
+    router: &Router,
+    work: impl Future<Output = T>,
+) -> T {
+    let run_handoffs = async {
+        loop {
+            for _ in 0..13 {
+                yield_now().await;
+            }
+            let mut exporter = router.get_writer().create_exporter();
+            if router.try_freeze().await {
+                router.switch_to(open_candidate(fixture), &mut exporter);
+            }
+        }
+    };
+    tokio::select! {
+        output = work => output,
+        () = run_handoffs => unreachable!(),
+    }
+}
+
 #[tokio::test]
 async fn random_clients_never_hold_conflicting_locks_through_handoffs() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
@@ -349,21 +371,7 @@ async fn random_clients_never_hold_conflicting_locks_through_handoffs() {
     );
     let clients =
         (100..106).map(|id| take_random_locks(Client::with_router(&router, id), id, &grants));
-    let run_handoffs = async {
-        loop {
-            for _ in 0..13 {
-                yield_now().await;
-            }
-            let mut exporter = router.get_writer().create_exporter();
-            if router.try_freeze().await {
-                router.switch_to(open_candidate(&fixture), &mut exporter);
-            }
-        }
-    };
-    let deadlock_counts = tokio::select! {
-        counts = join_all(clients) => counts,
-        () = run_handoffs => unreachable!(),
-    };
+    let deadlock_counts = run_with_handoffs(&fixture, &router, join_all(clients)).await;
     assert!(deadlock_counts.iter().sum::<usize>() > 0 && router.suspension_count.get() > 0);
     let mut client = Client::with_router(&router, 99);
     assert_eq!(client.query(SELECT_FIRST).await, ["910"]);

@@ -1,10 +1,16 @@
 //! A lock covers the rows that its statement shows, whichever way the statement reaches them.
 
+use std::cell::RefCell;
 use std::pin::pin;
+use std::rc::Rc;
 
+use futures::future::join_all;
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
+use crate::advisory_locks::run_with_handoffs;
 use crate::moves::hand_off;
 use crate::optimistic::create_fixture;
 use crate::support::*;
@@ -290,4 +296,67 @@ async fn key_range_uses_the_sessions_time_zone() {
     other
         .query("INSERT INTO booking VALUES ('2027-03-01 10:00Z')")
         .await;
+}
+
+/// The session, the row's id and whether the lock is shared, for each row that a clause has returned.
+type Grants = RefCell<Vec<(u64, String, bool)>>;
+
+/// Returns the number of statements that succeeded.
+async fn lock_random_rows(mut client: Client, grants: &Grants) -> usize {
+    let session = client.id.sequence;
+    let (mut random, mut success_count) = (SmallRng::seed_from_u64(session), 0);
+    for _ in 0..200 {
+        client.query("BEGIN;; SAVEPOINT s").await;
+        for _ in 0..3 {
+            let (id, is_shared) = (random.random_range(1..8), random.random_bool(0.5));
+            let mode = if is_shared { "SHARE" } else { "UPDATE" };
+            let range = format!("WHERE id BETWEEN {id} AND {} FOR {mode}", id + 1);
+            let sql = match random.random_range(0..7) {
+                0 => format!("SELECT id FROM open_job {range}"),
+                1 => format!(
+                    "SELECT id FROM counter, LATERAL (SELECT id, value FROM job {range}) AS a"
+                ),
+                2 => format!("SELECT id FROM job {range} SKIP LOCKED"),
+                3 => format!("SELECT id FROM job {range} NOWAIT"),
+                4 => format!("SELECT id FROM job {range}"),
+                _ => format!("SELECT id FROM job WHERE id = {id} FOR {mode}"),
+            };
+            let result = client.try_query(&sql).await;
+            success_count += usize::from(result.is_ok());
+            let ids = result.unwrap_or_else(|error| {
+                assert!(
+                    [SqlState::DEADLOCK_DETECTED, UNAVAILABLE].contains(&error.state),
+                    "{sql}: {error}"
+                );
+                Vec::new()
+            });
+            let conflicts = |(holder, id, is_held_shared): &(u64, String, bool)| {
+                *holder != session && ids.contains(id) && !(is_shared && *is_held_shared)
+            };
+            assert!(
+                !grants.borrow().iter().any(conflicts),
+                "{session}, {sql}: {grants:?}"
+            );
+            (grants.borrow_mut()).extend(ids.into_iter().map(|id| (session, id, is_shared)));
+            tokio::task::yield_now().await;
+        }
+        (grants.borrow_mut()).retain(|(holder, ..)| *holder != session);
+        client.query("ROLLBACK").await;
+    }
+    success_count
+}
+
+#[tokio::test]
+async fn random_clauses_never_return_a_locked_row_through_handoffs() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 8).await;
+    let (router, grants) = (
+        Rc::new(Router::new(fixture.database.clone())),
+        Grants::default(),
+    );
+    let clients = (100..105).map(|id| lock_random_rows(Client::with_router(&router, id), &grants));
+    let success_counts = run_with_handoffs(&fixture, &router, join_all(clients)).await;
+    assert!(
+        success_counts.iter().all(|count| *count > 100),
+        "{success_counts:?}"
+    );
 }

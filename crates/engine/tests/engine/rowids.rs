@@ -4,6 +4,7 @@ use std::pin::pin;
 
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
+use crate::moves::hand_off;
 use crate::optimistic::{SELECT_FIRST, create_fixture};
 use crate::support::*;
 
@@ -229,4 +230,61 @@ async fn sequence_skips_a_key_that_the_statement_gives_in_another_type() {
         let rows = client.query("INSERT OR REPLACE INTO t SELECT * FROM source;; SELECT * FROM t");
         assert_eq!(rows.await, ["2|a", "3|b"]);
     }
+}
+
+async fn assert_sequence_ignores(sql: &str) {
+    let [mut first, mut second, mut third] =
+        create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    first
+        .query(&format!(
+            "INSERT INTO event(body) VALUES ('a');; {INSERT_ORDER}"
+        ))
+        .await;
+    drop(second.try_query(sql).await);
+    let ids = third.query("INSERT INTO event(body) VALUES ('c') RETURNING id");
+    assert_eq!(ids.await, ["3"], "{sql} moved the sequence");
+}
+
+#[tokio::test]
+async fn explicit_id_that_is_rolled_back_moves_no_sequence() {
+    assert_sequence_ignores("INSERT INTO event VALUES (2147483646, 'a')").await;
+    assert_sequence_ignores("BEGIN;; INSERT INTO event VALUES (2147483646, 'b');; ROLLBACK").await;
+}
+
+/// SQLite's `AUTOINCREMENT` records an id before it checks the row's constraints.
+#[tokio::test]
+#[should_panic(expected = "moved the sequence")]
+async fn known_issue_explicit_id_of_a_skipped_row_moves_no_sequence() {
+    assert_sequence_ignores("INSERT INTO event VALUES (2147483646, 'a') ON CONFLICT DO NOTHING")
+        .await;
+}
+
+#[tokio::test]
+async fn sequence_skips_the_uncommitted_explicit_ids_of_others_after_a_handoff() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut first, mut second] = fixture.connect();
+    first
+        .query(&format!(
+            "{INSERT_ORDER};; INSERT INTO event(id) VALUES (5), (2), (3)"
+        ))
+        .await;
+    hand_off(&fixture, [&mut first, &mut second]);
+    let ids = second.query("INSERT INTO event(body) VALUES ('a'), ('b') RETURNING id");
+    assert_eq!(ids.await, ["4", "6"]);
+    first.query("COMMIT").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "a returned id was issued again")]
+async fn known_issue_returned_id_is_not_reissued_after_a_rollback() {
+    let [mut client] = Fixture::create("CREATE TABLE t(id serial PRIMARY KEY)")
+        .await
+        .connect();
+    let sql = "BEGIN;; INSERT INTO t DEFAULT VALUES RETURNING id;; ROLLBACK";
+    let first_id = client.query(sql).await;
+    assert_ne!(
+        client.query(sql).await,
+        first_id,
+        "a returned id was issued again"
+    );
 }
