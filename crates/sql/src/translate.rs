@@ -179,7 +179,8 @@ pub fn translate(
 
 /// Returns whether `sql` is DDL, which has neither parameters nor rows.
 pub fn is_definition(sql: &str) -> bool {
-    Cursor::new(sql).accept_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"])
+    !sql.starts_with(SYNTAX_CHECK_DIRECTIVE)
+        && Cursor::new(sql).accept_any(&["CREATE", "ALTER", "DROP", "TRUNCATE"])
 }
 
 /// `sql` is what follows `EXPLAIN`. The result is SQLite's.
