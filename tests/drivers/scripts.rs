@@ -1,4 +1,4 @@
-//! A `Query` with a syntax error commits nothing, and a driver reorders no write by retrying.
+//! Statements that must fail: before a syntax error, with an outdated literal, or without a schema.
 
 use crate::start_shop;
 use crate::support::{get_sqlstate, query_integer};
@@ -73,4 +73,15 @@ async fn outdated_literal_asks_for_no_retry_that_could_reorder_a_write() {
     let error = error.as_db_error().unwrap();
     assert_eq!(error.code().code(), "0A000");
     assert_eq!(error.routine(), Some("RevalidateCachedPlan"));
+}
+
+#[tokio::test]
+#[should_panic(expected = "items was found in public")]
+async fn known_issue_empty_search_path_applies_inside_ddl() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let script = "SET search_path = ''; CREATE VIEW public.v AS SELECT n FROM items";
+    let result = client.batch_execute(script).await;
+    assert!(result.is_err(), "items was found in public");
+    assert_eq!(get_sqlstate(&result), Some("42P01"));
 }
