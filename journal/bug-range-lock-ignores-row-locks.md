@@ -11,4 +11,5 @@
   queue from `SKIP LOCKED`.
 - **Cost:** A row lock has no column values, so only comparisons of the rowid narrow such a range. Others wait for, or
   skip, more rows than in PostgreSQL. A handoff before cluster version 4 turns the range into an ordinary one.
-- **Test:** The first four in `crates/engine/tests/engine/lock_coverage.rs`.
+- **Test:** The first four tests and `random_clauses_never_return_a_locked_row_through_handoffs` in
+  `crates/engine/tests/engine/lock_coverage.rs`.

@@ -274,6 +274,24 @@ async fn view_locks_its_table_beside_a_row_of_that_table() {
     }
 }
 
+/// SQLite reports a trigger's `new.id` and its query of the same table alike.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "instead of 55P03")]
+async fn known_issue_triggers_query_locks_a_table_that_its_statement_scans() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+    let trigger = "CREATE TRIGGER keep_one AFTER UPDATE ON job BEGIN \
+        SELECT RAISE(ABORT, 'no job is new') WHERE NOT EXISTS (SELECT 1 FROM job WHERE state = 'new'); END";
+    holder
+        .query(&format!(
+            "{trigger};; BEGIN;; UPDATE job SET state = 'done' WHERE id = 1"
+        ))
+        .await;
+    other.timeouts.lock_ms = 1000;
+    other
+        .expect_error("DELETE FROM job WHERE id = 2", UNAVAILABLE)
+        .await;
+}
+
 #[tokio::test(start_paused = true)]
 async fn key_range_uses_the_sessions_time_zone() {
     let [mut holder, mut other] = Fixture::create("CREATE TABLE booking(slot timestamptz)")
