@@ -6,7 +6,7 @@
 can yield but cannot deliver an interrupt. In a statement that does the same work for each row, the counter could
 fill at an allocation every time.
 
-**Fix.** An allocation that finds the task interrupted leaves the counter full, so the next instruction check is due.
+**Fix.** Allocations have their own counter. One that finds the task interrupted fills the other, so the next instruction check is due.
 
 **Cost.** One more reading of the clock for each 10 µs of allocations, under a timeout.
 

@@ -12,6 +12,7 @@
 
 The common cause is that SQLite yielded only at jumps and allocations. The patches add a third point, a call into the
 engine, which FTS5's loops over rows, positions and tokens now make too: phrases, `NEAR` and `detail=none` had the same fault.
+A search with 30 more shapes of large statements found it in 50,000 window calls and in the list of open cursors, which are patched too.
 
 Failing an allocation to stop a compilation was rejected. After `SQLITE_NOMEM` in a nested read, SQLite rolls back the whole
 transaction, which an interrupt for a handoff must not do.

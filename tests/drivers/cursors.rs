@@ -93,6 +93,10 @@ async fn held_cursors_share_one_size_limit() {
         (&*first, ""),
         (&second, "54000"),
         ("MOVE b", "34000"),
+        (
+            "DECLARE b CURSOR WITH HOLD FOR SELECT zeroblob(500000) FROM generate_series(1, 2000000000)",
+            "54000",
+        ),
         ("CLOSE a", ""),
         (&second, ""),
     ];

@@ -141,6 +141,28 @@ async fn messages_and_prepared_statements_stay_within_the_limit() {
     scenario.exhaust_memory(prepare_statements).await;
 }
 
+/// Each query's translation takes about a megabyte of its stack, on which it then runs.
+#[tokio::test]
+async fn stacks_of_deep_expressions_stay_within_the_limit() {
+    let mut scenario = Scenario::start().await;
+    let terms = ["g::text"; 900].join(" || ");
+    let sql = format!(
+        "SET statement_timeout = '15s'; SELECT count({terms}) FROM generate_series(1, 1000000000) g"
+    );
+    let mut sessions = Vec::new();
+    for _ in 0..450 {
+        sessions.push(scenario.cluster.connect(&scenario.tenant.database).await);
+    }
+    let results = join_all(sessions.iter().map(|session| session.batch_execute(&sql))).await;
+    assert!(
+        results
+            .iter()
+            .any(|result| get_sqlstate(result) == Some("57014"))
+    );
+    drop(sessions);
+    scenario.check_recovery().await;
+}
+
 #[tokio::test]
 async fn parameters_under_savepoints_stay_within_the_limit() {
     let mut scenario = Scenario::start().await;

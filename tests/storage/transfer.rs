@@ -136,6 +136,15 @@ async fn put_pages(cluster: &TestCluster, import: &str, first: usize, pages: &[u
 }
 
 #[tokio::test]
+async fn pages_at_a_future_lsn_are_an_invalid_request() {
+    let cluster = TestCluster::start(&["--compute", "small=1", "--no-restart"]).await;
+    cluster.create_database("shop", json!({})).await;
+    let id = &cluster.get_database("shop").await["id"];
+    let path = format!("/v1/databases/shop/pages?database_id={id}&lsn=1000&first=1&count=1");
+    cluster.get(&path).await.expect_status(400);
+}
+
+#[tokio::test]
 async fn an_incomplete_import_never_becomes_a_database() {
     let cluster =
         TestCluster::start(&["--compute", "small=1", NO_GRACE_PERIOD, "--no-restart"]).await;

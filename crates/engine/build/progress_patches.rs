@@ -2,6 +2,7 @@
 //!
 //! A quadratic search gets an index or a bound. A loop that is long by nature calls `recordWork`, which
 //! yields and returns `SQLITE_INTERRUPT` for an interrupted task. Its unit is that of scanning one byte.
+//! `recordUninterruptibleWork` only yields.
 //! `tests/isolation/stalls.rs` has the statements that need these.
 
 /// Has the format of [`super::patches::PATCHES`].
@@ -18,6 +19,38 @@ pub const PATCHES: &[(&str, &str)] = &[
         "sqlite3ProgressCheck(pParse); if( pParse->rc==SQLITE_INTERRUPT ) return target; $0",
     ),
     ("u32 combinedFlags;", "$0 recordUninterruptibleWork(16);"),
+    (
+        "if( pExpr->y.pWin==pWin ){",
+        "recordUninterruptibleWork(16); $0",
+    ),
+    // So do the passes over a parse tree, and freeing it during a compilation or a statement.
+    (
+        "rc = pWalker->xExprCallback(pWalker, pExpr);",
+        "recordUninterruptibleWork(64); $0",
+    ),
+    (
+        "exprDeleteRestart:\n",
+        "$0 if( db->pParse || db->nVdbeExec ) recordUninterruptibleWork(64);",
+    ),
+    // Each subquery has a cursor, and opening one or writing visits all others. Closing one cannot yield,
+    // so it has a link to its predecessor.
+    (
+        "if( pX->pgnoRoot==iTable ){",
+        "recordUninterruptibleWork(16); $0",
+    ),
+    (
+        "if( p!=pExcept && (0==iRoot || p->pgnoRoot==iRoot) ){",
+        "if( pExcept ) recordUninterruptibleWork(16); $0",
+    ),
+    ("BtCursor *pNext;          /*", "BtCursor *previous; $0"),
+    (
+        "pCur->pNext = pBt->pCursor;",
+        "$0 if( pCur->pNext ) pCur->pNext->previous = pCur;",
+    ),
+    (
+        "BtCursor *pPrev = pBt->pCursor;",
+        "BtCursor *pPrev = pCur->previous; if( pCur->pNext ) pCur->pNext->previous = pPrev;",
+    ),
     // Only the latest constants are searched for one whose register can be shared.
     (
         "for(pItem=p->a, i=p->nExpr; i>0; pItem++, i--){\n      if( pItem->fg.reusable",
@@ -61,6 +94,7 @@ pub const PATCHES: &[(&str, &str)] = &[
         "renameTokenFree(db, pParse->pRename);",
         "$0 for(u32 i=0; pParse->tokenBuckets && i<pParse->tokenBucketCount; i++){ \
            renameTokenFree(db, pParse->tokenBuckets[i]); \
+           recordUninterruptibleWork(64); \
          } \
          sqlite3DbFree(db, pParse->tokenBuckets);",
     ),

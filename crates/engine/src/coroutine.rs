@@ -13,6 +13,7 @@
 use std::cell::{Cell, RefCell};
 use std::ptr;
 use std::rc::Rc;
+use std::thread::LocalKey;
 use std::time::Instant;
 
 use corosensei::stack::Stack;
@@ -21,7 +22,7 @@ use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tenure_protocol::{SqlError, SqlState};
 
-use crate::coroutine_stack::CoroutineStack;
+use crate::coroutine_stack::{CoroutineStack, release_pages};
 use crate::memory::Reservation;
 use crate::stall_budget::StallMeter;
 use crate::task::{Interrupt, Task};
@@ -29,6 +30,8 @@ use crate::task::{Interrupt, Task};
 /// The rest of a stack is for SQLite's later passes over a parse tree, which recurse without allocating.
 const MAX_ALLOCATING_STACK_DEPTH: usize = 2 << 20;
 const MAX_POOLED_STACK_COUNT: usize = 64;
+/// The next statement on a pooled stack is not charged for its pages.
+const MAX_POOLED_STACK_DEPTH: usize = 64 << 10;
 
 /// The work between two readings of the clock: about 10 µs.
 const WORK_PER_PROGRESS_CHECK: usize = 32 << 10;
@@ -101,6 +104,7 @@ thread_local! {
     /// Null, or the frame of the coroutine that is running.
     static CURRENT_FRAME: Cell<*const Frame<'static>> = const { Cell::new(ptr::null()) };
     static UNCHECKED_WORK: Cell<usize> = const { Cell::new(0) };
+    static UNINTERRUPTIBLE_WORK: Cell<usize> = const { Cell::new(0) };
     static STACK_POOL: RefCell<Vec<CoroutineStack>> = const { RefCell::new(Vec::new()) };
 }
 
@@ -207,6 +211,10 @@ impl Drop for Runner<'_> {
             while self.resume().is_some() {}
         }
         let stack = self.coroutine.take().map(Coroutine::into_stack);
+        if stack.is_some() && self.frame.max_stack_depth.get() > MAX_POOLED_STACK_DEPTH {
+            // SAFETY: the coroutine has returned, and `stack` is its stack.
+            unsafe { release_pages(self.frame.stack_base, 0) };
+        }
         // The pool is gone if the thread is exiting.
         let _ = STACK_POOL.try_with(|pool| {
             if pool.borrow().len() < MAX_POOLED_STACK_COUNT {
@@ -272,18 +280,40 @@ pub fn check_progress() -> Result<(), SqlError> {
     .unwrap_or(Ok(()))
 }
 
+/// Runs `function`, which may take milliseconds and megabytes of stack without calling SQLite. It first
+/// waits for the database's turn, even in a request that has just started.
+pub fn run_undivided<T>(function: impl FnOnce() -> T) -> T {
+    with_current_frame(|frame| {
+        let task = frame.task;
+        if task.can_yield
+            && !task.is_committing()
+            && !task
+                .context
+                .cpu_share
+                .can_continue(task.cpu_time.get(), task.has_priority.get())
+        {
+            frame.suspend(Wait::TimeSlice);
+        }
+    });
+    let output = function();
+    // SAFETY: this runs on the frame's stack, at that depth.
+    with_current_frame(|frame| unsafe { release_pages(frame.stack_base, frame.get_stack_depth()) });
+    output
+}
+
 /// Returns whether `cost` completes enough work to check the clock.
-fn add_work(cost: usize) -> bool {
-    let work = UNCHECKED_WORK.get() + cost;
+#[inline]
+fn add_work(counter: &'static LocalKey<Cell<usize>>, cost: usize) -> bool {
+    let work = counter.get() + cost;
     let is_due = work >= WORK_PER_PROGRESS_CHECK;
-    UNCHECKED_WORK.set(if is_due { 0 } else { work });
+    counter.set(if is_due { 0 } else { work });
     is_due
 }
 
 /// Calls [`check_progress`] once enough work has accumulated. A `cost` of 1 is about that of
 /// scanning one byte.
 pub fn record_work(cost: usize) -> Result<(), SqlError> {
-    if add_work(cost) {
+    if add_work(&UNCHECKED_WORK, cost) {
         check_progress()
     } else {
         Ok(())
@@ -301,8 +331,8 @@ pub fn record_instructions(count: usize) -> Result<(), SqlError> {
 /// Like [`record_work`], where SQLite could not be told of an interrupt.
 #[inline]
 pub fn record_uninterruptible_work(cost: usize) {
-    if add_work(cost) && check_progress().is_err() {
-        // In a periodic statement, every check can fall on such work.
+    if add_work(&UNINTERRUPTIBLE_WORK, cost) && check_progress().is_err() {
+        // The next work that can fail delivers the interrupt.
         UNCHECKED_WORK.set(WORK_PER_PROGRESS_CHECK);
     }
 }

@@ -9,7 +9,9 @@ use std::ffi::c_void;
 use std::{io, ptr};
 
 use corosensei::stack::{Stack, StackPointer};
-use rustix::mm::{MapFlags, MprotectFlags, ProtFlags, mmap_anonymous, mprotect, munmap};
+use rustix::mm::{
+    Advice, MapFlags, MprotectFlags, ProtFlags, madvise, mmap_anonymous, mprotect, munmap,
+};
 
 pub const STACK_SIZE: usize = 32 << 20;
 /// A multiple of every page size.
@@ -32,6 +34,23 @@ impl CoroutineStack {
             Ok(stack)
         }
     }
+}
+
+/// Frees the pages beyond `depth` of the stack at `base`.
+///
+/// # Safety
+///
+/// `base` is that of a live [`CoroutineStack`], on which no frame but this call's is deeper than `depth`.
+pub unsafe fn release_pages(base: usize, depth: usize) {
+    let kept_size = depth.next_multiple_of(GUARD_SIZE) + GUARD_SIZE;
+    let start = ptr::with_exposed_provenance_mut(base - STACK_SIZE);
+    let _ = unsafe {
+        madvise(
+            start,
+            STACK_SIZE.saturating_sub(kept_size),
+            Advice::LinuxDontNeed,
+        )
+    };
 }
 
 // SAFETY: both ends are aligned to a page, and the lowest pages are a guard.

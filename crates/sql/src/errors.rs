@@ -90,6 +90,10 @@ const HINT_PATTERNS: &[(&str, &str)] = &[
         "Write a path as '$.a[0]', and prefer json_set to jsonb_set, which returns a blob.",
     ),
     (
+        "too many terms in compound SELECT",
+        "A set operation may have at most 500 terms.",
+    ),
+    (
         "foreign key mismatch*",
         "Name the referenced columns, which need a primary key or a unique index.",
     ),

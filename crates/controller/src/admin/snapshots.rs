@@ -100,10 +100,27 @@ pub(super) async fn get_pages(
         page_numbers: (query.first..=query.first.saturating_add(query.count - 1)).collect(),
         class: ReadClass::Prefetch,
     };
-    match call_any_page_server(&controller, id, READ_TIMEOUT, build_request).await? {
+    // A page server waits for a future LSN, as for one that it has yet to ingest.
+    let check_slow_read = async {
+        tokio::time::sleep(HEALTH_POLL_INTERVAL).await;
+        (fetch_head_lsn(&controller, id).await).map(|head_lsn| check_lsn(query.lsn, head_lsn))
+    };
+    let response = tokio::select! {
+        response = call_any_page_server(&controller, id, READ_TIMEOUT, build_request) => response,
+        Some(Err(error)) = check_slow_read => Err(error),
+    };
+    match response? {
         PageServerResponse::Pages(pages) => Ok(pages.concat()),
         _ => Err(build_response_error()),
     }
+}
+
+fn check_lsn(lsn: Lsn, head_lsn: Lsn) -> ApiResult<()> {
+    if lsn > head_lsn {
+        let message = format!("lsn is {lsn}, but the database's log ends at {head_lsn}");
+        return Err(ApiError::invalid(message));
+    }
+    Ok(())
 }
 
 /// Returns a committed LSN. Whether it is still retained shows when it is read.
@@ -120,10 +137,7 @@ pub(super) async fn resolve_position(
             return resolve_without_writer(controller, id, position).await;
         };
         match (position.lsn, position.timestamp_us) {
-            (Some(lsn), _) if lsn <= head_lsn => Ok(lsn),
-            (Some(lsn), _) => Err(ApiError::invalid(format!(
-                "lsn is {lsn}, but the database's log ends at {head_lsn}"
-            ))),
+            (Some(lsn), _) => check_lsn(lsn, head_lsn).map(|()| lsn),
             (None, Some(timestamp_us)) => find_lsn(controller, id, timestamp_us, head_lsn).await,
             (None, None) => Ok(head_lsn),
         }

@@ -12,10 +12,12 @@ use tenure_sql::{Translation, check_token_count, estimate_tree_size, translate};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
 use super::HotStatement;
-use crate::coroutine::{suspend_until, with_current_task};
+use crate::coroutine::{run_undivided, suspend_until, with_current_task};
 use crate::coroutine_stack::STACK_SIZE;
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 
+/// A shorter statement takes neither a time slice nor a deep stack.
+const MIN_UNDIVIDED_SQL_SIZE: usize = 128;
 const MIN_BACKGROUND_SQL_SIZE: usize = 16 << 10;
 /// The copies of the text take at most about this much.
 const TRANSLATION_BYTES_PER_BYTE: usize = 8;
@@ -56,10 +58,12 @@ pub(super) fn translate_statement(
     let context = (sql.len() >= MIN_BACKGROUND_SQL_SIZE)
         .then(|| with_current_task(|task| task.context.clone()));
     let Some(context) = context.flatten() else {
-        return Ok((
-            translate(sql, parameter_types, Schema::new(source, cache))?,
-            None,
-        ));
+        let translate_inline = || translate(sql, parameter_types, Schema::new(source, cache));
+        let translation = match sql.len() < MIN_UNDIVIDED_SQL_SIZE {
+            true => translate_inline(),
+            false => run_undivided(translate_inline),
+        };
+        return Ok((translation?, None));
     };
     let permit = suspend_until(context.translation_queue.clone().acquire_owned())?;
     let (sql, parameter_types) = (sql.to_owned(), parameter_types.to_vec());

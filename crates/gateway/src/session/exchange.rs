@@ -221,7 +221,11 @@ impl Session {
                 backend::write_command_complete(buffer, CommandTag::COPY.with_row_count(row_count));
             }
             (StepOutput::Copy(_), Output::Suspended) => return Err(create_mismatch_error()),
-            (StepOutput::Hold(held), Output::Rows(rows)) => held.borrow_mut().append_rows(&rows),
+            (StepOutput::Hold(held), Output::Rows(rows)) => {
+                if held.borrow_mut().append_rows(&rows).is_err() {
+                    self.handle.cancel_request();
+                }
+            }
             (
                 StepOutput::Discard
                 | StepOutput::ImplicitCommit

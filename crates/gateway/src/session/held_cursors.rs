@@ -13,8 +13,8 @@ use super::batch::StepOutput;
 use super::portals::{Portal, Progress};
 use super::transaction::Transaction;
 use crate::limits::MemoryCharge;
-use crate::wire::Outcome;
 use crate::wire::backend::{self, Signal};
+use crate::wire::{Interrupt, Outcome};
 
 /// For all of a session's held cursors together.
 const MAX_HELD_SIZE: usize = 64 << 20;
@@ -47,12 +47,11 @@ impl HeldRows {
     /// `rows` is a result of [`Self::copy_rows`] in another process.
     pub fn restore(rows: &[u8], charge: MemoryCharge) -> Result<Rc<RefCell<Self>>, SqlError> {
         let held = Self::create_shared(rows.len(), charge);
-        held.borrow_mut().append_rows(rows);
-        held.borrow_mut().error.take().map_or(Ok(()), Err)?;
+        held.borrow_mut().append_rows(rows)?;
         Ok(held)
     }
 
-    pub fn append_rows(&mut self, rows: &[u8]) {
+    pub fn append_rows(&mut self, rows: &[u8]) -> Result<(), SqlError> {
         self.size += rows.len();
         if self.error.is_none() {
             self.error = self
@@ -60,6 +59,7 @@ impl HeldRows {
                 .map(|()| self.rows.extend_from_slice(rows))
                 .err();
         }
+        self.error.clone().map_or(Ok(()), Err)
     }
 
     fn reserve_memory(&mut self) -> Result<(), SqlError> {
@@ -101,8 +101,11 @@ impl Session {
             false,
         );
         self.end_implicit_transaction(StepOutput::Discard);
-        self.run_batch().await?;
-        held.borrow_mut().error.take().map_or(Ok(()), Err)?;
+        match (self.run_batch().await, held.borrow_mut().error.take()) {
+            // The session has canceled the query for that error.
+            (Ok(()) | Err(Interrupt::Error(_)), Some(error)) => return Err(error.into()),
+            (outcome, _) => outcome?,
+        }
         (portal.progress, portal.held_rows) = (Progress::Started(None), Some(held));
         Ok(())
     }

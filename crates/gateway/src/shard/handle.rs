@@ -304,6 +304,12 @@ impl SessionHandle {
         self.entry.is_cancel_requested.take()
     }
 
+    pub fn cancel_request(&self) {
+        (self.shard).update_router(self.database, |router, now| {
+            router.cancel_request(self.id, now)
+        });
+    }
+
     pub fn update_prepared_pin(&self, has_prepared_statement: bool) {
         self.shard.update_router(self.database, |router, _| {
             router.update_prepared_pin(self.id, has_prepared_statement);

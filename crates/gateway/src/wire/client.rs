@@ -11,7 +11,7 @@ use std::pin::Pin;
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use bytes::{Buf, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 use tenure_protocol::{SqlError, SqlState};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::{TcpStream, UnixStream};
@@ -216,6 +216,9 @@ impl Client {
                         body = charge.attach_to(body);
                         // The rest of the input would keep the whole allocation alive.
                         self.input = BytesMut::from(&self.input[..]);
+                    } else if self.has_input_grown {
+                        // A portal or a batch is charged for its slices, not for the buffer that they keep alive.
+                        body = Bytes::copy_from_slice(&body);
                     }
                     return Poll::Ready(Message::decode(tag, body));
                 }
@@ -314,4 +317,19 @@ impl Client {
 fn parse_header(input: &[u8]) -> Option<(u8, usize)> {
     let [tag, length @ ..] = *input.first_chunk::<HEADER_SIZE>()?;
     Some((tag, u32::from_be_bytes(length) as usize))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::limits::Limits;
+
+    #[tokio::test]
+    async fn small_message_does_not_keep_a_large_input_buffer() {
+        let input = io::Cursor::new(b"Q\0\0\0\x08END\0".repeat(5000));
+        let slot = Limits::new(1, 1 << 20).adopt_connection();
+        let mut client = Client::new(tokio::io::join(input, tokio::io::sink()), slot);
+        let message = std::future::poll_fn(|context| client.poll_message(context)).await;
+        assert!(matches!(message, Ok(Message::Query(sql)) if sql.is_unique()));
+    }
 }
