@@ -9,6 +9,8 @@
 **Fix.** The markers of tables and views record it, and the resolver derives it through expressions. Case conversions then use SQLite's ASCII
 functions. A regular expression that depends on case or classes is refused for non-ASCII text only.
 
+The first version let a column's collation override an explicit `COLLATE "default"`, which a tester of the fix (a model) found.
+
 **Cost.** Two optional fields in markers. A column that an earlier build declared has no trace of its collation, so it must be declared again.
 
 **Test.** The collation's case in `tests/postgres/cases/rare_forms.sql`.

@@ -9,8 +9,8 @@ A cast to `int[1][1]...` with 200,000 bounds ended it too.
 limit, and compiles it recursively without allocating, which is where the stack is checked. For the cast, the estimate of a tree's depth
 ignored `[1]`, which the lexer takes for a quoted name.
 
-**Fix.** A `VALUES` of over 100 rows that are not all constant gets an unused `WITH`, after which SQLite compiles every row in one loop. A patch applies
-the limit on terms to any recursive form that remains. Brackets count toward the depth.
+**Fix.** A `VALUES` of over 100 rows that are not all constant gets an unused `WITH`, after which SQLite compiles every row in one loop. A patch limits
+any recursive form that remains to 10,000 terms. The first limit was 500, which would have kept a schema with a longer legacy view from loading. Brackets count toward the depth.
 
 **Cost.** None for a list of constants and parameters.
 

@@ -1,7 +1,7 @@
 //! The views, checks and triggers that a released build stored give PostgreSQL's result or an error.
 
 use super::formats::{read_credentials, start_from_fixture};
-use crate::support::{get_sqlstate, query_integer};
+use crate::support::{TestCluster, get_sqlstate, query_integer};
 
 const FIXTURE: &str = "deaca46/killed-cluster.tar.xz";
 
@@ -53,4 +53,29 @@ async fn a_definition_with_incorrect_text_is_refused_until_it_is_created_again()
     client.batch_execute(sql).await.unwrap();
     let length = query_integer(&client, "SELECT length(code)::bigint FROM codes").await;
     assert_eq!(length.unwrap(), 3);
+}
+
+#[tokio::test]
+async fn imported_views_keep_their_sqlite_meaning() {
+    let cluster = TestCluster::start(&[]).await;
+    let path = cluster.get_data_path().join("legacy.db");
+    let sql = format!(
+        "CREATE VIEW numbers AS SELECT 0 {}; CREATE TABLE t (id INTEGER PRIMARY KEY); \
+         INSERT INTO t SELECT NULL FROM numbers; \
+         CREATE VIEW sample AS SELECT id FROM t WHERE id = abs(random() % 600) + 1",
+        "UNION ALL VALUES (1) ".repeat(600)
+    );
+    (rusqlite::Connection::open(&path)
+        .unwrap()
+        .execute_batch(&sql))
+    .unwrap();
+    let output = cluster
+        .run_cli(&["db", "import", "legacy", path.to_str().unwrap()])
+        .await;
+    assert!(output.status.success(), "{output:?}");
+    let client = cluster.connect(&read_credentials(&cluster, "legacy")).await;
+    for _ in 0..30 {
+        let row_count = query_integer(&client, "SELECT count(*) FROM sample").await;
+        assert_eq!(row_count.unwrap(), 1);
+    }
 }

@@ -60,12 +60,16 @@ pub const PATCHES: &[(&str, &str)] = &[
         "OP_Add, regVal, regArith, regArith",
         "subtracts ? OP_Subtract : $0",
     ),
-    // The next three patches draw a random value as often as PostgreSQL does. They search with this.
+    // The next four patches draw a random value as often as PostgreSQL does. They search with this. The
+    // translator's mask tells PostgreSQL's `random()` from the one in a legacy view or trigger.
     (
         "static int resolveFromTermToCte(",
         "static int findRandomCall(Walker *finder, Expr *part){ \
-           const char *name = part->op==TK_FUNCTION ? part->u.zToken : \"\"; \
-           return sqlite3_strnicmp(name, \"random\", 6)==0 || sqlite3_stricmp(name, \"gen_random_uuid\")==0 \
+           int isMasked = part->op==TK_BITAND && part->pRight->op==TK_INTEGER \
+             && !ExprHasProperty(part->pRight, EP_IntValue) \
+             && strcmp(part->pRight->u.zToken, \"9007199254740991\")==0; \
+           Expr *call = isMasked ? part->pLeft : part; \
+           return call->op==TK_FUNCTION && strcmp(call->u.zToken, isMasked ? \"random\" : \"gen_random_uuid\")==0 \
              ? WRC_Abort : WRC_Continue; \
          }\n\
          #define RANDOM_FINDER(visitSelect) \
@@ -85,6 +89,11 @@ pub const PATCHES: &[(&str, &str)] = &[
            return; \
          }",
     ),
+    // An `EXISTS` with a random condition does not become a join.
+    (
+        "&& !pSub->pSrc->a[0].fg.isSubquery\n       && pSub->pLimit==0",
+        "$0 && !sqlite3WalkExpr(RANDOM_FINDER(0), pSubWhere)",
+    ),
     // A `LATERAL` subquery is the argument of a function. No later table may repeat a random one.
     (
         "mPrior |= pNew->maskSelf;",
@@ -101,10 +110,10 @@ pub const PATCHES: &[(&str, &str)] = &[
            pCteUse->eM10d = M10d_Yes; \
          }",
     ),
-    // A `VALUES` list that mixes constant and other rows is compiled recursively, and was exempt from the
-    // limit on the terms of a compound query.
+    // A `VALUES` list that mixes constant and other rows is compiled recursively, and is exempt from the
+    // limit on the terms of a compound query. This many fit the stack.
     (
         "(p->selFlags & (SF_MultiValue|SF_Values))==0",
-        "(p->selFlags & SF_MultiValue)==0",
+        "($0 || ((p->selFlags & SF_MultiValue)==0 && cnt>10000))",
     ),
 ];

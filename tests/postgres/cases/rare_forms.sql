@@ -15,6 +15,7 @@ SELECT count(DISTINCT a.id), count(DISTINCT b.id) FROM users a JOIN users b ON r
 SELECT count(*) BETWEEN 1 AND 199 FROM users WHERE random() < rate;
 SELECT count(DISTINCT l.token) FROM users u, LATERAL (SELECT gen_random_uuid() AS token WHERE u.id > 0) l, generate_series(1, 3) n;
 SELECT count(*) BETWEEN 1 AND 199 FROM (SELECT a.id FROM users a, users b GROUP BY a.id HAVING random() < 0.5) s;
+SELECT count(*) FROM users a WHERE EXISTS (SELECT 1 FROM users b WHERE b.id <> a.id AND random() < 0.5);
 CREATE VIEW tokens AS SELECT id, gen_random_uuid() AS token FROM users;
 CREATE VIEW first_tokens AS SELECT * FROM tokens WHERE id <= 5;
 WITH w AS (SELECT * FROM first_tokens) SELECT count(DISTINCT token) FROM (SELECT token FROM w UNION ALL SELECT token FROM w) u;
@@ -71,6 +72,8 @@ CREATE VIEW word_view AS SELECT * FROM words;
 CREATE TABLE word_copy AS SELECT c_word || 'B' AS c_word, word FROM word_view;
 SELECT lower(c_word), upper(lower(word) || c_word), c_word ILIKE 'éa', c_word ILIKE 'Éa', lower(word), c_word ~ '^É.$' FROM words;
 SELECT lower(c_word COLLATE "default"), lower(CASE c_word WHEN word THEN word END), lower((SELECT c_word FROM words)) FROM word_view;
+SELECT c_word ILIKE 'é%' COLLATE "default", lower(c_word || 'É' COLLATE "default"), c_word ~* 'é' COLLATE "default", c_word ~ '\.' FROM words;
+SELECT lower(array_agg(c_word)::text) FROM words;
 SELECT lower(c_word), lower(word) FROM word_copy;
 SELECT lower(x) FROM (SELECT word AS x FROM words UNION ALL SELECT word COLLATE "C" FROM words) w;
 -- refused

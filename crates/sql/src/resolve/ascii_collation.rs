@@ -1,34 +1,63 @@
 //! PostgreSQL's `"C"` collation, under which only ASCII characters have a case or a class.
 
 use super::{Resolver, Result};
+use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind};
+use crate::types::Type;
 use crate::value::Value;
 
 /// The quotes tell it from SQLite's `BINARY`.
 pub(super) const ASCII_COLLATION: &[&str] = &["(", " COLLATE \"binary\")"];
 /// Returns an operand to the default collation.
-pub(super) const UNICODE_COLLATION: &[&str] = &["(+", ")"];
+pub(super) const UNICODE_COLLATION: &[&str] = &["((", "))"];
+
+/// The collation of a string, and where it comes from. A later variant overrides an earlier one.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Derivation {
+    ImplicitAscii,
+    ExplicitUnicode,
+    ExplicitAscii,
+}
+
+fn is_ascii(derivation: Option<Derivation>) -> bool {
+    derivation.is_some_and(|it| it != Derivation::ExplicitUnicode)
+}
 
 impl Resolver<'_> {
-    /// A string takes the collation from the strings that it is computed of.
     pub(super) fn has_ascii_collation(&self, value: &Expression) -> bool {
-        let operands = &value.operands[..];
-        let has_collation = |operand| self.has_ascii_collation(operand);
-        value.data_type.is_string()
-            && match &value.kind {
-                ExpressionKind::Syntax(ASCII_COLLATION) => true,
-                ExpressionKind::Syntax(UNICODE_COLLATION) => false,
-                ExpressionKind::Column(reference) => {
-                    (self.find_definition(*reference)).is_some_and(|it| it.has_ascii_collation)
-                }
-                ExpressionKind::Subquery(query) => {
-                    (query.columns.first()).is_some_and(|it| it.has_ascii_collation)
-                }
-                ExpressionKind::Case { has_subject: true } => {
-                    (operands[1..].chunks(2).filter_map(<[_]>::last)).any(has_collation)
-                }
-                _ => operands.iter().any(has_collation),
+        is_ascii(self.derive_collation([value]))
+    }
+
+    /// A string takes the collation from the strings that it is computed of.
+    fn derive_collation<'e>(
+        &self,
+        values: impl IntoIterator<Item = &'e Expression>,
+    ) -> Option<Derivation> {
+        let read_column = |column: &Column| {
+            column
+                .has_ascii_collation
+                .then_some(Derivation::ImplicitAscii)
+        };
+        let derive = |value: &Expression| match &value.kind {
+            ExpressionKind::Syntax(ASCII_COLLATION) => Some(Derivation::ExplicitAscii),
+            ExpressionKind::Syntax(UNICODE_COLLATION) => Some(Derivation::ExplicitUnicode),
+            ExpressionKind::Column(reference) => read_column(self.find_definition(*reference)?),
+            ExpressionKind::Subquery(query) => read_column(query.columns.first()?),
+            ExpressionKind::Case { has_subject: true } => {
+                let results = value.operands[1..].chunks(2).filter_map(<[_]>::last);
+                self.derive_collation(Vec::from_iter(results))
             }
+            _ => self.derive_collation(&value.operands),
+        };
+        let has_strings = |value: &&Expression| match value.data_type {
+            Type::Array(element) => element.is_string(),
+            other => other.is_string(),
+        };
+        values
+            .into_iter()
+            .filter(has_strings)
+            .filter_map(derive)
+            .max()
     }
 
     /// Adapts `call`, of the function or operator `name`, if an operand has the collation.
@@ -39,13 +68,14 @@ impl Resolver<'_> {
     ) -> Result<Expression> {
         let name = name.trim_start_matches('!');
         if !matches!(name, "lower" | "upper" | "~~*" | "~" | "~*")
-            || !call.operands.iter().any(|it| self.has_ascii_collation(it))
+            || !is_ascii(self.derive_collation(&call.operands))
         {
             return Ok(call);
         }
         let lacks_classes = |pattern: &Expression| {
             matches!(pattern.as_constant(), Some(Value::Text(text))
-                if !["\\", "[:", "(?"].iter().any(|syntax| text.contains(syntax)))
+                if !text.contains("[:") && !text.contains("(?")
+                    && !text.split('\\').skip(1).any(|escape| escape.starts_with(char::is_alphabetic)))
         };
         match (name, &mut call.kind, &mut call.operands[..]) {
             ("~", _, [_, pattern]) if lacks_classes(pattern) => {}

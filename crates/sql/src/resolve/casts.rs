@@ -69,10 +69,7 @@ impl Resolver<'_> {
         }
         let syntax: &[&str] = match &*fold_builtin_name(collation).to_ascii_lowercase() {
             name if is_ascii_collation(name) => ASCII_COLLATION,
-            "default" | "c.utf8" | "c.utf-8" => match self.has_ascii_collation(&operand) {
-                true => UNICODE_COLLATION,
-                false => return Ok(operand),
-            },
+            "default" | "c.utf8" | "c.utf-8" => UNICODE_COLLATION,
             "binary" => &["(", " COLLATE binary)"],
             "nocase" => &["(", " COLLATE nocase)"],
             "rtrim" => &["(", " COLLATE rtrim)"],

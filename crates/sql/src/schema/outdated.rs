@@ -105,8 +105,8 @@ fn has_corrected_form(source: &str) -> bool {
     let has_word = |word| tokens.iter().any(|token| token.matches_text(word));
     let is_corrected = |[first, second]: &[Token<'_>; 2]| {
         first.is_any(&["::", "AS"]) && second.matches_text("nchar")
-            || first.kind == Kind::Word && second.matches_text("ARRAY")
-            || second.kind == Kind::EscapeString && second.text.contains("\\v")
+            || first.kind == Kind::Word && !first.matches_text("AS") && second.matches_text("ARRAY")
+            || second.kind == Kind::EscapeString && second.text.replace("\\\\", "").contains("\\v")
             || second.kind == Kind::QuotedName && second.text.starts_with("[-")
             || first.is_any(&["char", "character"]) && second.is_string()
             || first.text == "\"time\"" && second.text == "("
