@@ -145,6 +145,15 @@ async fn a_schema_that_plain_sqlite_cannot_keep_is_reported_and_exported_exactly
         stderr.contains("warning: table \"times\" keeps Tenure's functions"),
         "{stderr}"
     );
+    let copy = import_copy(&cluster, "second", &path).await;
+    assert_eq!(
+        query_text(&copy, "SELECT time FROM times").await,
+        "2024-05-06 07:08:09.000001"
+    );
+    let insertion = copy
+        .batch_execute("INSERT INTO times VALUES ('2024-05-06')")
+        .await;
+    assert_eq!(support::get_sqlstate(&insertion), Some("23514"));
     let path = cluster.get_data_path().join("exact.db");
     export_database(&cluster, "shop", &path, &["--exact-schema"]).await;
     // An open WAL makes the import rebuild the schema in a copy.

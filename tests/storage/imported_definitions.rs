@@ -96,3 +96,29 @@ async fn a_file_that_is_being_migrated_is_imported_at_one_commit() {
         query_rows(&client, "TABLE t").await
     );
 }
+
+#[tokio::test]
+async fn a_definition_that_no_conversion_affects_is_imported() {
+    const SCHEMA: &str = "
+        CREATE TABLE users (id INTEGER PRIMARY KEY, active boolean);
+        CREATE INDEX active_users ON users (id) WHERE active = '1';
+        CREATE TABLE plans (user_id REFERENCES users, active text CHECK (active IN ('Y', 'N')));
+        CREATE INDEX users_plans ON plans (user_id) WHERE active = 'Y';
+        CREATE VIEW paying_users AS SELECT user_id FROM plans WHERE active = 'Y';
+        CREATE TABLE notes (id INTEGER PRIMARY KEY, body text, tag uuid);
+        INSERT INTO notes VALUES (1, 'first', 'a0eebc999c0b4ef8bb6d6bb9bd380a11'), (2, 'second', NULL);
+        CREATE VIEW contents AS SELECT * FROM notes;
+        CREATE VIRTUAL TABLE bodies USING fts5(body, content='contents', content_rowid='id');
+        INSERT INTO bodies (rowid, body) VALUES (1, 'first');
+        CREATE VIRTUAL TABLE tags USING fts5(tag, content='contents', content_rowid='id');
+        INSERT INTO tags (tags) VALUES ('rebuild')";
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    let path = create_foreign_file(&cluster, "foreign.db", SCHEMA);
+    let client = import_copy(&cluster, "foreign", Path::new(&path)).await;
+    for sql in [
+        "SELECT rowid FROM bodies WHERE bodies MATCH 'first OR second'",
+        "SELECT rowid FROM tags WHERE tags MATCH '9c0b'",
+    ] {
+        assert_eq!(query_rows(&client, sql).await, "1", "{sql}");
+    }
+}

@@ -11,9 +11,7 @@ use tenure_sql::portable::{
 };
 use tenure_sql::schema::invalidate_foreign_keys;
 
-use super::imported_indexes::{
-    count_orphans, list_full_text_indexes, list_stale_tables, run_full_text_command,
-};
+use super::imported_indexes::{count_orphans, list_full_text_indexes, list_stale_tables};
 use super::imported_values::{TableConversion, check_row_sizes};
 use super::schema_edit::{
     SchemaObject, list_objects, open_for_edits, quote_name, replace_definitions,
@@ -119,7 +117,7 @@ impl Conversion {
         if tables.is_empty() {
             return Ok(());
         }
-        let (orphan_counts, full_text_names) = (
+        let (orphan_counts, full_text_indexes) = (
             count_orphans(connection)?,
             list_full_text_indexes(connection, &tables)?,
         );
@@ -133,10 +131,9 @@ impl Conversion {
                 .all(|(new, old)| new <= old),
             "converting its values breaks a foreign key; declare one type for the columns at both ends"
         );
-        for name in full_text_names {
-            run_full_text_command(connection, &name, "rebuild")?;
-        }
-        Ok(())
+        full_text_indexes
+            .into_iter()
+            .try_for_each(|index| index.rebuild_if_changed(connection))
     }
 }
 

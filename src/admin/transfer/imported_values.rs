@@ -7,7 +7,9 @@ use rusqlite::functions::FunctionFlags;
 use rusqlite::types::{Value as SqliteValue, ValueRef};
 use rusqlite::{Connection, OptionalExtension};
 use tenure_engine::{Limits, convert_result, convert_value};
-use tenure_sql::portable::{TypedColumn, TypedTable, convert_imported_value, find_stale_literal};
+use tenure_sql::portable::{
+    TypedColumn, TypedTable, convert_imported_value, find_stale_literal, list_readable_names,
+};
 use tenure_sql::{Type, Value};
 
 use super::schema_edit::{SchemaObject, quote_name};
@@ -217,15 +219,15 @@ fn evaluate_default(connection: &Connection, column: &TypedColumn) -> Option<Sql
     connection.query_row(&sql, [], |row| row.get(0)).ok()
 }
 
-/// Returns the objects whose text contains the name of the table, or of a view that is one of them.
+/// Returns the objects that may read the table, or a view that is one of them.
 fn list_possible_readers<'a>(
     objects: &'a [SchemaObject],
     table_name: &str,
 ) -> Vec<&'a SchemaObject> {
-    let mut others = Vec::from_iter(objects.iter().map(|it| (it, it.sql.to_ascii_lowercase())));
+    let mut others = Vec::from_iter(objects.iter().map(|it| (it, list_readable_names(&it.sql))));
     let (mut names, mut readers) = (vec![table_name.to_ascii_lowercase()], Vec::new());
     while let Some(name) = names.pop() {
-        for (object, _) in others.extract_if(.., |(_, sql)| sql.contains(&name)) {
+        for (object, _) in others.extract_if(.., |(_, names)| names.contains(&name)) {
             names.extend((object.kind == "view").then(|| object.name.to_ascii_lowercase()));
             readers.push(object);
         }

@@ -240,11 +240,15 @@ pub fn find_stale_literal<'a>(sql: &'a str, column: &TypedColumn) -> Option<&'a 
             || token.is_any(&["IN", "IS", "NOT", "BETWEEN", "AND", "WHEN", "NEW", "OLD"])
     };
     let is_stale = |token: &&Token<'_>| {
-        token.kind == Kind::String
-            && matches!(
-                convert_imported_value(&Value::Text(unquote_text(token.text)), column),
-                Ok(Some(_))
-            )
+        if token.kind != Kind::String {
+            return false;
+        }
+        let text = unquote_text(token.text);
+        let value = match text.parse() {
+            Ok(number) if !matches!(column.affinity, "TEXT" | "BLOB") => Value::Integer(number),
+            _ => Value::Text(text),
+        };
+        matches!(convert_imported_value(&value, column), Ok(Some(_)))
     };
     let mut indexes = (0..tokens.len()).filter(|index| is_column(&tokens[*index]));
     let literal = indexes.find_map(|index| {
@@ -259,6 +263,26 @@ pub fn find_stale_literal<'a>(sql: &'a str, column: &TypedColumn) -> Option<&'a 
             .find(is_stale)
     });
     literal.map(|token| token.text)
+}
+
+/// Returns the lowercase names of the relations whose columns the definition `sql` may read. The
+/// expressions of a table or an index read only that table.
+pub fn list_readable_names(sql: &str) -> BTreeSet<String> {
+    let tokens = Vec::from_iter(Lexer::for_stored(sql));
+    let mut names = &tokens[..];
+    if tokens
+        .get(1)
+        .is_some_and(|it| it.is_any(&["TABLE", "INDEX", "UNIQUE"]))
+        && let Some(index) = tokens.windows(2).position(|it| it[1].matches_text("("))
+    {
+        names = &tokens[index..=index];
+    }
+    // SQLite also accepts a string as a name.
+    (names
+        .iter()
+        .filter(|it| it.is_name() || it.kind == Kind::String))
+    .map(|it| unquote_text(it.text).to_ascii_lowercase())
+    .collect()
 }
 
 /// Returns the module of a virtual table's definition.

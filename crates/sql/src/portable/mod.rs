@@ -11,5 +11,5 @@ pub use self::export::{
 };
 pub use self::import::{
     TypedColumn, TypedTable, apply_call_limits, convert_imported_value, find_content_table,
-    find_module_name, find_stale_literal, list_called_functions,
+    find_module_name, find_stale_literal, list_called_functions, list_readable_names,
 };
