@@ -12,6 +12,7 @@ use super::*;
 
 const CHANGE_COUNT: usize = 30;
 const COLUMN_NAMES: [&str; 8] = ["a", "b", "c", "d", "desc", "end", "key", "like"];
+const MARK_NAMES: [&str; 3] = ["mark", "label", "flag"];
 const TABLE_NAMES: [&str; 3] = ["t", "u", "e"];
 
 /// Types that show `values` as the same text.
@@ -45,6 +46,8 @@ struct Model {
     name: &'static str,
     columns: Vec<Column>,
     tax_default: u8,
+    /// The current name of `marks.mark`, which the trigger reads from a subquery on `events`.
+    mark_name: &'static str,
 }
 
 impl Model {
@@ -87,6 +90,7 @@ impl Model {
                 name: "t",
                 columns,
                 tax_default: 0,
+                mark_name: "mark",
             },
             sql,
         )
@@ -99,7 +103,7 @@ impl Model {
             self.columns[index].clone(),
             *COLUMN_NAMES.choose(random).unwrap(),
         );
-        let action = match random.random_range(0..9) {
+        let action = match random.random_range(0..12) {
             0 => format!(
                 "ALTER id TYPE {}",
                 FAMILIES[0].types.choose(random).unwrap()
@@ -140,6 +144,17 @@ impl Model {
                 self.tax_default = random.random();
                 format!("ALTER tax SET DEFAULT {}", self.tax_default)
             }
+            9 => {
+                let old_name =
+                    std::mem::replace(&mut self.mark_name, MARK_NAMES.choose(random).unwrap());
+                return format!("ALTER TABLE marks RENAME {old_name} TO {}", self.mark_name);
+            }
+            10 | 11 => {
+                return format!(
+                    "ALTER TABLE events ADD {} int DEFAULT 1001",
+                    MARK_NAMES.choose(random).unwrap()
+                );
+            }
             _ => format!(
                 "ALTER \"{name}\" TYPE {}",
                 family.types.choose(random).unwrap()
@@ -153,6 +168,7 @@ impl Model {
         let table = self.name;
         let mut checks = vec![
             ("PRAGMA integrity_check".to_owned(), "ok".to_owned()),
+            ("INSERT INTO marks VALUES (1001), (7); INSERT INTO events VALUES (1001); TABLE marks".to_owned(), "7".to_owned()),
             (
                 format!(
                     "UPDATE {table} SET tax = 1000 + id; INSERT INTO events VALUES (1001); SELECT tax FROM {table} ORDER BY id"
@@ -192,7 +208,8 @@ impl Model {
 #[tokio::test]
 async fn schema_changes_exports_and_imports_keep_the_data() {
     const TRIGGER: &str =
-        "CREATE TABLE events (tax int); CREATE TRIGGER reset_tax AFTER INSERT ON events BEGIN
+        "CREATE TABLE events (tax int); CREATE TABLE marks (mark int); CREATE TRIGGER reset_tax AFTER INSERT ON events BEGIN
+        DELETE FROM marks WHERE EXISTS (SELECT 1 FROM events WHERE tax = mark);
         UPDATE t SET tax = DEFAULT WHERE EXISTS (SELECT 1 FROM events e WHERE e.tax = t.tax); END";
     let cluster = TestCluster::start(&["--compute", "small=1"]).await;
     let seed_count = std::env::var("TENURE_SCHEMA_SEED_COUNT").map_or(12, |it| it.parse().unwrap());

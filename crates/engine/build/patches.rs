@@ -36,6 +36,16 @@ pub const PATCHES: &[(&str, &str)] = &[
          qsort(apTab, nTab, sizeof(Table*), compareTableNames); \
          for(iTab=0; iTab<nTab; iTab++){ Table *pTab = apTab[iTab]; const char *zType;",
     ),
+    // Check all `RESTRICT` keys to a row before the action of another key can change its children.
+    (
+        "if( aChange==0 || fkParentIsModified(pTab, pFKey, aChange, bChngRowid) ){",
+        "if( pFKey->aAction[pChanges!=0]!=OE_Restrict ) continue; \
+         $0 Trigger *check = fkActionTrigger(pParse, pTab, pFKey, pChanges); \
+           if( check ) sqlite3CodeRowTriggerDirect(pParse, check, pTab, regOld, OE_Abort, 0); \
+         } } \
+         for(pFKey = sqlite3FkReferences(pTab); pFKey; pFKey=pFKey->pNextTo){ \
+           if( pFKey->aAction[pChanges!=0]==OE_Restrict ) continue; $0",
+    ),
     // A seek-scan omits the second pass that `NULLS LAST` needs.
     ("nInMul<2 && OptimizationEnabled(db, SQLITE_SeekScan)", "0"),
     // To estimate a row count, the planner would call a function with arguments that it has converted to

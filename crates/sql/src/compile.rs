@@ -114,11 +114,11 @@ pub(crate) fn compile_trigger_statement(
     table: &Relation,
     stored_in: Namespace,
     schema: Schema<'_>,
-) -> Result<(String, bool), SqlError> {
+) -> Result<TriggerSql, SqlError> {
     let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
     let statement = resolver.resolve_statement(&parse_data_statement(source)?)?;
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
-    Ok((sql, resolver.has_local_time_literal))
+    Ok(TriggerSql::new(sql, &resolver))
 }
 
 /// Like [`compile_trigger_statement`], for the `WHEN` clause.
@@ -127,11 +127,31 @@ pub(crate) fn compile_trigger_condition(
     table: &Relation,
     stored_in: Namespace,
     schema: Schema<'_>,
-) -> Result<(String, bool), SqlError> {
+) -> Result<TriggerSql, SqlError> {
     let mut resolver = create_trigger_resolver(source, table, stored_in, schema);
     let condition = resolver.resolve_standalone(&parse_expression(source)?, Some(Type::Bool))?;
     let sql = resolver.generate_sql(|generator| generator.render_expression(&condition))?;
-    Ok((sql, resolver.has_local_time_literal))
+    Ok(TriggerSql::new(sql, &resolver))
+}
+
+/// The condition or the statements of a trigger, in SQLite's dialect.
+#[derive(Default)]
+pub(crate) struct TriggerSql {
+    pub sql: String,
+    /// The value of a literal depends on the clock or on the session's time zone.
+    pub has_session_literal: bool,
+    pub relations: Vec<std::sync::Arc<Relation>>,
+}
+
+impl TriggerSql {
+    fn new(sql: String, resolver: &Resolver<'_>) -> Self {
+        let sources = resolver.sources.iter().filter(|it| !it.is_derived);
+        Self {
+            sql,
+            has_session_literal: resolver.has_local_time_literal,
+            relations: sources.map(|it| it.relation.clone()).collect(),
+        }
+    }
 }
 
 fn create_trigger_resolver<'a>(

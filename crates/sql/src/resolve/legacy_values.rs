@@ -1,6 +1,8 @@
 //! Checks the values of legacy columns, which have no check of their own.
 
 use super::Resolver;
+use crate::lexer::Lexer;
+use crate::quoting::unquote_text;
 use crate::schema::{Column, RelationKind};
 use crate::tree::{Expression, ExpressionKind};
 use crate::types::Type;
@@ -14,6 +16,7 @@ impl Resolver<'_> {
                 .and_then(|it| self.find_definition(it));
             let other = &operands[1 - index];
             column.is_some_and(|it| it.is_legacy)
+                && !self.is_index_predicate(&operands[*index], other)
                 && !other.is_volatile()
                 && !other.contains(|it| {
                     matches!(
@@ -23,6 +26,24 @@ impl Resolver<'_> {
                             | ExpressionKind::Aggregate(_)
                     )
                 })
+        })
+    }
+
+    /// Returns whether a partial index compares `column` with the constant `value`. The schema then defines
+    /// the form of that value, and SQLite uses the index only for the same comparison.
+    fn is_index_predicate(&self, column: &Expression, value: &Expression) -> bool {
+        let (Some(reference), Some(value)) = (column.as_column(), value.as_constant()) else {
+            return false;
+        };
+        let relation = &self.sources[reference.source].relation;
+        let name = relation.columns[reference.index].get_stored_name();
+        relation.index_predicates.iter().any(|sql| {
+            let literal = value.to_sql_literal();
+            Vec::from_iter(Lexer::for_stored(sql)).split(|it| it.is_any(&["AND", "OR"])).any(|term| {
+                term.iter().any(|it| it.is_name() && unquote_text(it.text).eq_ignore_ascii_case(name))
+                    // A predicate that lists the other forms itself repeats the literal.
+                    && term.iter().filter(|it| it.text.eq_ignore_ascii_case(&literal)).count() == 1
+            })
         })
     }
 

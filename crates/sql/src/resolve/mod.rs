@@ -95,7 +95,7 @@ pub(crate) struct Resolver<'a> {
     pub foldable_branch_types: Option<HashSet<Type>>,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
-    sources: Vec<Source>,
+    pub sources: Vec<Source>,
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
     /// The enclosing queries, innermost last. Never empty.

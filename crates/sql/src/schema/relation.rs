@@ -21,6 +21,8 @@ pub struct Relation {
     pub unique_keys: Vec<UniqueKey>,
     /// The leading plain columns of each index that is not partial.
     pub indexes: Vec<Vec<IndexColumn>>,
+    /// The condition of each partial index, in SQLite's dialect.
+    pub index_predicates: Vec<String>,
     pub has_rowid: bool,
     pub has_triggers: bool,
 }
@@ -159,6 +161,7 @@ impl Relation {
             columns,
             unique_keys: Vec::new(),
             indexes: Vec::new(),
+            index_predicates: Vec::new(),
             has_rowid: false,
             has_triggers: false,
         }
@@ -191,6 +194,11 @@ impl Relation {
             indexes: (indexes.clone().filter(|index| index.predicate.is_none()))
                 .map(|index| index.keys.iter().map_while(find_column).collect())
                 .collect(),
+            index_predicates: Vec::from_iter(
+                indexes
+                    .clone()
+                    .filter_map(|it| Some(it.predicate.as_ref()?.sql.clone())),
+            ),
             unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
             has_rowid: table.has_rowid,
             ..Self::new(
@@ -206,20 +214,19 @@ impl Relation {
         (self.columns.iter()).position(|column| column.matches_name(name))
     }
 
-    /// Returns the relation as the source of a trigger with `rename` knows it.
+    /// Returns the relation as the source of a trigger with `rename` knows it. Other columns are hidden.
     pub(crate) fn with_source_names(&self, rename: &Rename) -> Self {
         let mut relation = self.clone();
         relation.source_name = Some(rename.source_name.clone());
         relation.ignores_case = true;
         for column in &mut relation.columns {
-            let is_own = |name: &String| name.eq_ignore_ascii_case(&column.name);
-            let name = match rename.columns.iter().find(|(_, stored)| is_own(stored)) {
-                Some((name, _)) => name.clone(),
-                // The source means another column by this name.
-                None if rename.columns.iter().any(|(name, _)| is_own(name)) => {
-                    format!("{} (added)", column.name)
+            let name = match rename.find_source_name(&column.name) {
+                Some(name) if *name == column.name => continue,
+                Some(name) => name.clone(),
+                None => {
+                    column.is_hidden = true;
+                    rename.format_added_name(&column.name)
                 }
-                None => continue,
             };
             column.stored_name = Some(std::mem::replace(&mut column.name, name));
             column.ignores_case = true;

@@ -70,12 +70,22 @@ fn restrict_applies_before_another_keys_action() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_restrict_applies_to_a_cascaded_delete() {
-    let sql = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
-        CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES p ON DELETE CASCADE);
-        INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1); DELETE FROM g";
-    check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
+fn restrict_applies_to_cascades_triggers_and_updates() {
+    let schema = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT ON UPDATE RESTRICT, b int REFERENCES p ON DELETE CASCADE,
+            FOREIGN KEY (a) REFERENCES p ON UPDATE CASCADE);
+        INSERT INTO g VALUES (1), (2); INSERT INTO p VALUES (1), (2); INSERT INTO c VALUES (1, 1), (NULL, 2);
+        CREATE TABLE e (id int); CREATE TRIGGER purge AFTER INSERT ON e BEGIN DELETE FROM p WHERE id = new.id; END";
+    check_steps(
+        "PRAGMA foreign_keys = ON",
+        &[
+            (schema, ""),
+            ("DELETE FROM g", "23503"),
+            ("INSERT INTO e VALUES (1)", "23503"),
+            ("UPDATE g SET id = 3 WHERE id = 1", "23503"),
+            ("DELETE FROM g WHERE id = 2; TABLE c", "1|1"),
+        ],
+    );
 }
 
 /// Each row has the same two values, in forms that Tenure 0.1.0 could store.
@@ -125,4 +135,26 @@ fn known_issue_a_unique_key_refuses_a_legacy_value_in_another_form() {
         OTHER_FORMS,
         &[("INSERT INTO t (at) VALUES ('2024-05-06')", "23505")],
     );
+}
+
+#[test]
+fn a_partial_index_on_a_legacy_timestamp_is_usable() {
+    check_steps(
+        "CREATE TABLE t (k int, valid_to datetime); INSERT INTO t VALUES (5, '9999-12-31 00:00:00'), (5, '2024-05-06');
+         CREATE UNIQUE INDEX i ON t (k) WHERE valid_to = '9999-12-31 00:00:00'",
+        &[
+            ("SELECT k FROM t WHERE k = 5 AND valid_to = '2024-05-06 00:00:00'", "5"),
+            ("SELECT k FROM t INDEXED BY i WHERE k = 5 AND valid_to = '9999-12-31 00:00:00'", "5"),
+        ],
+    );
+}
+
+#[test]
+#[should_panic(expected = "expected: 23503")]
+fn known_issue_restrict_applies_before_the_cascade_of_another_parent() {
+    let sql = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
+        CREATE TABLE q (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
+        CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES q ON DELETE CASCADE);
+        INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO q VALUES (1); INSERT INTO c VALUES (1, 1); DELETE FROM g";
+    check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
 }

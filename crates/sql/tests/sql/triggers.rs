@@ -79,3 +79,86 @@ fn a_change_that_a_trigger_cannot_follow_is_refused() {
         ],
     );
 }
+
+#[test]
+fn a_new_column_captures_no_name_of_a_trigger() {
+    const SCHEMA: &str = "CREATE TABLE orders (account int); CREATE TABLE closed (id int); CREATE TABLE runs (n int);
+        CREATE VIEW recent AS SELECT id FROM closed; INSERT INTO orders VALUES (1), (2); INSERT INTO closed VALUES (1)";
+    const ADD: &str = "ALTER TABLE closed ADD account int DEFAULT 1";
+    for (source, change) in [
+        ("closed", ADD),
+        ("(SELECT * FROM closed) c", ADD),
+        (
+            "closed",
+            &format!("ALTER TABLE orders RENAME account TO owner; {ADD}"),
+        ),
+        (
+            "closed",
+            "ALTER TABLE closed ADD x int DEFAULT 1; ALTER TABLE closed RENAME x TO account",
+        ),
+        (
+            "closed NATURAL JOIN runs",
+            "ALTER TABLE closed ADD x int; ALTER TABLE runs ADD x int",
+        ),
+        (
+            "recent",
+            "CREATE OR REPLACE VIEW recent AS SELECT id, id AS account FROM closed",
+        ),
+        (
+            "closed",
+            "DROP TABLE closed CASCADE; CREATE TABLE closed (id int, account int); INSERT INTO closed VALUES (1, 1)",
+        ),
+    ] {
+        let trigger = format!(
+            "CREATE TRIGGER purge AFTER INSERT ON runs BEGIN
+            DELETE FROM orders WHERE EXISTS (SELECT 1 FROM {source} WHERE id = account); END"
+        );
+        check_steps(
+            "",
+            &[
+                (SCHEMA, ""),
+                (&trigger, ""),
+                (change, ""),
+                ("INSERT INTO runs VALUES (1); TABLE orders", "2"),
+            ],
+        );
+    }
+}
+
+#[test]
+fn the_name_of_a_missing_column_does_not_bind_to_an_outer_query() {
+    check_steps("", &[
+        (ORDERS, ""),
+        ("CREATE TRIGGER purge AFTER INSERT ON events BEGIN DELETE FROM orders WHERE id IN (SELECT id FROM copies); END;
+          DROP TABLE copies; CREATE TABLE copies (other int); INSERT INTO copies VALUES (7)", ""),
+        ("INSERT INTO events VALUES (1)", "42703"),
+    ]);
+}
+
+#[test]
+fn a_star_follows_columns_that_are_added_in_separate_steps() {
+    for condition in ["true", "at > '2020-01-01'"] {
+        let schema = format!("CREATE TABLE live (a int, at timestamptz); CREATE TABLE archive (a int, at timestamptz);
+            INSERT INTO live VALUES (1, now());
+            CREATE TRIGGER g BEFORE DELETE ON live BEGIN INSERT INTO archive SELECT * FROM live WHERE a = old.a AND {condition}; END");
+        check_steps(
+            "",
+            &[
+                (&schema, ""),
+                (
+                    "ALTER TABLE live ADD note text DEFAULT 'x'; ALTER TABLE live RENAME a TO b; ALTER TABLE live ADD n int DEFAULT 7",
+                    "",
+                ),
+                (
+                    "ALTER TABLE archive ADD note text; ALTER TABLE archive RENAME a TO b",
+                    "",
+                ),
+                ("DELETE FROM live", "42601"),
+                (
+                    "ALTER TABLE archive ADD n int; DELETE FROM live; SELECT b, note, n FROM archive",
+                    "1|x|7",
+                ),
+            ],
+        );
+    }
+}

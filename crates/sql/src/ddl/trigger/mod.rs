@@ -2,6 +2,7 @@
 
 mod refresh;
 mod rename;
+mod source;
 mod temp;
 
 use tenure_protocol::{SqlError, SqlState};
@@ -13,11 +14,11 @@ pub(crate) use self::temp::check_temp_triggers;
 use self::temp::find_table_rowid;
 use super::names::{NewName, create_missing_error, get_relation, qualify_name};
 use super::script::Script;
-use crate::compile::{compile_trigger_condition, compile_trigger_statement};
+use crate::compile::{TriggerSql, compile_trigger_condition, compile_trigger_statement};
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::schema::definition::{Parser, TriggerDefinition, join_names};
+use crate::schema::definition::{Parser, Rename, TriggerDefinition, join_names};
 use crate::schema::{Namespace, Relation, Schema};
 
 pub(super) fn create_trigger(
@@ -72,10 +73,23 @@ pub(super) fn create_trigger(
     let source = parser
         .capture_expression(|parser| take_action(parser).map(drop))?
         .sql;
+    let action = translate_action(&source, &table, namespace, script.schema, None)?;
+    let mut renames: Vec<Rename> = Vec::new();
+    for relation in &action.relations {
+        if !renames
+            .iter()
+            .any(|it| it.is_of(relation.namespace, &relation.name))
+            && let Some(stored) = script
+                .schema
+                .find_relation(Some(relation.namespace), &relation.name)?
+        {
+            renames.push(Rename::from_relation(&stored));
+        }
+    }
     let definition = TriggerDefinition {
-        action: translate_action(&source, &table, namespace, script.schema)?.sql,
+        action: action.sql,
         source,
-        renames: Vec::new(),
+        renames,
         table_rowid: match namespace == table.namespace {
             true => None,
             false => find_table_rowid(script.schema, &table.name)?,
@@ -98,25 +112,20 @@ pub(super) fn create_trigger(
     ))
 }
 
-/// The condition and the body of a trigger, in SQLite's dialect.
-#[derive(Default)]
-struct Action {
-    sql: String,
-    /// The value of a literal depends on the clock or on the session's time zone.
-    has_session_literal: bool,
-}
-
+/// With `error`, the body raises it before its first statement.
 fn translate_action(
     source: &str,
     table: &Relation,
     namespace: Namespace,
     schema: Schema<'_>,
-) -> Result<Action, SqlError> {
+    error: Option<&SqlError>,
+) -> Result<TriggerSql, SqlError> {
     let (condition, statements) = take_action(&mut Parser::for_client(source))?;
-    let mut action = Action::default();
-    let mut append = |prefix: &str, (sql, has_session_literal): (String, bool), suffix: &str| {
-        action.sql.extend([prefix, &sql, suffix]);
-        action.has_session_literal |= has_session_literal;
+    let mut action = TriggerSql::default();
+    let mut append = |prefix: &str, part: TriggerSql, suffix: &str| {
+        action.sql.extend([prefix, &part.sql, suffix]);
+        action.has_session_literal |= part.has_session_literal;
+        action.relations.extend(part.relations);
     };
     if let Some(condition) = condition {
         append(
@@ -125,7 +134,11 @@ fn translate_action(
             " ",
         );
     }
-    append("BEGIN", Default::default(), "\n");
+    append("BEGIN", TriggerSql::default(), "\n");
+    if let Some(error) = error {
+        let call = super::render_error(error.state, &error.message);
+        append(&format!("  SELECT {call}"), TriggerSql::default(), ";\n");
+    }
     for statement in statements {
         append(
             "  ",

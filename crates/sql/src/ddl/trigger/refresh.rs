@@ -5,15 +5,14 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::{Action, translate_action};
-use crate::ddl::dependencies::{find_trigger_namespace, list_dependents};
-use crate::ddl::names::get_relation;
+use super::source::{has_star, translate_stored_source};
+use crate::ddl::dependencies::list_dependents;
 use crate::ddl::script::Script;
 use crate::ddl::table::add_null_orders;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, quote_string};
-use crate::schema::definition::{MARKER_PREFIX, QualifiedName, TriggerDefinition};
-use crate::schema::{Column, ObjectKind, Relation, Schema, SchemaCache, StoredObject};
+use crate::schema::definition::{MARKER_PREFIX, TriggerDefinition};
+use crate::schema::{Column, ObjectKind, Relation, StoredObject};
 
 /// `object` becomes `new_relation`. It had `old_relation`, unless the statement creates it.
 pub(in crate::ddl) fn refresh_triggers(
@@ -23,27 +22,31 @@ pub(in crate::ddl) fn refresh_triggers(
     new_relation: &Relation,
 ) -> Result<(), SqlError> {
     for trigger in list_dependents(script.schema, ObjectKind::Trigger, object)? {
-        if let Some(definition) = TriggerDefinition::parse_stored(&trigger.sql)
-            && retranslate_trigger(
-                script,
-                &trigger,
-                &definition,
-                definition.clone(),
-                new_relation,
-            )?
-        {
-            continue;
+        if let Some(old) = TriggerDefinition::parse_stored(&trigger.sql) {
+            let mut new = old.clone();
+            for column in old_relation.iter().flat_map(|it| &it.columns) {
+                if new_relation.find_column(&column.name).is_none() {
+                    (new.renames.iter_mut())
+                        .filter(|it| it.is_of(object.namespace, &object.name))
+                        .for_each(|it| it.rename_column(&column.name, ""));
+                }
+            }
+            if retranslate_trigger(script, &trigger, &old, new, new_relation)? {
+                continue;
+            }
+            if has_star(&old.source)
+                && old_relation.is_some_and(|it| {
+                    pair_columns(it, new_relation).count() < new_relation.columns.len()
+                })
+            {
+                return Err(create_dependency_error("the columns", object, &trigger));
+            }
         }
         let Some(old_relation) = old_relation else {
             continue;
         };
         if let Some(subject) = find_outdated_part(&trigger, old_relation, new_relation) {
-            let message =
-                format!("cannot change {subject} of {object} because {trigger} may depend on it");
-            return Err(
-                SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
-                    .with_hint("Drop the trigger first, and create it again afterwards."),
-            );
+            return Err(create_dependency_error(&subject, object, &trigger));
         }
         let sql = add_null_orders(&trigger.sql);
         if sql != trigger.sql
@@ -66,15 +69,20 @@ pub(super) fn retranslate_trigger(
     mut new: TriggerDefinition,
     relation: &Relation,
 ) -> Result<bool, SqlError> {
-    let Some(action) = translate_stored_source(script.schema, trigger, old, &new, Some(relation))?
+    let Some((action, renames)) =
+        translate_stored_source(script.schema, trigger, old, &new, Some(relation))?
     else {
         return Ok(false);
     };
-    new.action = action.sql;
-    if action.has_session_literal {
+    (new.action, new.renames) = (action.sql, renames);
+    if action.has_session_literal && new.action != old.action {
         match translate_stored_source(script.schema, trigger, old, old, None)? {
-            Some(unchanged) if unchanged.sql == old.action => {}
-            unchanged => return Ok(unchanged.is_some_and(|it| it.sql == new.action)),
+            Some((unchanged, _)) if unchanged.sql == old.action => {}
+            // The change does not affect the text, which keeps the values of its literals.
+            Some((unchanged, _)) if unchanged.sql == new.action => {
+                new.action.clone_from(&old.action)
+            }
+            _ => return Ok(false),
         }
     }
     if new.render_action() != old.render_action() {
@@ -90,58 +98,14 @@ pub(super) fn retranslate_trigger(
     Ok(true)
 }
 
-/// Translates the source of `new` under the names that it was written for. `old` is what `trigger` has.
-pub(super) fn translate_stored_source(
-    schema: Schema<'_>,
+pub(super) fn create_dependency_error(
+    subject: &str,
+    object: &StoredObject,
     trigger: &StoredObject,
-    old: &TriggerDefinition,
-    new: &TriggerDefinition,
-    changed_relation: Option<&Relation>,
-) -> Result<Option<Action>, SqlError> {
-    let (cache, namespace) = (
-        SchemaCache::default(),
-        find_trigger_namespace(schema, trigger)?,
-    );
-    let schema = schema.with_cache(&cache);
-    if let Some(relation) = changed_relation {
-        schema.replace_relation(relation.clone())?;
-    }
-    let mut renamed_relations = Vec::new();
-    for rename in &new.renames {
-        let Some(relation) =
-            schema.find_relation(Some(rename.get_namespace()), &rename.stored_name)?
-        else {
-            return Ok(None);
-        };
-        renamed_relations.push(relation.with_source_names(rename));
-    }
-    renamed_relations
-        .into_iter()
-        .try_for_each(|it| schema.replace_relation(it))?;
-    let own_rename = old
-        .renames
-        .iter()
-        .find(|it| it.is_of(namespace, &trigger.table_name));
-    let name = QualifiedName {
-        namespace: Some(namespace),
-        name: own_rename
-            .map_or(&trigger.table_name, |it| &it.source_name)
-            .clone()
-            .into(),
-    };
-    let action = get_relation(schema, &name)
-        .and_then(|table| translate_action(&new.source, &table, trigger.namespace, schema));
-    match action {
-        // The other classes are failures of this statement, such as a timeout.
-        Err(error)
-            if ["0A", "22", "42"]
-                .iter()
-                .any(|class| error.state.to_string().starts_with(class)) =>
-        {
-            Ok(None)
-        }
-        action => action.map(Some),
-    }
+) -> SqlError {
+    let message = format!("cannot change {subject} of {object} because {trigger} may depend on it");
+    SqlError::new(SqlState::DEPENDENT_OBJECTS_STILL_EXIST, message)
+        .with_hint("Drop the trigger first, and create it again afterwards.")
 }
 
 fn pair_columns<'a>(

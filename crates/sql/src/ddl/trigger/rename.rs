@@ -2,14 +2,15 @@
 
 use tenure_protocol::SqlError;
 
-use super::refresh::retranslate_trigger;
+use super::refresh::{create_dependency_error, retranslate_trigger};
+use super::source::has_star;
 use crate::ddl::dependencies::list_dependents;
 use crate::ddl::outline::Outline;
 use crate::ddl::script::Script;
 use crate::errors::create_unsupported_error;
 use crate::quoting::quote_name;
-use crate::schema::definition::{Rename, TriggerDefinition};
-use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
+use crate::schema::definition::TriggerDefinition;
+use crate::schema::{ObjectKind, Relation, StoredObject};
 
 /// Renames each alias `new_name` in the definitions that use `table`. SQLite replaces the qualifiers of
 /// a renamed table's columns without checking that they still denote it.
@@ -81,40 +82,18 @@ pub(in crate::ddl) fn record_rename(
             continue;
         };
         let mut new = old.clone();
-        let earlier = new
-            .renames
-            .extract_if(.., |it| it.is_of(table.namespace, &table.name))
-            .next();
-        let mut rename = earlier.unwrap_or_else(|| Rename {
-            is_temp: table.namespace == Namespace::Temp,
-            source_name: table.name.clone(),
-            stored_name: String::new(),
-            columns: Vec::new(),
-        });
-        rename.stored_name.clone_from(&relation.name);
-        if let Some((name, new_name)) = column_names {
-            let earlier = rename
-                .columns
-                .extract_if(.., |(_, it)| it.eq_ignore_ascii_case(name))
-                .next();
-            // A column that has been dropped since may have had the new name.
-            rename
-                .columns
-                .retain(|(_, it)| !it.eq_ignore_ascii_case(new_name));
-            let source_name = match earlier {
-                Some((source_name, _)) => Some(source_name),
-                None => rename
-                    .columns
-                    .iter()
-                    .all(|(it, _)| !it.eq_ignore_ascii_case(name))
-                    .then(|| name.to_owned()),
-            };
-            rename
-                .columns
-                .extend(source_name.map(|it| (it, new_name.to_owned())));
+        for rename in &mut new.renames {
+            if rename.is_of(table.namespace, &table.name) {
+                rename.stored_name.clone_from(&relation.name);
+                if let Some((name, new_name)) = column_names {
+                    rename.rename_column(name, new_name);
+                }
+            }
         }
-        new.renames.push(rename);
-        retranslate_trigger(script, &trigger, &old, new, relation)?;
+        // Without a translation the trigger loses its source, and `*` could follow no later change.
+        if !retranslate_trigger(script, &trigger, &old, new, relation)? && has_star(&old.source) {
+            return Err(create_dependency_error("a name", table, &trigger));
+        }
     }
     Ok(())
 }

@@ -2,7 +2,7 @@
 
 use tenure_protocol::{SqlError, SqlState};
 
-use super::refresh::translate_stored_source;
+use super::source::translate_stored_source;
 use crate::schema::definition::TriggerDefinition;
 use crate::schema::{Namespace, Relation, Schema};
 
@@ -25,7 +25,7 @@ pub(crate) fn check_temp_triggers(schema: Schema<'_>, target: &Relation) -> Resu
         let is_on_target = trigger.table_name.eq_ignore_ascii_case(&target.name);
         let mut is_outdated = is_on_target
             && translate_stored_source(schema, &trigger, &definition, &definition, None)?
-                .is_some_and(|it| !it.has_session_literal && it.sql != definition.action);
+                .is_some_and(|(it, _)| !it.has_session_literal && it.sql != definition.action);
         // `VACUUM` only lowers the rowid of a table, and a rebuild leaves the old one unused.
         if let (Some(rowid), Namespace::Main) = (definition.table_rowid, target.namespace)
             && find_table_rowid(schema, &trigger.table_name)?.is_none_or(|it| it > rowid)

@@ -54,7 +54,7 @@ pub(crate) struct Marker {
     /// Before an expression or a query: what the client wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
-    /// Before the action of a trigger: the renames since `source` was written.
+    /// Before the action of a trigger: what the names in `source` denote.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub renames: Vec<Rename>,
     /// Before the action of a trigger: the CRC-32 of the text that was generated from `source`.
