@@ -70,7 +70,21 @@ pub static COLLATIONS: &[Collation] = &[
         name: INTERVAL_COLLATION,
         compare: |left, right, _| crate::datetime::compare_intervals(left, right),
     },
+    Collation {
+        name: LEGACY_TIMESTAMP_COLLATION,
+        compare: |left, right, _| get_timestamp_key(left).cmp(get_timestamp_key(right)),
+    },
 ];
+
+/// Equates the forms of a timestamp that SQLite's functions produce. No stored definition uses it.
+pub(crate) const LEGACY_TIMESTAMP_COLLATION: &str = "tenure_timestamp";
+
+fn get_timestamp_key(text: &str) -> impl Iterator<Item = u8> {
+    (text
+        .trim_end_matches(['Z', '0', '.', ':', ' ', 'T'])
+        .bytes())
+    .map(|byte| if byte == b'T' { b' ' } else { byte })
+}
 
 pub static FUNCTIONS: LazyLock<Vec<&Function>> =
     LazyLock::new(|| LEGACY_FUNCTIONS.iter().chain(TYPED_FUNCTIONS).collect());

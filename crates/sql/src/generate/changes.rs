@@ -128,6 +128,7 @@ impl Generator<'_> {
         {
             checks.push(self.render_duplicate_check(source, column_indexes, upsert));
         }
+        checks.extend(self.render_legacy_key_checks(source, column_indexes));
         match upserts {
             _ if !checks.is_empty() => format!(
                 " ({names}) WITH tenure_rows({names}) AS MATERIALIZED ({query}) \

@@ -11,6 +11,9 @@ pub(crate) const OMITTED_NULL_ORDER: &str = "/*tenure:not null*/";
 
 impl Generator<'_> {
     pub fn render_expression(&self, expression: &Expression) -> String {
+        if let Some(sql) = self.render_legacy_search(expression) {
+            return self.charge_text(sql);
+        }
         let operands = &expression.operands[..];
         self.charge_text(match &expression.kind {
             ExpressionKind::Constant(value) => value.to_sql_literal(),
@@ -118,7 +121,8 @@ impl Generator<'_> {
     fn render_aggregate(&self, aggregate: &Aggregate, operands: &[Expression]) -> String {
         let mut arguments = self.render_each(operands);
         if let Some(first) = arguments.first_mut().filter(|_| aggregate.is_distinct) {
-            *first = operands[0].data_type.collate(std::mem::take(first));
+            let key = operands[0].data_type.collate(std::mem::take(first));
+            *first = self.convert_legacy_column(&operands[0], key);
         }
         let mut order = String::new();
         append_clause(&mut order, "ORDER BY", &self.render_order(&aggregate.order));
@@ -138,7 +142,7 @@ impl Generator<'_> {
         append_clause(
             &mut sql,
             "PARTITION BY",
-            &self.render_keys(&window.partition),
+            &join_list(&window.partition, |key| self.render_group_key(key)),
         );
         append_clause(&mut sql, "ORDER BY", &self.render_order(&window.order));
         if let Some(frame) = &window.frame {

@@ -5,6 +5,7 @@
 
 mod changes;
 mod expressions;
+mod legacy_forms;
 mod queries;
 mod stages;
 

@@ -105,7 +105,10 @@ impl Generator<'_> {
 
     fn render_select(&self, query: &Query, select: &Select, naming: Naming) -> String {
         let outputs = join_list(select.outputs.iter().enumerate(), |(index, output)| {
-            let sql = self.render_key(output);
+            let sql = match select.is_distinct {
+                true => self.render_group_key(output),
+                false => self.render_key(output),
+            };
             match naming {
                 Naming::Unnamed => sql,
                 Naming::Positional => format!("{sql} AS {}", format_derived_name(index)),
@@ -135,7 +138,7 @@ impl Generator<'_> {
             match key.as_constant() {
                 // SQLite would read an integer as a column's position.
                 Some(_) => "NULL".to_owned(),
-                None => self.render_key(key),
+                None => self.render_group_key(key),
             }
         });
         append_clause(&mut sql, "GROUP BY", &keys);

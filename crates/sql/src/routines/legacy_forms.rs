@@ -23,11 +23,10 @@ impl Routine {
         let Some(value) = other else {
             return;
         };
-        let forms = match self.argument_types[column_index] {
-            Type::Bytea => vec![format!("CAST({value} AS TEXT)")],
-            Type::Timestamp(_) | Type::Timestamptz(_) => list_timestamp_forms(value),
-            _ => return,
-        };
+        let forms = list_legacy_forms(value, self.argument_types[column_index]);
+        if forms.is_empty() {
+            return;
+        }
         self.template = match (operator, column_index, &forms[..]) {
             ("=", ..) => format!("({column} IN ({value}, {}))", forms.join(", ")),
             ("<>", ..) => format!("({column} NOT IN ({value}, {}))", forms.join(", ")),
@@ -39,6 +38,15 @@ impl Routine {
             }
             _ => return,
         };
+    }
+}
+
+/// Returns the expressions for the other forms of `value`, which has the stored form of `data_type`.
+pub(crate) fn list_legacy_forms(value: &str, data_type: Type) -> Vec<String> {
+    match data_type {
+        Type::Bytea => vec![format!("CAST({value} AS TEXT)")],
+        Type::Timestamp(_) | Type::Timestamptz(_) => list_timestamp_forms(value),
+        _ => Vec::new(),
     }
 }
 

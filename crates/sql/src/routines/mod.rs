@@ -22,6 +22,7 @@ pub use self::casts::{
     parse_number_literal,
 };
 use self::comparisons::IndexRange;
+pub(crate) use self::legacy_forms::list_legacy_forms;
 use self::operators::OPERATORS;
 use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;

@@ -130,10 +130,98 @@ fn a_legacy_value_in_another_form_is_found_by_its_value() {
 
 #[test]
 #[should_panic(expected = "expected: 23505")]
-fn known_issue_a_unique_key_refuses_a_legacy_value_in_another_form() {
+fn known_issue_an_update_refuses_a_legacy_key_in_another_form() {
     check_steps(
         OTHER_FORMS,
-        &[("INSERT INTO t (at) VALUES ('2024-05-06')", "23505")],
+        &[(
+            "INSERT INTO t (at) VALUES (NULL); UPDATE t SET at = '2024-05-06' WHERE at IS NULL",
+            "23505",
+        )],
+    );
+}
+
+#[test]
+fn an_insert_refuses_a_legacy_key_in_another_form() {
+    let schema = format!(
+        "{OTHER_FORMS}; CREATE TABLE k (n int, b bytea, PRIMARY KEY (n, b)); INSERT INTO k VALUES (1, 'abc')"
+    );
+    check_steps(
+        &schema,
+        &[
+            (
+                "INSERT INTO t (at) VALUES ('2024-05-07'), ('2024-05-06')",
+                "23505",
+            ),
+            (
+                "INSERT INTO k VALUES (1, 'abc') ON CONFLICT DO NOTHING",
+                "23505",
+            ),
+            ("INSERT INTO k VALUES (2, 'abc') RETURNING n", "2"),
+            (
+                "INSERT INTO k VALUES (2, 'abc') ON CONFLICT (n, b) DO UPDATE SET n = 3 RETURNING n",
+                "3",
+            ),
+            (
+                "INSERT INTO t (at) VALUES ('2024-05-07'), (NULL); SELECT count(*) FROM t",
+                "5",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn joins_lists_and_groups_equate_the_forms_of_a_legacy_value() {
+    let schema = format!("{OTHER_FORMS}; CREATE TABLE u (at timestamp, b bytea);
+        INSERT INTO u VALUES ('2024-05-06T00:00:00Z', x'616263'), ('2024-05-06 00:00:10', x'00'), (NULL, NULL)");
+    let long_list = ["'2024-05-06', now()::timestamp"; 600].join(", ");
+    check_steps(
+        &schema,
+        &[
+            (
+                "SELECT count(*) FROM t WHERE at IN ('2024-05-06', '2020-01-01') AND b IN ('abc', 'x')",
+                "3",
+            ),
+            (
+                &format!("SELECT count(*) FROM t WHERE at IN ({long_list})"),
+                "3",
+            ),
+            (
+                "SELECT count(*) FROM t WHERE at = ANY ('{2024-05-06}')",
+                "3",
+            ),
+            (
+                "SELECT count(*) FROM u WHERE at NOT IN ('2024-05-06', '2020-01-01')",
+                "1",
+            ),
+            (
+                "SELECT count(*) FROM u WHERE at NOT IN ('2024-05-06', NULL)",
+                "0",
+            ),
+            (
+                "SELECT count(*) FROM t WHERE at IN (SELECT at FROM u) AND b IN (SELECT b FROM u)",
+                "3",
+            ),
+            (
+                "SELECT 1 WHERE timestamp '2024-05-06' IN (SELECT at FROM t)",
+                "1",
+            ),
+            ("SELECT count(DISTINCT at), count(DISTINCT b) FROM t", "1|1"),
+            ("SELECT count(*) FROM t GROUP BY at, b", "3"),
+            ("SELECT count(*) FROM (SELECT DISTINCT at, b FROM t) d", "1"),
+            ("SELECT count(*) OVER (PARTITION BY at) FROM t", "3; 3; 3"),
+            ("SELECT count(*) FROM t JOIN u USING (at)", "3"),
+            (
+                "SELECT count(*), count(t.b) FROM u LEFT JOIN t USING (at)",
+                "5|3",
+            ),
+            ("SELECT count(u.b) FROM t LEFT JOIN u USING (at)", "3"),
+            ("SELECT count(*) FROM t, u WHERE t.at <> u.at", "3"),
+            ("SELECT count(*) FROM t JOIN u USING (b)", "42804"),
+            (
+                "CREATE INDEX ON t (b); CREATE INDEX ON u (b); SELECT count(*) FROM t JOIN u USING (b)",
+                "3",
+            ),
+        ],
     );
 }
 

@@ -1,0 +1,209 @@
+//! Joins, `IN`, grouping and unique keys over a legacy column that may hold a value in several forms.
+//!
+//! Stored definitions are exempt, because the previous release and plain SQLite must be able to run them.
+
+use tenure_protocol::SqlState;
+
+use super::{Generator, join_list};
+use crate::ddl::{render_conversion, render_error};
+use crate::functions::LEGACY_TIMESTAMP_COLLATION;
+use crate::quoting::quote_name;
+use crate::routines::list_legacy_forms;
+use crate::schema::Column;
+use crate::tree::{Expression, ExpressionKind, SourceId};
+use crate::types::Type;
+
+const CONVERSION_ADVICE: &str = "convert the column with ALTER COLUMN ... TYPE";
+
+impl Generator<'_> {
+    fn find_legacy_column(&self, value: &Expression) -> Option<&Column> {
+        let reference = value.as_column().filter(|_| self.stored_in.is_none())?;
+        let column = self.sources[reference.source]
+            .relation
+            .columns
+            .get(reference.index);
+        column.filter(|it| has_legacy_forms(it))
+    }
+
+    /// Like [`Self::render_key`], with one form for each value.
+    pub(super) fn render_group_key(&self, key: &Expression) -> String {
+        self.convert_legacy_column(key, self.render_key(key))
+    }
+
+    /// `sql` is the text of `value`.
+    pub(super) fn convert_legacy_column(&self, value: &Expression, sql: String) -> String {
+        match self.find_legacy_column(value) {
+            Some(column) => render_stored_form(&sql, column.data_type),
+            None => sql,
+        }
+    }
+
+    /// Returns `None` unless `condition` searches a legacy column for another column, a list or a query.
+    pub(super) fn render_legacy_search(&self, condition: &Expression) -> Option<String> {
+        let (subject, query) = match (&condition.kind, &condition.operands[..]) {
+            (ExpressionKind::Comparison(operator @ ("=" | "<>"), _), [left, right]) => {
+                return self.render_legacy_join(operator, [left, right]);
+            }
+            (ExpressionKind::InList, [subject, candidates @ ..]) if !candidates.is_empty() => {
+                self.find_legacy_column(subject)?;
+                if condition.contains(|it| matches!(it.kind, ExpressionKind::Aggregate(_))) {
+                    return None;
+                }
+                let rows = join_list(candidates, |it| format!("({})", self.render_expression(it)));
+                (
+                    subject,
+                    format!("(WITH tenure_unused AS (SELECT 1) VALUES {rows})"),
+                )
+            }
+            (ExpressionKind::Syntax(["(", " IN ", ")"]), [row, query])
+                if row.kind == ExpressionKind::Row && row.operands.len() == 1 =>
+            {
+                let subject = &row.operands[0];
+                let has_legacy_result = matches!(&query.kind, ExpressionKind::Subquery(it)
+                    if self.stored_in.is_none() && it.columns.iter().any(has_legacy_forms));
+                if !has_legacy_result {
+                    self.find_legacy_column(subject)?;
+                }
+                (subject, self.render_expression(query))
+            }
+            _ => return None,
+        };
+        Some(render_form_search(
+            &self.render_key(subject),
+            &query,
+            subject.data_type,
+        ))
+    }
+
+    /// Either column's index can serve the result.
+    fn render_legacy_join(&self, operator: &str, operands: [&Expression; 2]) -> Option<String> {
+        let data_type = operands
+            .iter()
+            .find_map(|it| self.find_legacy_column(it))?
+            .data_type;
+        let is_similar_column = |it: &&Expression| {
+            it.as_column().is_some()
+                && it.data_type.without_modifier() == data_type.without_modifier()
+        };
+        operands.iter().all(is_similar_column).then_some(())?;
+        let [left_source, right_source] = operands.map(|it| it.as_column().map(|it| it.source));
+        if operator == "<>" || left_source == right_source {
+            let [left, right] = operands.map(|it| self.render_group_key(it));
+            return Some(format!("({left} {operator} {right})"));
+        }
+        let [left, right] = operands.map(|it| self.render_expression(it));
+        let pairs = [(&left, &right), (&right, &left)];
+        if data_type != Type::Bytea {
+            let searches = pairs.map(|(column, value)| {
+                render_form_search(column, &format!("(SELECT {value})"), data_type)
+            });
+            // SQLite builds a temporary index only for `=`.
+            return Some(format!(
+                "({left} = {right} COLLATE {LEGACY_TIMESTAMP_COLLATION} AND {})",
+                searches.join(" AND ")
+            ));
+        }
+        let terms = if operands.iter().all(|it| self.is_indexed(it)) {
+            pairs
+                .map(|(column, value)| {
+                    format!("{column} IN (CAST({value} AS BLOB), CAST({value} AS TEXT))")
+                })
+                .join(" AND ")
+        } else {
+            // No collation equates text with a blob, and a join without an index would take quadratic time.
+            let message = format!("a joined legacy bytea column holds text; {CONVERSION_ADVICE}");
+            let error = render_error(SqlState::DATATYPE_MISMATCH, &message);
+            let checks =
+                [&left, &right].map(|it| format!("iif(typeof({it}) = 'text', {error}, 1)"));
+            format!("{} AND {left} = {right}", checks.join(" AND "))
+        };
+        Some(format!("({terms})"))
+    }
+
+    fn is_indexed(&self, value: &Expression) -> bool {
+        value.as_column().is_some_and(|column| {
+            let mut indexes = self.sources[column.source].relation.indexes.iter();
+            indexes.any(|keys| keys.first().is_some_and(|key| key.index == column.index))
+        })
+    }
+
+    /// Returns conditions that fail if `target` has a key of `tenure_rows` in a form that its index misses.
+    pub(super) fn render_legacy_key_checks(
+        &self,
+        target: SourceId,
+        column_indexes: &[usize],
+    ) -> Vec<String> {
+        let relation = &self.sources[target].relation;
+        let keys = relation.unique_keys.iter().filter(|key| {
+            self.stored_in.is_none()
+                && key
+                    .column_indexes
+                    .iter()
+                    .any(|it| has_legacy_forms(&relation.columns[*it]))
+                && key
+                    .column_indexes
+                    .iter()
+                    .all(|it| column_indexes.contains(it))
+        });
+        Vec::from_iter(keys.map(|key| {
+            let (mut searches, mut equalities) = (Vec::new(), Vec::new());
+            for column in key.column_indexes.iter().map(|it| &relation.columns[*it]) {
+                let name = quote_name(column.get_stored_name());
+                let value = format!("tenure_rows.{name}");
+                let mut forms = list_legacy_forms(&value, column.data_type);
+                equalities.push(format!("tenure_stored.{name} = {value}"));
+                forms.push(value);
+                searches.push(format!("tenure_stored.{name} IN ({})", forms.join(", ")));
+            }
+            let message = format!(
+                "duplicate key value violates unique constraint \"{}\", which has it in a legacy form; {CONVERSION_ADVICE}",
+                key.name
+            );
+            // The index itself handles a key that is also stored in the same form.
+            format!(
+                "CASE (SELECT max({}) FROM {} AS tenure_stored WHERE {}) WHEN 0 THEN {} ELSE 1 END",
+                equalities.join(" AND "),
+                self.render_relation_name(target),
+                searches.join(" AND "),
+                render_error(SqlState::UNIQUE_VIOLATION, &message)
+            )
+        }))
+    }
+}
+
+fn has_legacy_forms(column: &Column) -> bool {
+    column.is_legacy
+        && matches!(
+            column.data_type,
+            Type::Bytea | Type::Timestamp(_) | Type::Timestamptz(_)
+        )
+}
+
+fn render_stored_form(sql: &str, data_type: Type) -> String {
+    match data_type {
+        Type::Bytea => format!("CAST({sql} AS BLOB)"),
+        _ => format!(
+            "iif(typeof({sql}) = 'text', {}, {sql})",
+            render_conversion(sql, data_type.without_modifier())
+        ),
+    }
+}
+
+/// Returns the condition that `subject` is some form of a value of `query`, which is in parentheses.
+fn render_form_search(subject: &str, query: &str, data_type: Type) -> String {
+    let mut forms = list_legacy_forms("stored", data_type);
+    forms.extend(["stored", "original"].map(String::from));
+    let branches = String::from_iter(
+        forms
+            .iter()
+            .enumerate()
+            .map(|(index, form)| format!(" WHEN {index} THEN {form}")),
+    );
+    // With `OFFSET`, SQLite converts each value only once.
+    format!(
+        "({subject} IN (WITH tenure_values(original) AS NOT MATERIALIZED {query} SELECT CASE column1{branches} END \
+         FROM (SELECT original, {} AS stored FROM tenure_values LIMIT -1 OFFSET 0) CROSS JOIN (VALUES {})))",
+        render_stored_form("original", data_type),
+        join_list(0..forms.len(), |index| format!("({index})"))
+    )
+}
