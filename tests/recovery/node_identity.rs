@@ -30,7 +30,8 @@ async fn acceptor_at_the_address_of_another_is_no_majority() {
         cluster.wait_for_node_state(id, "down").await;
     }
     start_at_address_of(&cluster, "acceptor-2", "acceptor-1");
-    wait_for_node_list(&cluster, "acceptor-2: waiting for the writers").await;
+    cluster.wait_for_node_state("acceptor-2", "up").await;
+    ledger.insert_rows(&session, 1).await;
     cluster.kill_node("acceptor-3").await;
     let result = ledger.insert_row(&session).await;
     assert!(

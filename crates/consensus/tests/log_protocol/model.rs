@@ -200,6 +200,17 @@ fn reelection_in_place() {
 }
 
 #[test]
+fn reelection_with_a_recovering_voter() {
+    Scenario::new(|cluster| has_commit_in_term(cluster, 3))
+        .run_setup(|cluster| {
+            cluster.replicate_records(0, 1, &[A, B]);
+            cluster.replicate_records(0, 1, &[C]);
+            cluster.run_actions([Restart(A, Empty), Reelect(0), StartWriter]);
+        })
+        .check_invariants();
+}
+
+#[test]
 fn handoff_and_thaw() {
     Scenario::new(|cluster| has_commit_in_term(cluster, 2))
         .run_setup(|cluster| {

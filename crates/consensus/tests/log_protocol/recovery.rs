@@ -282,3 +282,35 @@ fn after_an_outdated_disk_is_trusted_the_last_copy_of_a_commit_is_kept() {
     assert_eq!(cluster.acceptors[C].disk.records[&Lsn(1)], "0:1");
     assert!(cluster.writers[1].connections[C].is_idle());
 }
+
+/// An acceptor's new address needs a new term.
+#[test]
+fn a_renewal_counts_a_recovering_vote_unless_another_writer_may_have_committed() {
+    for (other_term, expected_count) in [(None, 3), (Some(IssueUnusedTerm), 2)] {
+        let mut cluster = Cluster::start();
+        cluster.replicate_records(0, 2, &[A, B, C]);
+        cluster.run_actions(other_term);
+        cluster.run_actions([Restart(A, Empty), Reconnect(0, A), Reelect(0)]);
+        cluster.run_until_idle(0, [A, B]);
+        cluster.replicate_records(0, 1, &[A, B]);
+        cluster.advance_ticks(0, 10, &[A, B]);
+        assert_eq!(cluster.committed.len(), expected_count);
+    }
+}
+
+#[test]
+fn a_renewal_with_a_recovering_vote_does_not_continue_an_older_log_of_equal_length() {
+    let mut cluster = Cluster::start();
+    cluster.replicate_records(0, 1, &[C]);
+    cluster.run_actions([Crash(0), StartWriter, Disconnect(1, C)]);
+    cluster.run_until_idle(1, [A, B]);
+    cluster.replicate_records(1, 1, &[A, B]);
+    cluster.run_actions([
+        Restart(A, Empty),
+        Reelect(1),
+        Reconnect(1, A),
+        Reconnect(1, C),
+    ]);
+    cluster.run_until_idle(1, [A, C]);
+    assert!(!cluster.get_proposer(1).is_elected());
+}

@@ -58,7 +58,7 @@ async fn trust_waiting_disks() -> bool {
     };
     let is_waiting = |node: &NodeIndex| {
         let acceptor = node.get_server::<Acceptor>();
-        *node != destroyed && acceptor.is_none_or(|acceptor| acceptor.is_recovering())
+        *node != destroyed && acceptor.is_none_or(|it| it.is_recovering() || it.is_superseded.get())
     };
     let deadline = get_time() + OPERATOR_DELAY;
     let mut waiting = cluster.list_nodes(Role::Acceptor);

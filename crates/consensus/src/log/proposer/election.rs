@@ -72,9 +72,8 @@ impl Proposer {
         if self.phase != Phase::Campaigning {
             return;
         }
-        if self.has_election_quorum(|_| false) {
-            let votes = self.links.iter().filter_map(|link| self.get_vote(link));
-            if let Some(donor) = votes.max_by_key(|vote| vote.log.get_position())
+        if self.has_election_quorum(|_| false) || self.has_renewal_quorum() {
+            if let Some(donor) = self.find_donor()
                 && !self.is_log_lost(&donor.log)
             {
                 self.start_term(donor.log.clone(), donor.stored_size);
@@ -124,6 +123,29 @@ impl Proposer {
             has_majority(members.clone(), is_counted) || members.all(has_voted)
         });
         has_complete_voter && sets.all(|new_members| has_majority(new_members, has_voted))
+    }
+
+    /// Returns whether a sole writer has a majority of any votes, and one with all of its commits. A
+    /// recovering acceptor can then catch up as it would have in the previous term.
+    fn has_renewal_quorum(&self) -> bool {
+        let has_voted = |link: &Link| self.get_vote(link).is_some();
+        // Another term's log may end at the commit position too, with other records.
+        let has_commits = |(lineage, donor): (&Lineage, &Vote)| {
+            lineage.won_terms.contains(&donor.log.get_position().term)
+                && lineage.can_continue(&donor.log, &self.tail)
+        };
+        self.is_sole_writer
+            && iter_sets(&self.links).all(|set| has_majority(set, has_voted))
+            && self
+                .lineage
+                .as_ref()
+                .zip(self.find_donor())
+                .is_some_and(has_commits)
+    }
+
+    fn find_donor(&self) -> Option<&Vote> {
+        let votes = self.links.iter().filter_map(|link| self.get_vote(link));
+        votes.max_by_key(|vote| vote.log.get_position())
     }
 
     fn start_term(&mut self, donor: LogExtent, stored_size: u64) {

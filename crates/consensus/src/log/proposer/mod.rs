@@ -98,6 +98,9 @@ pub struct Proposer {
     confirmed_round: Round,
     events: VecDeque<ProposerEvent>,
     is_start_committed: bool,
+    /// Whether every term since one whose start was committed has been this writer's. Its own log
+    /// then has every commit, whatever the voters have lost.
+    is_sole_writer: bool,
     has_reported_refusal: bool,
     has_reported_members: bool,
     ticks_since_poll: u32,
@@ -129,6 +132,7 @@ impl Proposer {
             confirmed_round: Round::default(),
             events: VecDeque::new(),
             is_start_committed: false,
+            is_sole_writer: false,
             has_reported_refusal: false,
             has_reported_members: false,
             ticks_since_poll: 0,
@@ -145,6 +149,8 @@ impl Proposer {
             return;
         }
         self.links = build_links(&grant, &self.links);
+        self.is_sole_writer = (self.is_sole_writer || self.is_start_committed)
+            && grant.term == self.grant.term.next();
         self.grant = grant;
         self.phase = Phase::Campaigning;
         self.is_start_committed = false;
