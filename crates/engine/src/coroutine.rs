@@ -62,6 +62,7 @@ impl Frame<'_> {
         let duration = now - self.resumed_at.replace(now);
         let cpu_share = &self.task.context.cpu_share;
         self.task.cpu_time.update(|time| time + duration);
+        self.task.progress.add_work_time(duration);
         cpu_share.add_time(duration, self.task.cpu_time.get());
         cpu_share.record_value(self.task.largest_allocation_size.get());
         if self.task.has_large_value()

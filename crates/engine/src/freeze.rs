@@ -20,7 +20,7 @@ const MAX_TOTAL_REBUILD_TIME: Duration = Duration::from_secs(2);
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
 
-/// A step that took longer than this for each of its checks has mostly waited for a stalled thread.
+/// A step that took longer than this between two checks has mostly waited for a stalled thread.
 const MAX_TIME_PER_CHECK: Duration = Duration::from_micros(200);
 
 /// A session that postpones a handoff.
@@ -65,7 +65,8 @@ pub(crate) struct StepProgress {
     pub wait_count: Cell<u32>,
     /// One for about 10 µs of work. Unlike its CPU time, this excludes any stall of the thread.
     pub check_count: Cell<u32>,
-    initial_cpu_time: Cell<Duration>,
+    /// Its CPU time, without the stalls of the thread.
+    work_time: Cell<Duration>,
 }
 
 enum FreezeAction {
@@ -75,12 +76,18 @@ enum FreezeAction {
 }
 
 impl StepProgress {
-    pub fn restart(&self, cpu_time: Duration) {
+    pub fn restart(&self) {
         self.is_writing.set(false);
         self.has_sent_partial.set(false);
         self.wait_count.set(0);
         self.check_count.set(0);
-        self.initial_cpu_time.set(cpu_time);
+        self.work_time.take();
+    }
+
+    /// `duration` is the time for which the step has run since its last check.
+    pub fn add_work_time(&self, duration: Duration) {
+        self.work_time
+            .update(|time| time + duration.min(MAX_TIME_PER_CHECK));
     }
 }
 
@@ -197,8 +204,7 @@ impl Database {
 fn choose_request_action(task: &Task, has_locks: bool, max_cpu_time: Duration) -> FreezeAction {
     let progress = &task.progress;
     let (mobility, is_writing) = (progress.mobility.get(), progress.is_writing.get());
-    let is_long = task.cpu_time.get() - progress.initial_cpu_time.get() > max_cpu_time
-        && MAX_TIME_PER_CHECK * progress.check_count.get() >= max_cpu_time
+    let is_long = progress.work_time.get() > max_cpu_time
         || progress.wait_count.get() > MAX_REPEATED_WAIT_COUNT;
     let can_repeat =
         !progress.has_sent_partial.get() && (!is_long || progress.is_waiting_for_lock.get());
@@ -212,5 +218,28 @@ fn choose_request_action(task: &Task, has_locks: bool, max_cpu_time: Duration) -
             FreezeAction::Postpone(BlockReason::LongStatement)
         }
         None => FreezeAction::FinishHere,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DatabaseConfig;
+    use crate::task::TaskContext;
+
+    #[test]
+    fn stall_of_the_thread_makes_no_step_long() {
+        let config = DatabaseConfig::default();
+        let task = Task::new(TaskContext::new(&config).into(), Default::default());
+        let run_checks = |count, duration_us| {
+            (0..count).for_each(|_| {
+                task.progress
+                    .add_work_time(Duration::from_micros(duration_us))
+            });
+            choose_request_action(&task, true, config.max_repeated_cpu_time)
+        };
+        run_checks(1, 1_000_000);
+        assert!(matches!(run_checks(200, 10), FreezeAction::Move));
+        assert!(matches!(run_checks(2000, 10), FreezeAction::Postpone(_)));
     }
 }

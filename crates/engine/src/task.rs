@@ -184,7 +184,7 @@ impl Task {
         self.is_committing.set(false);
         self.step_time_us.set(None);
         self.take_failure();
-        self.progress.restart(self.cpu_time.get());
+        self.progress.restart();
         self.check_interrupt()
     }
 

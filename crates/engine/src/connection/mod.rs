@@ -349,12 +349,13 @@ impl Connection {
     /// Compiles the statement at `index` of a script, after those before it have run. An edit of
     /// `sqlite_schema` runs at once instead.
     pub fn compile_script_statement(
-        &self,
+        &mut self,
         translation: &Rc<Translation>,
         index: usize,
     ) -> Result<Rc<Plan>, SqlError> {
         let mut sql = Some(translation.statements[index].as_str());
         if let Some(edit) = sql.take_if(|sql| is_schema_edit(sql)) {
+            self.begin_schema_change();
             self.handle.edit_schema(edit)?;
         }
         Plan::compile(self, translation.clone(), sql).map(Rc::new)

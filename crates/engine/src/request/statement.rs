@@ -275,6 +275,8 @@ impl RunningRequest<'_> {
         script: &Plan,
         execution: &Execution,
     ) -> Result<Cursor, SqlError> {
+        // An edit of `sqlite_schema` is a change that no plan runs.
+        self.buffer_cursors().await?;
         let is_autocommit = self.session.transaction.is_none();
         self.begin_transaction(TransactionMode::Deferred).await?;
         let mut cursor = Cursor::create_empty();

@@ -1,7 +1,9 @@
 //! A handoff leaves its successor little to run again, or else it is postponed or refused.
 
+use std::pin::pin;
 use std::time::Duration;
 
+use futures::future::maybe_done;
 use tenure_engine::{BlockReason, DatabaseConfig, EngineError, NodeMemory};
 use tenure_protocol::{ClusterVersion, ConcurrencyControl};
 
@@ -153,4 +155,50 @@ async fn candidate_refuses_transactions_that_exceed_its_memory() {
         fixture.database.thaw();
         assert_eq!(client.query("COMMIT;; SELECT id FROM file").await, ["1"]);
     }
+}
+
+#[tokio::test]
+async fn schema_change_that_a_freeze_suspends_at_any_point_runs_again_after_a_thaw() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        max_repeated_cpu_time: Duration::MAX,
+        ..DatabaseConfig::default()
+    };
+    let schema = "CREATE TABLE item(id INTEGER PRIMARY KEY, value INTEGER CHECK (value < 10))";
+    let fixture = Fixture::create_with_config(config, schema).await;
+    let [mut client] = fixture.connect();
+    let alter = "ALTER TABLE item ADD COLUMN extra INTEGER DEFAULT 1";
+    for poll_count in 1..300 {
+        client.query("BEGIN IMMEDIATE").await;
+        let completion = {
+            let mut request = pin!(maybe_done(client.send_sql(alter)));
+            for _ in 0..poll_count {
+                let _ = futures::poll!(&mut request);
+                tokio::task::yield_now().await;
+            }
+            let _ = fixture.database.try_freeze();
+            request.as_mut().await;
+            request.take_output().unwrap()
+        };
+        fixture.database.thaw();
+        if completion.resume_step.is_some() {
+            client.query(alter).await;
+        }
+        client.query("SELECT extra FROM item;; ROLLBACK").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "a slow cursor postpones the handoff until its transaction ends")]
+async fn known_issue_transaction_with_a_slow_cursor_can_move() {
+    let fixture = create_slow_fixture(10_000).await;
+    let [mut client] = fixture.connect();
+    client.query("BEGIN READ ONLY").await;
+    open_cursor(&mut client, "SELECT value FROM account").await;
+    fetch_row(&mut client).await;
+    assert_eq!(
+        list_block_reasons(&fixture),
+        [],
+        "a slow cursor postpones the handoff until its transaction ends"
+    );
 }
