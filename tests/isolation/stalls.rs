@@ -4,7 +4,9 @@
 use std::cell::Cell;
 use std::time::Duration;
 
+use futures::StreamExt;
 use futures::future::join_all;
+use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use tokio_postgres::NoTls;
 
@@ -29,12 +31,13 @@ async fn run_beside<T>(neighbour: &mut Tenant, work: impl Future<Output = T>) ->
 /// Runs `setup` and then `queries`. Each has its result, or `None` if only its timeout can end it.
 async fn check_queries(setup: &[String], queries: &[(String, Option<i64>)]) {
     let cluster = start_cluster().await;
-    let session = Tenant::create(&cluster, "shop").await.session;
+    let tenant = Tenant::create(&cluster, "shop").await;
     let run_queries = async {
         for sql in setup {
-            session.batch_execute(sql).await.unwrap();
+            tenant.session.batch_execute(sql).await.unwrap();
         }
         for (index, (sql, expected)) in queries.iter().enumerate() {
+            let session = cluster.connect(&tenant.database).await;
             let timeout_ms = if expected.is_some() { 180_000 } else { 500 };
             let set_timeout = format!("SET statement_timeout = {timeout_ms}");
             session.batch_execute(&set_timeout).await.unwrap();
@@ -147,8 +150,12 @@ async fn regular_expressions_of_another_database_do_not_queue() {
     let cluster = start_cluster().await;
     let tenant = Tenant::create(&cluster, "shop").await;
     let neighbour = Tenant::create(&cluster, "blog").await;
-    let sessions = join_all((0..3).map(|_| cluster.connect(&tenant.database))).await;
-    let slow_sql = "SELECT replace(hex(zeroblob(1000000)), '00', 'a') ~ '(?:[a-z]?){200}@'";
+    let sessions = join_all((0..10).map(|_| cluster.connect(&tenant.database))).await;
+    let slow_sql = "SELECT replace(hex(zeroblob(300000)), '00', 'a') ~ '(?:[a-z]?){200}@'";
+    let mut slow_matches =
+        FuturesUnordered::from_iter(sessions.iter().map(|it| it.batch_execute(slow_sql)));
+    // The others are queued by the time that one ends.
+    slow_matches.next().await.unwrap().unwrap();
     let match_short_texts = async {
         for _ in 0..20 {
             let sql =
@@ -158,7 +165,7 @@ async fn regular_expressions_of_another_database_do_not_queue() {
     };
     tokio::select! {
         biased;
-        results = join_all(sessions.iter().map(|it| it.batch_execute(slow_sql))) => {
+        results = slow_matches.collect::<Vec<_>>() => {
             panic!("the neighbour waited for all slow matches: {results:?}")
         }
         () = match_short_texts => {}
