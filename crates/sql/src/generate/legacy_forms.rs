@@ -113,11 +113,30 @@ impl Generator<'_> {
             // No collation equates text with a blob, and a join without an index would take quadratic time.
             let message = format!("a joined legacy bytea column holds text; {CONVERSION_ADVICE}");
             let error = render_error(SqlState::DATATYPE_MISMATCH, &message);
-            let checks =
-                [&left, &right].map(|it| format!("iif(typeof({it}) = 'text', {error}, 1)"));
-            format!("{} AND {left} = {right}", checks.join(" AND "))
+            let terms = [operands, [operands[1], operands[0]]].map(|[column, value]| {
+                let [column_test, value_test] = [column, value].map(|it| self.render_text_test(it));
+                let index_test = if self.is_indexed(column) { &column_test } else { "0" };
+                let [column, value] = [column, value].map(|it| self.render_expression(it));
+                // An outer join that finds no match evaluates only the value that it searches for.
+                format!("iif({column_test}, {error}, 1) AND {column} = iif({value_test} OR {index_test}, {error}, {value})")
+            });
+            terms.join(" AND ")
         };
         Some(format!("({terms})"))
+    }
+
+    /// Returns the condition that the `bytea` column `value` holds text. A search of its index would skip that.
+    fn render_text_test(&self, value: &Expression) -> String {
+        match value.as_column().filter(|_| self.is_indexed(value)) {
+            Some(column) => {
+                let (table, name) = (
+                    self.render_relation_name(column.source),
+                    self.render_column_name(column),
+                );
+                format!("EXISTS (SELECT 1 FROM {table} WHERE {name} >= '' AND {name} < x'')")
+            }
+            None => format!("typeof({}) = 'text'", self.render_expression(value)),
+        }
     }
 
     fn is_indexed(&self, value: &Expression) -> bool {
@@ -171,7 +190,7 @@ impl Generator<'_> {
     }
 }
 
-fn has_legacy_forms(column: &Column) -> bool {
+pub(super) fn has_legacy_forms(column: &Column) -> bool {
     column.is_legacy
         && matches!(
             column.data_type,

@@ -1,7 +1,10 @@
 //! The text of queries and their `FROM` clauses.
 
+use std::borrow::Cow;
+
 use tenure_protocol::SqlState;
 
+use super::legacy_forms::has_legacy_forms;
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
 use crate::routines::{Routine, Volatility};
@@ -45,6 +48,20 @@ impl Generator<'_> {
                 }
             }
             QueryBody::SetOperation(operator, operands) => {
+                let operands = [&operands[0], &operands[1]].map(|operand| {
+                    let mut operand = Cow::Borrowed(operand);
+                    // `DISTINCT` converts the legacy columns.
+                    if *operator != "UNION ALL"
+                        && self.stored_in.is_none()
+                        && operand.limit.is_none()
+                        && operand.offset.is_none()
+                        && operand.columns.iter().any(has_legacy_forms)
+                        && let QueryBody::Select(select) = &mut operand.to_mut().body
+                    {
+                        select.is_distinct = true;
+                    }
+                    operand
+                });
                 let left = self.render_set_operand(&operands[0], naming, true);
                 let right = self.render_set_operand(&operands[1], Naming::Unnamed, false);
                 format!("{left} {operator} {right}")

@@ -170,6 +170,41 @@ fn an_insert_refuses_a_legacy_key_in_another_form() {
 }
 
 #[test]
+fn set_operations_equate_the_forms_of_a_legacy_value() {
+    check_steps(
+        OTHER_FORMS,
+        &[
+            (
+                "SELECT count(*) FROM (SELECT * FROM t UNION SELECT * FROM t) u",
+                "1",
+            ),
+            (
+                "WITH RECURSIVE r (b) AS (SELECT b FROM t UNION SELECT t.b FROM r, t) SELECT count(*) FROM r",
+                "1",
+            ),
+            ("SELECT at FROM t EXCEPT SELECT timestamp '2024-05-06'", ""),
+        ],
+    );
+}
+
+#[test]
+fn a_join_without_two_indexes_does_not_miss_legacy_text() {
+    for [text_key, blob_key] in [["UNIQUE", ""], ["", "UNIQUE"], ["", ""]] {
+        let schema = format!(
+            "CREATE TABLE p (b bytea {text_key}); CREATE TABLE c (b bytea {blob_key});
+            INSERT INTO p VALUES ('abc'); INSERT INTO c VALUES (x'616263')"
+        );
+        let queries = ["c LEFT JOIN p", "p LEFT JOIN c", "p JOIN c", "c JOIN p"]
+            .map(|join| format!("SELECT count(p.b || c.b) FROM {join} ON p.b = c.b"));
+        check_steps(&schema, &queries.each_ref().map(|it| (&**it, "42804")));
+        check_steps(
+            &schema.replace("'abc'", "x'616263'"),
+            &queries.each_ref().map(|it| (&**it, "1")),
+        );
+    }
+}
+
+#[test]
 fn joins_lists_and_groups_equate_the_forms_of_a_legacy_value() {
     let schema = format!("{OTHER_FORMS}; CREATE TABLE u (at timestamp, b bytea);
         INSERT INTO u VALUES ('2024-05-06T00:00:00Z', x'616263'), ('2024-05-06 00:00:10', x'00'), (NULL, NULL)");
