@@ -212,3 +212,24 @@ async fn full_gateway_refuses_connections_until_one_closes() {
     wait_for_value("a connection has closed", async || connect().await.ok()).await;
     tenant.commit_and_check().await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "statements within the documented limits were refused")]
+async fn known_issue_expressions_at_their_documented_limits_succeed() {
+    let cluster = crate::start_cluster().await;
+    let session = Tenant::create(&cluster, "shop").await.session;
+    let mut errors = Vec::new();
+    for expression in [
+        ["id = 1"; 1000].join(" OR "),
+        format!("{}1{}", "(SELECT ".repeat(50), ")".repeat(50)),
+        format!("greatest({})", ["id"; 127].join(", ")),
+        format!("id IN ({})", ["id + 1"; 2000].join(", ")),
+    ] {
+        let sql = format!("SELECT {expression} FROM items");
+        errors.extend(session.batch_execute(&sql).await.err());
+    }
+    assert!(
+        errors.is_empty(),
+        "statements within the documented limits were refused: {errors:?}"
+    );
+}
