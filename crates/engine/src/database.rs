@@ -97,6 +97,7 @@ pub struct Statistics {
     pub miss_count: u64,
     pub cached_page_count: usize,
     pub idle_connection_count: usize,
+    pub lock_count: usize,
     pub temp_size_bytes: usize,
     /// What SQLite holds for connections, plans and transactions.
     pub memory_bytes: usize,
@@ -275,6 +276,7 @@ impl Database {
             miss_count: store.miss_count.get(),
             cached_page_count: store.cache.borrow().get_cached_page_count(),
             idle_connection_count: pool.get_idle_connection_count(),
+            lock_count: task_context.locks.count_locks(),
             replay_count: self.shared.replay_count.get(),
             replayed_step_count: self.shared.replayed_step_count.get(),
             temp_size_bytes: task_context.temp_space.get_used_bytes(),

@@ -6,6 +6,7 @@
 use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
 
+use super::holders::Holder;
 use super::table::TableState;
 use super::{LockMode, LockRequest, LockTarget, TableKey};
 
@@ -72,9 +73,20 @@ impl TableState {
             matches!(request.target, LockTarget::Row(_)) && request.mode != LockMode::Write;
         let table = (request.target.get_table()).filter(|_| is_row || request.is_unlisted)?;
         let is_conflict = |target: &LockTarget| {
+            let excludes_request = |holder: &Holder| {
+                let probe = self
+                    .owners
+                    .get(&holder.session)
+                    .and_then(|it| it.probe.as_ref());
+                holder.session != session
+                    && holder.mode.conflicts_with(request.mode)
+                    && probe.is_none_or(|(probed, modes)| {
+                        probed != target || !modes.contains(&holder.mode)
+                    })
+            };
             *target != request.target
                 && (self.locks.get(target))
-                    .is_some_and(|it| it.holders.has_conflict(session, request.mode))
+                    .is_some_and(|it| it.holders.iter().any(excludes_request))
                 && !ignored_targets.contains(target)
         };
         let has_lock_on_table = || {

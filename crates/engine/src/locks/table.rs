@@ -48,6 +48,8 @@ pub(super) struct Owner {
     pub was_deadlocked: bool,
     /// May include predicted locks that it has lost.
     pub held_targets: Vec<LockTarget>,
+    /// A lock that it requests in these modes only to wait for its holders. That excludes no row.
+    pub probe: Option<(LockTarget, Vec<LockMode>)>,
     wait_outcome: WaitOutcome,
     waker: Option<Waker>,
     pub last_wait_end: Option<Instant>,
@@ -92,6 +94,14 @@ impl LockTable {
     /// Returns whether another session waits for a row or range that `session` has locked.
     pub fn is_awaited(&self, session: SessionId) -> bool {
         self.0.borrow().is_awaited(session)
+    }
+
+    pub fn count_locks(&self) -> usize {
+        self.0.borrow().locks.len()
+    }
+
+    pub fn count_locks_of(&self, session: SessionId) -> usize {
+        (self.0.borrow().owners.get(&session)).map_or(0, |owner| owner.held_targets.len())
     }
 
     pub fn is_waiting(&self, session: SessionId) -> bool {
@@ -229,6 +239,22 @@ impl LockTable {
         request: &LockRequest,
         ticket: Ticket,
     ) -> Result<(), WaitOutcome> {
+        struct ProbeGuard<'a>(&'a LockTable, SessionId);
+        impl Drop for ProbeGuard<'_> {
+            fn drop(&mut self) {
+                let (mut state, session) = (self.0.0.borrow_mut(), self.1);
+                if let Some((target, modes)) = state
+                    .owners
+                    .get_mut(&session)
+                    .and_then(|it| it.probe.take())
+                {
+                    state.update_lock(&target, |lock| {
+                        (lock.holders).remove_entries(session, |it| modes.contains(&it.mode))
+                    });
+                }
+            }
+        }
+
         let find_target = |ignored_targets: &[_]| {
             (self
                 .0
@@ -241,17 +267,19 @@ impl LockTable {
             let modes = [LockMode::Shared, LockMode::Exclusive].into_iter();
             let new_modes =
                 Vec::from_iter(modes.filter(|mode| !self.holds_lock(session, &target, *mode)));
-            if new_modes.contains(&request.mode) {
+            let (must_wait, _probe) =
+                (new_modes.contains(&request.mode), ProbeGuard(self, session));
+            self.0.borrow_mut().get_owner(session).probe = Some((target.clone(), new_modes));
+            if must_wait {
                 let overlap = LockRequest::new(target.clone(), request.mode, request.purpose);
                 self.wait_in_queue(session, &overlap, ticket).await?;
             }
-            self.0.borrow_mut().update_lock(&target, |lock| {
-                // A deadlock has ended with the other holder being ignored.
-                if lock.holders.has_conflict(session, request.mode) {
-                    ignored_targets.push(target.clone());
-                }
-                (lock.holders).remove_entries(session, |it| new_modes.contains(&it.mode));
-            });
+            // A deadlock has ended with the other holder being ignored.
+            if (self.0.borrow().locks.get(&target))
+                .is_some_and(|lock| lock.holders.has_conflict(session, request.mode))
+            {
+                ignored_targets.push(target);
+            }
         }
         Ok(())
     }

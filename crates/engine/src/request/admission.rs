@@ -67,6 +67,8 @@ pub(super) struct Admission {
     pub is_penalized: Option<bool>,
     /// For compilation and pages, outside the attempt that is kept.
     pub wait_time: Duration,
+    /// How many rows a write may lock one by one. It is the same for all attempts.
+    pub row_lock_budget: Option<usize>,
     round_count: usize,
 }
 

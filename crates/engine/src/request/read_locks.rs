@@ -17,7 +17,9 @@ use crate::task::SkipFilter;
 use crate::trace::TraceOptions;
 
 /// A locking clause or a write with more rows locks their key range instead.
-pub(super) const MAX_LOCKED_ROW_COUNT: usize = 10_000;
+const MAX_LOCKED_ROW_COUNT: usize = 10_000;
+/// Large writes add no row locks beyond this. Each takes about 500 bytes, and 1 µs of a freeze.
+const MAX_DATABASE_LOCK_COUNT: usize = 50_000;
 /// A query that reads more of its transaction's writes locks only their key range.
 const MAX_REREAD_ROW_COUNT: usize = 64;
 
@@ -79,6 +81,14 @@ impl RunningRequest<'_> {
             }
         }
         self.acquire_step_locks(requests, admission).await
+    }
+
+    /// Returns how many rows the next write may lock one by one.
+    pub(super) fn compute_row_lock_budget(&self) -> usize {
+        let locks = self.shared.get_locks();
+        (MAX_LOCKED_ROW_COUNT.saturating_sub(locks.count_locks_of(self.id)))
+            .min(MAX_DATABASE_LOCK_COUNT.saturating_sub(locks.count_locks()))
+            .max(MAX_REREAD_ROW_COUNT)
     }
 
     /// Without `statement`, it locks only the rows that the transaction has written.

@@ -9,7 +9,6 @@ use tenure_protocol::statement::{Execution, Output, Step};
 
 use super::RunningRequest;
 use super::admission::Admission;
-use super::read_locks::MAX_LOCKED_ROW_COUNT;
 use super::replay::is_transient;
 use super::transaction::Attempt;
 use crate::connection::Plan;
@@ -117,7 +116,7 @@ impl RunningRequest<'_> {
         &mut self,
         (plan, execution): (&Plan, &Execution),
         attempt: &Attempt,
-        admission: &Admission,
+        admission: &mut Admission,
     ) -> Result<Vec<LockRequest>, SqlError> {
         let has_locking_clause = self.get_transaction()?.has_locking_clause;
         let locks_key_ranges = self.get_transaction()?.locks_key_ranges();
@@ -135,10 +134,11 @@ impl RunningRequest<'_> {
         if !needs_locks {
             return Ok(Vec::new());
         }
+        let budget =
+            *(admission.row_lock_budget).get_or_insert_with(|| self.compute_row_lock_budget());
         // SQLite reports no row of a table that it empties as a whole.
-        let rows = ((attempt.writes)
-            .list_changed_rows(&LockTarget::Table(table), MAX_LOCKED_ROW_COUNT))
-        .filter(|rows| !rows.is_empty() || plan.table_use.get_cleared_table().is_none());
+        let rows = ((attempt.writes).list_changed_rows(&LockTarget::Table(table), budget))
+            .filter(|rows| !rows.is_empty() || plan.table_use.get_cleared_table().is_none());
         let has_unlisted_rows = rows.is_none();
         let needs_scan_lock = is_penalized
             || (rows.as_ref())

@@ -378,3 +378,44 @@ async fn random_clauses_never_return_a_locked_row_through_handoffs() {
         "{success_counts:?}"
     );
 }
+
+#[tokio::test]
+async fn unlisted_ranges_that_wait_for_one_row_all_get_their_locks() {
+    for waiter_count in [2, 3] {
+        let fixture = create_jobs(ConcurrencyControl::Hybrid, 1).await;
+        let [mut holder, mut waiters @ ..] = fixture.connect::<4>();
+        holder.query(&format_row_lock(1)).await;
+        let mut waits = pin!(join_all(waiters[..waiter_count].iter_mut().map(
+            async |waiter| {
+                let state = waiter.id.sequence;
+                waiter.timeouts.lock_ms = 20_000;
+                waiter
+                    .query(&format!(
+                        "BEGIN;; SELECT count(*) FROM job WHERE state = '{state}' FOR UPDATE"
+                    ))
+                    .await
+            }
+        )));
+        assert_blocked(waits.as_mut()).await;
+        holder.query("COMMIT").await;
+        assert_eq!(waits.await, vec![["0"]; waiter_count]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn batched_updates_take_a_bounded_number_of_locks() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 60_001).await;
+    let [mut holder, mut other] = fixture.connect();
+    holder.query("BEGIN").await;
+    for start in (0..60_000).step_by(5000) {
+        let end = start + 5000;
+        holder
+            .query(&format!(
+                "UPDATE job SET state = 'old' WHERE id > {start} AND id <= {end}"
+            ))
+            .await;
+    }
+    assert!(fixture.database.get_statistics().lock_count < 11_000);
+    let claim = "BEGIN;; SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    assert_eq!(other.query(claim).await, ["60001"]);
+}
