@@ -23,9 +23,10 @@ from admin import Admin, wait_until
 from clients import Database, Profile
 from copies import run_copies
 from local_cluster import LocalCluster
-from promises import check_record, summarize_record
+from promises import add_starvation, check_record, summarize_record
 from record import Event, Failure, Fault, get_time, load_events, save_events
 from schema import SCHEMA, read_final_state
+from short_run import SHORT_PROFILES, check_coverage, inject_fixed_faults
 from transactions import run_load, run_transaction
 
 PROFILES = [
@@ -45,13 +46,18 @@ PROFILES = [
 
 class Audit:
     def __init__(
-        self, admin: Admin, gateways: list[str], events: list[Event], directory: Path
+        self,
+        admin: Admin,
+        gateways: list[str],
+        events: list[Event],
+        directory: Path,
+        profiles: list[Profile],
     ) -> None:
         self.admin = admin
         self.events = events
         self.directory = directory
         self.finished = threading.Event()
-        self.databases = [self.create_database(profile, gateways) for profile in PROFILES]
+        self.databases = [self.create_database(profile, gateways) for profile in profiles]
 
     def create_database(self, profile: Profile, gateways: list[str]) -> Database:
         name = f"{profile.concurrency_control}_{profile.session_state}_{random.randbytes(3).hex()}"
@@ -76,6 +82,7 @@ class Audit:
         tasks: list[Callable[[], None]] = [
             database.run_handoffs,
             database.run_stops,
+            database.record_placements,
             partial(run_copies, database, self.directory),
         ]
         tasks += [database.run_transactions] * profile.thread_count
@@ -162,11 +169,15 @@ def record_local_run(options: argparse.Namespace, events: list[Event]) -> None:
 
     try:
         cluster.start_nodes()
-        audit = Audit(cluster.admin, cluster.gateways, events, options.output)
-        audit.run_clients(inject_faults)
+        profiles = SHORT_PROFILES if options.short else PROFILES
+        audit = Audit(cluster.admin, cluster.gateways, events, options.output, profiles)
+        inject_fixed = partial(inject_fixed_faults, cluster, audit.databases[0].name)
+        audit.run_clients(inject_fixed if options.short else inject_faults)
     finally:
         cluster.kill_nodes()
     cluster.check_logs()
+    if options.short:
+        events.extend(list(check_coverage(events)))
 
 
 def record_remote_run(options: argparse.Namespace, events: list[Event]) -> None:
@@ -180,7 +191,7 @@ def record_remote_run(options: argparse.Namespace, events: list[Event]) -> None:
             start=get_time(),
             description="external",
             is_tolerated=options.faults == "tolerated",
-            affects_gateway=options.faults == "any",
+            gateways=options.gateways.split(",") if options.faults == "any" else [],
         )
         events.append(fault)
         time.sleep(options.seconds)
@@ -191,7 +202,7 @@ def record_remote_run(options: argparse.Namespace, events: list[Event]) -> None:
             fault.end = get_time()
         time.sleep(options.quiet_seconds)
 
-    audit = Audit(admin, options.gateways.split(","), events, options.output)
+    audit = Audit(admin, options.gateways.split(","), events, options.output, PROFILES)
     audit.run_clients(wait_for_faults)
 
 
@@ -200,8 +211,12 @@ def parse_options() -> argparse.Namespace:
     commands = parser.add_subparsers(dest="command", required=True)
     local = commands.add_parser("local", help="start a cluster and inject random faults")
     local.add_argument("--base-port", type=int, default=6430)
-    local.add_argument("--handoffs-only", action="store_true", help="inject no fault")
-    local.add_argument(
+    variants = local.add_mutually_exclusive_group()
+    variants.add_argument(
+        "--short", action="store_true", help="three databases and five fixed faults"
+    )
+    variants.add_argument("--handoffs-only", action="store_true", help="inject no fault")
+    variants.add_argument(
         "--no-link-faults", action="store_true", help="connect the nodes without proxies"
     )
     remote = commands.add_parser("remote", help="use a cluster into which you inject faults")
@@ -222,6 +237,11 @@ def parse_options() -> argparse.Namespace:
         command.add_argument("--binary", default="tenure")
         command.add_argument("--seconds", type=float, default=120, help="time with faults")
     for command in [local, remote, check]:
+        command.add_argument(
+            "--overloaded",
+            action="store_true",
+            help="permit a paused node's errors and delays at any time, as a starved one causes them",
+        )
         command.add_argument("output", type=Path, help="the directory of the record")
     return parser.parse_args()
 
@@ -239,7 +259,7 @@ def main() -> int:
             save_events(list(events), record_path)
     events = load_events(record_path)
     counts: Counter[str] = Counter()
-    for check, details in check_record(events):
+    for check, details in check_record(add_starvation(events) if options.overloaded else events):
         counts[check] += 1
         if counts[check] <= 5:
             print(f"{check}: {details[:1500]}")

@@ -15,6 +15,7 @@ from record import (
     Connect,
     Event,
     Handoff,
+    Placement,
     Session,
     StateRead,
     Stop,
@@ -26,6 +27,7 @@ from transactions import AUTOCOMMIT_WEIGHTS, MIXED_WEIGHTS, run_random_transacti
 
 # Autocommit sessions send at multiples of this time, so that their writes arrive together.
 BURST_INTERVAL = 0.02
+PLACEMENT_POLL_INTERVAL = 0.05
 CONCURRENCY_CONTROLS = ["hybrid", "optimistic", "lock"]
 
 
@@ -109,9 +111,10 @@ class Database:
     events: list[Event]
     finished: threading.Event
 
-    def open_connection(self, *, names_statements: bool = False) -> Connection:
+    def open_connection(self, gateway: str = "", *, names_statements: bool = False) -> Connection:
+        gateway = gateway or random.choice(self.gateways)
         return psycopg.connect(
-            f"postgresql://{self.name}:{self.password}@{random.choice(self.gateways)}/{self.name}",
+            f"postgresql://{self.name}:{self.password}@{gateway}/{self.name}",
             autocommit=True,
             prepare_threshold=2 if names_statements else None,
             connect_timeout=40,
@@ -120,14 +123,23 @@ class Database:
             tcp_user_timeout=30_000,
         )
 
-    def connect_repeatedly(self, *, names_statements: bool = False) -> Iterator[Connection]:
+    def connect_repeatedly(
+        self, *, names_statements: bool = False
+    ) -> Iterator[tuple[Connection, Connect]]:
         while not self.finished.wait(
             random.expovariate(1.5 if self.profile.is_intermittent else 5)
         ):
-            connect = Connect(start=get_time(), database=self.name)
+            connect = Connect(
+                start=get_time(),
+                database=self.name,
+                gateway=random.choice(self.gateways),
+                session_id=random.randbytes(8).hex(),
+            )
             self.events.append(connect)
             try:
-                connection = self.open_connection(names_statements=names_statements)
+                connection = self.open_connection(
+                    connect.gateway, names_statements=names_statements
+                )
             except psycopg.Error as error:
                 connect.end = get_time()
                 record_error(connect, error)
@@ -137,18 +149,19 @@ class Database:
                 continue
             connect.end = get_time()
             with contextlib.closing(connection):
-                yield connection
+                yield connection, connect
 
     def run_transactions(self, *, is_autocommit: bool = False) -> None:
         weights = AUTOCOMMIT_WEIGHTS if is_autocommit else MIXED_WEIGHTS
         names_statements = self.profile.session_state == "migrate" and random.random() < 0.7
-        for connection in self.connect_repeatedly(names_statements=names_statements):
+        for connection, connect in self.connect_repeatedly(names_statements=names_statements):
             session = Session(start=get_time(), database=self.name)
             self.events.append(session)
             for _ in range(random.randint(1, 4 if self.profile.is_intermittent else 2000)):
                 if self.finished.is_set() or connection.closed:
                     break
                 transaction = run_random_transaction(connection, self.name, weights)
+                transaction.gateway, transaction.session_id = connect.gateway, connect.session_id
                 transaction.may_conflict &= self.profile.permits_conflict(transaction)
                 self.events.append(transaction)
                 if transaction.error is None:
@@ -160,13 +173,13 @@ class Database:
                 time.sleep(random.expovariate(10 if self.profile.is_intermittent else 100))
 
     def run_stateful_sessions(self) -> None:
-        for connection in self.connect_repeatedly():
-            self.use_session_state(connection, random.choice(STATE_KINDS))
+        for connection, connect in self.connect_repeatedly():
+            self.use_session_state(connection, connect.gateway, random.choice(STATE_KINDS))
             connection.close()
             if self.profile.session_state == "pin":
                 self.finished.wait(random.uniform(1, 4))
 
-    def use_session_state(self, connection: Connection, kind: StateKind) -> None:
+    def use_session_state(self, connection: Connection, gateway: str, kind: StateKind) -> None:
         # libpq reports an error that arrives between two requests as a notice.
         notices: list[str | None] = []
         connection.add_notice_handler(lambda notice: notices.append(notice.sqlstate))
@@ -183,7 +196,11 @@ class Database:
             if connection.closed or self.finished.wait(random.expovariate(20)):
                 return
             read = StateRead(
-                start=get_time(), database=self.name, kind=kind.name, expected=list(expected)
+                start=get_time(),
+                database=self.name,
+                gateway=gateway,
+                kind=kind.name,
+                expected=list(expected),
             )
             self.events.append(read)
             try:
@@ -229,6 +246,25 @@ class Database:
                         session_state=self.profile.session_state,
                     )
                 )
+
+    def record_placements(self) -> None:
+        while not self.finished.wait(PLACEMENT_POLL_INTERVAL):
+            start = get_time()
+            if (status := self.admin.call_api("GET", f"databases/{self.name}")) is None:
+                continue
+            compute_ids = [status["node"], (status["handoff"] or {}).get("to_node")]
+            self.events.append(
+                Placement(
+                    start=start,
+                    end=get_time(),
+                    database=self.name,
+                    state=status["state"],
+                    term=status["term"],
+                    compute_ids=[id for id in compute_ids if id],
+                    acceptor_ids=status["acceptors"] + (status["next_acceptors"] or []),
+                    page_server_ids=status["page_servers"],
+                )
+            )
 
     def run_mode_changes(self) -> None:
         while not self.finished.wait(random.expovariate(2)):

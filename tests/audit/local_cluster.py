@@ -1,17 +1,19 @@
 """A cluster on this machine, and random faults within the fault model."""
 
 import json
+import os
 import random
 import shutil
 import signal
 import subprocess
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
 from admin import Admin, wait_until
-from link_faults import choose_link_fault
+from link_faults import LinkFault, choose_link_fault
 from link_proxy import NODE_HOST, LinkProxy
 from record import Event, Failure, Fault, get_time
 
@@ -45,6 +47,11 @@ class Node:
     def send_signal(self, number: signal.Signals) -> None:
         if self.process is not None:
             self.process.send_signal(number)
+
+    def wait_until_paused(self) -> None:
+        """A signal is asynchronous. Returns at once if the process has ended."""
+        if self.process is not None and self.process.poll() is None:
+            os.waitid(os.P_PID, self.process.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def kill_process(self) -> None:
         if self.process is not None:
@@ -82,6 +89,13 @@ class Node:
                 shutil.copytree(self.data_directory, copy_directory)
 
 
+def group_ids_by_role(nodes: list[Node]) -> dict[str, list[str]]:
+    ids_by_role = defaultdict(list)
+    for node in nodes:
+        ids_by_role[node.role].append(node.id)
+    return dict(ids_by_role)
+
+
 class LocalCluster:
     """Takes the nodes' arguments from `tenure up`, and then runs them as its own children."""
 
@@ -108,6 +122,13 @@ class LocalCluster:
             )
             for node in description["nodes"]
         ]
+
+    def list_nodes(self, role: str) -> list[Node]:
+        return [node for node in self.nodes if node.role == role]
+
+    def list_gateway_addresses(self, nodes: list[Node]) -> list[str]:
+        pairs = zip(self.list_nodes("gateway"), self.gateways, strict=True)
+        return [address for node, address in pairs if node in nodes]
 
     def add_proxies(self) -> None:
         for node in self.nodes:
@@ -168,20 +189,27 @@ class LocalCluster:
         )
 
     def inject_link_fault(self) -> None:
-        ids_by_role = defaultdict(list)
-        for node in self.nodes:
-            ids_by_role[node.role].append(node.id)
+        ids_by_role = group_ids_by_role(self.nodes)
         leaders = [node["id"] for node in self.admin.list_nodes() if node["is_leader"]]
         link_fault = choose_link_fault(ids_by_role, (leaders or ids_by_role["controller"])[0])
         links = link_fault.choose_links()
         # These fail while the links are faulty.
         nodes = self.choose_nodes() if random.random() < 0.2 else []
         duration = random.choice([0.5, 2, 4, 7, 12])
+        self.impair_and_recover(link_fault, links, nodes, lambda: time.sleep(duration))
+
+    def impair_and_recover(
+        self,
+        link_fault: LinkFault,
+        links: list[tuple[str, str]],
+        nodes: list[Node],
+        wait_while_impaired: Callable[[], None],
+    ) -> None:
         fault = Fault(
             start=get_time(),
-            description=f"for {duration} s: {link_fault.impairment} on {links}; ",
+            description=f"{link_fault.impairment} on {links}; ",
             is_tolerated=link_fault.is_tolerated and not nodes,
-            affects_gateway=any(node.role == "gateway" for node in nodes),
+            gateways=self.list_gateway_addresses(nodes),
             may_delay=True,
         )
         self.events.append(fault)
@@ -190,11 +218,12 @@ class LocalCluster:
             for id, proxy in proxies.items():
                 callers = [caller for caller, callee in links if callee == id]
                 proxy.set_impairments(dict.fromkeys(callers, link_fault.impairment))
-            time.sleep(duration)
+            wait_while_impaired()
             if nodes:
-                fault.description += self.interrupt_nodes(nodes, 1, may_damage=False)
+                self.interrupt_nodes(fault, nodes, 1, may_damage=False)
             fault.impaired_chunk_count = sum(p.set_impairments({}) for p in proxies.values())
             self.wait_for_recovery()
+            fault.up_time = get_time()
             time.sleep(1)
         finally:
             fault.end = get_time()
@@ -203,34 +232,46 @@ class LocalCluster:
         nodes = self.choose_nodes()
         # These fail while the first ones recover.
         later_nodes = self.choose_nodes() if random.random() < 0.3 else []
-        roles = [node.role for node in nodes + later_nodes]
         is_rolling = random.random() < 0.12 and len(nodes) <= 6 and not later_nodes
+        durations: list[float] = [0] if is_rolling else [0, 0.3, 1, 1.5, 2, 3, 6, 6, 11, 17]
+        self.interrupt_and_recover(nodes, later_nodes, durations, is_rolling=is_rolling)
+
+    def interrupt_and_recover(
+        self,
+        nodes: list[Node],
+        later_nodes: list[Node],
+        durations: list[float],
+        *,
+        is_rolling: bool = False,
+    ) -> None:
+        roles = [node.role for node in nodes + later_nodes]
         is_redundant = (is_rolling or len(roles) == 1) and set(roles) <= set(REDUNDANT_ROLES)
         fault = Fault(
             start=get_time(),
             description="rolling restart: " if is_rolling else "",
             is_tolerated=is_redundant or set(roles) == {"controller"},
             may_refuse_connects=not is_redundant,
-            affects_gateway="gateway" in roles,
+            gateways=self.list_gateway_addresses(nodes + later_nodes),
+            node_ids_by_role={} if is_rolling or later_nodes else group_ids_by_role(nodes),
         )
         self.events.append(fault)
         try:
             for group in [[node] for node in nodes] if is_rolling else [nodes]:
-                duration = 0 if is_rolling else random.choice([0, 0.3, 1, 1.5, 2, 3, 6, 6, 11, 17])
-                fault.description += self.interrupt_nodes(group, duration, may_damage=True)
+                self.interrupt_nodes(fault, group, random.choice(durations), may_damage=True)
                 if later_nodes:
                     time.sleep(random.expovariate(3))
                     duration = random.choice([0, 0.3, 2])
-                    fault.description += self.interrupt_nodes(
-                        later_nodes, duration, may_damage=False
-                    )
+                    self.interrupt_nodes(fault, later_nodes, duration, may_damage=False)
                 self.wait_for_recovery()
+            fault.up_time = get_time()
             time.sleep(1)
         finally:
             fault.end = get_time()
 
-    def interrupt_nodes(self, nodes: list[Node], duration: float, *, may_damage: bool) -> str:
-        """Kills or pauses `nodes`, brings them back in another order, and describes what it did."""
+    def interrupt_nodes(
+        self, fault: Fault, nodes: list[Node], duration: float, *, may_damage: bool
+    ) -> None:
+        """Kills or pauses `nodes`, brings them back in another order, and records that in `fault`."""
         gap = random.choice([0, 0.02, 0.2])
         pause_probability = random.choice([0, 0, 0.5, 1]) if duration else 0
         actions = {}
@@ -252,7 +293,11 @@ class LocalCluster:
                     damaged_roles.add(node.role)
             else:
                 node.save_disk_copy()
+        for node in nodes:
+            node.wait_until_paused()
+        fault.outage_start = get_time()
         time.sleep(duration)
+        fault.outage_end = get_time()
         for node in random.sample(nodes, len(nodes)):
             if node.process is None:
                 node.start_process()
@@ -260,4 +305,4 @@ class LocalCluster:
                 node.send_signal(signal.SIGCONT)
             time.sleep(random.uniform(0, gap))
         summary = ", ".join(f"{action} {id}" for id, action in actions.items())
-        return f"for {duration} s: {summary}; "
+        fault.description += f"for {duration} s: {summary}; "

@@ -4,6 +4,7 @@ import dataclasses
 from collections import Counter
 from collections.abc import Iterator
 
+from fault_scope import FaultScope
 from locks import check_locks
 from record import (
     DISCONNECTED,
@@ -30,38 +31,39 @@ MAX_CONNECT_WAIT = 15
 LEASE_TIMEOUT = 60
 
 
-def find_overlaps(faults: list[Fault], event: Event) -> list[Fault]:
-    return [fault for fault in faults if fault.start < event.end and event.start < fault.end]
+def create_scopes(events: list[Event]) -> dict[str, FaultScope]:
+    faults = select_events(events, Fault)
+    return {
+        database: FaultScope(faults, [event for event in events if event.database == database])
+        for database in sorted({event.database for event in events} - {""})
+    }
 
 
-def find_faults(faults: list[Fault], event: Event) -> list[Fault]:
-    """Returns the faults that may fail `event`. An admin call can go to a controller that is down."""
-    return [
-        fault
-        for fault in find_overlaps(faults, event)
-        if not fault.is_tolerated
-        or isinstance(event, Copy)
-        or (isinstance(event, Connect) and fault.may_refuse_connects)
-    ]
+def add_starvation(events: list[Event]) -> list[Event]:
+    """Adds a fault that lasts for the whole record. Like any other, it excuses no wrong answer."""
+    fault = Fault(
+        start=min(event.start for event in events),
+        end=max(event.end for event in events),
+        description="any node may wait for a CPU",
+        gateways=sorted({connect.gateway for connect in select_events(events, Connect)}),
+    )
+    return [*events, fault]
 
 
-def has_delay(faults: list[Fault], event: Event) -> bool:
-    return any(fault.may_delay or not fault.is_tolerated for fault in find_overlaps(faults, event))
+def list_gateway_faults(request: Request, faults: list[Fault]) -> list[Fault]:
+    return [fault for fault in faults if request.gateway in fault.gateways]
 
 
 def check_record(events: list[Event]) -> Iterator[Violation]:
-    faults = select_events(events, Fault)
     for failure in select_events(events, Failure):
         yield Violation("failure", str(failure))
-    for request in select_events(events, Request):
-        yield from check_request(request, find_faults(faults, request), has_delay(faults, request))
-    for database in sorted({event.database for event in events} - {""}):
+    for database, scope in create_scopes(events).items():
         own_events = [event for event in events if event.database == database]
-        yield from check_sessions(own_events, faults)
+        for request in select_events(own_events, Request):
+            yield from check_request(request, scope.find_faults(request), scope.has_delay(request))
+        yield from check_sessions(own_events, scope)
         transactions = select_events(own_events, Transaction)
-        yield from check_locks(
-            transactions, lambda t: find_faults(faults, t), lambda t: has_delay(faults, t)
-        )
+        yield from check_locks(transactions, scope.find_faults, scope.may_retain_locks)
         finals = select_events(own_events, FinalState)
         if not finals:
             yield Violation("no_final_state", database)
@@ -87,10 +89,10 @@ def list_permitted_errors(request: Request, faults: list[Fault]) -> list[str]:
             permitted.append("08007")
         if isinstance(request, StateRead) and request.kind == "temp_table":
             permitted.append("57P02")
-    if any(fault.affects_gateway for fault in faults):
+    if gateway_faults := list_gateway_faults(request, faults):
         permitted.append(DISCONNECTED)
         # A gateway whose leases were revoked closes every session.
-        if any(fault.end - fault.start > LEASE_TIMEOUT for fault in faults):
+        if any(fault.end - fault.start > LEASE_TIMEOUT for fault in gateway_faults):
             permitted.append("57P02")
     return permitted
 
@@ -100,7 +102,7 @@ def check_request(request: Request, faults: list[Fault], may_wait: bool) -> Iter
         yield Violation("undocumented_error" if faults else "error_without_fault", str(request))
     match request:
         case Connect() if request.end - request.start > MAX_CONNECT_WAIT:
-            if not any(fault.affects_gateway for fault in faults):
+            if not list_gateway_faults(request, faults):
                 yield Violation("slow_connect", str(request))
         case Transaction() if request.longest_wait > MAX_HANDOFF_WAIT and not may_wait:
             yield Violation("slow_request", str(request))
@@ -108,14 +110,14 @@ def check_request(request: Request, faults: list[Fault], may_wait: bool) -> Iter
             yield Violation("session_state_lost", str(request))
 
 
-def check_sessions(events: list[Event], faults: list[Fault]) -> Iterator[Violation]:
+def check_sessions(events: list[Event], scope: FaultScope) -> Iterator[Violation]:
     stops = select_events(events, Stop)
     # A failover completes a handoff whatever pins it.
     moves = [
         handoff
         for handoff in select_events(events, Handoff)
         if (handoff.state, handoff.session_state) == ("completed", "pin")
-        and not find_faults(faults, handoff)
+        and not scope.find_faults(handoff)
     ]
     for session in select_events(events, Session):
         for stop in stops:
@@ -158,11 +160,15 @@ def summarize_record(events: list[Event]) -> Iterator[str]:
     yield f"open for a whole handoff: {moved.total()} transactions, {dict(moved)}"
     lock_count = sum(t.lock_start > 0 for t in transactions)
     yield f"row locks: {lock_count} granted, {sum(t.is_lock_refused for t in transactions)} refused"
-    waits = [t.longest_wait for t in transactions if not has_delay(faults, t)]
+    scopes = create_scopes(events)
+    effects = [e for scope in scopes.values() for e in scope.effects if not e.fault.is_tolerated]
+    unaffected_count = sum(not effect.is_database_affected for effect in effects)
+    yield f"databases out of a visible fault's reach: {unaffected_count} of {len(effects)}"
+    waits = [t.longest_wait for t in transactions if not scopes[t.database].has_delay(t)]
     yield f"without a visible fault: {len(waits)} transactions, waits to {max(waits, default=0):.2f} s"
     waits = [
         connect.end - connect.start
         for connect in connects
-        if not any(fault.affects_gateway for fault in find_faults(faults, connect))
+        if not list_gateway_faults(connect, scopes[connect.database].find_faults(connect))
     ]
     yield f"through a healthy gateway: {len(waits)} connects, waits to {max(waits, default=0):.2f} s"

@@ -34,6 +34,9 @@ class Request(Event):
 
     error: str | None = None
     message: str = ""
+    # The gateway's address, and a name that the audit gave the connection.
+    gateway: str = ""
+    session_id: str = ""
 
 
 @dataclass(kw_only=True)
@@ -108,12 +111,31 @@ class Stop(Event):
 
 
 @dataclass(kw_only=True)
+class Placement(Event):
+    """An admin call that showed a database's nodes. `compute_ids` includes a handoff's candidate."""
+
+    state: str
+    term: int
+    compute_ids: list[str]
+    acceptor_ids: list[str]
+    page_server_ids: list[str]
+
+
+@dataclass(kw_only=True)
 class Fault(Event):
     """From a fault until every node is up. A tolerated fault must fail no request."""
 
     description: str
     is_tolerated: bool = False
-    affects_gateway: bool = False
+    # The addresses of the gateways that were killed or paused.
+    gateways: list[str] = field(default_factory=list)
+    # Empty unless the fault consists only of these nodes' absence, at one time.
+    node_ids_by_role: dict[str, list[str]] = field(default_factory=dict)
+    # When all of those nodes were away.
+    outage_start: float = 0
+    outage_end: float = 0
+    # When the admin API showed every node up again.
+    up_time: float | None = None
     # What a tolerated fault may still do.
     may_delay: bool = False
     may_refuse_connects: bool = False
@@ -150,6 +172,7 @@ _EVENT_TYPES: list[type[Event]] = [
     Session,
     Handoff,
     Stop,
+    Placement,
     Fault,
     Failure,
     FinalState,
