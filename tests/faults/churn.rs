@@ -62,10 +62,12 @@ impl Churn {
     }
 
     /// Panics unless every database kept every promise. Heal the cluster first.
-    pub async fn check_promises(self, faults: &Faults) {
+    pub async fn check_promises(self, cluster: &FaultCluster, faults: &Faults) {
         self.is_stopping.store(true, Relaxed);
         for client in self.clients {
-            client.await.unwrap().assert_promises(faults);
+            let mut record = client.await.unwrap();
+            record.outages = cluster.list_outages(record.epoch);
+            record.assert_promises(faults);
         }
     }
 }
@@ -93,7 +95,12 @@ impl ChurnClient {
         assert_eq!(rows.unwrap()[0].get::<_, &str>(0), "ok");
         Record {
             connect_attempts: self.connect_attempts,
-            ..Record::new(&self.history, check_history(&self.history), self.errors)
+            ..Record::new(
+                self.epoch,
+                &self.history,
+                check_history(&self.history),
+                self.errors,
+            )
         }
     }
 
@@ -141,6 +148,7 @@ impl ChurnClient {
         let complete_ns = self.get_time_ns();
         let error = error.map(|error| ClientError {
             time_ns: complete_ns,
+            session: 0,
             endpoint_index: GATEWAY_INDEX,
             label: get_error_label(&error),
             message: format!("{error:?}"),

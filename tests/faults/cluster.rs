@@ -4,10 +4,12 @@ use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Deref;
 use std::sync::LazyLock;
+use std::time::Instant;
 
 use tenure_bench::{LocalNodes, Proxies, Target};
 use tokio::sync::{Semaphore, SemaphorePermit};
 
+use crate::fault_intervals::{Outage, Subject};
 use crate::support::{TestCluster, wait_until};
 
 pub const GATEWAY_COUNT: usize = 2;
@@ -31,6 +33,7 @@ pub struct FaultCluster {
     cluster: TestCluster,
     /// For each restarted node, the registrations of its earlier processes.
     past_registration_counts: RefCell<BTreeMap<String, usize>>,
+    outages: RefCell<Vec<Outage>>,
     _permit: SemaphorePermit<'static>,
 }
 
@@ -52,6 +55,7 @@ impl FaultCluster {
             proxied_nodes: None,
             cluster,
             past_registration_counts: RefCell::default(),
+            outages: RefCell::default(),
             _permit,
         };
         cluster.wait_until_healthy().await;
@@ -85,6 +89,38 @@ impl FaultCluster {
         let mut nodes = response["nodes"].as_array().unwrap().iter();
         let leader = nodes.find(|node| node["is_leader"] == true).unwrap();
         leader["id"].as_str().unwrap().to_owned()
+    }
+
+    pub fn begin_outage(&self, subject: Subject) {
+        self.outages.borrow_mut().push(Outage {
+            subject,
+            started_at: Instant::now(),
+            healed_at: None,
+        });
+    }
+
+    pub fn end_outages(&self, subject: &Subject) {
+        let mut outages = self.outages.borrow_mut();
+        for outage in outages.iter_mut().filter(|it| it.subject == *subject) {
+            outage.healed_at.get_or_insert_with(Instant::now);
+        }
+    }
+
+    /// Returns the outages that had not ended at `epoch`.
+    pub fn list_outages(&self, epoch: Instant) -> Vec<Outage> {
+        let mut outages = self.outages.borrow().clone();
+        outages.retain(|outage| outage.healed_at.is_none_or(|time| time > epoch));
+        outages
+    }
+
+    pub async fn kill_node(&self, id: &str) {
+        self.begin_outage(Subject::Node(id.into()));
+        self.cluster.kill_node(id).await;
+    }
+
+    pub fn pause_node(&self, id: &str) {
+        self.begin_outage(Subject::Node(id.into()));
+        self.cluster.pause_node(id);
     }
 
     pub async fn inject_fault(&self, fault: Fault, id: &str) {
@@ -129,6 +165,7 @@ impl FaultCluster {
         let is_registered = async || Some(self.count_registrations(id)) > past_count;
         wait_until(&format!("{id} has registered"), is_registered).await;
         self.wait_for_node_state(id, "up").await;
+        self.end_outages(&Subject::Node(id.into()));
     }
 
     fn count_registrations(&self, id: &str) -> usize {

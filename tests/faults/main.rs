@@ -13,6 +13,7 @@ mod support;
 mod churn;
 mod cluster;
 mod disk_damage;
+mod fault_intervals;
 mod handoff_step;
 mod moving_transactions;
 mod observers;

@@ -58,6 +58,7 @@ impl Session {
         };
         let attempt = ConnectAttempt {
             gateway_index,
+            started_at,
             duration: started_at.elapsed(),
             error_label: result.as_ref().err().cloned(),
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use tenure_bench::Impairment;
 
 use crate::cluster::{Fault, FaultCluster};
+use crate::fault_intervals::Subject;
 use crate::promises::Faults;
 use crate::quiet_database::QuietDatabase;
 use crate::run::Run;
@@ -18,9 +19,11 @@ async fn writer_that_is_cut_off_from_two_acceptors_is_replaced() {
     let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
     let run = Run::start(&cluster).await;
     let old_node = run.get_writer_node().await;
+    cluster.begin_outage(Subject::Failover);
     proxies.impair_links(&[&old_node], &["acceptor-1", "acceptor-2"], Impairment::Cut);
     let has_moved = async || run.get_writer_node().await != old_node;
     wait_until("the writer is replaced", has_moved).await;
+    cluster.end_outages(&Subject::Failover);
     run.wait_for_progress().await;
     cluster
         .wait_for_notice(&format!("the link from {old_node} to acceptor-1 is cut"))

@@ -1,17 +1,27 @@
 //! The checker can fail: on planted records, and on real clusters whose faults are not declared.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tenure_bench::ClientError;
 use tenure_checker::{History, Operation, Outcome, Transaction, ViolationKind, check_history};
 
 use crate::cluster::{Fault, FaultCluster};
 use crate::disk_damage::{Damage, Disk};
+use crate::fault_intervals::{Outage, Request, Subject};
 use crate::promises::*;
 use crate::run::Run;
 
+const SECOND: Duration = Duration::from_secs(1);
+
+/// A compute node and both gateways are away throughout.
 fn create_valid_record() -> Record {
+    let epoch = Instant::now();
+    let create_outage = |id: &str| Outage {
+        subject: Subject::Node(id.into()),
+        started_at: epoch,
+        healed_at: None,
+    };
     let create_session = |has_temp_table| IdleSession {
         gateway_index: 0,
         has_temp_table,
@@ -20,10 +30,20 @@ fn create_valid_record() -> Record {
     Record {
         verdict: check_history(&History::default()),
         errors: vec![create_error("40001", CONFLICT_MESSAGE)],
-        longest_transaction: MAX_HANDOFF_DELAY,
+        epoch,
+        transactions: vec![Request {
+            client_index: 0,
+            started_at: epoch + SECOND,
+            ended_at: epoch + SECOND + MAX_HANDOFF_DELAY,
+            is_successful: true,
+        }],
+        outages: ["compute-small-1", "gateway-1", "gateway-2"]
+            .map(create_outage)
+            .into(),
         idle_sessions: vec![create_session(false), create_session(true)],
         connect_attempts: vec![ConnectAttempt {
             gateway_index: 0,
+            started_at: epoch + SECOND,
             duration: MAX_CONNECT_TIME,
             error_label: None,
         }],
@@ -34,6 +54,7 @@ fn create_valid_record() -> Record {
 fn create_error(label: &str, message: &str) -> ClientError {
     ClientError {
         time_ns: 0,
+        session: 0,
         endpoint_index: 0,
         label: label.into(),
         message: message.into(),
@@ -87,6 +108,49 @@ fn error_that_the_faults_do_not_permit_is_found() {
             });
         }
     }
+}
+
+#[test]
+fn error_or_delay_outside_its_outage_is_found() {
+    let (faults, time) = (Faults::lose_everything(), 60 * SECOND);
+    let mut record = create_valid_record();
+    let epoch = record.epoch;
+    record.errors.push(ClientError {
+        time_ns: time.as_nanos() as u64,
+        ..create_error("08007", "the writer was lost")
+    });
+    record.transactions.push(Request {
+        started_at: epoch + time,
+        ended_at: epoch + time + MAX_HANDOFF_DELAY + SECOND,
+        ..record.transactions[0]
+    });
+    record.connect_attempts.push(ConnectAttempt {
+        started_at: epoch + time,
+        error_label: Some("57P03".into()),
+        ..record.connect_attempts[0]
+    });
+    let check_with = |edit_outage: &dyn Fn(&mut Outage)| {
+        let mut record = record.clone();
+        record.outages.iter_mut().for_each(edit_outage);
+        list_broken_promises(&record, &faults)
+    };
+    let all = [
+        Promise::PermittedErrors,
+        Promise::BoundedDelay,
+        Promise::ConnectIsAnswered,
+    ];
+    assert_eq!(check_with(&|_| {}), []);
+    assert_eq!(check_with(&|it| it.started_at = epoch + 2 * time), all);
+    assert_eq!(check_with(&|it| it.healed_at = Some(epoch)), all);
+    // The earlier successes began before the nodes were up, so they prove no recovery.
+    assert_eq!(
+        check_with(&|it| it.healed_at = Some(epoch + 2 * SECOND)),
+        []
+    );
+    assert_eq!(
+        check_with(&|it| it.subject = Subject::Node("gateway-2".into())),
+        [Promise::PermittedErrors, Promise::ConnectIsAnswered]
+    );
 }
 
 #[test]
@@ -153,7 +217,7 @@ fn lost_session_or_state_is_found() {
 fn late_or_refused_answer_is_found() {
     let excess = Duration::from_millis(1);
     expect_violation(&Faults::default(), Promise::BoundedDelay, |record| {
-        record.longest_transaction += excess;
+        record.transactions[0].ended_at += excess;
     });
     expect_violation(
         &Faults::lose_writer(),

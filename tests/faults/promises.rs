@@ -1,12 +1,13 @@
 //! Judges a recorded run against the promises, given the faults that were injected.
 
 use std::collections::BTreeSet;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use tenure_bench::ClientError;
-use tenure_checker::{History, Verdict};
+use tenure_checker::{History, Outcome, Verdict};
 
 use crate::cluster::GATEWAY_COUNT;
+use crate::fault_intervals::{Outage, Request};
 
 pub const MAX_CONNECT_TIME: Duration = Duration::from_secs(15);
 pub const MAX_HANDOFF_DELAY: Duration = Duration::from_secs(10);
@@ -15,7 +16,8 @@ pub const CONFLICT_MESSAGE: &str = "could not serialize access";
 const PRINTED_VIOLATION_COUNT: usize = 10;
 
 /// The faults that excuse something. The default excuses nothing, which is right for a handoff and
-/// for the loss of one acceptor, page server or controller.
+/// for the loss of one acceptor, page server or controller. A fault excuses a request only if one of
+/// the record's outages can have caused it, and covers the request.
 #[derive(Clone, Debug, Default)]
 pub struct Faults {
     pub is_writer_lost: bool,
@@ -47,6 +49,7 @@ pub enum SessionOutcome {
 #[derive(Clone, Debug)]
 pub struct ConnectAttempt {
     pub gateway_index: usize,
+    pub started_at: Instant,
     pub duration: Duration,
     /// An SQLSTATE, or `connection_failed`.
     pub error_label: Option<String>,
@@ -59,8 +62,11 @@ pub struct Record {
     /// effect of that request is a violation.
     pub verdict: Verdict,
     pub errors: Vec<ClientError>,
-    /// From a transaction's first request to its last reply.
-    pub longest_transaction: Duration,
+    /// The origin of the times in `errors`.
+    pub epoch: Instant,
+    /// Each from its first request to its last reply.
+    pub transactions: Vec<Request>,
+    pub outages: Vec<Outage>,
     pub idle_sessions: Vec<IdleSession>,
     pub connect_attempts: Vec<ConnectAttempt>,
     /// Whether the admin API showed `stopped` while the idle sessions were connected.
@@ -109,42 +115,91 @@ impl Faults {
         }
     }
 
-    /// Returns whether a request of the load may fail with `label` through this gateway.
-    fn permits_error(&self, gateway_index: usize, label: &str) -> bool {
+    fn may_prevent_start(&self, outage: &Outage) -> bool {
+        self.is_unavailable && outage.get_gateway_index().is_none()
+    }
+
+    fn may_lose_writer(&self, outage: &Outage) -> bool {
+        self.is_writer_lost && outage.may_depose_writer() || self.may_prevent_start(outage)
+    }
+
+    /// Returns whether `outage` may fail a request of the load with `label` through this gateway.
+    fn permits_error(&self, outage: &Outage, gateway_index: usize, label: &str) -> bool {
+        let is_own_gateway = outage.get_gateway_index() == Some(gateway_index);
         match label {
             // A writer rolls back the transactions of a silent gateway, and drops its connection.
             "40001" | "08007" => {
-                self.is_writer_lost || self.paused_gateways.contains(&gateway_index)
+                self.may_lose_writer(outage)
+                    || self.get_paused_gateway(outage) == Some(gateway_index)
             }
-            "57P03" => self.is_unavailable,
-            "connection_failed" => self.killed_gateways.contains(&gateway_index),
+            "57P03" => self.may_prevent_start(outage),
+            "connection_failed" => is_own_gateway && self.killed_gateways.contains(&gateway_index),
             _ => false,
+        }
+    }
+
+    fn get_paused_gateway(&self, outage: &Outage) -> Option<usize> {
+        let gateway_index = outage.get_gateway_index();
+        gateway_index.filter(|index| self.paused_gateways.contains(index))
+    }
+}
+
+impl ConnectAttempt {
+    fn to_request(&self) -> Request {
+        Request {
+            client_index: self.gateway_index,
+            started_at: self.started_at,
+            ended_at: self.started_at + self.duration,
+            is_successful: self.error_label.is_none(),
         }
     }
 }
 
 impl Record {
-    /// Returns a record without idle sessions or connects.
-    pub fn new(history: &History, verdict: Verdict, errors: Vec<ClientError>) -> Self {
-        let transactions = history.transactions.iter();
-        let longest_ns = transactions.map(|it| it.complete_ns - it.invoke_ns).max();
+    /// Returns a record without outages, idle sessions or connects.
+    pub fn new(
+        epoch: Instant,
+        history: &History,
+        verdict: Verdict,
+        errors: Vec<ClientError>,
+    ) -> Self {
+        let transactions = history.transactions.iter().map(|transaction| Request {
+            client_index: transaction.session as usize,
+            started_at: epoch + Duration::from_nanos(transaction.invoke_ns),
+            ended_at: epoch + Duration::from_nanos(transaction.complete_ns),
+            is_successful: transaction.outcome == Outcome::Committed,
+        });
         Self {
             verdict,
             errors,
-            longest_transaction: Duration::from_nanos(longest_ns.unwrap_or_default()),
+            epoch,
+            transactions: transactions.collect(),
+            outages: Vec::new(),
             idle_sessions: Vec::new(),
             connect_attempts: Vec::new(),
             was_stopped: false,
         }
     }
 
+    fn list_covering_outages(
+        &self,
+        request: &Request,
+        requests: &[Request],
+    ) -> impl Iterator<Item = &Outage> {
+        (self.outages.iter()).filter(|outage| outage.covers_request(request, requests))
+    }
+
     pub fn assert_promises(&self, faults: &Faults) {
+        let durations = self
+            .transactions
+            .iter()
+            .map(|it| it.ended_at - it.started_at);
         let longest_connect = self.connect_attempts.iter().map(|it| it.duration).max();
         eprintln!(
             "{}; {} errors; longest transaction {:.0?}, connect {:.0?}",
             self.verdict,
             self.errors.len(),
-            self.longest_transaction,
+            durations.max().unwrap_or_default(),
             longest_connect.unwrap_or_default()
         );
         let violations = check_record(self, faults);
@@ -164,24 +219,39 @@ pub fn check_record(record: &Record, faults: &Faults) -> Vec<(Promise, String)> 
         violations.push((Promise::StrictSerializability, record.verdict.to_string()));
     }
     for error in &record.errors {
-        let is_conflict = error.label == "40001" && error.message.contains(CONFLICT_MESSAGE);
-        if !is_conflict && !faults.permits_error(error.endpoint_index, &error.label) {
+        if !is_error_permitted(error, record, faults) {
             violations.push((Promise::PermittedErrors, format!("{error:?}")));
         }
     }
-    let is_delay_bounded =
-        !faults.is_writer_lost && !faults.is_unavailable && faults.paused_gateways.is_empty();
-    if is_delay_bounded && record.longest_transaction > MAX_HANDOFF_DELAY {
-        let evidence = format!("a transaction took {:?}", record.longest_transaction);
-        violations.push((Promise::BoundedDelay, evidence));
+    for transaction in &record.transactions {
+        let duration = transaction.ended_at - transaction.started_at;
+        let mut outages = record.list_covering_outages(transaction, &record.transactions);
+        // The sessions of any paused gateway may hold locks.
+        if duration > MAX_HANDOFF_DELAY
+            && !outages
+                .any(|it| faults.may_lose_writer(it) || faults.get_paused_gateway(it).is_some())
+        {
+            violations.push((
+                Promise::BoundedDelay,
+                format!("a transaction took {duration:?}"),
+            ));
+        }
     }
     for session in &record.idle_sessions {
         if let Some(promise) = check_idle_session(session, faults) {
             violations.push((promise, format!("{session:?}")));
         }
     }
+    let connects = Vec::from_iter(
+        record
+            .connect_attempts
+            .iter()
+            .map(ConnectAttempt::to_request),
+    );
     for attempt in &record.connect_attempts {
-        if !is_connect_answered(attempt, faults) {
+        let outages =
+            Vec::from_iter(record.list_covering_outages(&attempt.to_request(), &connects));
+        if !is_connect_answered(attempt, &outages, faults) {
             violations.push((Promise::ConnectIsAnswered, format!("{attempt:?}")));
         }
     }
@@ -193,6 +263,19 @@ pub fn check_record(record: &Record, faults: &Faults) -> Vec<(Promise, String)> 
         violations.push((Promise::NoStopUnderLease, evidence));
     }
     violations
+}
+
+fn is_error_permitted(error: &ClientError, record: &Record, faults: &Faults) -> bool {
+    let time = record.epoch + Duration::from_nanos(error.time_ns);
+    let request = Request {
+        client_index: error.session as usize,
+        started_at: time,
+        ended_at: time,
+        is_successful: false,
+    };
+    let mut outages = record.list_covering_outages(&request, &record.transactions);
+    error.label == "40001" && error.message.contains(CONFLICT_MESSAGE)
+        || outages.any(|outage| faults.permits_error(outage, error.endpoint_index, &error.label))
 }
 
 fn check_idle_session(session: &IdleSession, faults: &Faults) -> Option<Promise> {
@@ -209,15 +292,17 @@ fn check_idle_session(session: &IdleSession, faults: &Faults) -> Option<Promise>
     (!is_permitted).then_some(Promise::IdleSessionSurvives)
 }
 
-fn is_connect_answered(attempt: &ConnectAttempt, faults: &Faults) -> bool {
+fn is_connect_answered(attempt: &ConnectAttempt, outages: &[&Outage], faults: &Faults) -> bool {
     let gateway_index = attempt.gateway_index;
-    let is_answer_permitted = match attempt.error_label.as_deref() {
-        None => true,
-        Some("57P03") => faults.is_unavailable || faults.are_controllers_lost,
-        Some("connection_failed") => faults.killed_gateways.contains(&gateway_index),
-        Some(_) => false,
+    let permits_label = |outage: &Outage, label| match label {
+        "57P03" if faults.are_controllers_lost => outage.get_gateway_index().is_none(),
+        "57P03" | "connection_failed" => faults.permits_error(outage, gateway_index, label),
+        _ => false,
     };
-    let is_in_time =
-        attempt.duration <= MAX_CONNECT_TIME || faults.paused_gateways.contains(&gateway_index);
+    let label = attempt.error_label.as_deref();
+    let is_answer_permitted =
+        label.is_none_or(|label| outages.iter().any(|it| permits_label(it, label)));
+    let is_in_time = attempt.duration <= MAX_CONNECT_TIME
+        || (outages.iter()).any(|it| faults.get_paused_gateway(it) == Some(gateway_index));
     is_answer_permitted && is_in_time
 }

@@ -11,10 +11,11 @@ use reqwest::Method;
 use crate::churn::Churn;
 use crate::cluster::{Fault, FaultCluster};
 use crate::disk_damage::{DAMAGES, Disk};
+use crate::fault_intervals::Subject;
 use crate::promises::Faults;
 use crate::quiet_database::QuietDatabase;
 use crate::run::Run;
-use crate::support::wait_for_value;
+use crate::support::{wait_for_value, wait_until};
 
 const EVENT_COUNT: usize = 80;
 const MAX_EVENT_INTERVAL_MS: u64 = 400;
@@ -115,6 +116,20 @@ impl Schedule<'_> {
     }
 }
 
+/// Waits until every node is up. A node that was paused only briefly can then still serve a database
+/// whose failover has begun.
+async fn wait_for_failovers(cluster: &FaultCluster) {
+    cluster.begin_outage(Subject::Failover);
+    cluster.wait_until_healthy().await;
+    let listing = cluster.get("/v1/databases").await.expect_status(200);
+    for database in listing["databases"].as_array().unwrap() {
+        let name = database["name"].as_str().unwrap();
+        let has_started = async || cluster.get_database(name).await["state"] != "starting";
+        wait_until(&format!("{name} is not starting"), has_started).await;
+    }
+    cluster.end_outages(&Subject::Failover);
+}
+
 async fn run_random_mix(severity: Severity, default_seed: u64) {
     let seed = std::env::var("TENURE_FAULT_SEED").map_or(default_seed, |seed| {
         default_seed + 1000 * seed.parse::<u64>().unwrap()
@@ -140,7 +155,7 @@ async fn run_random_mix(severity: Severity, default_seed: u64) {
     for (id, fault) in schedule.faults {
         cluster.undo_fault(fault, &id);
     }
-    cluster.wait_until_healthy().await;
+    wait_for_failovers(&cluster).await;
     wait_for_value("the last handoff has ended", async || {
         let state = run.get_status().await["handoff"]["state"].clone();
         (!matches!(state.as_str(), Some("preparing" | "postponed" | "draining"))).then_some(())
@@ -155,7 +170,7 @@ async fn run_random_mix(severity: Severity, default_seed: u64) {
             ..Faults::lose_database()
         },
     };
-    churn.check_promises(&faults).await;
+    churn.check_promises(&cluster, &faults).await;
     run.check_promises(&faults).await;
 }
 

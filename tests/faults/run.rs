@@ -1,6 +1,7 @@
 //! One scenario's database, with its load and its observers.
 
 use std::num::NonZeroUsize;
+use std::time::{Duration, Instant};
 
 use serde_json::{Value, json};
 use tenure_bench::{Database, Load, LoadOptions, Rate, Target, Workload};
@@ -118,6 +119,8 @@ impl<'a> Run<'a> {
             connect_attempts,
             was_stopped,
         } = self.observations.unwrap();
+        let load_time = Duration::from_nanos(self.load.get_time_ns());
+        let epoch = Instant::now() - load_time;
         let result = self.load.stop().await.unwrap();
         assert!(!result.error_counts.contains_key("not_sent"));
         if result.verdict.is_valid() {
@@ -134,7 +137,8 @@ impl<'a> Run<'a> {
             idle_sessions,
             connect_attempts,
             was_stopped,
-            ..Record::new(&result.history, result.verdict, result.errors)
+            outages: self.cluster.list_outages(epoch),
+            ..Record::new(epoch, &result.history, result.verdict, result.errors)
         }
     }
 }

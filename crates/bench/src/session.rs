@@ -21,6 +21,8 @@ use crate::{Wait, Workload};
 #[derive(Clone, Debug)]
 pub struct ClientError {
     pub time_ns: u64,
+    /// As in [`Transaction::session`].
+    pub session: u32,
     /// An index into [`Database::endpoints`](crate::Database::endpoints).
     pub endpoint_index: usize,
     /// A key of [`LoadResult::error_counts`](crate::LoadResult::error_counts).
@@ -62,10 +64,17 @@ impl Recording {
         *self.error_counts.entry("not_sent".into()).or_default() += 1;
     }
 
-    fn record_failure(&mut self, failure: &Failure, endpoint_index: usize, time_ns: u64) {
+    fn record_failure(
+        &mut self,
+        failure: &Failure,
+        session: u32,
+        endpoint_index: usize,
+        time_ns: u64,
+    ) {
         let label = failure.get_label();
         self.errors.push(ClientError {
             time_ns,
+            session,
             endpoint_index,
             label: label.into(),
             message: failure.to_string(),
@@ -152,8 +161,12 @@ impl<'a> Session<'a> {
 
     fn record_failure(&mut self, failure: &Failure) {
         let endpoint_index = self.endpoint_index % self.get_database().database.endpoints.len();
-        self.recording
-            .record_failure(failure, endpoint_index, self.shared.get_time_ns());
+        self.recording.record_failure(
+            failure,
+            self.index as u32,
+            endpoint_index,
+            self.shared.get_time_ns(),
+        );
     }
 
     /// Tries the session's gateway and then the others, until the load stops.
