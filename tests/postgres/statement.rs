@@ -8,6 +8,18 @@ pub struct Statement {
     pub parameters: Vec<Parameter>,
     pub copy_data: Vec<u8>,
     pub expectation: Expectation,
+    pub facts: Facts,
+}
+
+/// What the generator knows about a statement. It limits the errors that evaluation order explains.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Facts {
+    /// It evaluates or writes at most one row.
+    pub is_single_row: bool,
+    /// It is a query of one call, whose operands are columns and constants.
+    pub is_single_call: bool,
+    /// It is an upsert with `DO UPDATE` in which two rows have one id.
+    pub has_repeated_key: bool,
 }
 
 #[derive(Clone, Debug)]

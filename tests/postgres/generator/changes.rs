@@ -84,6 +84,7 @@ impl Generator {
     }
 
     pub(super) fn create_insert(&mut self, table: &Relation, ids: &[u32]) -> String {
+        self.facts.is_single_row = ids.len() == 1;
         let columns = self.choose_target_columns(table);
         let mut create_value = |column: &Column, id| match self.random.random_range(0..30) {
             0 if column.name != "id" => "DEFAULT".to_owned(),
@@ -115,6 +116,7 @@ impl Generator {
                 self.choose(&["", "(id) "])
             );
         }
+        self.facts.has_repeated_key = (1..ids.len()).any(|end| ids[..end].contains(&ids[end]));
         let columns = [
             table.qualify_columns(&table.name),
             table.qualify_columns("excluded"),
@@ -164,6 +166,7 @@ impl Generator {
 
     fn create_update(&mut self, table: &Relation) -> String {
         let (columns, is_single_row) = (table.qualify_columns(&table.name), self.draw_percent(50));
+        self.facts.is_single_row = is_single_row;
         let mut targets = self.create_list(2, |generator| {
             generator.choose_updated_column(table, is_single_row)
         });

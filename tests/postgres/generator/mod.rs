@@ -17,7 +17,7 @@ use rand::{RngExt, SeedableRng};
 
 pub use self::overloads::list_overload_scripts;
 use self::values::{Type, quote_string};
-use crate::statement::{Expectation, PROTOCOLS, Parameter, Protocol, Statement};
+use crate::statement::{Expectation, Facts, PROTOCOLS, Parameter, Protocol, Statement};
 
 const STATEMENT_COUNT: usize = 200;
 const TIME_ZONES: [&str; 6] = [
@@ -72,6 +72,8 @@ struct Generator {
     name_count: usize,
     /// The parameters of the current statement, or `None` if it cannot have any.
     parameters: Option<Vec<Parameter>>,
+    /// Of the current statement.
+    facts: Facts,
     script: Vec<(Statement, Protocol)>,
 }
 
@@ -82,6 +84,7 @@ pub fn generate_script(seed: u64) -> Vec<(Statement, Protocol)> {
         views: Vec::new(),
         name_count: 0,
         parameters: None,
+        facts: Facts::default(),
         script: Vec::new(),
     };
     for _ in 0..3 {
@@ -211,6 +214,7 @@ impl Generator {
             parameters: self.parameters.take().unwrap_or_default(),
             copy_data: Vec::new(),
             expectation,
+            facts: std::mem::take(&mut self.facts),
         };
         self.script.push((statement, protocol));
     }

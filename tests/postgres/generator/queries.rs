@@ -38,6 +38,8 @@ impl Generator {
             ),
         };
         let depth = self.random.random_range(0..2);
+        self.facts.is_single_row = from.is_empty() || from.contains(" WHERE ");
+        self.facts.is_single_call = depth == 0;
         format!(
             "SELECT {}{from}",
             self.create_call("fallible", Context::fallible(columns, depth))
