@@ -66,7 +66,7 @@ class Audit:
             settings["concurrency_control"] = profile.concurrency_control
         if not profile.keeps_history:
             settings["retention_ms"] = 1000
-        created = self.admin.call_api("POST", "databases", settings)
+        created = self.admin.call_api("POST", "databases", settings, timeout=60)
         if created is None:
             raise RuntimeError(f"cannot create the database {settings}")
         database = Database(
