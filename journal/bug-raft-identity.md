@@ -12,10 +12,15 @@ known only by its address, and only until a peer's restart.
 restored majority has replaced moves it aside and starts empty. Each process has a random id that every call names. Only
 a starting process can replace a member's previous one, and a restart waits until the peers agree on each other's processes.
 
+**Regression.** An independent tester of this fix (a model) found that any starting probe replaced the member's process,
+so a dead process's delayed one excluded its live successor for good. A probe now names the process that it replaces. A
+peer that had not started Raft, and was cut off from the other, also blocked a third's start. Only a running one does now.
+
 **Rejected.** The cluster id and epoch cannot identify a log: a restore keeps the first, and a member learns both only
 after Raft has started. Discarding any minority log would let three starts on empty mount points displace the real disks one by one.
 
 **Cost.** One more round of probes at a start, about 50 ms. Raft's messages use version 4 as soon as both ends support it.
 A log that an earlier release initialized has no origin, so two such logs still cannot be told apart.
 
-**Tests.** `crates/controller/tests/raft_replication/identity.rs`, and the last two of `raft_restart_rules.rs`.
+**Tests.** `crates/controller/tests/raft_replication/identity.rs`, the last three of `raft_restart_rules.rs`, and
+`late_probe_of_a_dead_process_does_not_replace_its_successor`.

@@ -123,6 +123,7 @@ fn record_view(restart: &mut Restart, index: usize, processes: [u64; 3], is_new_
     let view = MemberView {
         processes: processes.map(|id| Some(ProcessId(id))).into(),
         is_new_sender,
+        is_running: true,
         ..MemberView::default()
     };
     let acceptance_count = restart.get_acceptance_count();
@@ -149,4 +150,16 @@ fn start_needs_responses_from_after_the_last_peer_dropped_the_predecessor() {
     assert_eq!(restart.plan_start(EMPTY), None);
     record_view(&mut restart, 1, [10, 11, 12], false);
     assert!(restart.plan_start(EMPTY).is_some());
+}
+
+#[test]
+fn peer_that_has_not_started_raft_may_be_unknown_to_the_other() {
+    let mut restart = Restart::new(0, 3);
+    record_view(&mut restart, 1, [10, 11, 12], false);
+    let view = MemberView {
+        processes: vec![Some(ProcessId(10)), None, Some(ProcessId(22))],
+        ..MemberView::default()
+    };
+    restart.record_probe(2, (create_state(1, 5), Some(view)), 0);
+    assert!(restart.plan_start(create_state(1, 5)).is_some());
 }

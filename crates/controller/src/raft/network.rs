@@ -54,8 +54,17 @@ pub struct CallBinding {
     pub sender: ProcessId,
     pub recipient: Option<ProcessId>,
     pub origin: LogOrigin,
-    /// Whether a probe may replace the member's previous process.
+    /// Whether a probe is answered although the member has another process.
     pub is_starting: bool,
+    pub claim: Option<Claim>,
+}
+
+/// Replaces a member's process if the recipient is as the sender last saw it. So the late probe of
+/// a dead process cannot replace its successor.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Claim {
+    pub recipient: Option<ProcessId>,
+    pub replaced: Option<ProcessId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -137,6 +146,7 @@ impl Network {
             index,
             client: None,
             is_starting: false,
+            claim: None,
         }
     }
 }
@@ -153,6 +163,7 @@ pub struct PeerClient {
     network: Network,
     index: usize,
     client: Option<Client<RaftService>>,
+    pub claim: Option<Claim>,
     /// See [`CallBinding::is_starting`].
     pub is_starting: bool,
 }
@@ -234,6 +245,7 @@ impl PeerClient {
                 recipient: members.processes.lock()[self.index],
                 origin: origin_file.get_origin(),
                 is_starting: self.is_starting,
+                claim: self.claim,
             }),
         };
         let response = client.call(&envelope, timeout).await?;

@@ -76,7 +76,7 @@ pub(super) struct Shared<S: StateMachine> {
 }
 
 /// One member of the replicated state machine. It runs until [`Replica::shut_down`].
-pub struct Replica<S: StateMachine>(Arc<Shared<S>>);
+pub struct Replica<S: StateMachine>(pub(super) Arc<Shared<S>>);
 
 impl<S: StateMachine> Clone for Replica<S> {
     fn clone(&self) -> Self {

@@ -36,6 +36,8 @@ pub struct MemberView {
     pub processes: Vec<Option<ProcessId>>,
     /// See [`StateMachine::is_restored`](super::StateMachine::is_restored).
     pub is_restored: bool,
+    /// Whether it has started Raft.
+    pub is_running: bool,
     /// Whether it had not accepted the probe's sender before.
     pub is_new_sender: bool,
 }
@@ -134,12 +136,15 @@ impl Restart {
         *self.peer_views[witness].as_ref()?.processes.get(index)?
     }
 
-    /// Iterates over the peers at whose address answers another process than the other peers know.
+    /// Iterates over the peers at whose address another process runs Raft than the other peers know.
     pub fn iter_disputed_peers(&self) -> impl Iterator<Item = usize> {
         let indexes = || 0..self.peer_views.len();
         indexes().filter(move |&index| {
             let mut processes = indexes().filter_map(|witness| self.get_process(witness, index));
-            (self.get_process(index, index)).is_some_and(|own| processes.any(|it| it != own))
+            self.peer_views[index]
+                .as_ref()
+                .is_some_and(|view| view.is_running)
+                && (self.get_process(index, index)).is_some_and(|own| processes.any(|it| it != own))
         })
     }
 

@@ -7,7 +7,7 @@ use openraft::raft::{VoteRequest, VoteResponse};
 
 use super::StateMachine;
 use super::members::Member;
-use super::network::{CallBinding, Envelope, Refusal, Request, Response, SnapshotChunk};
+use super::network::{CallBinding, Claim, Envelope, Refusal, Request, Response, SnapshotChunk};
 use super::replica::Shared;
 use super::restart::MemberView;
 use super::types::{LogId, Snapshot, Types};
@@ -79,6 +79,7 @@ pub async fn handle_call<S: StateMachine>(
                 origin: shared.network.origin_file.get_origin(),
                 processes: shared.network.members.processes.lock().clone(),
                 is_restored,
+                is_running: shared.raft.get().is_some(),
                 is_new_sender,
             };
             Some(match binding {
@@ -156,6 +157,13 @@ fn check_process<S: StateMachine>(
 ) -> Result<bool, Refusal> {
     let process = binding.map(|binding| binding.sender);
     let known = &mut shared.network.members.processes.lock()[sender.index];
+    let expected_claim = Claim {
+        recipient: Some(shared.network.members.local_process),
+        replaced: *known,
+    };
+    if is_starting && binding.is_some_and(|binding| binding.claim != Some(expected_claim)) {
+        return Ok(false);
+    }
     // Before Raft runs, the restart rules decide which running process is the member.
     if is_starting || (known.is_none() && shared.raft.get().is_some()) {
         return Ok(std::mem::replace(known, process) != process);

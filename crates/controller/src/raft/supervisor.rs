@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep};
 use super::StateMachine;
 use super::log_store::LogStore;
 use super::members::Members;
-use super::network::CallError;
+use super::network::{CallError, Claim};
 use super::replica::{Leadership, Raft, Shared};
 use super::restart::{LogOrigin, Restart, StartPlan};
 use super::snapshot::SnapshotFile;
@@ -83,7 +83,23 @@ async fn probe_peer<S: StateMachine>(shared: &Shared<S>, peer_index: usize) {
         let restart = shared.restart.borrow().clone();
         let acceptance_count = restart.as_ref().map_or(0, Restart::get_acceptance_count);
         client.is_starting = !is_accepted || restart.is_some_and(|restart| !restart.is_running);
-        let result = client.probe_peer().await;
+        let mut result = client.probe_peer().await;
+        if let Ok((_, Some(view))) = &mut result
+            && client.is_starting
+        {
+            let get_process = |index: usize| view.processes.get(index).copied().flatten();
+            let (recipient, replaced) =
+                (get_process(peer_index), get_process(shared.identity.index));
+            if replaced != Some(shared.network.members.local_process) {
+                client.claim = Some(Claim {
+                    recipient,
+                    replaced,
+                });
+                continue;
+            }
+            // The response to the probe that was accepted may have been lost.
+            view.is_new_sender |= client.claim.take().is_some();
+        }
         is_accepted |= result.is_ok();
         if let Err(CallError::Refused(refusal)) = &result
             && Instant::now() >= warning_time

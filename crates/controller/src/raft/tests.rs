@@ -1,4 +1,5 @@
-//! Runs `openraft`'s own test suite of its storage contract on the log and state stores.
+//! Runs `openraft`'s own test suite of its storage contract on the log and state stores, and
+//! sends the probes that only a delayed connection can.
 
 use std::sync::Arc;
 
@@ -6,13 +7,16 @@ use openraft::StorageError;
 use openraft::testing::log::{StoreBuilder, Suite};
 use tempfile::TempDir;
 use tenure_protocol::Revision;
+use tenure_rpc::{ClusterSecret, Listener};
 
 use super::file_format::MemberIdentity;
 use super::log_store::LogStore;
+use super::members::{Members, ProcessId};
+use super::network::{Claim, Network};
 use super::state_store::StateStore;
 use super::storage::open_storage;
 use super::types::Types;
-use super::{Payload, StateMachine};
+use super::{Payload, Replica, ReplicaConfig, StateMachine};
 
 #[derive(Default)]
 struct EmptyState;
@@ -51,4 +55,47 @@ impl StoreBuilder<Types, LogStore, StateStore<EmptyState>, TempDir> for Director
 #[tokio::test]
 async fn stores_meet_the_contract_of_openraft() {
     Suite::test_all(DirectoryStoreBuilder).await.unwrap();
+}
+
+#[tokio::test]
+async fn late_probe_of_a_dead_process_does_not_replace_its_successor() {
+    let (directory, secret) = (TempDir::new().unwrap(), ClusterSecret::new("a secret"));
+    let mut listener = Listener::bind("127.0.0.1:0", secret.clone()).await.unwrap();
+    let members = vec![listener.get_local_address().unwrap().to_string(); 2];
+    let config = ReplicaConfig {
+        data_dir: directory.path().into(),
+        members: members.clone(),
+        member_index: 0,
+        secret,
+    };
+    let replica = Replica::<EmptyState>::open(config).await.unwrap();
+    let server = replica.clone();
+    tokio::spawn(async move {
+        loop {
+            let (incoming, server) = (listener.accept().await, server.clone());
+            tokio::spawn(async move { server.serve_peer(incoming).await });
+        }
+    });
+    let [dead, live] = [(); 2].map(|()| Network {
+        members: Arc::new(Members::new(members.clone(), 1)),
+        identity: MemberIdentity { index: 1, count: 2 },
+        ..replica.0.network.clone()
+    });
+    let send_claim = async |network: &Network, replaced: Option<ProcessId>| {
+        let recipient = Some(replica.0.network.members.local_process);
+        let mut client = network.create_client(0);
+        (client.is_starting, client.claim) = (
+            true,
+            Some(Claim {
+                recipient,
+                replaced,
+            }),
+        );
+        client.probe_peer().await.unwrap().1.unwrap().processes[1]
+    };
+    let [dead_id, live_id] = [&dead, &live].map(|it| Some(it.members.local_process));
+    assert_eq!(send_claim(&dead, None).await, dead_id);
+    assert_eq!(send_claim(&live, dead_id).await, live_id);
+    assert_eq!(send_claim(&dead, None).await, live_id);
+    replica.shut_down().await;
 }
