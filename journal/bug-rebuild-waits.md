@@ -18,3 +18,5 @@
   validation. Slow exclusive transactions and cursors postpone more handoffs than before.
 - **Test:** `crates/engine/tests/engine/rebuilds.rs`. The differential and interleaving tests copy workspaces in a third
   and a half of their handoffs.
+- **A fault in the first fix,** which its tester found: only an idle session's workspace is sent ahead, so a lock waiter
+  with over 4 MiB postponed the handoff. Such transactions are now rebuilt, within one further second in total.

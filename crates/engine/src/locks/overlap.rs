@@ -62,23 +62,24 @@ impl UnlistedRanges {
 }
 
 impl TableState {
-    /// Returns another target whose holders `session` must wait for, other than `ignored_targets`.
+    /// Returns another target whose holders `session` must wait for, apart from `ignored_sessions`.
     pub(super) fn find_overlapping_target(
         &self,
         session: SessionId,
         request: &LockRequest,
-        ignored_targets: &[LockTarget],
+        ignored_sessions: &[SessionId],
     ) -> Option<&LockTarget> {
         let is_row =
             matches!(request.target, LockTarget::Row(_)) && request.mode != LockMode::Write;
         let table = (request.target.get_table()).filter(|_| is_row || request.is_unlisted)?;
+        let is_other = |other: &SessionId| *other != session && !ignored_sessions.contains(other);
         let is_conflict = |target: &LockTarget| {
             let excludes_request = |holder: &Holder| {
                 let probe = self
                     .owners
                     .get(&holder.session)
                     .and_then(|it| it.probe.as_ref());
-                holder.session != session
+                is_other(&holder.session)
                     && holder.mode.conflicts_with(request.mode)
                     && probe.is_none_or(|(probed, modes)| {
                         probed != target || !modes.contains(&holder.mode)
@@ -87,15 +88,13 @@ impl TableState {
             *target != request.target
                 && (self.locks.get(target))
                     .is_some_and(|it| it.holders.iter().any(excludes_request))
-                && !ignored_targets.contains(target)
         };
         let has_lock_on_table = || {
             let mut targets =
                 (self.owners.get(&session).into_iter()).flat_map(|it| &it.held_targets);
             targets.any(|target| target.get_table() == Some(table))
         };
-        let other_sessions =
-            (self.unlisted_ranges.0.iter()).filter(|(other, _)| **other != session);
+        let other_sessions = (self.unlisted_ranges.0.iter()).filter(|(other, _)| is_other(other));
         for ranges in other_sessions.filter_map(|(_, tables)| tables.get(&table)) {
             for ((target, mode), status) in ranges {
                 if mode.conflicts_with(request.mode)
@@ -109,7 +108,7 @@ impl TableState {
             }
         }
         request.is_unlisted.then_some(())?;
-        let other_owners = self.owners.iter().filter(|(other, _)| **other != session);
+        let other_owners = self.owners.iter().filter(|(other, _)| is_other(other));
         (other_owners.flat_map(|(_, owner)| &owner.held_targets)).find(|target| {
             matches!(target, LockTarget::Row(_))
                 && request.target.may_overlap(target)
@@ -133,5 +132,38 @@ impl TableState {
         self.find_overlapping_target(session, request, &[])
             .is_some()
             && !self.holds_lock(session, target, mode)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::pin::pin;
+
+    use tenure_protocol::Revision;
+
+    use super::*;
+    use crate::locks::{LockTable, RowKey, Ticket, WaitOutcome};
+
+    #[tokio::test]
+    async fn deadlock_of_a_range_with_many_rows_takes_one_wait() {
+        let (locks, table) = (LockTable::default(), TableKey::new(b"item"));
+        let [first, second] = [1, 2].map(|sequence| SessionId {
+            gateway: Revision(1),
+            sequence,
+        });
+        let request_row =
+            |rowid| LockRequest::for_own_write(LockTarget::Row(RowKey { table, rowid }));
+        assert!((1..500).all(|rowid| locks.try_acquire(first, &request_row(rowid))));
+        let row = request_row(500);
+        assert!(locks.try_acquire(second, &row));
+        let mut wait = pin!(locks.wait_for_lock(first, &row, Ticket::default()));
+        assert!(futures::poll!(&mut wait).is_pending());
+        let range = LockRequest::for_own_write(LockTarget::Table(table)).with_unlisted_rows(true);
+        assert_eq!(
+            locks.wait_for_lock(second, &range, Ticket::default()).await,
+            WaitOutcome::Granted
+        );
+        // Its row, its range, and one entry for each lock that it has waited for.
+        assert_eq!(locks.count_locks_of(second), 3);
     }
 }

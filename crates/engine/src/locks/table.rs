@@ -255,15 +255,15 @@ impl LockTable {
             }
         }
 
-        let find_target = |ignored_targets: &[_]| {
+        let find_target = |ignored_sessions: &[_]| {
             (self
                 .0
                 .borrow()
-                .find_overlapping_target(session, request, ignored_targets))
+                .find_overlapping_target(session, request, ignored_sessions))
             .cloned()
         };
-        let mut ignored_targets = Vec::new();
-        while let Some(target) = find_target(&ignored_targets) {
+        let mut ignored_sessions = Vec::new();
+        while let Some(target) = find_target(&ignored_sessions) {
             let modes = [LockMode::Shared, LockMode::Exclusive].into_iter();
             let new_modes =
                 Vec::from_iter(modes.filter(|mode| !self.holds_lock(session, &target, *mode)));
@@ -275,11 +275,12 @@ impl LockTable {
                 self.wait_in_queue(session, &overlap, ticket).await?;
             }
             // A deadlock has ended with the other holder being ignored.
-            if (self.0.borrow().locks.get(&target))
-                .is_some_and(|lock| lock.holders.has_conflict(session, request.mode))
-            {
-                ignored_targets.push(target);
-            }
+            let state = self.0.borrow();
+            let holders =
+                (state.locks.get(&target).into_iter()).flat_map(|lock| lock.holders.iter());
+            let holders =
+                holders.filter(|it| it.session != session && it.mode.conflicts_with(request.mode));
+            ignored_sessions.extend(holders.map(|holder| holder.session));
         }
         Ok(())
     }

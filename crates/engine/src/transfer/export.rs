@@ -8,6 +8,7 @@ use tenure_protocol::statement::StateId;
 use tenure_protocol::{Lsn, SessionId};
 
 use super::image::{LogSuffix, TransactionImage};
+use super::method::MAX_REBUILD_TIME;
 use super::workspace::SentWorkspace;
 use super::{AheadBatch, AheadPart, FinalPart, LatePart, TransferMethod, encode};
 use crate::Database;
@@ -42,6 +43,8 @@ pub struct TransactionExporter {
     database: Database,
     sent_transactions: FxHashMap<SessionId, SentTransaction>,
     sent_workspaces: FxHashMap<SessionId, SentWorkspace>,
+    /// Their workspaces could not be sent ahead, and are too large for the final part.
+    rebuilt_sessions: Vec<SessionId>,
     has_sent_recent_writes: bool,
     /// The snapshots from before the candidate's start whose page versions it still lacks.
     unsent_snapshots: Vec<Weak<Snapshot>>,
@@ -55,6 +58,7 @@ impl Database {
             database: self.clone(),
             sent_transactions: FxHashMap::default(),
             sent_workspaces: FxHashMap::default(),
+            rebuilt_sessions: Vec::new(),
             has_sent_recent_writes: false,
             unsent_snapshots: Vec::new(),
             unsent_data: Bytes::new(),
@@ -95,11 +99,15 @@ impl TransactionExporter {
     }
 
     /// Returns the sessions whose workspaces the candidate lacks, if that is too much for a freeze.
-    pub fn list_blockers(&self) -> Vec<SessionId> {
+    pub fn list_blockers(&mut self) -> Vec<SessionId> {
         let (shared, nothing) = (&self.database.shared, SentWorkspace::default());
         let (mut sessions, mut total_size) = (Vec::new(), self.unsent_data.len());
         for (session, slot) in shared.sessions.borrow().iter() {
-            let TransferMethod::Copy { size } = slot.get_mobility(shared).method else {
+            let TransferMethod::Copy {
+                size,
+                estimated_time,
+            } = slot.get_mobility(shared).method
+            else {
                 continue;
             };
             let sent = self.sent_workspaces.get(session).unwrap_or(&nothing);
@@ -108,12 +116,27 @@ impl TransactionExporter {
                 None => size.saturating_sub(sent.size),
             };
             if unsent_size >= MIN_AHEAD_WORKSPACE_SIZE || !self.unsent_data.is_empty() {
-                sessions.push(*session);
+                sessions.push((
+                    *session,
+                    unsent_size,
+                    matches!(slot, SessionSlot::Running(_)).then_some(estimated_time),
+                ));
                 total_size += unsent_size;
             }
         }
+        // Nothing is sent ahead while a request runs, and it may wait for a lock for long.
+        self.rebuilt_sessions.clear();
+        let mut remaining_time = MAX_REBUILD_TIME;
+        for &(session, size, rebuild_time) in &sessions {
+            if let Some(time) = rebuild_time.filter(|time| *time <= remaining_time)
+                && total_size > MAX_FINAL_WORKSPACE_SIZE
+            {
+                (remaining_time, total_size) = (remaining_time - time, total_size - size);
+                self.rebuilt_sessions.push(session);
+            }
+        }
         sessions.retain(|_| total_size > MAX_FINAL_WORKSPACE_SIZE);
-        sessions
+        sessions.into_iter().map(|(session, ..)| session).collect()
     }
 
     /// Returns whether only changes since the last part are left to send.
@@ -144,7 +167,9 @@ impl TransactionExporter {
                 image.locks = locks.export_locks(session);
                 image.was_deadlocked = locks.was_deadlocked(session);
                 image.has_expired_prediction |= locks.has_expired_prediction(session);
-                if let TransferMethod::Copy { .. } = slot.get_mobility(&shared).method {
+                if let TransferMethod::Copy { .. } = slot.get_mobility(&shared).method
+                    && !self.rebuilt_sessions.contains(&session)
+                {
                     let sent = self.sent_workspaces.get(&session).unwrap_or(&nothing);
                     image.workspace = Some(sent.create_image(&transaction.workspace));
                 }

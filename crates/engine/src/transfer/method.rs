@@ -12,7 +12,7 @@ pub(super) const WORKSPACE_VERSION: ClusterVersion = ClusterVersion(4);
 /// A workspace is copied if that saves `min_copied_rebuild_time` for each unit of its size.
 const COPY_UNIT_SIZE: usize = 256 << 10;
 /// A transaction that takes longer is never rebuilt.
-const MAX_REBUILD_TIME: Duration = Duration::from_secs(1);
+pub(super) const MAX_REBUILD_TIME: Duration = Duration::from_secs(1);
 /// The rows of cursors are not sent ahead.
 const MAX_COPIED_ROWS_SIZE: usize = 256 << 10;
 /// The assumed time of one fetch from a page server.
@@ -20,8 +20,13 @@ const PAGE_MISS_TIME: Duration = Duration::from_millis(1);
 
 #[derive(Clone, Copy)]
 pub(crate) enum TransferMethod {
-    Copy { size: usize },
-    Rebuild { estimated_time: Duration },
+    Copy {
+        size: usize,
+        estimated_time: Duration,
+    },
+    Rebuild {
+        estimated_time: Duration,
+    },
 }
 
 impl Default for TransferMethod {
@@ -61,7 +66,10 @@ impl Transaction {
             && !(is_running && workspace.has_evicted_cursor())
             && workspace.get_buffered_size() <= MAX_COPIED_ROWS_SIZE;
         match is_copied {
-            true => Some(TransferMethod::Copy { size }),
+            true => Some(TransferMethod::Copy {
+                size,
+                estimated_time,
+            }),
             false => (cost.cpu_time <= MAX_REBUILD_TIME)
                 .then_some(TransferMethod::Rebuild { estimated_time }),
         }

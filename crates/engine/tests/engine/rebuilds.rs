@@ -202,3 +202,36 @@ async fn known_issue_transaction_with_a_slow_cursor_can_move() {
         "a slow cursor postpones the handoff until its transaction ends"
     );
 }
+
+#[tokio::test]
+async fn lock_waiter_whose_workspace_cannot_be_sent_ahead_is_rebuilt() {
+    let config = DatabaseConfig {
+        min_copied_rebuild_time: Duration::ZERO,
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::open(
+        create_fixture(ConcurrencyControl::Hybrid).await.storage,
+        config,
+    );
+    let [mut holder, mut waiter] = fixture.connect();
+    let (lock, mut exporter) = (
+        format!("{SELECT_FIRST} FOR UPDATE"),
+        fixture.database.create_exporter(),
+    );
+    holder.query(&format!("BEGIN;; {lock}")).await;
+    waiter
+        .query("BEGIN;; INSERT INTO file VALUES (1, zeroblob(5000000))")
+        .await;
+    {
+        let mut request = pin!(waiter.send_sql(&lock));
+        assert_blocked(request.as_mut()).await;
+        assert_eq!(exporter.list_blockers(), []);
+        fixture.database.try_freeze().unwrap();
+        request.await;
+    }
+    let final_part = exporter.export_final();
+    assert!(final_part.len() < 30_000);
+    waiter.database = open_candidate(&fixture);
+    waiter.database.install_transactions(&final_part).unwrap();
+    assert_eq!(waiter.query("COMMIT;; SELECT id FROM file").await, ["1"]);
+}
