@@ -10,6 +10,7 @@ use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
+use crate::upgrades::install_build;
 
 async fn rehearse_without_tombstones(live: &TestCluster) -> TestCluster {
     let copy_path = live.get_data_path().join("copy");
@@ -86,4 +87,25 @@ async fn deleted_database_is_recovered_with_a_backup_from_after_the_deletion() {
     ledger
         .assert_complete(&rehearse_without_tombstones(&live).await)
         .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the earlier database has the reused name")]
+async fn known_issue_name_reused_before_version_4_goes_to_its_last_database() {
+    let mut live = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
+    install_build(&live, ("old", 3, 3));
+    live.start_again().await;
+    Ledger::create(&live, "shop").await;
+    create_backup(&live).await;
+    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+    Ledger::create(&live, "shop").await;
+    let expected = live.get_database("shop").await;
+    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+
+    let rehearsal = rehearse_without_tombstones(&live).await;
+    let actual = rehearsal.get_database("shop").await;
+    assert_eq!(
+        actual["id"], expected["id"],
+        "the earlier database has the reused name"
+    );
 }

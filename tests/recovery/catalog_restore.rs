@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde_json::{Value, json};
 
+use crate::added_nodes::lose_catalog_after_adding_acceptors;
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
@@ -14,7 +15,7 @@ use crate::support::{TestCluster, wait_for_value, wait_until};
 const FIRST_TERM_OF_EPOCH_ONE: u64 = 1 << 40;
 
 /// Points `ledger` at a database that the restore has named itself.
-async fn adopt_recovered_database(cluster: &TestCluster, ledger: &mut Ledger, name: &Value) {
+pub async fn adopt_recovered_database(cluster: &TestCluster, ledger: &mut Ledger, name: &Value) {
     let path = format!("/v1/databases/{}/password", name.as_str().unwrap());
     let database = cluster.post(&path, json!({})).await.expect_status(200);
     ledger.database = serde_json::from_value(database).unwrap();
@@ -211,27 +212,9 @@ async fn object_store_and_backup_alone_bring_back_what_was_uploaded() {
 
 #[tokio::test]
 async fn restore_includes_running_acceptors_that_the_operator_has_not_named() {
-    let cluster = start_cluster(&["--acceptors", "6"]).await;
+    let (cluster, mut ledger) = lose_catalog_after_adding_acceptors().await;
     let acceptors = cluster.list_node_ids("acceptor");
-    let (original_ids, added_ids) = acceptors.split_at(3);
-    cluster
-        .delete("/v1/databases/demo")
-        .await
-        .expect_status(204);
-    for id in added_ids {
-        cluster.kill_node(id).await;
-        cluster.wait_for_node_state(id, "down").await;
-        expect_success(&cluster, &["node", "remove", id]).await;
-    }
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
-    create_backup(&cluster).await;
-    for (original_id, added_id) in original_ids.iter().zip(added_ids) {
-        cluster.start_node(added_id);
-        cluster.wait_for_node_state(added_id, "up").await;
-        expect_success(&cluster, &["node", "drain", original_id, "--wait"]).await;
-    }
-    ledger.assert_complete(&cluster).await;
-    wipe_nodes(&cluster, "controller").await;
+    let added_ids = &acceptors[3..];
     for id in added_ids {
         cluster.restart_node(id).await;
         wait_for_node_list(&cluster, id).await;

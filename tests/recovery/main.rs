@@ -4,6 +4,7 @@
 mod support;
 
 mod access_records;
+mod added_nodes;
 mod backups;
 mod catalog_restore;
 mod concurrent_restores;
@@ -20,6 +21,7 @@ mod nodes;
 mod operator;
 mod rehearsal;
 mod released_upgrade;
+mod skipped_branches;
 mod store_copies;
 mod store_ownership;
 mod suspension;

@@ -27,7 +27,7 @@ const UPGRADE: &[&str] = &["cluster", "upgrade"];
 const SUSPEND: &[&str] = &["db", "suspend", "tenant"];
 
 /// Every process that starts from now on runs this build.
-fn install_build(cluster: &TestCluster, (name, oldest, newest): Build) {
+pub fn install_build(cluster: &TestCluster, (name, oldest, newest): Build) {
     let path = cluster.get_data_path().join("build");
     std::fs::write(path, format!("{name} {oldest} {newest}")).unwrap();
 }

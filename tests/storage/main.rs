@@ -14,6 +14,7 @@ mod outages;
 mod retention;
 mod round_trips;
 mod s3;
+mod s3_write_faults;
 mod stored_definitions;
 mod transfer;
 

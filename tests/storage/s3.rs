@@ -11,7 +11,7 @@ use super::*;
 
 const ACCESS_KEY: &str = "tenure";
 const SECRET_KEY: &str = "the-secret-of-this-test";
-const UP_ARGUMENTS: [&str; 5] = [
+pub const UP_ARGUMENTS: [&str; 5] = [
     "--compute",
     "small=1",
     "--object-store",
@@ -19,10 +19,10 @@ const UP_ARGUMENTS: [&str; 5] = [
     NO_GRACE_PERIOD,
 ];
 
-struct SeaweedServer {
+pub struct SeaweedServer {
     process: Child,
     filer_url: String,
-    s3_url: String,
+    pub s3_url: String,
     _ports: PortRange,
     _directory: tempfile::TempDir,
 }
@@ -35,7 +35,7 @@ impl Drop for SeaweedServer {
 }
 
 impl SeaweedServer {
-    async fn start(http: &reqwest::Client) -> Self {
+    pub async fn start(http: &reqwest::Client) -> Self {
         let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
         let ports = PortRange::reserve();
         let get_port = |offset| ports.base_port + offset;
@@ -108,17 +108,21 @@ impl SeaweedServer {
     }
 }
 
-#[tokio::test]
-async fn a_cluster_keeps_its_pages_in_s3() {
-    let http = reqwest::Client::builder().no_proxy().build().unwrap();
-    let server = SeaweedServer::start(&http).await;
-    let environment = [
-        ("AWS_ENDPOINT", server.s3_url.as_str()),
+pub fn build_environment(s3_url: &str) -> [(&str, &str); 5] {
+    [
+        ("AWS_ENDPOINT", s3_url),
         ("AWS_ALLOW_HTTP", "true"),
         ("AWS_ACCESS_KEY_ID", ACCESS_KEY),
         ("AWS_SECRET_ACCESS_KEY", SECRET_KEY),
         ("NO_PROXY", "127.0.0.1"),
-    ];
+    ]
+}
+
+#[tokio::test]
+async fn a_cluster_keeps_its_pages_in_s3() {
+    let http = reqwest::Client::builder().no_proxy().build().unwrap();
+    let server = SeaweedServer::start(&http).await;
+    let environment = build_environment(&server.s3_url);
     let mut cluster = TestCluster::start_with_environment(&UP_ARGUMENTS, &environment).await;
 
     // 24 MB make a layer of two parts.

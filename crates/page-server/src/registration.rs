@@ -84,7 +84,12 @@ impl PageServer {
             self.discard_handler();
         }
         result?;
-        self.check_conditional_writes().await?;
+        match self.check_conditional_writes().await {
+            Ok(()) => {}
+            Err(error @ OwnershipError::UnconditionalWrites) => return Err(error.into()),
+            // A full store takes no probe, and needs a page server to free its space.
+            Err(error) => tracing::warn!(%error, "cannot check the store's conditional writes"),
+        }
         Ok(context)
     }
 

@@ -7,7 +7,8 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
-use tenure_protocol::{NodeId, Role};
+use tenure_protocol::messages::controller::Registration;
+use tenure_protocol::{Build, ClusterVersion, NodeId, Peer, Revision, Role, VersionRange};
 
 use super::backup::{Backup, require_leadership};
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
@@ -85,7 +86,8 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     };
     // These stop refusing at the first step, and are then unknown until they have registered.
     waiting_acceptors.extend(controller.refusals.list_peers(Role::Acceptor));
-    acceptors.extend(waiting_acceptors.into_iter().map(|peer| peer.id));
+    acceptors.extend(waiting_acceptors.iter().map(|peer| peer.id.clone()));
+    acceptors.extend(controller.read_catalog(|catalog| list_added_acceptors(catalog, &backup)));
     acceptors.sort();
     acceptors.dedup();
     let (epoch, store_id) = (owner.catalog.epoch, Some(owner.store_id));
@@ -109,6 +111,13 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         };
         apply_step(step).await?;
     }
+    for peer in waiting_acceptors {
+        let step = RestoreStep::AddNode {
+            registration: build_acceptor_registration(peer, actual),
+            is_draining: false,
+        };
+        apply_step(step).await?;
+    }
 
     let inventory = controller.collect_inventory(epoch, &acceptors, &store);
     let (inventory, fenced_acceptors) = inventory.await?;
@@ -121,12 +130,20 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     let Restoration {
         databases,
         damaged_databases,
+        skipped_pins,
     } = restoration;
     report_damage(&damaged_databases, body.skip_damaged)?;
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
         apply_step(RestoreStep::AddDatabases(step.to_vec())).await?;
+    }
+    for (database, borrowed_objects) in skipped_pins {
+        let command = Command::SetSkippedPins {
+            database,
+            borrowed_objects,
+        };
+        controller.propose_command(command).await?;
     }
     controller.check_no_late_acceptor(&fenced_acceptors)?;
     apply_step(RestoreStep::Finish {
@@ -151,6 +168,34 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         "skipped_databases": Vec::from_iter(damaged_databases.iter().map(|damaged| &damaged.name)),
         "dependent_databases": dependent_names,
     })))
+}
+
+/// Returns the acceptors that a failed restore has left in `catalog`, and that `backup` lacks.
+fn list_added_acceptors(catalog: &Catalog, backup: &Catalog) -> Vec<NodeId> {
+    let acceptors = catalog.get_nodes().iter_role(Role::Acceptor);
+    acceptors
+        .map(|node| node.get_id().clone())
+        .filter(|id| catalog.is_restoring() && backup.get_nodes().get(id).is_none())
+        .collect()
+}
+
+/// The acceptor's own registration replaces this one.
+fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registration {
+    Registration {
+        peer,
+        role: Role::Acceptor,
+        size: None,
+        shard_count: 0,
+        max_writer_count: None,
+        failure_domain: None,
+        sql_address: None,
+        nonce: 0,
+        replaced_incarnation: Revision::ZERO,
+        build: Build {
+            name: "unknown".into(),
+            versions: VersionRange::new(version.0, version.0),
+        },
+    }
 }
 
 fn report_damage(databases: &[DamagedDatabase], may_skip: bool) -> ApiResult<()> {

@@ -1,6 +1,7 @@
 //! What can be proposed to the catalog, and what it answers.
 
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
+use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::{
     Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, Epoch, HandoffId, Lsn,
     NodeId, Revision, Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant,
@@ -30,6 +31,11 @@ pub enum Command {
     /// Requires the node to be down, with no database placed on it.
     RemoveNode(NodeId),
     Restore(Epoch, RestoreStep),
+    /// Replaces the pins of a branch that a restore has skipped, and that therefore has no entry.
+    SetSkippedPins {
+        database: DatabaseId,
+        borrowed_objects: Vec<BorrowedObject>,
+    },
     /// Records the only object store that page servers may use. The first one stays.
     BindObjectStore(StoreOwner),
     CreateDatabase(Box<NewDatabase>),

@@ -21,6 +21,9 @@ use super::{
 /// The number of branches that refer to each object, by its owner and nonce. No entry is empty.
 pub(super) type PinCounts = BTreeMap<DatabaseId, BTreeMap<u64, u32>>;
 
+/// The borrowed objects of each branch that a restore has skipped. No entry is empty.
+pub(super) type SkippedPins = BTreeMap<DatabaseId, Vec<BorrowedObject>>;
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct History {
     pub retention_ms: u64,
@@ -199,11 +202,36 @@ impl Catalog {
         Ok(creation.database)
     }
 
+    pub fn get_skipped_pins(&self) -> &SkippedPins {
+        &self.skipped_pins
+    }
+
+    pub(super) fn set_skipped_pins(
+        &mut self,
+        id: DatabaseId,
+        objects: Vec<BorrowedObject>,
+    ) -> Effect {
+        let previous = self.skipped_pins.remove(&id).unwrap_or_default();
+        let effect = self.replace_pins(&previous, &objects);
+        if !objects.is_empty() {
+            self.skipped_pins.insert(id, objects);
+        }
+        effect.unwrap_or(Effect::Done)
+    }
+
     /// Counts the pins of `database` in place of those of its stored entry.
     pub(super) fn update_pins(&mut self, database: &Database) -> Option<Effect> {
         let stored = self.databases.get(&database.id);
-        let previous = stored.map_or(&[][..], |stored| &stored.history.borrowed_objects);
-        for object in &database.history.borrowed_objects {
+        let previous = stored.map_or_else(Vec::new, |it| it.history.borrowed_objects.clone());
+        self.replace_pins(&previous, &database.history.borrowed_objects)
+    }
+
+    fn replace_pins(
+        &mut self,
+        previous: &[BorrowedObject],
+        current: &[BorrowedObject],
+    ) -> Option<Effect> {
+        for object in current {
             let counts = self.pin_counts.entry(object.owner).or_default();
             *counts.entry(object.nonce).or_default() += 1;
         }

@@ -70,6 +70,7 @@ pub struct Catalog {
     ids_by_name: BTreeMap<String, DatabaseId>,
     creations: BTreeMap<DatabaseId, Creation>,
     pin_counts: history::PinCounts,
+    skipped_pins: history::SkippedPins,
     /// Set during a restore.
     restored_databases: Option<Vec<RestoredDatabase>>,
 }
@@ -102,6 +103,10 @@ impl Catalog {
                 .set_draining(&node, is_draining, policy)
                 .map(|()| Effect::Done),
             Command::Restore(epoch, step) => self.apply_restore_step(epoch, step),
+            Command::SetSkippedPins {
+                database,
+                borrowed_objects,
+            } => Ok(self.set_skipped_pins(database, borrowed_objects)),
             Command::SetDefaultSessionState(policy) => {
                 self.default_session_state = policy;
                 for database in self.databases.values_mut() {

@@ -132,6 +132,9 @@ impl Catalog {
                 self.cluster_id = Some(cluster_id);
                 self.store_id = store_id;
                 self.restored_databases = Some(Vec::new());
+                for id in Vec::from_iter(self.skipped_pins.keys().copied()) {
+                    self.set_skipped_pins(id, Vec::new());
+                }
             }
             (
                 RestoreStep::AddNode {

@@ -50,7 +50,7 @@ pub(crate) enum InventoryError {
     ObjectStore { node: NodeId, reason: String },
     #[error(
         "acceptor {0} does not answer. Start it with these controllers, or if it is gone for good, \
-         leave it out of --acceptors"
+         leave it out of --acceptors, and run `tenure node remove {0}` if it was added after the backup"
     )]
     SilentAcceptor(NodeId),
     #[error("{0} runs but does not register; restart it with these controllers, or stop it")]

@@ -274,6 +274,7 @@ impl Controller {
             Command::CreateDatabase(_)
             | Command::RecordUsage(_)
             | Command::BindObjectStore(_)
+            | Command::SetSkippedPins { .. }
             | Command::SetBuild { .. } => {}
         }
     }

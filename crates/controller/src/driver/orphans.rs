@@ -12,7 +12,7 @@ use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_rpc::Backoff;
 
 use super::{Controller, InventoryError, StoreEndpoint};
-use crate::catalog::Catalog;
+use crate::catalog::{Catalog, Command};
 
 const SWEEP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_hours(1));
 
@@ -27,7 +27,7 @@ pub(super) async fn run_sweeps(controller: Arc<Controller>) -> Infallible {
 }
 
 impl Controller {
-    async fn delete_orphans(&self) -> Result<(), InventoryError> {
+    async fn delete_orphans(self: &Arc<Self>) -> Result<(), InventoryError> {
         let store = self.read_catalog(|catalog| {
             let nodes = catalog.get_nodes().iter_role(Role::PageServer);
             let node = nodes.filter(|node| node.is_up()).choose(&mut rand::rng())?;
@@ -42,11 +42,12 @@ impl Controller {
         if tombstones.is_empty() {
             return Ok(());
         }
-        let mut ids = list_ids(PageServerRequest::ListStoredDatabases).await?;
+        let mut ids = BTreeSet::from_iter(list_ids(PageServerRequest::ListStoredDatabases).await?);
         self.confirm_leadership().await?;
         // An entry stays through its grace period, and for as long as a branch pins its objects.
         self.read_catalog(|catalog| {
             let is_same_catalog = catalog.get_id() == store.catalog;
+            ids.extend(catalog.get_skipped_pins().keys());
             ids.retain(|id| {
                 is_same_catalog && tombstones.contains(id) && catalog.get_entry(*id).is_none()
             });
@@ -65,6 +66,13 @@ impl Controller {
                 pinned_nonces: self.read_catalog(|catalog| catalog.get_pins(database).nonces),
             };
             self.query_store(store, request, |_| Some(())).await?;
+            if self.read_catalog(|catalog| catalog.get_skipped_pins().contains_key(&database)) {
+                let command = Command::SetSkippedPins {
+                    database,
+                    borrowed_objects: Vec::new(),
+                };
+                self.propose_command(command).await?;
+            }
         }
         Ok(())
     }

@@ -19,18 +19,22 @@ impl Refusals {
         (self.0.lock()).insert(refusal.peer.id.clone(), (Instant::now(), refusal));
     }
 
-    /// `request` is from a node of another catalog. A restore must find it if it is an acceptor.
+    /// `request` is from a node of another catalog. A restore must find it if it is an acceptor
+    /// or a page server.
     pub fn record_other_catalog(&self, request: &ControllerRequest) {
-        if let ControllerRequest::CheckIncarnation(check) = request
-            && check.role == Role::Acceptor
-        {
-            self.record_refusal(Refusal {
-                peer: check.peer.clone(),
-                role: check.role,
-                reason: "its logs belong to another catalog; waiting for `tenure catalog restore`"
-                    .into(),
-            });
-        }
+        let ControllerRequest::CheckIncarnation(check) = request else {
+            return;
+        };
+        let subject = match check.role {
+            Role::Acceptor => "its logs belong",
+            Role::PageServer => "its object store belongs",
+            _ => return,
+        };
+        self.record_refusal(Refusal {
+            peer: check.peer.clone(),
+            role: check.role,
+            reason: format!("{subject} to another catalog; waiting for `tenure catalog restore`"),
+        });
     }
 
     pub fn remove_refusal(&self, node: &NodeId) {

@@ -237,6 +237,10 @@ impl CommandGenerator {
                 node,
                 is_full: self.draw_below(5) == 0,
             },
+            9 if self.version >= ClusterVersion(4) && self.draw_bool() => Command::SetSkippedPins {
+                database: DatabaseId(self.draw_below(2)),
+                borrowed_objects: self.generate_objects(database.map(|it| it.id)),
+            },
             8..10 => Command::SetDraining {
                 node,
                 is_draining: self.draw_below(5) == 0,

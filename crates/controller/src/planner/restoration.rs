@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_protocol::messages::acceptor_control::{FencedLog, RecordStatus};
 use tenure_protocol::messages::append::LogPosition;
-use tenure_protocol::messages::page_server::{AccessRecord, StoredDatabase, StoredIndex};
+use tenure_protocol::messages::page_server::{
+    AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
+};
 use tenure_protocol::messages::usage::DataSize;
 use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Term};
 
@@ -67,6 +69,8 @@ impl Inventory {
 pub struct Restoration {
     pub databases: Vec<RestoredDatabase>,
     pub damaged_databases: Vec<DamagedDatabase>,
+    /// The ancestors' objects that each branch without a restored entry may refer to.
+    pub skipped_pins: BTreeMap<DatabaseId, Vec<BorrowedObject>>,
 }
 
 impl Restoration {
@@ -188,9 +192,32 @@ pub fn plan_restoration(
             }),
         }
     }
+    restoration.skipped_pins = collect_skipped_pins(&restoration, backup, inventory);
     name_undeleted_databases(&mut restoration, inventory, template);
     (restoration.databases).sort_by_key(|database| database.log == RestoredLog::Deleted);
     restoration
+}
+
+/// A damaged index may be outdated or absent, so the pins in `backup` count too.
+fn collect_skipped_pins(
+    restoration: &Restoration,
+    backup: &Catalog,
+    inventory: &Inventory,
+) -> BTreeMap<DatabaseId, Vec<BorrowedObject>> {
+    let mut pins = backup.get_skipped_pins().clone();
+    for &DamagedDatabase { id, .. } in &restoration.damaged_databases {
+        let in_index = inventory.get_index(id).map(|it| &it.borrowed_objects);
+        let in_backup = backup.get_entry(id).map(|it| &it.history.borrowed_objects);
+        let objects = pins.entry(id).or_default();
+        objects.extend(in_index.into_iter().chain(in_backup).flatten().cloned());
+        objects.sort_by_key(|object| (object.owner, object.nonce));
+        objects.dedup();
+    }
+    for database in &restoration.databases {
+        pins.remove(&database.id);
+    }
+    pins.retain(|_, objects| !objects.is_empty());
+    pins
 }
 
 /// A name that was reused goes to the last of the undeleted databases that had it.

@@ -111,6 +111,13 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
         ControllerRequest::CheckObjectStore(status) => {
             object_store::check_object_store(leader, &status).await
         }
+        // During a restore, this makes a node that the backup lacks register.
+        ControllerRequest::CheckIncarnation(check) => {
+            leader.confirm_leadership().await?;
+            let status = leader
+                .read_catalog(|it| it.get_incarnation_status(&check.peer.id, check.incarnation));
+            Ok(ControllerResponse::IncarnationStatus(status))
+        }
         _ if leader.read_catalog(Catalog::is_restoring) => Err(CatalogError::Restoring.into()),
         ControllerRequest::ListLogs { acceptor, after } => {
             leader.confirm_leadership().await?;
@@ -125,12 +132,6 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
                     })
                 }
             })
-        }
-        ControllerRequest::CheckIncarnation(check) => {
-            leader.confirm_leadership().await?;
-            let status = leader
-                .read_catalog(|it| it.get_incarnation_status(&check.peer.id, check.incarnation));
-            Ok(ControllerResponse::IncarnationStatus(status))
         }
         ControllerRequest::FindObsoleteLogs(mut logs) => {
             leader.read_catalog(|it| logs.retain(|(id, term)| it.is_log_obsolete(*id, *term)));

@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use tenure_node::get_unix_time_us;
 use tenure_page_server::Config;
-use tenure_protocol::Lsn;
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse,
 };
 use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::record::RecordBuilder;
+use tenure_protocol::{Lsn, Revision};
 
+use crate::support::server::TestServer;
 use crate::support::{Cluster, DATABASE, create_config};
 
 const DAY: i64 = 24 * 60;
@@ -46,19 +47,43 @@ async fn history_expires_only_by_the_leaders_clock_too() {
     commit_at(&cluster, -DAY, 2);
     server.flush_database(generation, Lsn(2)).await.unwrap();
     for (leader_offset, is_retained) in [(-DAY, true), (0, false)] {
-        let request = PageServerRequest::CollectGarbage {
-            source: server.source.clone(),
-            generation,
-            retention_ms: 3_600_000,
-            pinned_lsn: None,
-            is_stopped: false,
-            released_lsn: Lsn::ZERO,
-            leader_time_us: Some(get_time_us(leader_offset)),
-        };
-        server.call(request).await.unwrap();
-        let result = server.get_pages(vec![1], Lsn(1), Lsn(1)).await;
-        assert_eq!(result.is_ok(), is_retained);
+        assert_eq!(
+            is_retained_at(&server, generation, leader_offset).await,
+            is_retained
+        );
     }
+}
+
+/// The commits and their upload are seconds old, and precede a step of every clock by one day.
+#[tokio::test]
+#[should_panic(expected = "a shared clock step expired retained history")]
+async fn known_issue_a_clock_step_that_all_nodes_share_expires_nothing() {
+    let mut cluster = Cluster::start().await;
+    cluster.object_age = Duration::from_hours(24);
+    let server = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    commit_at(&cluster, -DAY, 2);
+    server.flush_database(generation, Lsn(2)).await.unwrap();
+    assert!(is_retained_at(&server, generation, -DAY).await);
+    assert!(
+        is_retained_at(&server, generation, 0).await,
+        "a shared clock step expired retained history"
+    );
+}
+
+/// Collects with a retention period of one hour, and returns whether LSN 1 is still readable.
+async fn is_retained_at(server: &TestServer, generation: Revision, leader_offset: i64) -> bool {
+    let request = PageServerRequest::CollectGarbage {
+        source: server.source.clone(),
+        generation,
+        retention_ms: 3_600_000,
+        pinned_lsn: None,
+        is_stopped: false,
+        released_lsn: Lsn::ZERO,
+        leader_time_us: Some(get_time_us(leader_offset)),
+    };
+    server.call(request).await.unwrap();
+    server.get_pages(vec![1], Lsn(1), Lsn(1)).await.is_ok()
 }
 
 /// Commits ten records at each of `offsets_minutes`, uploads a layer through each of `end_lsns`, and

@@ -33,6 +33,7 @@ store_enums! {
         23 => RaiseVersion(version),
         24 => RecordUsage(reports),
         30 since 4 => SetDiskFull { node, is_full },
+        31 since 4 => SetSkippedPins { database, borrowed_objects },
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -107,7 +108,7 @@ store_structs! {
     Catalog {
         revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
         restored_databases, default_session_state since 2, store_id since 2, version since 2,
-        usage_clock since 2,
+        usage_clock since 2, skipped_pins since 4,
     }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }

@@ -27,6 +27,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("register", Command::Register(build_registration(Role::Compute))),
         ("set_health", Command::SetHealth(list_health_changes())),
         ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
+        ("set_skipped_pins", Command::SetSkippedPins { database: DatabaseId(113), borrowed_objects: vec![BORROWED_OBJECT] }),
         ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
@@ -117,6 +118,13 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
         ("empty_catalog", Catalog::default()),
         ("catalog", build_catalog()),
         ("suspended_catalog", build_suspended_catalog()),
+        (
+            "catalog_with_skipped_pins",
+            Catalog {
+                skipped_pins: [(DatabaseId(113), vec![BORROWED_OBJECT])].into(),
+                ..Catalog::default()
+            },
+        ),
         ("catalog_with_usage", build_catalog_with_usage()),
         (
             "catalog_with_access_record",
@@ -239,6 +247,7 @@ fn build_catalog() -> Catalog {
         default_session_state: SessionStatePolicy::Pin,
         version: None,
         usage_clock: None,
+        skipped_pins: BTreeMap::new(),
         store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),

@@ -1,0 +1,17 @@
+# A repeated restore left out acceptors that the backup lacks
+
+**Found by** an independent tester of the storage fixes (a model).
+
+**Symptom.** A restore said that a running acceptor, added after the backup, did not answer. Its repetition succeeded
+without that acceptor, and lost acknowledged commits.
+
+**Cause.** During a restore the leader refused `CheckIncarnation`, so the acceptor never registered. Only the leader's
+memory knew it, for 2 s. The test of the earlier fix restarted such acceptors, which hid this.
+
+**Fix.** The leader answers the check during a restore. The restore also adds these acceptors to the catalog, and a
+repetition requires every acceptor there that the backup lacks. An attempt that fails before it has the store records none.
+
+**Cost.** If such an acceptor is lost between two attempts, the operator must run `tenure node remove`.
+
+**Test.** `restore_includes_added_acceptors_without_their_restart` and
+`repeated_restore_requires_added_acceptors_until_they_are_removed` in `tests/recovery`.

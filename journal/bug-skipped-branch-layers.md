@@ -1,0 +1,16 @@
+# A skipped branch lost its ancestor's layers
+
+**Found by** an independent tester of the storage fixes (a model).
+
+**Symptom.** After a restore with `--skip-damaged`, the cluster deleted the layers that the skipped branch borrowed.
+With its index put back, every read got 58030.
+
+**Cause.** Pins existed only in catalog entries, and a skipped database has none.
+
+**Fix.** The catalog keeps a skipped branch's pins, from its index and the backup, until it is restored or has a
+tombstone. Later backups carry them. Still open: nothing names the layers of a branch that has neither a readable
+index nor an entry in the backup. That needs a second record of the pins in the store.
+
+**Cost.** A command and a catalog field in cluster version 4. A restore into a catalog of version 3 refuses to skip a branch.
+
+**Test.** `tests/recovery/skipped_branches.rs`.

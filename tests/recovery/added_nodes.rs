@@ -1,0 +1,101 @@
+//! A restore finds the running nodes that were added after its backup.
+
+use serde_json::json;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::TestCluster;
+
+async fn remove_node(cluster: &TestCluster, id: &str) {
+    cluster.kill_node(id).await;
+    cluster.wait_for_node_state(id, "down").await;
+    expect_success(cluster, &["node", "remove", id]).await;
+}
+
+/// Moves the log to the acceptors 4 to 6, which the backup lacks, and wipes the controllers.
+pub async fn lose_catalog_after_adding_acceptors() -> (TestCluster, Ledger) {
+    let cluster = start_cluster(&["--acceptors", "6"]).await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    let (original_ids, added_ids) = acceptors.split_at(3);
+    cluster
+        .delete("/v1/databases/demo")
+        .await
+        .expect_status(204);
+    for id in added_ids {
+        remove_node(&cluster, id).await;
+    }
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    for (original_id, added_id) in original_ids.iter().zip(added_ids) {
+        cluster.start_node(added_id);
+        cluster.wait_for_node_state(added_id, "up").await;
+        expect_success(&cluster, &["node", "drain", original_id, "--wait"]).await;
+    }
+    ledger.assert_complete(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn restore_includes_added_acceptors_without_their_restart() {
+    let (cluster, mut ledger) = lose_catalog_after_adding_acceptors().await;
+    let acceptors = cluster.list_node_ids("acceptor");
+    for id in &acceptors {
+        wait_for_node_list(&cluster, id).await;
+    }
+    let report = restore_backup(&cluster, ACCEPTORS).await;
+    assert_eq!(report["acceptors"], json!(acceptors));
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn repeated_restore_requires_added_acceptors_until_they_are_removed() {
+    let (cluster, mut ledger) = lose_catalog_after_adding_acceptors().await;
+    let added_ids = &cluster.list_node_ids("acceptor")[3..];
+    for id in added_ids {
+        wait_for_node_list(&cluster, id).await;
+    }
+    let failpoint = cluster.arm_failpoint("restore-claimed");
+    let kill_added_acceptors = async {
+        failpoint.wait_until_reached().await;
+        for id in added_ids {
+            cluster.kill_node(id).await;
+        }
+        drop(failpoint);
+    };
+    let expect_refusal = || expect_restore_failure(&cluster, "does not answer");
+    tokio::join!(expect_refusal(), kill_added_acceptors);
+    for id in cluster.list_node_ids("controller") {
+        cluster.restart_node(&id).await;
+    }
+    cluster.wait_for_node_state("controller-1", "up").await;
+    expect_refusal().await;
+
+    cluster.wait_for_node_state(&added_ids[0], "down").await;
+    expect_success(&cluster, &["node", "remove", &added_ids[0]]).await;
+    added_ids[1..].iter().for_each(|id| cluster.start_node(id));
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_uses_an_added_page_server_without_its_restart() {
+    let cluster = start_cluster(&[]).await;
+    cluster
+        .delete("/v1/databases/demo")
+        .await
+        .expect_status(204);
+    remove_node(&cluster, "page-server-2").await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    cluster.start_node("page-server-2");
+    cluster.wait_for_node_state("page-server-2", "up").await;
+    cluster.kill_node("page-server-1").await;
+    wipe_nodes(&cluster, "controller").await;
+    wait_for_node_list(&cluster, "page-server-2").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}

@@ -1,0 +1,100 @@
+//! A branch that a restore skips keeps the layers of its ancestor until it has a tombstone.
+
+use std::fs;
+use std::path::PathBuf;
+
+use serde_json::json;
+
+use crate::catalog_restore::adopt_recovered_database;
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::{TestCluster, wait_until};
+
+struct SkippedBranch {
+    cluster: TestCluster,
+    ledger: Ledger,
+    directory: PathBuf,
+    ancestor_directory: PathBuf,
+}
+
+async fn restore_without_branch(cluster: &TestCluster) {
+    wipe_nodes(cluster, "controller").await;
+    restore_with_flags(cluster, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
+    cluster.get("/v1/databases/branch").await.expect_status(404);
+}
+
+/// Restores twice while the branch's index is missing, and then deletes the ancestor.
+async fn skip_branch(is_in_backup: bool) -> SkippedBranch {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "0", "--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ancestor").await;
+    ledger.stop(&cluster).await;
+    create_backup(&cluster).await;
+    let request = json!({"ancestor": {"name": "ancestor"}});
+    ledger.database = cluster.create_database("branch", request).await;
+    if is_in_backup {
+        create_backup(&cluster).await;
+    }
+    let directory = get_object_directory(&cluster, "branch").await;
+    let ancestor_directory = get_object_directory(&cluster, "ancestor").await;
+    let saved_path = cluster.get_data_path().join("indexes");
+    fs::rename(directory.join("indexes"), &saved_path).unwrap();
+    restore_without_branch(&cluster).await;
+    create_backup(&cluster).await;
+    restore_without_branch(&cluster).await;
+    expect_success(&cluster, &["db", "delete", "ancestor", "--yes"]).await;
+    wait_until("the ancestor's indexes are deleted", async || {
+        count_files(&ancestor_directory.join("indexes")) == 0
+    })
+    .await;
+    fs::create_dir_all(&directory).unwrap();
+    copy_directory(&saved_path, &directory.join("indexes"));
+    SkippedBranch {
+        cluster,
+        ledger,
+        directory,
+        ancestor_directory,
+    }
+}
+
+async fn assert_branch_is_restorable(mut branch: SkippedBranch) {
+    wipe_nodes(&branch.cluster, "controller").await;
+    restore_backup(&branch.cluster, ACCEPTORS).await;
+    let layer_count = count_files(&branch.ancestor_directory.join("layers"));
+    assert_ne!(layer_count, 0, "the skipped branch's layers were deleted");
+    let id = branch.directory.file_name().unwrap().display();
+    let name = json!(format!("recovered-{id}"));
+    adopt_recovered_database(&branch.cluster, &mut branch.ledger, &name).await;
+    branch.ledger.assert_complete(&branch.cluster).await;
+}
+
+#[tokio::test]
+async fn skipped_branch_keeps_the_layers_of_its_ancestor() {
+    assert_branch_is_restorable(skip_branch(true).await).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the skipped branch's layers were deleted")]
+async fn known_issue_branch_without_index_or_backup_entry_keeps_the_layers_of_its_ancestor() {
+    assert_branch_is_restorable(skip_branch(false).await).await;
+}
+
+#[tokio::test]
+async fn tombstone_of_a_skipped_branch_releases_the_layers_of_its_ancestor() {
+    let branch = skip_branch(true).await;
+    let tombstone_directory = get_store_path(&branch.cluster).join("deleted");
+    fs::write(
+        tombstone_directory.join(branch.directory.file_name().unwrap()),
+        "",
+    )
+    .unwrap();
+    // A new leader restarts the backoff of the search for tombstones.
+    for id in branch.cluster.list_node_ids("controller") {
+        branch.cluster.restart_node(&id).await;
+    }
+    wait_until("the ancestor's layers are deleted", async || {
+        count_files(&branch.ancestor_directory.join("layers")) == 0
+    })
+    .await;
+}

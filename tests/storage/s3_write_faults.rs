@@ -1,0 +1,119 @@
+//! An S3 server that refuses a page server's writes, and answers its other requests.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use serde_json::json;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{TcpListener, TcpStream};
+
+use super::s3::{SeaweedServer, UP_ARGUMENTS};
+use super::*;
+
+async fn forward_requests(
+    mut client: TcpStream,
+    server_address: String,
+    refuses_writes: Arc<AtomicBool>,
+) -> std::io::Result<()> {
+    let mut server = TcpStream::connect(server_address).await?;
+    let (mut request, mut response) = (vec![0; 65536], vec![0; 65536]);
+    loop {
+        tokio::select! {
+            length = client.read(&mut request) => match &request[..length?] {
+                [] => return Ok(()),
+                bytes if bytes.starts_with(b"PUT /") && refuses_writes.load(Ordering::SeqCst) => break,
+                bytes => server.write_all(bytes).await?,
+            },
+            length = server.read(&mut response) => match &response[..length?] {
+                [] => return Ok(()),
+                bytes => client.write_all(bytes).await?,
+            },
+        }
+    }
+    let refusal = b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+    client.write_all(refusal).await?;
+    tokio::io::copy(&mut client, &mut tokio::io::sink())
+        .await
+        .map(drop)
+}
+
+/// Returns a cluster whose only running page server is `page-server-1`, the URL of its proxy, and the
+/// flag that makes the proxy refuse writes.
+async fn start_proxied_cluster(server: &SeaweedServer) -> (TestCluster, String, Arc<AtomicBool>) {
+    let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let proxy_url = format!("http://{}", listener.local_addr().unwrap());
+    let refuses_writes = Arc::<AtomicBool>::default();
+    let (address, flag) = (
+        server.s3_url.replace("http://", ""),
+        Arc::clone(&refuses_writes),
+    );
+    tokio::spawn(async move {
+        while let Ok((client, _)) = listener.accept().await {
+            tokio::spawn(forward_requests(client, address.clone(), Arc::clone(&flag)));
+        }
+    });
+    let arguments = [&UP_ARGUMENTS[..], &["--no-restart"]].concat();
+    let environment = s3::build_environment(&proxy_url);
+    let cluster = TestCluster::start_with_environment(&arguments, &environment).await;
+    cluster.kill_node("page-server-2").await;
+    cluster.wait_for_node_state("page-server-2", "down").await;
+    (cluster, proxy_url, refuses_writes)
+}
+
+/// A restarted node does not inherit the cluster's environment, and without credentials the S3 client
+/// would call the instance metadata service.
+fn start_page_server(cluster: &TestCluster, id: &str, s3_url: &str) {
+    let variables = s3::build_environment(s3_url).map(|(name, value)| format!("{name}={value}"));
+    cluster.start_node_with(id, |argv| {
+        argv.splice(..0, std::iter::once("env".into()).chain(variables));
+    });
+}
+
+async fn start_s3_server() -> SeaweedServer {
+    SeaweedServer::start(&reqwest::Client::builder().no_proxy().build().unwrap()).await
+}
+
+#[tokio::test]
+async fn restarted_page_server_joins_while_the_bucket_is_full() {
+    let server = start_s3_server().await;
+    let (cluster, proxy_url, refuses_writes) = start_proxied_cluster(&server).await;
+    cluster.kill_node("page-server-1").await;
+    cluster.wait_for_node_state("page-server-1", "down").await;
+    refuses_writes.store(true, Ordering::SeqCst);
+    start_page_server(&cluster, "page-server-1", &proxy_url);
+    cluster.wait_for_node_state("page-server-1", "up").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the page server whose writes fail is still the uploader")]
+async fn known_issue_page_server_whose_writes_fail_stops_being_the_uploader() {
+    let server = start_s3_server().await;
+    let (cluster, _, refuses_writes) = start_proxied_cluster(&server).await;
+    let shop = cluster.create_database("shop", json!({})).await;
+    let client = cluster.connect(&shop).await;
+    client
+        .batch_execute("CREATE TABLE items (id INTEGER)")
+        .await
+        .unwrap();
+    start_page_server(&cluster, "page-server-2", &server.s3_url);
+    cluster.wait_for_node_state("page-server-2", "up").await;
+    refuses_writes.store(true, Ordering::SeqCst);
+    client
+        .batch_execute("INSERT INTO items VALUES (1)")
+        .await
+        .unwrap();
+    // A branch needs an upload. The timeout is several times that of a link fault's verdict.
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(20);
+    let request = json!({"name": "child", "ancestor": {"name": "shop"}});
+    loop {
+        let response = cluster.post("/v1/databases", request.clone()).await;
+        if response.status != 503 {
+            response.expect_status(201);
+            break;
+        }
+        assert!(
+            std::time::Instant::now() < deadline,
+            "the page server whose writes fail is still the uploader"
+        );
+    }
+}
