@@ -33,6 +33,7 @@ SELECT 'a' ~ '', 'a' ~ '()', 'a' ~ 'a|', 'a' ~ 'a{0}', ']' ~ '[]]', E'a\n' ~ 'a$
 SELECT 'a' ~ 'a)';
 SELECT 'ǅ' ~ '[[:upper:]]', '٣' ~ '\w', '٣' ~ '\d', '²' ~ '\w', '€' ~ '[[:punct:]]', 'ß' ~* 'SS', 'ı' ~* 'I', 'K' ~* 'k';
 SELECT unistr('\0041\\'), trim('  a '), trim('x' FROM 'xax'), trim('xax', 'x'), btrim('a', ''), ltrim('', 'a'), position('' IN ''), concat(NULL), concat_ws(',', NULL);
+SELECT position('\x00'::bytea IN b), position('\xad'::bytea IN b) FROM (VALUES ('\xdead00'::bytea), ('\xc3a9ad00'), ('')) v (b);
 SELECT format(NULL), format('%%'), format('%s', 1.50), format('%L', true), format('%s', 'a'::char(3));
 SELECT format('%5s|%-5s|%05L|%1s|%-s', 'é', NULL, 'b', 'long', 1);
 SELECT format('%5%');

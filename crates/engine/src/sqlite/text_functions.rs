@@ -45,7 +45,7 @@ enum Output<'a> {
 }
 
 // SAFETY, for all of this file: SQLite keeps `context` and `values` valid during the call. Each
-// value is only ever converted to text, so a second conversion does not move the first's result.
+// value is always read in the same form, so a second read does not move the first's result.
 struct Call<'a> {
     context: *mut ffi::sqlite3_context,
     values: &'a [*mut ffi::sqlite3_value],
@@ -55,8 +55,16 @@ impl<'a> Call<'a> {
     /// Returns `None` for NULL, and after a failed allocation, which has failed the task.
     fn get_text(&self, index: usize) -> Option<&'a [u8]> {
         let value = self.values[index];
-        let text = unsafe { ffi::sqlite3_value_text(value) };
+        let is_blob = self.is_blob(index);
+        // `sqlite3_value_text` would turn a constant blob into text for every later row.
+        let text = match is_blob {
+            true => unsafe { ffi::sqlite3_value_blob(value) }.cast(),
+            false => unsafe { ffi::sqlite3_value_text(value) },
+        };
         let size = unsafe { ffi::sqlite3_value_bytes(value) } as usize;
+        if is_blob && size == 0 {
+            return Some(&[]);
+        }
         (!text.is_null()).then(|| unsafe { slice::from_raw_parts(text, size) })
     }
 
