@@ -59,6 +59,7 @@ impl Session {
         );
         let output = &mut self.client.output;
         backend::write_copy_response(output, CopyDirection::In, format, column_count);
+        self.client.is_copying_in = true;
         self.flush_output().await?;
 
         let (decoder, mut rows) = (CopyDecoder::new(options, column_count), Vec::new());

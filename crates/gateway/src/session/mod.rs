@@ -291,6 +291,7 @@ impl Session {
             self.is_prepared_pin_reported = self.statements.has_named();
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
+        self.client.is_copying_in = false;
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
         self.client.charge_output()?;
         self.has_unreported_commit = false;

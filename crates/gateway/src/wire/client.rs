@@ -34,6 +34,8 @@ const MAX_RETAINED_CAPACITY: usize = 1 << 10;
 const TRAILER_SIZE: usize = 4 << 10;
 /// A `ParameterStatus` that repeats a constant. The protocol allows one at any time.
 const PROBE: &[u8] = b"S\0\0\0\x19integer_datetimes\0on\0";
+/// A `NoticeResponse`, since lib/pq takes a `ParameterStatus` during `COPY FROM` for a broken connection.
+const COPY_PROBE: &[u8] = b"N\0\0\0\x2bSDEBUG\0VDEBUG\0C00000\0MCOPY is waiting\0\0";
 const MIN_PROBE_DELAY: Duration = Duration::from_millis(5);
 const MAX_PROBE_DELAY: Duration = Duration::from_secs(1);
 
@@ -52,6 +54,8 @@ pub(crate) struct Client {
     input_charge: Option<MemoryCharge>,
     has_input_grown: bool,
     has_input_ended: bool,
+    /// From a `CopyInResponse` to the next `ReadyForQuery`.
+    pub is_copying_in: bool,
     /// Goes before `output`, none of which has been written while this is not empty.
     unwritten_probe: &'static [u8],
     pub output: Vec<u8>,
@@ -70,6 +74,7 @@ impl Client {
             input_charge: None,
             has_input_grown: false,
             has_input_ended: false,
+            is_copying_in: false,
             unwritten_probe: &[],
             output: Vec::new(),
             output_charge: None,
@@ -163,7 +168,11 @@ impl Client {
             *delay = (*delay * 2).min(MAX_PROBE_DELAY);
             timer.as_mut().reset(Instant::now() + *delay);
             if self.unwritten_probe.is_empty() {
-                self.unwritten_probe = PROBE;
+                self.unwritten_probe = if self.is_copying_in {
+                    COPY_PROBE
+                } else {
+                    PROBE
+                };
             }
             if let Poll::Ready(Err(interrupt)) = self.poll_write_probe(context) {
                 return Poll::Ready(interrupt);

@@ -32,3 +32,18 @@ async fn statements_before_a_half_close_are_answered() {
     let transcript = client.read_until('!').await.replace(&probe, "");
     assert_eq!(transcript, "C(UPDATE 1) Z(I) C(UPDATE 1) Z(I) EOF");
 }
+
+#[tokio::test]
+async fn waiting_copy_is_probed_only_with_notices() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    client.push_query("COPY t FROM STDIN").read_until('G').await;
+    cluster.writer.announce_notice(Notice::Frozen);
+    client.push_message(b'd', &[b"a\n"]).push_message(b'c', &[]);
+    client.send_messages().await;
+    client.socket.shutdown().await.unwrap();
+    assert_eq!(client.read_until('N').await, "N(00000)");
+    cluster.writer.serve_term(1);
+    let transcript = client.read_until('Z').await.replace("N(00000) ", "");
+    assert_eq!(transcript, "C(COPY 1) Z(I)");
+}
