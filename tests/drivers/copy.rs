@@ -6,6 +6,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::SinkExt;
 use serde_json::json;
+use tokio_postgres::binary_copy::BinaryCopyInWriter;
+use tokio_postgres::types::Type;
 
 use crate::cancels::send_cancel;
 use crate::support::{get_sqlstate, query_integer};
@@ -71,4 +73,32 @@ async fn cancel_and_statement_timeout_end_a_copy() {
         .unwrap();
     send_cancel(&client, &cluster.manifest.gateways[0]).await;
     assert_eq!(run_copy(false).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn binary_copy_fails_only_if_a_migration_changes_a_listed_type() {
+    let cluster = start_cluster().await;
+    for mode in ["hybrid", "optimistic", "lock"] {
+        let options = json!({ "concurrency_control": mode });
+        let database = cluster.create_database(mode, options).await;
+        let loader = cluster.connect(&database).await;
+        let migrator = cluster.connect(&database).await;
+        let schema = "CREATE TABLE reading (\"Amount\" bigint, other int)";
+        migrator.batch_execute(schema).await.unwrap();
+        for (column, expected_state) in [("other", None), ("\"Amount\"", Some("40001"))] {
+            let copy = "COPY reading (\"Amount\") FROM STDIN (FORMAT binary)";
+            let sink = loader.copy_in(copy).await.unwrap();
+            let mut writer = pin!(BinaryCopyInWriter::new(sink, &[Type::INT8]));
+            let migration = format!("ALTER TABLE reading ALTER {column} TYPE double precision");
+            migrator.batch_execute(&migration).await.unwrap();
+            writer.as_mut().write(&[&1500_i64]).await.unwrap();
+            assert_eq!(
+                get_sqlstate(&writer.finish().await),
+                expected_state,
+                "{mode}"
+            );
+        }
+        let count = query_integer(&loader, "SELECT count(*) FROM reading").await;
+        assert_eq!(count.unwrap(), 1);
+    }
 }

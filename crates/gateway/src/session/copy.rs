@@ -42,15 +42,13 @@ impl Session {
             Vec::new(),
             self.get_literal_context(),
         );
-        // The writer lists the columns again for each batch of rows. With their description among the
+        // The writer resolves the columns again for each batch of rows. With their description among the
         // transaction's results, a migration that changes them meanwhile is a conflict.
-        if let Some(query) = build_copy_column_query(decode_sql(sql)?)? {
-            let step = Step::Describe {
-                sql: query.into(),
-                parameter_types: Vec::new(),
-            };
-            self.push_transactional_step(step, StepOutput::Discard, false);
-        }
+        let step = Step::Describe {
+            sql: build_copy_column_query(decode_sql(sql)?)?.into(),
+            parameter_types: Vec::new(),
+        };
+        self.push_transactional_step(step, StepOutput::Discard, false);
         self.request_description(&statement);
         self.run_batch().await?;
         let (format, column_count) = (

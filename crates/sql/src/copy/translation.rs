@@ -55,10 +55,13 @@ pub(crate) fn build_statement(
     Ok((query, None))
 }
 
-/// For a `COPY FROM` without a column list, returns a statement whose result has the columns that it fills.
-pub fn build_copy_column_query(sql: &str) -> Result<Option<String>, SqlError> {
+/// For a `COPY FROM`, returns a statement whose result has the columns that it fills.
+pub fn build_copy_column_query(sql: &str) -> Result<String, SqlError> {
     let copy = parse_statement(sql)?;
-    Ok((copy.columns.is_empty()).then(|| format!("COPY {} TO STDOUT", copy.source)))
+    Ok(match &copy.columns[..] {
+        [] => format!("COPY {} TO STDOUT", copy.source),
+        columns => format!("COPY {} ({}) TO STDOUT", copy.source, columns.join(", ")),
+    })
 }
 
 fn parse_statement(sql: &str) -> Result<CopyStatement<'_>, SqlError> {
