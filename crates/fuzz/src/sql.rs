@@ -87,7 +87,7 @@ pub const COPY_DATA: Target = Target {
     run: convert_copy_data,
     list_seeds: || {
         let seeds: [&[u8]; 4] = [
-            b"FORMAT text\0a\\tb\\x41\\101\t\\N\r\n\t\n\\.\n",
+            b"FORMAT text\0a\\tb\\x41\\101\t\\N\r\n\t\r\n\\.\r\n",
             b"FORMAT csv, HEADER\0a,b\n\"x\"\"\n\",\n\"\",y",
             b"FORMAT csv, DELIMITER ';', QUOTE '''', ESCAPE '\\', NULL 'n'\0'a\\'';n\n",
             b"FORMAT binary\0PGCOPY\n\xff\r\n\0\0\0\0\0\0\0\0\0\0\x02\0\0\0\x01a\xff\xff\xff\xff\xff\xff",

@@ -133,6 +133,10 @@ impl State {
             state
                 .apply_command(Command::Register(registration))
                 .unwrap();
+            if let Some(index) = ACCEPTORS.iter().position(|it| *it == name) {
+                let incarnation = state.catalog.0.get_revision();
+                state.acceptors[index].0 = AcceptorLog::new(incarnation, <_>::default());
+            }
         }
         let settings = build_settings(60_000, SessionStatePolicy::Pin);
         state
