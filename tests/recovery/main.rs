@@ -11,6 +11,7 @@ mod concurrent_restores;
 mod controller_replacement;
 mod deletions;
 mod disasters;
+mod empty_acceptors;
 mod epochs;
 #[cfg(target_os = "linux")]
 mod full_disks;

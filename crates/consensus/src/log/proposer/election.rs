@@ -94,8 +94,10 @@ impl Proposer {
         let seal = self.grant.consumed_seal.map(|consumed| consumed.seal);
         let is_empty = |vote: &Vote| vote.is_disk_new && vote.is_recovering;
         let mut members = self.links.iter().filter(|link| !link.is_joining());
-        donor.get_position() <= seal.unwrap_or_default().into()
-            && members.all(|link| self.get_vote(link).is_some_and(is_empty))
+        // A surviving writer gives empty members its term and `trim_lsn`, but not the records. A restored
+        // log has no seal, and its fenced members may have trimmed all of theirs.
+        let base_lsn = seal.map_or(Lsn::ZERO, |seal| seal.lsn.max(donor.trim_lsn));
+        donor.flush_lsn <= base_lsn && members.all(|link| self.get_vote(link).is_some_and(is_empty))
     }
 
     /// Returns the vote of `link` if it counts.
