@@ -2,12 +2,13 @@
 
 use std::num::NonZeroUsize;
 
+use serde_json::json;
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
 use tenure_protocol::ClusterVersion;
 
 use crate::ledger::Ledger;
 use crate::operator::expect_success;
-use crate::support::{TENURE, TestCluster, stop_error_free_load};
+use crate::support::{TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load};
 use crate::upgrades::replace_process;
 
 /// `scripts/build-last-release` writes this.
@@ -59,4 +60,42 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     stop_error_free_load(load).await;
     stopped.assert_complete(&cluster).await;
     running.assert_complete(&cluster).await;
+}
+
+/// Inserts on a writer of the last release after `setup_sql`, and commits on one of this build.
+async fn assert_open_insert_survives_upgrade(setup_sql: &str) {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let session = cluster.connect(&database).await;
+    let schema = format!("CREATE TABLE item (id serial PRIMARY KEY, price int); {setup_sql}");
+    session.batch_execute(&schema).await.unwrap();
+    cluster.install_executable(TENURE);
+    // The drain leaves the writer on compute-small-1.
+    replace_process(&cluster, "compute-small-2", None).await;
+
+    session.batch_execute("BEGIN").await.unwrap();
+    let insert = "INSERT INTO item (price) VALUES (1) RETURNING id";
+    let returned_id = query_integer(&session, insert).await.unwrap();
+    cluster.move_writer("shop").await;
+    let result = session.batch_execute("COMMIT").await;
+    assert!(result.is_ok(), "COMMIT got {:?}", get_sqlstate(&result));
+    let stored_id = query_integer(&session, "SELECT id FROM item").await;
+    assert_eq!(stored_id.unwrap(), returned_id);
+}
+
+#[tokio::test]
+async fn an_open_insert_survives_an_upgrade() {
+    assert_open_insert_survives_upgrade("").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "COMMIT got Some(\"40001\")")]
+async fn known_issue_open_insert_with_a_before_trigger_survives_an_upgrade() {
+    assert_open_insert_survives_upgrade(
+        "CREATE TRIGGER check_price BEFORE INSERT ON item
+         BEGIN SELECT RAISE(ABORT, 'negative') WHERE NEW.price < 0; END",
+    )
+    .await;
 }
