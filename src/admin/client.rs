@@ -107,7 +107,15 @@ impl AdminClient {
         self.send_change(Method::POST, path, Some(body)).await
     }
 
+    /// A change is not repeated, so a `HEAD` request first finds a controller that is responsive.
     pub async fn post_without_leader(&self, path: &[&str]) -> anyhow::Result<Value> {
+        for _ in 1..self.urls.len() {
+            let request = self.http.head(self.urls[self.url_index.get()].clone());
+            match request.timeout(READ_TIMEOUT).send().await {
+                Ok(_) => break,
+                Err(_) => self.switch_controller().await,
+            }
+        }
         self.call_api(Method::POST, path, &[], None).await
     }
 
@@ -311,9 +319,17 @@ fn parse_response(body: &[u8]) -> anyhow::Result<Value> {
 #[cfg(test)]
 mod tests {
     use std::io::{BufRead, BufReader, Write};
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
 
     use super::*;
+
+    fn answer_request(socket: std::io::Result<TcpStream>) {
+        let mut socket = socket.unwrap();
+        BufReader::new(&socket)
+            .lines()
+            .find(|line| line.as_deref().unwrap_or_default().is_empty());
+        let _ = socket.write_all(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
+    }
 
     #[tokio::test]
     async fn a_restore_outlasts_the_timeout_of_other_changes() {
@@ -322,15 +338,25 @@ mod tests {
         // It answers the restore only once the first poll has arrived.
         std::thread::spawn(move || {
             for socket in Vec::from_iter(listener.incoming().take(2)) {
-                let mut socket = socket.unwrap();
-                BufReader::new(&socket)
-                    .lines()
-                    .find(|line| line.as_deref().unwrap_or_default().is_empty());
-                let _ = socket.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+                answer_request(socket);
             }
         });
         let mut client = AdminClient::new(&[url], "token", None).unwrap();
         client.change_timeout = Duration::from_millis(1);
-        client.post_without_leader(RESTORE_PATH).await.unwrap();
+        client
+            .call_api(Method::POST, RESTORE_PATH, &[], None)
+            .await
+            .unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_change_without_a_leader_skips_a_silent_controller() {
+        let listeners = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+        let urls = (listeners.each_ref()).map(|it| format!("http://{}", it.local_addr().unwrap()));
+        let [_silent, responsive] = listeners;
+        std::thread::spawn(move || responsive.incoming().for_each(answer_request));
+        let mut client = AdminClient::new(&urls, "token", None).unwrap();
+        client.change_timeout = Duration::from_secs(20);
+        client.post_without_leader(&["nodes"]).await.unwrap();
     }
 }

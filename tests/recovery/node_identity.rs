@@ -221,3 +221,29 @@ async fn writer_does_not_start_below_what_page_servers_have() {
     wait_for_node_list(&cluster, "the acceptors' log ends at LSN").await;
     assert_ne!(cluster.get_database("ledger").await["state"], "running");
 }
+
+#[tokio::test]
+async fn controller_that_raft_refuses_does_not_register() {
+    let cluster = start_cluster(&[]).await;
+    let id = "controller-2";
+    let old_address = get_flag(&cluster, id, "--listen");
+    // The refused process gets no calls, so its advertised address only has to be reserved.
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let members = get_flag(&cluster, id, "--controllers").replace(&old_address, &address);
+    cluster.start_duplicate(id, "replacement", |argv| {
+        set_flag(argv, "--controllers", &members);
+        argv.extend(["--advertise".into(), address]);
+    });
+    wait_for_log(
+        &cluster,
+        "replacement",
+        "stop that process before replacing it",
+    )
+    .await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    ledger.assert_complete(&cluster).await;
+    let log = cluster.read_log("replacement");
+    assert!(!log.contains("registered incarnation"), "{log}");
+}

@@ -57,9 +57,15 @@ pub async fn serve_controller(options: Options) -> Result<Infallible, Error> {
     let controller = Arc::new(Controller::new(replica, &node, &options));
     let api = admin::build_api(&controller);
     let public_api = admin::protect_api(api.clone(), &controller, &admin_token);
+    // A process that Raft refuses must not take the member's id in the catalog.
+    let maintain_registration = async {
+        controller.replica.wait_until_running().await;
+        node.maintain_registration(|| node.create_registration())
+            .await
+    };
 
     tokio::select! {
-        Err(error) = node.maintain_registration(|| node.create_registration()) => Err(error.into()),
+        Err(error) = maintain_registration => Err(error.into()),
         never = controller.run() => Ok(never),
         error = controller.follow_cluster_version() => Err(error.into()),
         never = rejoin::supervise_rejoin(&node, &controller.replica) => Ok(never),

@@ -394,8 +394,8 @@ impl NodeListener {
                 {
                     tracing::debug!(?service, "refused a node of another cluster");
                 }
-                // Raft decides by itself which process is a member.
-                service if service != ServiceKind::Raft && node.has_successor() => {}
+                // Raft decides by itself which process is a controller, and which of them leads.
+                _ if node.shared.role != Role::Controller && node.has_successor() => {}
                 _ => return incoming,
             }
         }

@@ -71,6 +71,19 @@ impl Directory {
         }
     }
 
+    /// Records that entries may have been lost, so that `trust-disk` is refused.
+    pub(super) fn mark_incomplete(&self) -> Result<(), JournalError> {
+        match crate::disk_identity::mark_incomplete(&self.path).add_context("write to", &self.path)
+        {
+            // A node must start on a full disk.
+            Err(error) if error.is_disk_full() => {
+                tracing::warn!(%error, "the journal is incomplete; do not run `trust-disk`");
+                Ok(())
+            }
+            result => result,
+        }
+    }
+
     /// Returns `None` if the file system reports no capacity.
     pub(super) fn get_available_size(&self) -> Option<u64> {
         let status = rustix::fs::fstatvfs(&self.handle).ok()?;

@@ -6,6 +6,7 @@
 //! The prefix ends at the first entry that does not verify. Usually that is a torn tail or the
 //! unused rest of the last segment. If later segments exist, entries were lost, and the prefix is
 //! the journal as it was at an earlier time. The protocol tolerates that like any outdated disk.
+//! The directory is marked incomplete before the evidence of a loss is removed.
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -42,13 +43,22 @@ pub fn replay_segments(
         first_sequence: sequences.first().copied().unwrap_or(1),
         ends: Vec::new(),
     };
+    if sequences.is_empty() {
+        directory.mark_incomplete()?;
+    }
     let mut bytes = Vec::new();
+    let mut unused_paths = Vec::new();
+    // A released file keeps a valid header, and a new spare has only zeros and follows the chain.
+    let mut has_leading_invalid_header = false;
     for sequence in sequences {
         let path = directory.get_segment_path(sequence);
         match read_segment(&path, sequence, &mut bytes)? {
             Some(header) if replayed.is_continued_by(&header) => {
                 if replayed.ends.is_empty() {
                     replayed.first_sequence = sequence;
+                    if has_leading_invalid_header {
+                        directory.mark_incomplete()?;
+                    }
                 }
                 let end = visit_entries(&header, &bytes, &mut visit_entry)?;
                 replayed.ends.push(end);
@@ -60,10 +70,22 @@ pub fn replay_segments(
                      the cluster. The segment is kept as {}, which may be deleted",
                     target.display()
                 );
+                directory.mark_incomplete()?;
                 fs::rename(&path, &target).add_context("rename", &path)?;
             }
-            None => fs::remove_file(&path).add_context("remove", &path)?,
+            None => {
+                if replayed.ends.is_empty() && SegmentHeader::decode(&bytes).is_none() {
+                    has_leading_invalid_header = true;
+                    if bytes.iter().any(|byte| *byte != 0) {
+                        directory.mark_incomplete()?;
+                    }
+                }
+                unused_paths.push(path);
+            }
         }
+    }
+    for path in unused_paths {
+        fs::remove_file(&path).add_context("remove", &path)?;
     }
     directory.sync()?;
     Ok(replayed)

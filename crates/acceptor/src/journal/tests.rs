@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 
 use super::format::{SegmentEnd, SegmentHeader};
 use super::{Appender, EntrySource, FRAME_SIZE, JournalError, Position, Writer};
+use crate::disk_identity;
 
 const SEGMENT_SIZE: u32 = 16 << 10;
 
@@ -258,4 +259,45 @@ fn entry_larger_than_the_free_space_is_refused_and_blocks_no_other() {
     assert!(appender.admit_entry(3 * SEGMENT_SIZE as usize) && !appender.lacks_space());
     assert!(!appender.admit_entry(usize::MAX / 2) && appender.lacks_space());
     assert!(appender.admit_entry(1) && !appender.is_disk_full());
+}
+
+#[test]
+fn detected_loss_of_entries_marks_the_directory_incomplete() {
+    let is_complete_after = |damage: &dyn Fn(&Path, Position)| {
+        let directory = tempfile::tempdir().unwrap();
+        let path = directory.path();
+        let [position, _] = [b"one", b"two"].map(|payload| {
+            TestJournal::open(path)
+                .unwrap()
+                .write_entry(payload)
+                .unwrap()
+        });
+        disk_identity::mark_complete(path, None);
+        damage(path, position);
+        // The second start finds no damage.
+        for _ in 0..2 {
+            TestJournal::open(path).unwrap();
+        }
+        disk_identity::is_complete(path)
+    };
+    assert!(is_complete_after(&|_, _| {}));
+    assert!(!is_complete_after(&|path, position| overwrite_bytes(
+        path, position, &[7; 8]
+    )));
+    for byte in [0, 7] {
+        assert!(!is_complete_after(&|path, position| {
+            overwrite_bytes(
+                path,
+                Position {
+                    offset: 0,
+                    ..position
+                },
+                &[byte; 512],
+            );
+        }));
+    }
+    assert!(!is_complete_after(&|path, _| {
+        fs::remove_dir_all(path).unwrap();
+        fs::create_dir(path).unwrap();
+    }));
 }

@@ -314,3 +314,44 @@ fn a_renewal_with_a_recovering_vote_does_not_continue_an_older_log_of_equal_leng
     cluster.run_until_idle(1, [A, C]);
     assert!(!cluster.get_proposer(1).is_elected());
 }
+
+/// Only a page server that has the later records can refuse such a writer.
+#[test]
+#[should_panic(expected = "a writer was elected without the committed record")]
+fn known_issue_outdated_disks_elect_no_writer() {
+    let mut cluster = Cluster::start();
+    cluster.replicate_records(0, 1, &[A, B, C]);
+    cluster.run_actions([SaveBackup(A), SaveBackup(B)]);
+    cluster.replicate_records(0, 1, &[A, B]);
+    assert_eq!(cluster.committed.len(), 2);
+    cluster.run_actions([Crash(0), Restart(A, Backup)]);
+    // `Restart` keeps to the fault model, which allows one outdated disk.
+    let incarnation = cluster.catalog.advance_revision();
+    cluster.get_acceptor_mut(B).restart(incarnation, Backup);
+    cluster.start_writer(None);
+    for acceptor in [A, B, C] {
+        cluster.apply_action(Exchange(1, acceptor));
+    }
+    assert_ne!(
+        cluster.get_last_event(1),
+        build_elected(2, 1),
+        "a writer was elected without the committed record"
+    );
+}
+
+#[test]
+#[should_panic(expected = "neither writer is elected while C is down")]
+fn known_issue_handoff_survives_a_restart_with_another_acceptor_down() {
+    let mut cluster = Cluster::start();
+    cluster.replicate_records(0, 2, &[A, B, C]);
+    cluster.run_actions([HandOff(0), Restart(A, Current), ReadCatalog(A)]);
+    // The candidate tries first. The controller then returns the database to the old writer.
+    let is_elected = [1, 0].into_iter().any(|writer| {
+        cluster.run_actions([Reconnect(writer, A), Reelect(writer)]);
+        cluster.advance_ticks(writer, 10, &[A, B]);
+        cluster.get_proposer(writer).is_elected()
+    });
+    cluster.advance_ticks(0, 10, &[A, B, C]);
+    assert!(is_elected || cluster.get_proposer(0).is_elected());
+    assert!(is_elected, "neither writer is elected while C is down");
+}

@@ -98,3 +98,29 @@ fn writer_of_a_failover_confirms_its_sessions_before_any_lock_call() {
     (host.writer).handle_controller_response(&request, Ok(response), cluster.now);
     assert!(host.writer.confirm_sessions(cluster.now));
 }
+
+/// The gateway lists session 1 to the leader, and never attaches to the new writer.
+#[test]
+#[should_panic(expected = "lock calls still wait after 600 s")]
+fn known_issue_unattached_gateway_delays_lock_calls_for_a_bounded_time() {
+    let mut cluster = Cluster::start();
+    cluster.fail_over();
+    cluster.hosts[NEW]
+        .writer
+        .handle_link_closed(LINK, cluster.now);
+    for _ in 0..200 {
+        cluster.advance_time(Duration::from_secs(3));
+        let (host, request) = (&mut cluster.hosts[NEW], WriterRequest::ListSessions);
+        assert!(std::mem::take(&mut host.controller_calls).contains(&request));
+        let response = ControllerResponse::Sessions {
+            sessions: vec![build_session(1)],
+            down_gateways: Vec::new(),
+            unreachable_gateways: Vec::new(),
+        };
+        (host.writer).handle_controller_response(&request, Ok(response), cluster.now);
+        if host.writer.confirm_sessions(cluster.now) {
+            return;
+        }
+    }
+    panic!("lock calls still wait after 600 s");
+}

@@ -39,7 +39,7 @@ pub(super) async fn trust_disk(
         Some(_) => Err(ApiError::new(
             StatusCode::CONFLICT,
             "node_not_waiting",
-            format!("node {id} is not waiting for other nodes, or its disk was empty"),
+            format!("node {id} is not waiting for other nodes, or its disk was empty or corrupt"),
         )),
         None => Err(ApiError::new(
             StatusCode::NOT_FOUND,

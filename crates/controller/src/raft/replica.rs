@@ -289,6 +289,13 @@ impl<S: StateMachine> Replica<S> {
         });
     }
 
+    /// Waits until the restart rules let Raft start.
+    pub async fn wait_until_running(&self) {
+        let is_running = |restart: &Option<Restart>| restart.iter().all(|it| it.is_running);
+        // The wait fails only without a sender, which `self` holds.
+        let _ = self.0.restart.subscribe().wait_for(is_running).await;
+    }
+
     /// Waits until the restart rules no longer restrict this replica.
     pub async fn wait_until_rejoined(&self) {
         // The wait fails only without a sender, which `self` holds.
