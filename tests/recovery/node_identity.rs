@@ -1,5 +1,6 @@
 //! Nodes at each other's addresses, two processes with one id, and disks under the wrong id.
 
+use crate::disasters::{create_backup, restore_backup, wipe_nodes};
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
@@ -246,4 +247,95 @@ async fn controller_that_raft_refuses_does_not_register() {
     ledger.assert_complete(&cluster).await;
     let log = cluster.read_log("replacement");
     assert!(!log.contains("registered incarnation"), "{log}");
+}
+
+#[tokio::test]
+async fn restore_does_not_return_an_id_to_a_superseded_acceptor() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.start_duplicate("acceptor-1", "successor", |_| {});
+    wait_for_log(&cluster, "successor", "every log counts").await;
+    wait_for_log(&cluster, "acceptor-1", "has registered as acceptor-1").await;
+    cluster.kill_node("acceptor-3").await;
+    ledger.insert_rows(&ledger.connect(&cluster).await, 5).await;
+    cluster.kill_node("acceptor-2").await;
+    cluster.kill_node("compute-small-1").await;
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_node("acceptor-3");
+    cluster.start_node("compute-small-1");
+    cluster.wait_for_node_state("compute-small-1", "up").await;
+    restore_backup(&cluster, "acceptor-1,acceptor-3").await;
+    let log = cluster.read_log("acceptor-1");
+    assert_eq!(log.matches("registered incarnation").count(), 1, "{log}");
+
+    cluster.wipe_node("acceptor-2");
+    cluster.start_node("acceptor-2");
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the compute node has not rejoined")]
+async fn known_issue_compute_node_leaves_an_empty_catalog_when_the_disks_return() {
+    let (cluster, compute) = (start_cluster(&[]).await, "compute-small-1");
+    let controllers = cluster.list_node_ids("controller");
+    let get_path = |id| cluster.get_node(id).data_dir.unwrap();
+    let list_incarnations = || {
+        let log = cluster.read_log(compute);
+        let suffixes = log.split("registered incarnation=").skip(1);
+        Vec::from_iter(suffixes.filter_map(|it| it.split_once(' ')?.0.parse::<u64>().ok()))
+    };
+    for id in &controllers {
+        cluster.kill_node(id).await;
+        std::fs::rename(get_path(id), get_path(id).with_extension("unmounted")).unwrap();
+    }
+    let incarnation = list_incarnations().pop().unwrap();
+    controllers.iter().for_each(|id| cluster.start_node(id));
+    // A probe with a higher incarnation would make it register again.
+    while list_incarnations().pop() <= Some(incarnation) {
+        let count = list_incarnations().len();
+        cluster.restart_node(compute).await;
+        wait_until("it has registered", async || {
+            list_incarnations().len() > count
+        })
+        .await;
+    }
+    for id in &controllers {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+        std::fs::rename(get_path(id).with_extension("unmounted"), get_path(id)).unwrap();
+    }
+    let count = list_incarnations().len();
+    controllers.iter().for_each(|id| cluster.start_node(id));
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+    // A node checks its incarnation every 2 s.
+    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
+    assert!(
+        list_incarnations().len() > count,
+        "the compute node has not rejoined"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "node.id names acceptor-2")]
+async fn known_issue_earlier_releases_directory_is_not_labeled_with_a_peers_id() {
+    let cluster = start_cluster(&[]).await;
+    Ledger::create(&cluster, "ledger").await;
+    cluster.kill_node("acceptor-1").await;
+    cluster.kill_node("acceptor-2").await;
+    let path = cluster
+        .get_node("acceptor-1")
+        .data_dir
+        .unwrap()
+        .join("node.id");
+    std::fs::remove_file(&path).unwrap();
+    cluster.start_node_with("acceptor-1", |argv| {
+        set_flag(argv, "--node-id", "acceptor-2")
+    });
+    wait_until("it has recovered", async || {
+        is_ready(&cluster, "acceptor-1").await && path.exists()
+    })
+    .await;
+    let text = std::fs::read_to_string(path).unwrap();
+    assert!(!text.contains("acceptor-2"), "node.id names acceptor-2");
 }

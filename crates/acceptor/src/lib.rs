@@ -56,7 +56,8 @@ pub enum Error {
     #[error(transparent)]
     Journal(#[from] JournalError),
     #[error(
-        "{} has the logs of {stored_id}; pass that as --node-id, or use another --data-dir",
+        "{} has the logs of {stored_id}; pass that as --node-id, or use another --data-dir. If that id is \
+         wrong, delete the file node.id there",
         directory.display()
     )]
     OtherNode {

@@ -8,7 +8,7 @@ use tenure_protocol::messages::controller::{
     ControllerRequest, ControllerResponse, IncarnationCheck, IncarnationStatus, Refusal,
     Registration,
 };
-use tenure_protocol::{CatalogId, ClusterVersion, Revision};
+use tenure_protocol::{CatalogId, ClusterVersion, Revision, Role};
 
 use super::Node;
 use crate::{NodeError, get_build};
@@ -70,8 +70,15 @@ impl Node {
         // Two processes would otherwise take the id from each other without end. A probe shows that
         // the successor's address leads here.
         if self.has_successor() {
-            // The wait fails only without a sender, which `self` holds.
-            let _ = self.shared.probed_incarnation.subscribe().changed().await;
+            // A restored catalog probes the backup's address, and would count outdated logs.
+            let required_epoch = (*self.shared.catalog_id.lock())
+                .filter(|_| self.shared.role == Role::Acceptor)
+                .map(|catalog| catalog.epoch);
+            let mut probed = self.shared.probed_incarnation.subscribe();
+            while probed.changed().await.is_ok()
+                && required_epoch.is_some_and(|epoch| probed.borrow().get_epoch() != epoch)
+            {
+            }
         }
         let client = self.create_controller_client();
         let reason = loop {
