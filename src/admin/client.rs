@@ -275,11 +275,14 @@ impl AdminClient {
             if !is_retryable {
                 return Err(error);
             }
-            let is_refusal = get_error_status(&error).is_some();
+            // A refusal lacks its lines of notices if the controller's probe for them timed out.
+            let has_notices = |error: &anyhow::Error| error.to_string().contains('\n');
+            let replaces_refusal = get_error_status(&error).is_some()
+                && (has_notices(&error) || !refusal.as_ref().is_some_and(has_notices));
             if Instant::now() >= deadline {
-                return Err(refusal.filter(|_| !is_refusal).unwrap_or(error));
+                return Err(refusal.filter(|_| !replaces_refusal).unwrap_or(error));
             }
-            if is_refusal {
+            if replaces_refusal {
                 refusal = Some(error);
             }
             self.switch_controller().await;
@@ -324,11 +327,38 @@ mod tests {
     use super::*;
 
     fn answer_request(socket: std::io::Result<TcpStream>) {
+        send_response(socket, "204 No Content", "");
+    }
+
+    fn send_response(socket: std::io::Result<TcpStream>, status: &str, body: &str) {
         let mut socket = socket.unwrap();
         BufReader::new(&socket)
             .lines()
             .find(|line| line.as_deref().unwrap_or_default().is_empty());
-        let _ = socket.write_all(b"HTTP/1.1 204 No Content\r\nConnection: close\r\n\r\n");
+        let _ = write!(
+            socket,
+            "HTTP/1.1 {status}\r\nConnection: close\r\n\r\n{body}"
+        );
+    }
+
+    #[tokio::test]
+    async fn a_refusal_with_notices_outranks_later_ones_without() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let url = format!("http://{}", listener.local_addr().unwrap());
+        std::thread::spawn(move || {
+            for (index, socket) in listener.incoming().enumerate() {
+                let message = if index == 0 {
+                    "no leader\na notice"
+                } else {
+                    "no leader"
+                };
+                let body = serde_json::json!({"error": {"message": message}});
+                send_response(socket, "503 Service Unavailable", &body.to_string());
+            }
+        });
+        let client = AdminClient::new(&[url], "token", None).unwrap();
+        let error = client.get(&["nodes"]).await.unwrap_err();
+        assert_eq!(error.to_string(), "no leader\na notice");
     }
 
     #[tokio::test]

@@ -22,7 +22,7 @@ async fn database_waits_for_a_disk_although_its_writer_reaches_the_empty_accepto
 }
 
 /// `start_writer` runs once every acceptor has been started on an empty directory.
-async fn assert_database_waits_for_disks(
+pub async fn assert_database_waits_for_disks(
     cluster: &TestCluster,
     ledger: &mut Ledger,
     start_writer: impl Future<Output = ()>,

@@ -1,6 +1,7 @@
 //! Nodes at each other's addresses, two processes with one id, and disks under the wrong id.
 
 use crate::disasters::{create_backup, restore_backup, wipe_nodes};
+use crate::empty_acceptors::assert_database_waits_for_disks;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
@@ -168,28 +169,9 @@ async fn gateway_that_was_removed_while_paused_closes_its_sessions_and_rejoins()
 async fn database_whose_acceptors_all_start_empty_waits_until_a_disk_returns() {
     let cluster = start_cluster(&[]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
-    let acceptors = cluster.list_node_ids("acceptor");
-    let get_path = |id| cluster.get_node(id).data_dir.unwrap();
     cluster.kill_node("compute-small-1").await;
-    for id in &acceptors {
-        cluster.kill_node(id).await;
-        std::fs::rename(get_path(id), get_path(id).with_extension("unmounted")).unwrap();
-        cluster.start_node(id);
-    }
-    for id in cluster.list_node_ids("page-server") {
-        cluster.restart_node(&id).await;
-    }
-    cluster.start_node("compute-small-1");
-    let attempt = cluster.try_connect(&ledger.database, 0).await;
-    assert_eq!(get_sqlstate(&attempt), Some("57P03"), "{attempt:?}");
-
-    for id in &acceptors {
-        cluster.kill_node(id).await;
-        cluster.wipe_node(id);
-        std::fs::rename(get_path(id).with_extension("unmounted"), get_path(id)).unwrap();
-    }
-    acceptors.iter().for_each(|id| cluster.start_node(id));
-    ledger.assert_complete(&cluster).await;
+    let start_writer = async { cluster.start_node("compute-small-1") };
+    assert_database_waits_for_disks(&cluster, &mut ledger, start_writer).await;
 }
 
 #[tokio::test]
