@@ -9,8 +9,8 @@ use crate::ddl::{render_conversion, render_error};
 use crate::functions::LEGACY_TIMESTAMP_COLLATION;
 use crate::quoting::quote_name;
 use crate::routines::list_legacy_forms;
-use crate::schema::Column;
-use crate::tree::{Expression, ExpressionKind, SourceId};
+use crate::schema::{Column, RelationKind};
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, QueryBody, SourceId};
 use crate::types::Type;
 
 const CONVERSION_ADVICE: &str = "convert the column with ALTER COLUMN ... TYPE";
@@ -40,7 +40,13 @@ impl Generator<'_> {
 
     /// Returns `None` unless `condition` searches a legacy column for another column, a list or a query.
     pub(super) fn render_legacy_search(&self, condition: &Expression) -> Option<String> {
+        if let Some(sql) = self.render_index_probes(condition, false) {
+            return Some(sql);
+        }
         let (subject, query) = match (&condition.kind, &condition.operands[..]) {
+            (ExpressionKind::Syntax(["(NOT ", ")"]), [operand]) => {
+                return self.render_index_probes(operand, true);
+            }
             (ExpressionKind::Comparison(operator @ ("=" | "<>"), _), [left, right]) => {
                 return self.render_legacy_join(operator, [left, right]);
             }
@@ -73,6 +79,79 @@ impl Generator<'_> {
             &query,
             subject.data_type,
         ))
+    }
+
+    /// Renders `subject IN (SELECT indexed_column FROM table)` as an index search for each form of `subject`.
+    ///
+    /// Returns `None` for any other `condition`, and if an index of `subject` could serve it instead.
+    fn render_index_probes(&self, condition: &Expression, is_negated: bool) -> Option<String> {
+        let (ExpressionKind::Syntax(["(", " IN ", ")"]), [row, query]) =
+            (&condition.kind, &condition.operands[..])
+        else {
+            return None;
+        };
+        let (ExpressionKind::Row, [subject]) = (&row.kind, &row.operands[..]) else {
+            return None;
+        };
+        let output = self.find_indexed_output(query)?;
+        self.find_legacy_column(output)
+            .or(self.find_legacy_column(subject))?;
+        if subject.is_volatile()
+            || subject.contains(|it| matches!(it.kind, ExpressionKind::Aggregate(_)))
+            || (!is_negated && self.may_have_index(subject))
+        {
+            return None;
+        }
+        let query = self.render_expression(query);
+        let probes = Vec::from_iter(
+            list_searched_forms(subject.data_type)
+                .iter()
+                .map(|form| format!("({form}) IN {query}")),
+        );
+        let original = self.render_expression(subject);
+        // `+` removes the affinity, which could rule out the index. With `OFFSET`, SQLite converts the value only once.
+        Some(format!(
+            "(SELECT {}({}) FROM (SELECT +({original}) AS original, +({}) AS stored LIMIT -1 OFFSET 0))",
+            if is_negated { "NOT " } else { "" },
+            probes.join(" OR "),
+            self.convert_legacy_column(subject, original.clone())
+        ))
+    }
+
+    /// Returns the output of `query` if it is `SELECT indexed_column FROM table` without other clauses.
+    fn find_indexed_output<'a>(&self, query: &'a Expression) -> Option<&'a Expression> {
+        let ExpressionKind::Subquery(query) = &query.kind else {
+            return None;
+        };
+        let QueryBody::Select(select) = &query.body else {
+            return None;
+        };
+        let (Some(FromItem::Source(source, origin)), [output]) =
+            (&select.from, &select.outputs[..])
+        else {
+            return None;
+        };
+        let is_whole_table = matches!(**origin, Origin::Relation { .. })
+            && query.common_tables.is_empty()
+            && query.order.is_empty()
+            && query.limit.is_none()
+            && query.offset.is_none()
+            && !select.is_distinct
+            && select.filter.is_none()
+            && select.group_keys.is_none();
+        (is_whole_table && output.as_column()?.source == *source && self.is_indexed(output))
+            .then_some(output)
+    }
+
+    /// Returns whether `value` is any column of an index, or a column of a view or subquery, whose indexes are unknown.
+    fn may_have_index(&self, value: &Expression) -> bool {
+        value.as_column().is_some_and(|column| {
+            let source = &self.sources[column.source];
+            let mut keys = source.relation.indexes.iter().flatten();
+            source.is_derived
+                || matches!(source.relation.kind, RelationKind::View { .. })
+                || keys.any(|key| key.index == column.index)
+        })
     }
 
     /// Either column's index can serve the result.
@@ -208,10 +287,16 @@ fn render_stored_form(sql: &str, data_type: Type) -> String {
     }
 }
 
-/// Returns the condition that `subject` is some form of a value of `query`, which is in parentheses.
-fn render_form_search(subject: &str, query: &str, data_type: Type) -> String {
+/// Returns the forms of a value, as expressions over the columns `original` and `stored`.
+fn list_searched_forms(data_type: Type) -> Vec<String> {
     let mut forms = list_legacy_forms("stored", data_type);
     forms.extend(["stored", "original"].map(String::from));
+    forms
+}
+
+/// Returns the condition that `subject` is some form of a value of `query`, which is in parentheses.
+fn render_form_search(subject: &str, query: &str, data_type: Type) -> String {
+    let forms = list_searched_forms(data_type);
     let branches = String::from_iter(
         forms
             .iter()

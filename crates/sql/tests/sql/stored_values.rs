@@ -1,6 +1,7 @@
 //! Writes and searches in which SQLite's own rules would store, find or remove another value.
 
-use crate::definitions::check_steps;
+use crate::database::{Database, check_cases};
+use crate::definitions::{check_steps, get_outcome};
 
 #[test]
 fn a_json_number_does_not_match_a_boolean() {
@@ -280,4 +281,48 @@ fn known_issue_restrict_applies_before_the_cascade_of_another_parent() {
         CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES q ON DELETE CASCADE);
         INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO q VALUES (1); INSERT INTO c VALUES (1, 1); DELETE FROM g";
     check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
+}
+
+#[test]
+fn in_searches_the_index_of_a_legacy_column() {
+    let database = Database::new("");
+    let schema = "CREATE TABLE events (b blob PRIMARY KEY, at timestamp); CREATE INDEX by_time ON events (at);
+        INSERT INTO events VALUES ('abc', '2024-05-06'), (x'78', '2024-05-07 00:00:00');
+        CREATE TABLE alerts (id int, b bytea, at timestamp); CREATE TABLE keys (b blob UNIQUE, at timestamp UNIQUE);
+        INSERT INTO alerts VALUES (1, x'616263', '2024-05-06 00:00:00'), (2, 'x', '2024-05-07T00:00:00Z'),
+            (3, x'00', '2024-05-08'), (4, NULL, NULL)";
+    database.connection.execute_batch(schema).unwrap();
+    let get_plan = |sql: &str| get_outcome(&database, &format!("EXPLAIN QUERY PLAN {sql}"));
+    for column in ["at", "b"] {
+        let search = format!("IN (SELECT {column} FROM events)");
+        for sql in [
+            format!("SELECT id FROM alerts WHERE {column} {search}"),
+            format!("DELETE FROM keys WHERE {column} NOT {search}"),
+            format!("SELECT $1 {search}"),
+        ] {
+            let plan = get_plan(&sql);
+            assert!(
+                plan.contains("FOR IN-OPERATOR") && !plan.contains("LIST SUBQUERY"),
+                "{sql}: {plan}"
+            );
+        }
+        let plan = get_plan(&format!("SELECT * FROM keys WHERE {column} {search}"));
+        assert!(plan.contains(&format!("({column}=?)")), "{plan}");
+
+        let query =
+            format!("SELECT {column} {search}, {column} NOT {search} FROM alerts ORDER BY id");
+        let grouped = format!(
+            "SELECT min(id) FROM alerts GROUP BY {column} HAVING {column} {search} ORDER BY 1"
+        );
+        let update = format!("UPDATE alerts SET id = id WHERE {column} NOT {search} RETURNING id");
+        let with_null = format!("INSERT INTO events VALUES (NULL, NULL); {query}");
+        let cases = [
+            (&*query, "t|f; t|f; f|t; NULL|NULL"),
+            (&grouped, "1; 2"),
+            (&update, "3"),
+            (&with_null, "t|f; t|f; NULL|NULL; NULL|NULL"),
+            ("DELETE FROM events WHERE b IS NULL", ""),
+        ];
+        check_cases(&cases, |sql| get_outcome(&database, sql));
+    }
 }
