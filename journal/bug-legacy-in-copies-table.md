@@ -16,4 +16,4 @@ A partial index on the left operand does not serve such a condition.
 **Left.** `IN` still copies the rows in every form if the subquery has other clauses, or the left operand is indexed or a column of a view or subquery.
 Grouping and `DISTINCT` still sort. `ALTER COLUMN ... TYPE` removes these costs.
 
-**Test.** `in_searches_the_index_of_a_legacy_column` in the suite `sql`.
+**Tests.** `in_searches_the_index_of_a_legacy_column` and `known_issue_queries_on_an_indexed_legacy_column_copy_no_rows` in the suite `sql`.

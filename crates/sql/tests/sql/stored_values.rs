@@ -326,3 +326,26 @@ fn in_searches_the_index_of_a_legacy_column() {
         check_cases(&cases, |sql| get_outcome(&database, sql));
     }
 }
+
+#[test]
+#[should_panic(expected = "the plan copies rows")]
+fn known_issue_queries_on_an_indexed_legacy_column_copy_no_rows() {
+    let database = Database::new("");
+    let schema =
+        "CREATE TABLE events (at timestamp UNIQUE); CREATE TABLE alerts (at timestamp UNIQUE)";
+    database.connection.execute_batch(schema).unwrap();
+    for sql in [
+        "SELECT at FROM alerts WHERE at IN (SELECT at FROM events)",
+        "SELECT count(*) FROM events GROUP BY at",
+        "SELECT DISTINCT at FROM events",
+    ] {
+        let plan = database
+            .run_script(&format!("EXPLAIN QUERY PLAN {sql}"))
+            .unwrap()
+            .rows;
+        assert!(
+            !plan.contains("LIST SUBQUERY") && !plan.contains("TEMP B-TREE"),
+            "the plan copies rows: {plan}"
+        );
+    }
+}
