@@ -202,6 +202,7 @@ impl Connection {
         if let Some(plan) = self.find_cached_plan(pragmas, sql, parameter_types) {
             return Ok(plan);
         }
+        self.evict_excess_plans(task.context.memory_account.has_spare_memory());
         let template = self.extract_template(sql, parameter_types);
         let (translation, plan) = self
             .run(task, |connection| {
@@ -373,6 +374,12 @@ impl Connection {
             self.has_invalid_schema = true;
             self.clear_plans();
         }
+    }
+
+    /// Frees a bounded number of plans if a cache exceeds its size limit. Returns whether it freed any.
+    fn evict_excess_plans(&mut self, has_spare_memory: bool) -> bool {
+        let has_evicted = self.plans.evict_excess_programs(has_spare_memory);
+        (self.templates.states).evict_excess_programs(has_spare_memory) || has_evicted
     }
 
     pub fn clear_plans(&mut self) {

@@ -22,6 +22,11 @@ use crate::sqlite::{Effects, Statement, TableUse};
 /// A statement that is described without parameter types takes two entries.
 const MAX_CACHED_PLAN_COUNT: usize = 4096;
 const MAX_CACHED_SQL_SIZE: usize = 1 << 20;
+/// A short query of a large view compiles to hundreds of kilobytes, so the limits above do not bound this.
+const MAX_CACHED_PROGRAM_SIZE: usize = 64 << 20;
+/// The same while the database or the node has no spare memory.
+const LOW_MEMORY_PROGRAM_SIZE: usize = 1 << 20;
+pub(super) const PLANS_PER_DROP: usize = 32;
 
 /// A statement as its client sent it.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -34,6 +39,8 @@ pub struct Plan {
     pub translation: Rc<Translation>,
     /// `None` if there is nothing to run, or a script whose statements are compiled one at a time.
     pub(super) statement: Option<RefCell<Statement>>,
+    /// The bytes of `statement` after its compilation.
+    program_size: usize,
     /// A column of unknown type is described as text, which can represent any value.
     pub columns: Rc<[Column]>,
     pub(super) untyped_column_indexes: Vec<usize>,
@@ -93,6 +100,7 @@ impl Plan {
             needs_write_lock: translation.needs_write_lock
                 || (!is_read_only && effects.writes_main_database),
             translation,
+            program_size: statement.as_ref().map_or(0, Statement::measure_memory),
             statement: statement.map(RefCell::new),
             name_checksum: checksum_names(&columns),
             columns: columns.into(),
@@ -158,11 +166,30 @@ impl Plan {
     }
 }
 
+pub(super) trait ProgramSize {
+    /// Returns the bytes of the SQLite program that this value keeps alive. The result must not change.
+    fn get_program_size(&self) -> usize;
+}
+
+impl ProgramSize for Rc<Plan> {
+    fn get_program_size(&self) -> usize {
+        self.program_size
+    }
+}
+
+impl ProgramSize for Rc<Translation> {
+    fn get_program_size(&self) -> usize {
+        0
+    }
+}
+
 /// Keeps a value for each recently used statement.
 pub(super) struct StatementCache<T> {
     /// From least to most recently used.
     entries: LinkedHashMap<HotStatement, T>,
     sql_size: usize,
+    /// A program counts once for each entry that shares it.
+    program_size: usize,
 }
 
 impl<T> Default for StatementCache<T> {
@@ -170,11 +197,12 @@ impl<T> Default for StatementCache<T> {
         Self {
             entries: LinkedHashMap::default(),
             sql_size: 0,
+            program_size: 0,
         }
     }
 }
 
-impl<T> StatementCache<T> {
+impl<T: ProgramSize> StatementCache<T> {
     pub fn get(&mut self, sql: &[u8], parameter_types: &[TypeOid]) -> Option<&T> {
         // This tuple hashes like a `HotStatement`, and needs no allocation.
         let hash = self.entries.hasher().hash_one((sql, parameter_types));
@@ -198,20 +226,36 @@ impl<T> StatementCache<T> {
             sql: Bytes::copy_from_slice(sql),
             parameter_types: parameter_types.to_vec(),
         };
-        if self.entries.insert(key, value).is_none() {
-            self.sql_size += sql.len();
+        self.program_size += value.get_program_size();
+        match self.entries.insert(key, value) {
+            Some(old_value) => self.program_size -= old_value.get_program_size(),
+            None => self.sql_size += sql.len(),
         }
-        while (self.entries.len() > MAX_CACHED_PLAN_COUNT || self.sql_size > MAX_CACHED_SQL_SIZE)
-            && let Some((key, _)) = self.entries.pop_front()
-        {
-            self.sql_size -= key.sql.len();
+        while self.entries.len() > MAX_CACHED_PLAN_COUNT || self.sql_size > MAX_CACHED_SQL_SIZE {
+            self.remove_oldest(1);
         }
+    }
+
+    /// Removes up to `PLANS_PER_DROP` statements while the programs exceed their size limit. The most
+    /// recently used statement stays. Returns whether it removed any.
+    pub fn evict_excess_programs(&mut self, has_spare_memory: bool) -> bool {
+        let max_size = match has_spare_memory {
+            true => MAX_CACHED_PROGRAM_SIZE,
+            false => LOW_MEMORY_PROGRAM_SIZE,
+        };
+        let old_count = self.entries.len();
+        let min_count = old_count.saturating_sub(PLANS_PER_DROP).max(1);
+        while self.program_size > max_size && self.entries.len() > min_count {
+            self.remove_oldest(1);
+        }
+        self.entries.len() < old_count
     }
 
     /// Removes up to `max_count` statements. Returns false if there were none.
     pub fn remove_oldest(&mut self, max_count: usize) -> bool {
         let had_statements = !self.entries.is_empty();
-        for (key, _) in std::iter::from_fn(|| self.entries.pop_front()).take(max_count) {
+        for (key, value) in std::iter::from_fn(|| self.entries.pop_front()).take(max_count) {
+            self.program_size -= value.get_program_size();
             self.sql_size -= key.sql.len();
         }
         had_statements

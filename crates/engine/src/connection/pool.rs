@@ -162,6 +162,14 @@ impl ConnectionPool {
             connection,
             returned_at: now,
         });
+        if !has_spare_memory {
+            // One connection for each call bounds the time without a yield.
+            for idle in connections.iter_mut() {
+                if idle.connection.evict_excess_plans(has_spare_memory) {
+                    break;
+                }
+            }
+        }
     }
 
     /// Returns whether spreading requests over connections would compile many statements again.

@@ -13,7 +13,7 @@ use std::rc::Rc;
 use tenure_sql::Template;
 use tenure_sql::schema::Schema;
 
-use super::plan::StatementCache;
+use super::plan::{ProgramSize, StatementCache};
 use super::{Connection, Plan};
 use crate::task::Task;
 
@@ -21,6 +21,15 @@ pub(super) enum TemplateState {
     SeenOnce,
     Compiled(Rc<Plan>),
     Refused,
+}
+
+impl ProgramSize for TemplateState {
+    fn get_program_size(&self) -> usize {
+        match self {
+            Self::Compiled(plan) => plan.get_program_size(),
+            Self::SeenOnce | Self::Refused => 0,
+        }
+    }
 }
 
 #[derive(Default)]

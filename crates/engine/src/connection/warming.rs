@@ -5,12 +5,11 @@ use std::sync::Arc;
 
 use tenure_protocol::SqlError;
 
+use super::plan::PLANS_PER_DROP;
 use super::translation::translate_batch;
 use super::{Connection, HotStatement};
 use crate::coroutine::with_current_task;
 use crate::task::Task;
-
-const PLANS_PER_DROP: usize = 32;
 
 impl Connection {
     /// Caches the translations of `statements`, the hottest of which is first. Runs on a coroutine.

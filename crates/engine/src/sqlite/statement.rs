@@ -83,6 +83,12 @@ impl Statement {
         self.is_explain() || unsafe { ffi::sqlite3_stmt_readonly(self.raw.as_ptr()) != 0 }
     }
 
+    /// Returns the bytes that SQLite has allocated for it. Takes time linear in the program's length.
+    pub fn measure_memory(&self) -> usize {
+        let counter = ffi::SQLITE_STMTSTATUS_MEMUSED;
+        unsafe { ffi::sqlite3_stmt_status(self.raw.as_ptr(), counter, 0) as u32 as usize }
+    }
+
     pub fn get_parameter_count(&self) -> usize {
         unsafe { ffi::sqlite3_bind_parameter_count(self.raw.as_ptr()) as usize }
     }

@@ -37,3 +37,32 @@ async fn statement_stops_at_its_first_refused_allocation() {
     }
     assert_eq!(client.query("SELECT count(*) FROM t").await, ["3000"]);
 }
+
+/// Together, the plans of each round are several times as large as the node's limit.
+#[tokio::test]
+async fn cached_plans_do_not_exhaust_working_memory() {
+    static MEMORY: NodeMemory = NodeMemory::new(32 << 20, usize::MAX);
+    let columns = Vec::from_iter((0..20).map(|index| format!("c{index} integer"))).join(", ");
+    let branches = ["SELECT * FROM t"; 60].join(" UNION ALL ");
+    let setup = format!("CREATE TABLE t({columns});; CREATE VIEW v AS {branches}");
+    let fixture = create_fixture(&MEMORY, &setup).await;
+    let neighbor_fixture = create_fixture(&MEMORY, "CREATE TABLE t(x)").await;
+    let ([mut client], [mut neighbor]) = (fixture.connect(), neighbor_fixture.connect());
+    // A write transaction and a temp table each keep the connection out of the pool.
+    for prelude in [
+        &[][..],
+        &["BEGIN", "INSERT INTO t(c0) VALUES (0)"],
+        &["ROLLBACK", "CREATE TEMP TABLE scratch(x integer)"],
+    ] {
+        for sql in prelude {
+            client.query(sql).await;
+        }
+        for index in 0..200 {
+            let (filter_index, order_index) = (index / 20, index % 20);
+            let sql = format!("SELECT * FROM v WHERE c{filter_index} = 1 ORDER BY c{order_index}");
+            assert!(client.query(&sql).await.is_empty());
+        }
+        let sql = "SELECT length(hex(zeroblob(1500000)))";
+        assert_eq!(neighbor.query(sql).await, ["3000000"]);
+    }
+}

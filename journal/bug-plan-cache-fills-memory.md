@@ -1,0 +1,17 @@
+# Cached plans filled a compute node's working memory
+
+**Found by** an independent tester of isolation (a model).
+
+**Symptom.** After about 1,000 different queries of a `UNION ALL` view over 60 tables, the database and its neighbors got `53200`
+for as long as the database stayed active, although no statement was running.
+
+**Cause.** A connection's caches of plans and of templates were bounded by their entry count and SQL text. Each of these short queries
+compiled to 470 KB, and nothing evicted a plan when memory ran low.
+
+**Fix.** Each cache also counts the size of its programs, and evicts above 64 MiB, or above 1 MiB while the database or the node uses
+half of its limit. Eviction runs before each compilation, and on idle connections whenever one returns to the pool. The second alone
+would miss a connection that a transaction or a temp table keeps. A database without requests frees its plans when it becomes idle, as before.
+
+**Cost**, not measured: one pass over each newly compiled program, and more compilation while memory is low.
+
+**Test.** `cached_plans_do_not_exhaust_working_memory` in `crates/engine/tests/engine/memory_limits.rs`.
