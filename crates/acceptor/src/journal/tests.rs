@@ -301,3 +301,21 @@ fn detected_loss_of_entries_marks_the_directory_incomplete() {
         fs::create_dir(path).unwrap();
     }));
 }
+
+/// `trust-disk` is refused only for a directory that is marked incomplete.
+#[test]
+#[should_panic(expected = "the directory is complete without two synced entries")]
+fn known_issue_corrupt_last_segment_marks_the_directory_incomplete() {
+    let directory = tempfile::tempdir().unwrap();
+    let path = directory.path();
+    let mut journal = TestJournal::open(path).unwrap();
+    let positions = [b"1", b"2", b"3"].map(|payload| journal.write_entry(payload).unwrap());
+    drop(journal);
+    disk_identity::mark_complete(path, None);
+    overwrite_bytes(path, positions[1], &[7; 8]);
+    assert_eq!(TestJournal::open(path).unwrap().replayed, [b"1"]);
+    assert!(
+        !disk_identity::is_complete(path),
+        "the directory is complete without two synced entries"
+    );
+}

@@ -419,3 +419,29 @@ async fn batched_updates_take_a_bounded_number_of_locks() {
     let claim = "BEGIN;; SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
     assert_eq!(other.query(claim).await, ["60001"]);
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "item 5 is not locked after 9990 earlier row locks")]
+async fn known_issue_write_with_skip_locked_on_another_table_locks_its_rows() {
+    for lock_count in [0, 9990] {
+        let fixture = create_jobs(ConcurrencyControl::Hybrid, 10_100).await;
+        let [mut holder, mut other] = fixture.connect();
+        for sql in [
+            "CREATE TABLE item(id INTEGER PRIMARY KEY, n INTEGER);;\
+             INSERT INTO item SELECT id, 0 FROM job WHERE id <= 100",
+            &format!(
+                "BEGIN;; UPDATE job SET state = 'old' WHERE id > {}",
+                10_100 - lock_count
+            ),
+            "UPDATE item SET n = n + 1 \
+             WHERE id IN (SELECT id FROM job WHERE id <= 100 FOR UPDATE SKIP LOCKED) RETURNING n",
+        ] {
+            holder.query(sql).await;
+        }
+        let claim = "BEGIN;; SELECT id FROM item WHERE id = 5 FOR UPDATE SKIP LOCKED";
+        assert!(
+            other.query(claim).await.is_empty(),
+            "item 5 is not locked after {lock_count} earlier row locks"
+        );
+    }
+}
