@@ -12,3 +12,7 @@ either page server had the commit.
 configuration.
 
 **Test.** `a_quiet_commit_is_uploaded_although_the_first_polls_are_lost` in the suite `storage`.
+
+That test takes a trim as proof of an upload, and at first timed out in a few of 200 runs. Its wake raced with the restart of the page servers, so
+a new process got its predecessor's generation. It uploaded the commit, and rightly did not trim. The next generation trims only after its own first
+upload. The test now waits for the registrations before it creates the database.

@@ -11,11 +11,22 @@ use super::*;
 const PAGE_SERVERS: [&str; 2] = ["page-server-1", "page-server-2"];
 
 /// Starts a page server again, with `flags` added to its command line.
+/// Returns once the new process has registered. Before that, a wake can give it its predecessor's
+/// generation, under which it uploads but may not trim.
 async fn restart_with_flags(cluster: &TestCluster, id: &str, flags: &[&str]) {
     cluster.kill_node(id).await;
+    let count_registrations = || {
+        cluster
+            .read_log(id)
+            .matches("registered incarnation")
+            .count()
+    };
+    let previous_count = count_registrations();
     cluster.start_node_with(id, |argv| {
         argv.extend(flags.iter().map(ToString::to_string))
     });
+    let is_registered = async || count_registrations() > previous_count;
+    wait_until(&format!("{id} has registered"), is_registered).await;
 }
 
 async fn get_trim_lsn(cluster: &TestCluster, name: &str) -> u64 {
