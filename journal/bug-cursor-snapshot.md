@@ -12,3 +12,6 @@
 - **Test:** `cursor_sees_no_commit_after_its_declaration` and
   `known_issue_unfetched_cursor_moves_with_the_snapshot_of_its_transaction` in
   `crates/engine/tests/engine/private_pages.rs`.
+
+**The fix does not hold on a running cluster.** With `BEGIN`, `DECLARE`, another session's insert and then `FETCH`, release builds returned the new row
+in five of five runs. The cause is not known, and no test shows this case yet.
