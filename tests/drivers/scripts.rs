@@ -1,4 +1,4 @@
-//! Statements that must fail: before a syntax error, with an outdated literal, or without a schema.
+//! Statements that must fail: before a syntax error, or with an outdated literal.
 
 use crate::start_shop;
 use crate::support::{get_sqlstate, query_integer};
@@ -35,9 +35,31 @@ async fn syntax_error_prevents_an_earlier_commit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "a transaction committed before")]
-async fn known_issue_syntax_error_in_ddl_on_a_new_table_prevents_an_earlier_commit() {
-    assert_nothing_commits_before(&["CREATE TABLE t (a int); ALTER TABLE t ADD"]).await;
+async fn syntax_error_in_ddl_on_a_new_object_prevents_an_earlier_commit() {
+    let scripts = [
+        "ALTER TABLE t ADD",
+        "ALTER TABLE t ADD b int DEFAULT 1 +",
+        "ALTER TABLE t ALTER a TYPE text USING (a ||)",
+        "ALTER TABLE t RENAME TO u v",
+        "ALTER TABLE t RENAME a b",
+        "ALTER TABLE t OWNER TO",
+        "ALTER TABLE IF EXISTS t ADD CHECK (a >)",
+        "ALTER SEQUENCE t_a_seq RENAME TO",
+        "CREATE INDEX ON t (a) WHERE a >",
+        "CREATE INDEX i ON t (a); ALTER INDEX i RENAME TO j k",
+        "CREATE TRIGGER g AFTER INSERT ON t BEGIN DELETE FROM t WHERE; END",
+        "CREATE TABLE u (b int REFERENCES t) c",
+        "CREATE SCHEMA s; ALTER SCHEMA s OWNER TO",
+        "CREATE SCHEMA s; DROP SCHEMA s u",
+        "DROP TABLE items; CREATE TABLE items (a int,)",
+        "DROP TABLE items; CREATE TABLE IF NOT EXISTS items AS SELECT 1 +",
+        "DROP TABLE t u",
+        "TRUNCATE t u",
+        "ANALYZE t u",
+        "REINDEX TABLE t u",
+    ]
+    .map(|script| format!("CREATE TABLE t (a serial PRIMARY KEY); {script}"));
+    assert_nothing_commits_before(&scripts.each_ref().map(String::as_str)).await;
 }
 
 #[tokio::test]
@@ -73,15 +95,4 @@ async fn outdated_literal_asks_for_no_retry_that_could_reorder_a_write() {
     let error = error.as_db_error().unwrap();
     assert_eq!(error.code().code(), "0A000");
     assert_eq!(error.routine(), Some("RevalidateCachedPlan"));
-}
-
-#[tokio::test]
-#[should_panic(expected = "items was found in public")]
-async fn known_issue_empty_search_path_applies_inside_ddl() {
-    let (cluster, database) = start_shop().await;
-    let client = cluster.connect(&database).await;
-    let script = "SET search_path = ''; CREATE VIEW public.v AS SELECT n FROM items";
-    let result = client.batch_execute(script).await;
-    assert!(result.is_err(), "items was found in public");
-    assert_eq!(get_sqlstate(&result), Some("42P01"));
 }

@@ -20,7 +20,7 @@ pub(crate) fn translate_set_value(
     declared_types: &[TypeOid],
     schema: Schema<'_>,
 ) -> Result<Translation, SqlError> {
-    let parser = &mut Parser::for_client(sql);
+    let parser = &mut Parser::for_session(sql, schema);
     parser.expect("SELECT")?;
     parser.accept_call(SET_VALUE_FUNCTION);
     let Some(StoredSequence {

@@ -126,11 +126,8 @@ pub fn translate(
     let is_definition = is_definition(&sql);
     if is_syntax_check {
         return directives::check_syntax(&sql, schema).map(|()| Translation::default());
-    } else if has_empty_path && is_definition {
-        directives::check_definition_targets(&sql, schema)?;
     }
-    // A definition also resolves stored text, whose names need no schema.
-    let schema = schema.with_public_in_path(!has_empty_path || is_definition);
+    let schema = schema.with_public_in_path(schema.is_public_in_path && !has_empty_path);
     let (statements, result_shape) = match cursor.advance() {
         None => Default::default(),
         Some(command)

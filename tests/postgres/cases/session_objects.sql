@@ -51,6 +51,7 @@ CREATE VIEW v AS SELECT n FROM t;
 CREATE TEMP TABLE scratch (n int);
 DELETE FROM t WHERE n = 2;
 DELETE FROM t WHERE n = 3;
+CREATE TABLE keyed (id serial PRIMARY KEY);
 SET search_path = '';
 DELETE FROM t WHERE n = 1;
 INSERT INTO public.t SELECT * FROM v;
@@ -59,8 +60,23 @@ TRUNCATE scratch, t;
 ALTER TABLE t ADD m int;
 CREATE INDEX ON t (n);
 CREATE TABLE other (n int);
--- refused
 DROP VIEW IF EXISTS v;
+CREATE VIEW public.w AS SELECT n FROM t;
+CREATE TEMP VIEW w AS SELECT n FROM t;
+CREATE TABLE public.other AS SELECT n FROM t;
+CREATE TABLE public.other (n int REFERENCES keyed);
+CREATE TABLE public.other (n int REFERENCES public.keyed);
+CREATE SEQUENCE numbers;
+CREATE SEQUENCE public.numbers OWNED BY t.n;
+CREATE OR REPLACE VIEW public.v AS SELECT n FROM public.t WHERE n > 0;
+ANALYZE t;
+SELECT setval('keyed_id_seq', 5);
+SELECT setval('public.keyed_id_seq', 5);
+ALTER TABLE public.keyed ALTER id SET DEFAULT nextval('keyed_id_seq');
+-- refused
+SELECT to_regclass('t') IS NULL;
+-- refused
+SELECT current_schema();
 CREATE INDEX by_n ON public.t (n);
 WITH c AS (SELECT * FROM public.v) INSERT INTO scratch SELECT c.n FROM c, pg_namespace WHERE nspname = 'public' RETURNING n;
 DROP TABLE scratch;

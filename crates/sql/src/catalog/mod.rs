@@ -23,6 +23,7 @@ use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};
 use crate::split::split_statements;
 use crate::types::{Type, iter_type_infos};
+use crate::value::Value;
 
 /// The one role, which owns every object.
 pub(crate) const OWNER_NAME: &str = "tenure";
@@ -41,6 +42,17 @@ const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 9] = [
     ("regclassout", Type::Text, "tenure_names", "$1"),
     ("tenure_named_regclass", Type::REGCLASS, "tenure_names", "$1"),
 ];
+
+/// Returns whether the result of the function `name` depends on whether `public` is in the `search_path`.
+pub(crate) fn depends_on_search_path(name: &str, constant_argument: Option<&Value<'_>>) -> bool {
+    match name {
+        "current_schema" | "current_schemas" | "pg_table_is_visible" | "pg_get_expr" => true,
+        "regclass" | "to_regclass" | "pg_get_serial_sequence" => {
+            !matches!(constant_argument, Some(Value::Text(text)) if text.contains('.'))
+        }
+        _ => LOOKUP_FUNCTIONS.iter().any(|it| it.0 == name),
+    }
+}
 
 pub(crate) struct CatalogRelation {
     pub relation: Arc<Relation>,

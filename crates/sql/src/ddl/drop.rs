@@ -29,8 +29,13 @@ pub(super) fn drop_objects(
     let kind = kind.ok_or_else(|| parser.create_error())?;
     parser.accept("CONCURRENTLY");
     let is_optional = parser.accept("IF EXISTS");
-    let names = parser.take_list(Parser::take_qualified_name)?;
+    let names = parser.take_list(match kind {
+        // SQLite's `DROP TRIGGER` names no table.
+        ObjectKind::Trigger => Parser::take_name_without_search_path,
+        _ => Parser::take_qualified_name,
+    })?;
     let cascades = accept_cascade(parser);
+    parser.expect_end()?;
     if kind == ObjectKind::Index {
         return drop_indexes(script, &names, is_optional, cascades);
     }
@@ -135,6 +140,7 @@ pub(super) fn truncate_tables(
     let restarts_identity =
         !parser.accept("CONTINUE IDENTITY") && parser.accept("RESTART IDENTITY");
     let cascades = accept_cascade(parser);
+    parser.expect_end()?;
     let checks_references = script.is_pragma_enabled("foreign_keys")?;
     let mut tables = find_objects(script.schema, ObjectKind::Table, &names, false)?;
     if cascades {

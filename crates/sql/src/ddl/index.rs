@@ -17,7 +17,7 @@ pub(super) fn create_index(
     is_unique: bool,
 ) -> Result<(), SqlError> {
     parser.accept("CONCURRENTLY");
-    let new_name = (!parser.is_at("ON")).then(|| NewName::parse(parser, false));
+    let new_name = (!parser.is_at("ON")).then(|| NewName::parse_for_table_member(parser, false));
     let mut new_name = new_name.transpose()?;
     parser.expect("ON")?;
     parser.accept("ONLY");
@@ -27,6 +27,7 @@ pub(super) fn create_index(
         .namespace
         .or(new_name.as_ref().and_then(|it| it.namespace));
     let (body, schema) = (parser.take_index_body()?, script.schema);
+    parser.expect_end()?;
     let mut editor = TableEditor::open_by_name(script, &table_name)?;
     if let Some(new_name) = &mut new_name {
         new_name.namespace = Some(editor.get_namespace());
@@ -53,6 +54,7 @@ pub(super) fn rename_index(
     let name = parser.take_qualified_name()?;
     parser.expect("RENAME TO")?;
     let new_name = parser.take_new_name()?;
+    parser.expect_end()?;
     let object = match find_key_table(script.schema, name.namespace, &name.name)? {
         None => find_object(script.schema, ObjectKind::Index, &name, is_optional)?,
         table => table,

@@ -32,7 +32,9 @@ pub(super) fn vacuum_or_analyze(
     if parser.expect_end().is_ok() {
         script.add_statement(if analyzes { "ANALYZE" } else { "VACUUM" }.to_owned())?;
     } else {
-        for name in parser.take_list(Parser::take_qualified_name)? {
+        let names = parser.take_list(Parser::take_qualified_name)?;
+        parser.expect_end()?;
+        for name in names {
             let table = get_relation(script.schema, &name)?;
             if analyzes {
                 script.add_statement(format!(
@@ -60,6 +62,7 @@ pub(super) fn rebuild_indexes(
     parser.accept_any(&["TABLE", "INDEX"]);
     parser.accept("CONCURRENTLY");
     let name = parser.take_qualified_name()?;
+    parser.expect_end()?;
     let target = match (
         find_key_table(script.schema, name.namespace, &name.name)?,
         name.namespace,

@@ -3,6 +3,8 @@
 //! A statement is checked against the current schema as PostgreSQL would check it, and becomes a
 //! script of SQLite statements that the engine runs atomically. Its expressions and queries go through
 //! the same resolver as any other.
+//!
+//! A syntax check can run before the objects exist, so it parses a whole statement before any lookup fails.
 
 mod dependencies;
 mod drop;
@@ -29,16 +31,26 @@ pub use self::script::is_schema_edit;
 pub(crate) use self::script::render_error;
 pub(crate) use self::sequence::create_sequence_error;
 pub(crate) use self::trigger::check_temp_triggers;
+use crate::directives::check_grammar;
 use crate::schema::Schema;
 use crate::schema::definition::Parser;
 
-const COMMANDS: [&str; 7] = [
+pub(crate) const COMMANDS: [&str; 7] = [
     "CREATE", "ALTER", "DROP", "TRUNCATE", "VACUUM", "ANALYZE", "REINDEX",
 ];
 
 /// The script is valid until the schema changes.
 pub(crate) fn translate_definition(sql: &str, schema: Schema<'_>) -> Result<Vec<String>, SqlError> {
-    let (parser, mut script) = (&mut Parser::for_client(sql), Script::new(schema));
+    build_script(&mut Parser::for_session(sql, schema), Script::new(schema))
+}
+
+pub(crate) fn check_definition_syntax(sql: &str, schema: Schema<'_>) -> Result<(), SqlError> {
+    let mut parser = Parser::for_client(sql);
+    parser.is_syntax_check = true;
+    check_grammar(build_script(&mut parser, Script::new(schema)))
+}
+
+fn build_script(parser: &mut Parser<'_>, mut script: Script<'_>) -> Result<Vec<String>, SqlError> {
     match parser.take_phrase(&COMMANDS)? {
         "CREATE" if parser.accept("SCHEMA") => schemas::create_schema(parser, &mut script),
         "ALTER" if parser.accept("SCHEMA") => schemas::alter_schema(parser, &script),
@@ -80,4 +92,21 @@ fn create_object(parser: &mut Parser<'_>, script: &mut Script<'_>) -> Result<(),
         "SEQUENCE" => sequence::create_sequence(parser, script, is_temp),
         object => index::create_index(parser, script, object == "UNIQUE INDEX"),
     }
+}
+
+/// Consumes the rest of a statement with `parse`. Except in a syntax check, its error is returned as the inner
+/// result, since `IF EXISTS` or `IF NOT EXISTS` can make the statement do nothing.
+fn take_change<'a, T>(
+    parser: &mut Parser<'a>,
+    parse: impl FnOnce(&mut Parser<'a>) -> Result<T, SqlError>,
+) -> Result<Result<T, SqlError>, SqlError> {
+    let mut lookahead = parser.clone();
+    let result = parse(&mut lookahead).and_then(|change| lookahead.expect_end().map(|()| change));
+    match result {
+        Ok(_) => *parser = lookahead,
+        Err(error) if parser.is_syntax_check => return Err(error),
+        Err(error) if parser.take_until(&[";"]).is_err() => return Err(error),
+        Err(_) => {}
+    }
+    Ok(result)
 }

@@ -23,8 +23,21 @@ pub(super) struct NewName {
 
 impl NewName {
     pub fn parse(parser: &mut Parser<'_>, is_temp: bool) -> Result<Self, SqlError> {
+        let new_name = Self::parse_for_table_member(parser, is_temp)?;
+        if new_name.namespace.is_none() && !parser.is_public_in_path {
+            let message = "no schema has been selected to create in";
+            return Err(SqlError::new(SqlState::INVALID_SCHEMA_NAME, message));
+        }
+        Ok(new_name)
+    }
+
+    /// An index or a trigger is created in the schema of its table, whatever the `search_path`.
+    pub fn parse_for_table_member(
+        parser: &mut Parser<'_>,
+        is_temp: bool,
+    ) -> Result<Self, SqlError> {
         let is_optional = parser.accept("IF NOT EXISTS");
-        let QualifiedName { namespace, name } = parser.take_qualified_name()?;
+        let QualifiedName { namespace, name } = parser.take_name_without_search_path()?;
         let mut new_name = Self {
             namespace,
             name: name.into_truncated(),
@@ -102,9 +115,13 @@ fn has_key_or_sequence(
     )
 }
 
-/// Consumes `OWNER TO role` if it comes next. The database's one user stands for every role.
+/// Consumes a final `OWNER TO role` if it comes next. The database's one user stands for every role.
 pub(super) fn skip_owner(parser: &mut Parser<'_>) -> Result<bool, SqlError> {
-    Ok(parser.accept("OWNER TO") && parser.take_name().map(|_| true)?)
+    if !parser.accept("OWNER TO") {
+        return Ok(false);
+    }
+    parser.take_name()?;
+    parser.expect_end().map(|()| true)
 }
 
 /// Returns the table whose definition has a primary key or a unique constraint called `name`.

@@ -17,6 +17,7 @@ pub(super) fn create_schema(
 ) -> Result<(), SqlError> {
     let is_optional = parser.accept("IF NOT EXISTS");
     let name = parser.take_new_name()?;
+    parser.expect_end()?;
     if name.text == "public" || !script.schema.list_schema_objects(&name)?.is_empty() {
         let message = format!("schema \"{name}\" already exists");
         return (is_optional.then_some(()))
@@ -33,8 +34,9 @@ pub(super) fn create_schema(
 
 pub(super) fn alter_schema(parser: &mut Parser<'_>, script: &Script<'_>) -> Result<(), SqlError> {
     let name = parser.take_name()?;
+    let sets_owner = skip_owner(parser)?;
     (script.schema).check_schema_exists(Some(&*name).filter(|name| *name != "public"))?;
-    match skip_owner(parser)? {
+    match sets_owner {
         true => Ok(()),
         false => Err(create_unsupported_error(
             "renaming a schema",
@@ -50,6 +52,7 @@ pub(super) fn drop_schemas(
     let is_optional = parser.accept("IF EXISTS");
     let names = parser.take_list(Parser::take_name)?;
     let cascades = accept_cascade(parser);
+    parser.expect_end()?;
     let mut relations = Vec::new();
     for name in names {
         check_not_reserved(&name)?;

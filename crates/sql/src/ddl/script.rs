@@ -31,8 +31,10 @@ pub fn is_schema_edit(script_statement: &str) -> bool {
 }
 
 pub(super) struct Script<'a> {
-    /// The schema before the script runs.
+    /// The schema before the script runs. It resolves stored text, whose names need no schema.
     pub schema: Schema<'a>,
+    /// The same with the session's `search_path`, for the statement's own text.
+    pub session_schema: Schema<'a>,
     statements: Vec<String>,
     size: usize,
     /// By qualified name in lower case.
@@ -44,7 +46,8 @@ pub(super) struct Script<'a> {
 impl<'a> Script<'a> {
     pub fn new(schema: Schema<'a>) -> Self {
         Self {
-            schema,
+            schema: schema.with_public_in_path(true),
+            session_schema: schema,
             statements: Vec::new(),
             size: 0,
             edited_tables: BTreeMap::new(),

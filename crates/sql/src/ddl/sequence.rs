@@ -9,9 +9,19 @@ use super::drop::{accept_cascade, drop_object};
 use super::names::{NewName, skip_owner};
 use super::script::Script;
 use super::table::TableEditor;
+use super::take_change;
 use crate::errors::create_unsupported_error;
-use crate::schema::definition::{Parser, Placeholder, QualifiedName};
+use crate::schema::definition::{Parser, Placeholder, QualifiedName, SequenceOptions};
 use crate::schema::{Namespace, StoredSequence, split_stored_name};
+
+const OTHER_CHANGE: &str = "this form of ALTER SEQUENCE";
+
+enum SequenceChange {
+    Owner,
+    Name(String),
+    OwnerColumn(QualifiedName, String),
+    Options(SequenceOptions),
+}
 
 pub(super) fn create_sequence(
     parser: &mut Parser<'_>,
@@ -22,6 +32,7 @@ pub(super) fn create_sequence(
     let mut sequence = parser.take_sequence_options(false)?.sequence;
     sequence.name = split_stored_name(&new_name.name).1.to_owned();
     let owner = take_owner_column(parser, &new_name.name)?;
+    parser.expect_end()?;
     if new_name.get_namespace() == Namespace::Temp {
         return Err(create_sequence_error("a temp sequence"));
     }
@@ -40,32 +51,53 @@ pub(super) fn alter_sequence(
 ) -> Result<(), SqlError> {
     let is_optional = parser.accept("IF EXISTS");
     let name = parser.take_qualified_name()?;
+    let change = take_change(parser, |parser| take_sequence_change(parser, &name.name))?;
     if is_optional && script.schema.find_sequence(&name)?.is_none() {
-        return parser.take_until(&[";"]).map(drop);
+        return Ok(());
     }
     let StoredSequence {
         object,
         column,
         sequence,
     } = script.schema.get_sequence(&name)?;
+    match (change?, column) {
+        (SequenceChange::Owner, _) => Ok(()),
+        (SequenceChange::Name(new_name), Some(column)) => {
+            let mut editor = TableEditor::open(script, &object)?;
+            editor.set_sequence_name(editor.get_column_index(&column.name)?, new_name)?;
+            editor.finish()
+        }
+        (SequenceChange::Options(options), Some(column)) => {
+            let mut editor = TableEditor::open(script, &object)?;
+            editor.change_sequence(editor.get_column_index(&column.name)?, options)?;
+            editor.finish()
+        }
+        (SequenceChange::OwnerColumn(table, column), None) => {
+            drop_object(script, &object)?;
+            TableEditor::open_by_name(script, &table)?.attach_sequence(&column, sequence)
+        }
+        _ => Err(create_sequence_error(OTHER_CHANGE)),
+    }
+}
+
+fn take_sequence_change(
+    parser: &mut Parser<'_>,
+    sequence_name: &str,
+) -> Result<SequenceChange, SqlError> {
     if skip_owner(parser)? {
-        return Ok(());
+        return Ok(SequenceChange::Owner);
+    } else if parser.accept("RENAME TO") {
+        return Ok(SequenceChange::Name(parser.take_new_name()?.text));
+    } else if parser.is_at_phrase("OWNED BY NONE") {
+        return Err(create_sequence_error(OTHER_CHANGE));
+    } else if let Some((table, column)) = take_owner_column(parser, sequence_name)? {
+        return Ok(SequenceChange::OwnerColumn(table, column));
     }
-    if let Some(column) = column {
-        let mut editor = TableEditor::open(script, &object)?;
-        let index = editor.get_column_index(&column.name)?;
-        match parser.accept("RENAME TO") {
-            true => editor.set_sequence_name(index, parser.take_new_name()?.text)?,
-            false => editor.change_sequence(index, parser.take_sequence_options(true)?)?,
-        }
-        if !parser.is_at("OWNED") {
-            return editor.finish();
-        }
-    } else if let Some((table, column)) = take_owner_column(parser, &name.name)? {
-        drop_object(script, &object)?;
-        return TableEditor::open_by_name(script, &table)?.attach_sequence(&column, sequence);
+    let options = parser.take_sequence_options(true)?;
+    match parser.is_at("OWNED") {
+        true => Err(create_sequence_error(OTHER_CHANGE)),
+        false => Ok(SequenceChange::Options(options)),
     }
-    Err(create_sequence_error("this form of ALTER SEQUENCE"))
 }
 
 pub(super) fn drop_sequences(
@@ -73,7 +105,10 @@ pub(super) fn drop_sequences(
     script: &mut Script<'_>,
 ) -> Result<(), SqlError> {
     let is_optional = parser.accept("IF EXISTS");
-    for name in parser.take_list(Parser::take_qualified_name)? {
+    let names = parser.take_list(Parser::take_qualified_name)?;
+    accept_cascade(parser);
+    parser.expect_end()?;
+    for name in names {
         if !is_optional || script.schema.find_sequence(&name)?.is_some() {
             let stored = script.schema.get_sequence(&name)?;
             if stored.column.is_some() {
@@ -86,7 +121,6 @@ pub(super) fn drop_sequences(
             drop_object(script, &stored.object)?;
         }
     }
-    accept_cascade(parser);
     Ok(())
 }
 
@@ -106,7 +140,10 @@ fn take_owner_column(
             QualifiedName::new(Some(&first_name), second_name),
             parser.take_name()?,
         ),
-        false => (QualifiedName::new(None, first_name), second_name),
+        false => (
+            parser.apply_search_path(QualifiedName::new(None, first_name)),
+            second_name,
+        ),
     };
     if split_stored_name(&table.name).0 != split_stored_name(sequence_name).0 {
         let message = "a sequence must be in the schema of the table that owns it";

@@ -23,8 +23,14 @@ pub(super) fn create_view(
     let column_names = parser.take_optional_names()?;
     parser.expect("AS")?;
     let source = parser.take_until(&[";"])?;
-    let translate_for =
-        |namespace| translate_named_query(source, &column_names, Some(namespace), schema);
+    let translate_for = |namespace| {
+        translate_named_query(
+            source,
+            &column_names,
+            Some(namespace),
+            script.session_schema,
+        )
+    };
     let mut query = translate_for(new_name.get_namespace())?;
     if query
         .relations

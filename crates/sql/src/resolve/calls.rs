@@ -134,6 +134,16 @@ impl Resolver<'_> {
         name: &str,
         mut arguments: Vec<Expression>,
     ) -> Result<Expression> {
+        if !self.schema.is_public_in_path
+            && self.stored_in.is_none()
+            && catalog::depends_on_search_path(
+                name,
+                arguments.first().and_then(|it| it.as_constant()),
+            )
+        {
+            let feature = "a catalog function or regclass under an empty search_path";
+            return refuse(feature, "Run RESET search_path first.");
+        }
         if let Some(function) = catalog::find_function(name).filter(|_| !arguments.is_empty()) {
             let key = arguments.remove(0);
             let key = match name {

@@ -16,7 +16,7 @@ pub struct ConstraintMode {
 
 impl ConstraintMode {
     pub(crate) fn parse(sql: &str, schema: Schema<'_>) -> Result<Self, SqlError> {
-        let mut parser = Parser::for_client(sql);
+        let mut parser = Parser::for_session(sql, schema);
         parser.expect("SET CONSTRAINTS")?;
         let names = (!parser.accept("ALL"))
             .then(|| parser.take_list(Parser::take_qualified_name))

@@ -73,7 +73,7 @@ pub struct Schema<'a> {
     cache: &'a SchemaCache,
     searches_temp: bool,
     /// Whether a client's name without a schema can denote a relation in `public`.
-    is_public_in_path: bool,
+    pub(crate) is_public_in_path: bool,
     /// How deeply the inference of a legacy view's types is nested.
     inference_depth: usize,
 }

@@ -108,6 +108,12 @@ impl Database {
     ) -> Result<QueryResult, SqlError> {
         classify_statement(sql)?;
         let translation = self.translate(sql, declared_types)?;
+        let syntax_check = format!("{}{sql}", tenure_sql::SYNTAX_CHECK_DIRECTIVE);
+        if translation.is_definition
+            && let Err(error) = self.translate(&syntax_check, &[])
+        {
+            panic!("the syntax check refuses {sql}: {error}");
+        }
         if translation.statements.len() <= 1 {
             return self.run_translation(&translation, parameters);
         }

@@ -12,6 +12,7 @@ use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::{find_object, skip_owner};
 use crate::ddl::script::Script;
+use crate::ddl::take_change;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::{Lexer, Token};
@@ -21,6 +22,14 @@ use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, Sequence,
     SequenceOptions,
 };
+
+enum TableChange {
+    Owner,
+    Name(Identifier),
+    ColumnName(Identifier, Identifier),
+    ConstraintName(Identifier, Identifier),
+    Actions(Vec<Action>),
+}
 
 enum Action {
     Drop {
@@ -81,34 +90,34 @@ pub(in crate::ddl) fn alter_table(
     let is_optional = parser.accept("IF EXISTS");
     parser.accept("ONLY");
     let name = parser.take_qualified_name()?;
+    let change = take_change(parser, take_table_change)?;
     // `pg_dump` also sets the owner of a view or sequence with this statement.
-    if parser.is_at("OWNER")
+    if matches!(change, Ok(TableChange::Owner))
         && (script
             .schema
             .find_relation(name.namespace, &name.name)?
             .is_some()
             || script.schema.find_sequence(&name)?.is_some())
     {
-        return skip_owner(parser).map(drop);
+        return Ok(());
     }
     let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)? else {
-        return parser.take_until(&[";"]).map(drop);
+        return Ok(());
     };
-    if parser.accept("RENAME TO") {
-        return rename_table(script, &table, parser.take_new_name()?);
-    }
-    let mut editor = TableEditor::open(script, &table)?;
-    if let Ok(command) = parser.take_phrase(&["RENAME CONSTRAINT", "RENAME COLUMN", "RENAME"]) {
-        let name = parser.take_name()?;
-        parser.expect("TO")?;
-        let new_name = parser.take_new_name()?;
-        if command != "RENAME CONSTRAINT" {
-            return editor.rename_column(&name, &new_name);
+    let mut actions = match change? {
+        TableChange::Owner => return Ok(()),
+        TableChange::Name(new_name) => return rename_table(script, &table, new_name),
+        TableChange::ColumnName(name, new_name) => {
+            return TableEditor::open(script, &table)?.rename_column(&name, &new_name);
         }
-        editor.rename_constraint_or_index(&name, new_name)?;
-        return editor.finish();
-    }
-    let mut actions = parser.take_list(take_action)?;
+        TableChange::ConstraintName(name, new_name) => {
+            let mut editor = TableEditor::open(script, &table)?;
+            editor.rename_constraint_or_index(&name, new_name)?;
+            return editor.finish();
+        }
+        TableChange::Actions(actions) => actions,
+    };
+    let mut editor = TableEditor::open(script, &table)?;
     actions.sort_by_key(Action::get_pass);
     check_dropped_operands(&actions)?;
     while let Some(pass) = actions.first().map(Action::get_pass) {
@@ -270,6 +279,24 @@ impl TableEditor<'_, '_> {
             }
         }
     }
+}
+
+fn take_table_change(parser: &mut Parser<'_>) -> Result<TableChange, SqlError> {
+    if skip_owner(parser)? {
+        return Ok(TableChange::Owner);
+    } else if parser.accept("RENAME TO") {
+        return parser.take_new_name().map(TableChange::Name);
+    }
+    let Ok(command) = parser.take_phrase(&["RENAME CONSTRAINT", "RENAME COLUMN", "RENAME"]) else {
+        return parser.take_list(take_action).map(TableChange::Actions);
+    };
+    let name = parser.take_name()?;
+    parser.expect("TO")?;
+    let new_name = parser.take_new_name()?;
+    Ok(match command {
+        "RENAME CONSTRAINT" => TableChange::ConstraintName(name, new_name),
+        _ => TableChange::ColumnName(name, new_name),
+    })
 }
 
 fn take_action(parser: &mut Parser<'_>) -> Result<Action, SqlError> {

@@ -8,10 +8,23 @@ use super::TableEditor;
 use crate::ddl::expressions::{render_conversion, translate_named_query};
 use crate::ddl::names::{NewName, qualify_name};
 use crate::ddl::script::Script;
+use crate::ddl::take_change;
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
+use crate::parse::parse_query;
 use crate::schema::RelationKind;
 use crate::schema::definition::{ColumnDefinition, Parser, TableDefinition, TypeName, join_items};
+
+enum TableBody {
+    Columns(TableDefinition),
+    Query(TableQuery),
+}
+
+struct TableQuery {
+    column_names: Vec<Identifier>,
+    sql: String,
+    has_data: bool,
+}
 
 pub(in crate::ddl) fn create_table(
     parser: &mut Parser<'_>,
@@ -19,19 +32,14 @@ pub(in crate::ddl) fn create_table(
     is_temp: bool,
 ) -> Result<(), SqlError> {
     let new_name = NewName::parse(parser, is_temp)?;
+    let body = take_change(parser, |parser| take_body(parser, &new_name.name))?;
     if !new_name.check_available(script.schema)? {
-        return parser.take_until(&[";"]).map(drop);
+        return Ok(());
     }
-    let mut lookahead = parser.clone();
-    if let Ok(column_names) = lookahead.take_optional_names()
-        && skip_table_options(&mut lookahead).map(|()| lookahead.accept("AS"))?
-    {
-        *parser = lookahead;
-        return create_table_from_query(parser, script, new_name, &column_names);
-    }
-    let mut table = TableDefinition::new(new_name.name.clone());
-    parser.take_table_body(&mut table)?;
-    skip_table_options(parser)?;
+    let mut table = match body? {
+        TableBody::Columns(table) => table,
+        TableBody::Query(query) => return create_table_from_query(script, new_name, &query),
+    };
     let (columns, constraints) = (
         mem::take(&mut table.columns),
         mem::take(&mut table.constraints),
@@ -54,12 +62,24 @@ fn skip_table_options(parser: &mut Parser<'_>) -> Result<(), SqlError> {
     }
 }
 
-fn create_table_from_query(
+fn take_body(parser: &mut Parser<'_>, name: &Identifier) -> Result<TableBody, SqlError> {
+    let mut lookahead = parser.clone();
+    if let Ok(column_names) = lookahead.take_optional_names()
+        && skip_table_options(&mut lookahead).map(|()| lookahead.accept("AS"))?
+    {
+        *parser = lookahead;
+        return take_query(parser, column_names).map(TableBody::Query);
+    }
+    let mut table = TableDefinition::new(name.clone());
+    parser.take_table_body(&mut table)?;
+    skip_table_options(parser)?;
+    Ok(TableBody::Columns(table))
+}
+
+fn take_query(
     parser: &mut Parser<'_>,
-    script: &mut Script<'_>,
-    new_name: NewName,
-    column_names: &[Identifier],
-) -> Result<(), SqlError> {
+    column_names: Vec<Identifier>,
+) -> Result<TableQuery, SqlError> {
     let is_at_end = |parser: &Parser<'_>| {
         let mut parser = parser.clone();
         parser.accept_any(&["WITH DATA", "WITH NO DATA"]);
@@ -70,7 +90,25 @@ fn create_table_from_query(
         Ok(())
     })?;
     let has_data = parser.accept("WITH DATA") || !parser.accept("WITH NO DATA");
-    let query = translate_named_query(&source.sql, column_names, None, script.schema)?;
+    parser.check_embedded_syntax(parse_query, &source.sql)?;
+    Ok(TableQuery {
+        column_names,
+        sql: source.sql,
+        has_data,
+    })
+}
+
+fn create_table_from_query(
+    script: &mut Script<'_>,
+    new_name: NewName,
+    source: &TableQuery,
+) -> Result<(), SqlError> {
+    let query = translate_named_query(
+        &source.sql,
+        &source.column_names,
+        None,
+        script.session_schema,
+    )?;
     let mut table = TableDefinition::new(new_name.name.clone());
     let aliases = Vec::from_iter((0..query.columns.len()).map(|index| format!("value{index}")));
     let has_legacy_source = query
@@ -92,7 +130,7 @@ fn create_table_from_query(
         });
     }
     TableEditor::create(script, new_name.get_namespace(), table).finish()?;
-    if has_data {
+    if source.has_data {
         script.add_statement(format!(
             "WITH tenure_rows ({}) AS ({}) INSERT INTO {} SELECT {} FROM tenure_rows",
             join_items(aliases),

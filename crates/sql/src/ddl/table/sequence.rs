@@ -32,7 +32,7 @@ impl TableEditor<'_, '_> {
         index: usize,
         default: &Expression,
     ) -> Result<bool, SqlError> {
-        let mut parser = Parser::for_client(&default.sql);
+        let mut parser = Parser::for_session(&default.sql, self.script.session_schema);
         if !parser.accept_call("nextval") {
             return Ok(false);
         }

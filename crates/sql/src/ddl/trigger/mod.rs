@@ -17,6 +17,7 @@ use super::script::Script;
 use crate::compile::{TriggerSql, compile_trigger_condition, compile_trigger_statement};
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
+use crate::parse::{parse_data_statement, parse_expression};
 use crate::quoting::quote_name;
 use crate::schema::definition::{Parser, Rename, TriggerDefinition, join_names};
 use crate::schema::{Namespace, Relation, Schema};
@@ -34,7 +35,7 @@ pub(super) fn create_trigger(
             hint,
         ));
     }
-    let mut new_name = NewName::parse(parser, is_temp)?;
+    let mut new_name = NewName::parse_for_table_member(parser, is_temp)?;
     let timing = parser
         .take_phrase(&["BEFORE", "AFTER", "INSTEAD OF"])
         .unwrap_or("BEFORE");
@@ -50,6 +51,10 @@ pub(super) fn create_trigger(
     if new_name.namespace == Some(Namespace::Main) {
         table_name.namespace.get_or_insert(Namespace::Main);
     }
+    let source = parser
+        .capture_expression(|parser| take_action(parser).map(drop))?
+        .sql;
+    parser.expect_end()?;
     let table = get_relation(script.schema, &table_name)?;
     if table.namespace == Namespace::Temp {
         new_name.move_to_temp()?;
@@ -70,9 +75,6 @@ pub(super) fn create_trigger(
         event.extend([" OF ", &join_names(names)]);
     }
     let namespace = new_name.get_namespace();
-    let source = parser
-        .capture_expression(|parser| take_action(parser).map(drop))?
-        .sql;
     let action = translate_action(&source, &table, namespace, script.schema, None)?;
     let mut renames: Vec<Rename> = Vec::new();
     for relation in &action.relations {
@@ -157,6 +159,9 @@ fn take_action<'a>(parser: &mut Parser<'a>) -> Result<(Option<&'a str>, Vec<&'a 
         .accept("WHEN")
         .then(|| parser.take_until(&["BEGIN"]))
         .transpose()?;
+    if let Some(condition) = condition {
+        parser.check_embedded_syntax(parse_expression, condition)?;
+    }
     parser.expect("BEGIN")?;
     let mut statements = Vec::new();
     while !parser.accept("END") {
@@ -168,6 +173,7 @@ fn take_action<'a>(parser: &mut Parser<'a>) -> Result<(Option<&'a str>, Vec<&'a 
                 "psql ends a statement at each semicolon; write \\; inside the body of a trigger.",
             )
         })?;
+        parser.check_embedded_syntax(parse_data_statement, statement)?;
         statements.push(statement);
     }
     Ok((condition, statements))

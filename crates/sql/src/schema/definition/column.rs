@@ -9,6 +9,7 @@ use super::type_name::{COLUMN_CLAUSE_KEYWORDS, decode_type, encode_type};
 use super::{Constraint, Expression, Marker, Parser, Sequence, TypeName};
 use crate::identifier::Identifier;
 use crate::lexer::{Kind, Token};
+use crate::parse::parse_expression;
 use crate::quoting::{quote_name, quote_string, unquote_text};
 use crate::types::Type;
 
@@ -253,7 +254,7 @@ impl Parser<'_> {
             return Ok(Expression { sql, source: None });
         }
 
-        self.capture_expression(|parser| {
+        let default = self.capture_expression(|parser| {
             let mut depth = 0_usize;
             loop {
                 let token = parser.take_if(|token| depth > 0 || !token.is_any(&[",", ")"]))?;
@@ -266,6 +267,8 @@ impl Parser<'_> {
                     return Ok(());
                 }
             }
-        })
+        })?;
+        self.check_embedded_syntax(parse_expression, &default.sql)?;
+        Ok(default)
     }
 }

@@ -6,11 +6,13 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::{Expression, Marker};
 use crate::cursor::Cursor;
+use crate::directives::check_grammar;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::Kind;
+use crate::parse::parse_expression;
 use crate::quoting::{decode_string, unquote_text};
-use crate::schema::{Namespace, split_stored_name};
+use crate::schema::{Namespace, Schema, split_stored_name};
 use crate::types::is_ascii_collation;
 
 /// SQLite's limit on columns, which also bounds every other list.
@@ -23,6 +25,10 @@ pub(crate) struct Parser<'a> {
     cursor: Cursor<'a>,
     /// The text is from `sqlite_schema`, so its names are not folded and its markers count.
     pub(super) is_stored: bool,
+    /// Whether a name without a schema can denote an object in `public`.
+    pub is_public_in_path: bool,
+    /// Only syntax errors matter, also in the expressions and queries that are otherwise parsed later.
+    pub is_syntax_check: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -51,6 +57,16 @@ impl<'a> Parser<'a> {
             sql,
             cursor: Cursor::for_single_statement(sql),
             is_stored: false,
+            is_public_in_path: true,
+            is_syntax_check: false,
+        }
+    }
+
+    /// Like [`Self::for_client`], with the `search_path` of `schema`.
+    pub fn for_session(sql: &'a str, schema: Schema<'_>) -> Self {
+        Self {
+            is_public_in_path: schema.is_public_in_path,
+            ..Self::for_client(sql)
         }
     }
 
@@ -59,6 +75,8 @@ impl<'a> Parser<'a> {
             sql,
             cursor: Cursor::for_stored(sql),
             is_stored: true,
+            is_public_in_path: true,
+            is_syntax_check: false,
         }
     }
 
@@ -99,7 +117,20 @@ impl<'a> Parser<'a> {
         })
     }
 
+    /// Under an empty `search_path`, a name without a schema can only denote a temp object.
+    pub fn apply_search_path(&self, mut name: QualifiedName) -> QualifiedName {
+        if !self.is_public_in_path {
+            name.namespace.get_or_insert(Namespace::Temp);
+        }
+        name
+    }
+
     pub fn take_qualified_name(&mut self) -> Result<QualifiedName, SqlError> {
+        let name = self.take_name_without_search_path()?;
+        Ok(self.apply_search_path(name))
+    }
+
+    pub fn take_name_without_search_path(&mut self) -> Result<QualifiedName, SqlError> {
         let name = self.take_name()?;
         Ok(match self.accept(".") {
             true => QualifiedName::new(Some(&name), self.take_name()?),
@@ -115,6 +146,7 @@ impl<'a> Parser<'a> {
         self.accept(":: regclass");
         let text = decode_string(&string)?;
         let mut parser = Parser::for_client(&text);
+        parser.is_public_in_path = self.is_public_in_path;
         let name = parser.take_qualified_name()?;
         parser.expect_end().map(|()| name)
     }
@@ -172,7 +204,22 @@ impl<'a> Parser<'a> {
 
     /// Consumes an expression that ends before one of `terminators`.
     pub fn take_expression(&mut self, terminators: &[&str]) -> Result<Expression, SqlError> {
-        self.capture_expression(|parser| parser.take_until(terminators).map(drop))
+        let expression =
+            self.capture_expression(|parser| parser.take_until(terminators).map(drop))?;
+        self.check_embedded_syntax(parse_expression, &expression.sql)?;
+        Ok(expression)
+    }
+
+    /// In a syntax check, fails if `parse` finds a syntax error in `sql`, a part of the statement.
+    pub fn check_embedded_syntax<T>(
+        &self,
+        parse: fn(&str) -> Result<T, SqlError>,
+        sql: &str,
+    ) -> Result<(), SqlError> {
+        match self.is_syntax_check {
+            true => check_grammar(parse(sql)),
+            false => Ok(()),
+        }
     }
 
     pub fn take_parenthesized_expression(&mut self) -> Result<Expression, SqlError> {
