@@ -13,5 +13,7 @@
   `known_issue_unfetched_cursor_moves_with_the_snapshot_of_its_transaction` in
   `crates/engine/tests/engine/private_pages.rs`.
 
-**The fix does not hold on a running cluster.** With `BEGIN`, `DECLARE`, another session's insert and then `FETCH`, release builds returned the new row
-in five of five runs. The cause is not known, and no test shows this case yet.
+**The first fix did not hold on a running cluster.** It only marked an existing snapshot as read. The engine's test had one, since it sent
+its `Describe` inside the transaction, but a gateway sends that before the delayed `Begin`. The step now opens the snapshot. A portal had
+the same bug between its `Bind` and its first `Execute`, and now sends the same step. The tests are
+`first_statement_cursor_sees_no_commit_after_its_declaration` and `portal_sees_no_commit_after_its_bind` in `tests/drivers/cursors.rs`.

@@ -114,3 +114,48 @@ async fn values_of_a_portal_are_checked_before_its_execution() {
     let result = transaction.bind(sql, &[&"\0", &vec![1, 2]]).await;
     assert_eq!(crate::support::get_sqlstate(&result), Some("22021"));
 }
+
+#[tokio::test]
+async fn first_statement_cursor_sees_no_commit_after_its_declaration() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    let declaration = ("DECLARE c CURSOR FOR SELECT count(*) FROM items", "");
+    for (begin, row_count) in [("BEGIN", "0"), ("BEGIN READ ONLY", "1")] {
+        assert_outcomes(&client, &[(begin, ""), declaration]).await;
+        assert_outcomes(&other, &[("INSERT INTO items DEFAULT VALUES", "")]).await;
+        assert_outcomes(&client, &[("FETCH ALL FROM c", row_count), ("COMMIT", "")]).await;
+    }
+}
+
+#[tokio::test]
+async fn portal_sees_no_commit_after_its_bind() {
+    let (cluster, database) = start_shop().await;
+    let mut client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    let statement = client.prepare("SELECT n FROM items").await.unwrap();
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind(&statement, &[]).await.unwrap();
+    assert_outcomes(&other, &[("INSERT INTO items DEFAULT VALUES", "")]).await;
+    assert_eq!(transaction.query_portal(&portal, 0).await.unwrap().len(), 0);
+    transaction.commit().await.unwrap();
+}
+
+#[tokio::test]
+async fn held_cursor_shows_no_time_in_an_earlier_time_zone() {
+    let (cluster, database) = start_shop().await;
+    let script = [
+        ("SET TimeZone = 'Asia/Tokyo'", ""),
+        (
+            "DECLARE times CURSOR WITH HOLD FOR SELECT timestamptz '2024-01-01 00:00+00'",
+            "",
+        ),
+        ("DECLARE numbers CURSOR WITH HOLD FOR SELECT 1", ""),
+        ("SET TimeZone = 'UTC'", ""),
+        ("FETCH times", "0A000"),
+        ("FETCH numbers", "1"),
+        ("SET TimeZone = 'Asia/Tokyo'", ""),
+        ("FETCH times", "2024-01-01 09:00:00+09"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}

@@ -13,6 +13,7 @@ use tenure_protocol::{SqlError, SqlState};
 use super::RunningRequest;
 use crate::config::create_limit_error;
 use crate::connection::Progress;
+use crate::pages::Snapshot;
 use crate::trace::TraceOptions;
 use crate::transaction::{Cursor, Phase};
 use crate::{Limits, OutputSink, coroutine, memory};
@@ -95,9 +96,12 @@ impl RunningRequest<'_> {
 
     pub(super) fn close_cursor(&mut self, id: CursorId) {
         self.remove_cursor(id);
-        let transaction = self.session.transaction.as_ref();
-        if let Some(snapshot) = transaction.and_then(|it| it.workspace.snapshot.as_ref()) {
-            snapshot.record_header_read();
+        if let (Some(transaction), None) =
+            (&mut self.session.transaction, &self.session.write_guard)
+        {
+            (transaction.workspace.snapshot)
+                .get_or_insert_with(|| Snapshot::open_at_head(&self.shared.store))
+                .record_header_read();
         }
     }
 

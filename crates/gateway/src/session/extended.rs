@@ -120,11 +120,14 @@ impl Session {
         if !bind.portal.is_empty() {
             self.check_named_portal(&bind.portal, &portal)?;
         }
-        if has_values
-            && self.check_not_failed().is_ok()
-            && !self.is_executed_after_descriptions(&bind.portal)
-        {
-            Box::pin(self.check_bound_values(&portal)).await?;
+        if self.check_not_failed().is_ok() && !self.is_executed_after_descriptions(&bind.portal) {
+            if has_values {
+                Box::pin(self.check_bound_values(&portal)).await?;
+            }
+            // PostgreSQL takes a query's snapshot at `Bind`.
+            if portal.is_query() && self.transaction.is_block() {
+                self.push_empty_step();
+            }
         }
         let previous = self.portals.insert(bind.portal, portal);
         self.close_cursor(previous);
@@ -202,6 +205,9 @@ impl Session {
         let mut arguments = None;
         let outcome = match (portal.progress, &portal.failure) {
             (_, Some(error)) => return Err(error.clone().into()),
+            _ if portal.has_outdated_rows(time_settings) => {
+                return Err(create_time_settings_error().into());
+            }
             _ if portal.held_rows.is_some() => {
                 return Box::pin(self.send_held_rows(name, row_count, tag)).await;
             }

@@ -4,9 +4,9 @@ use std::cell::RefCell;
 use std::rc::Rc;
 
 use bytes::{Buf, BytesMut};
-use tenure_protocol::statement::{Execution, Step};
+use tenure_protocol::statement::{Column, Execution, IntervalStyle, Step, TimeZoneId};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::CommandTag;
+use tenure_sql::{CommandTag, Type};
 
 use super::Session;
 use super::batch::StepOutput;
@@ -77,6 +77,25 @@ impl HeldRows {
     }
 }
 
+impl Portal {
+    /// Returns whether it has held rows whose text would be different under `time_settings`.
+    pub fn has_outdated_rows(&self, time_settings: (TimeZoneId, IntervalStyle)) -> bool {
+        let depends_on_settings = |column: &Column| {
+            matches!(
+                Type::from_oid(column.type_oid),
+                Some(
+                    Type::Timestamptz(_)
+                        | Type::Interval
+                        | Type::Array(Type::Timestamptz(_) | Type::Interval)
+                )
+            )
+        };
+        self.held_rows.is_some()
+            && self.time_settings != time_settings
+            && self.statement.get_columns().iter().any(depends_on_settings)
+    }
+}
+
 impl Session {
     /// Runs the query of `portal` in a transaction of its own, and keeps all of its rows.
     pub(super) async fn hold_rows(&mut self, portal: &mut Portal) -> Outcome {
@@ -107,6 +126,7 @@ impl Session {
             (outcome, _) => outcome?,
         }
         (portal.progress, portal.held_rows) = (Progress::Started(None), Some(held));
+        portal.time_settings = self.parameters.get_time_settings();
         Ok(())
     }
 

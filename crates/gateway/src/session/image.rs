@@ -16,7 +16,7 @@ use super::Session;
 use super::batch::Batch;
 use super::held_cursors::HeldRows;
 use super::parameters::ParametersImage;
-use super::portals::{Arguments, Portal, Progress};
+use super::portals::{Arguments, Portal, Progress, create_time_settings_error};
 use super::prepared::{PreparedImage, PreparedStatements};
 use super::savepoints::Savepoints;
 use super::transaction::Transaction;
@@ -145,7 +145,10 @@ impl Session {
                 held_rows: held_rows.as_ref().map(|it| it.borrow().copy_rows()),
                 time_settings: *time_settings,
                 next_savepoint_index: *next_savepoint_index,
-                failure: failure.clone(),
+                failure: failure.clone().or_else(|| {
+                    (portal.has_outdated_rows(parameters.get_time_settings()))
+                        .then(create_time_settings_error)
+                }),
                 is_uncommitted: *is_uncommitted,
             }
         });
@@ -194,8 +197,18 @@ impl SessionImage {
             statements.replace(name, Some(get_statement(index)?));
         }
         statements.update_charge()?;
+        let parameters = self
+            .parameters
+            .charge_memory(&limits)?
+            .restore()
+            .ok_or_else(create_index_error)?;
         let mut portals = FxHashMap::default();
         for image in self.portals {
+            let time_settings = match image.held_rows {
+                // The last release records none for a held cursor. An outdated one has a failure.
+                Some(_) => parameters.get_time_settings(),
+                None => image.time_settings,
+            };
             let portal = Portal {
                 statement: get_statement(image.statement_index)?,
                 result_formats: image.result_formats,
@@ -205,7 +218,7 @@ impl SessionImage {
                     .held_rows
                     .map(|rows| HeldRows::restore(&rows, limits.create_charge())))
                 .transpose()?,
-                time_settings: image.time_settings,
+                time_settings,
                 next_savepoint_index: image.next_savepoint_index,
                 failure: image.failure,
                 is_uncommitted: image.is_uncommitted,
@@ -214,11 +227,6 @@ impl SessionImage {
         }
         let mut portal_charge = limits.create_charge();
         portal_charge.resize_beyond_allowance(portals.values().map(Portal::get_size).sum())?;
-        let parameters = self
-            .parameters
-            .charge_memory(&limits)?
-            .restore()
-            .ok_or_else(create_index_error)?;
         let mut savepoints = Savepoints::new(self.savepoints, limits.create_charge());
         savepoints.reserve_memory(0)?;
         let (lost_transaction, transaction_loss) = self.lost_block.unzip();

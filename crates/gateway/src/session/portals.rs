@@ -88,6 +88,10 @@ impl Portal {
         matches!(self.progress, Progress::Started(_))
     }
 
+    pub fn is_query(&self) -> bool {
+        (self.statement.engine_statement).is_some_and(|it| it.tag == CommandTag::SELECT)
+    }
+
     pub fn mark_failed(&mut self, name: &str) {
         let message =
             format!("portal \"{name:.63}\" cannot be run, because its execution has failed");
@@ -109,9 +113,7 @@ impl Session {
         let context = self.get_literal_context();
         let mut executions = Vec::new();
         for (name, portal) in &mut self.portals {
-            let is_query =
-                (portal.statement.engine_statement).is_some_and(|it| it.tag == CommandTag::SELECT);
-            if portal.progress != Progress::Bound || !is_query {
+            if portal.progress != Progress::Bound || !portal.is_query() {
                 continue;
             }
             self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
