@@ -5,7 +5,10 @@
 - **Cause:** A separate execution lists the rows to lock, and it had its own random values and time.
 - **Fix:** Both executions share a seed and a time. If they draw different numbers of random bytes, the statement runs
   again and locks its key range.
-- **Left:** With `SKIP LOCKED`, a query with random values in both its condition and its order can return fewer rows
-  than it locks.
-- **Cost:** None for other statements.
-- **Test:** `random_choice_locks_the_rows_that_it_returns` in `crates/engine/tests/engine/lock_coverage.rs`.
+- **Second cause:** With `SKIP LOCKED`, the statement skips all but the listed rows, which shifts the random values. With
+  `random()` in both the condition and the order, two queries returned 14 of the 40 rows that they had locked. Such a
+  query is now tried on its listed rows. If it selects others, the statement skips only what the first execution skipped.
+- **Cost:** A `SKIP LOCKED` query with random values runs once more. In the last case, a concurrent change to another
+  candidate row can change its choice, which gives `40001`.
+- **Test:** `random_choice_locks_the_rows_that_it_returns` and
+  `skip_locked_with_a_random_condition_returns_each_row_that_it_locks` in `crates/engine/tests/engine/lock_coverage.rs`.

@@ -11,3 +11,6 @@
 - **Cost:** Those steps run twice, up to the first 256 KiB of outputs.
 - **Test:** `request_with_a_commit_does_not_hold_the_write_lock_while_its_client_reads` in
   `crates/engine/tests/engine/streaming.rs`.
+
+A request that a handoff suspended still kept the lock, because the rest of it is a new request that cannot undo the earlier
+steps. The freeze now undoes them (`suspended_request_with_a_commit_releases_the_write_lock`).

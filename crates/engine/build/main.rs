@@ -3,6 +3,7 @@
 //! The linker takes every symbol from this copy, because the engine precedes `libsqlite3-sys` on its
 //! command line. Only this copy has the preupdate hook, so the engine cannot link with the other.
 
+mod hook_patches;
 mod patches;
 mod progress_patches;
 
@@ -37,7 +38,13 @@ fn main() {
     let source_directory = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys bundles SQLite");
     let mut source = fs::read_to_string(Path::new(&source_directory).join("sqlite3.c"))
         .expect("the bundled source is readable");
-    for (original, replacement) in [patches::PATCHES, progress_patches::PATCHES].concat() {
+    for (original, replacement) in [
+        patches::PATCHES,
+        progress_patches::PATCHES,
+        hook_patches::PATCHES,
+    ]
+    .concat()
+    {
         let match_count = source.matches(original).count();
         assert_eq!(match_count, 1, "sqlite3.c must have {original:?} once");
         source = source.replacen(original, &replacement.replace("$0", original), 1);

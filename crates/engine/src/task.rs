@@ -65,7 +65,7 @@ impl TaskContext {
         ));
         Self {
             database_name: RefCell::default(),
-            locks: LockTable::default(),
+            locks: LockTable::new(&memory_account),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
@@ -78,12 +78,18 @@ impl TaskContext {
     }
 }
 
+/// Limits [`SkipFilter::available_rows`].
+const MAX_AVAILABLE_ROW_COUNT: usize = 100_000;
+
 /// The rows that a statement with `SKIP LOCKED` does not skip.
+#[derive(Default)]
 pub struct SkipFilter {
     /// Those of its own transaction. A log cannot list them, because a replay may give them other rowids.
     pub inserted_rows: Rc<FxHashSet<RowKey>>,
     /// Sorted. `None` while they are being chosen.
     pub locked_rows: Option<Vec<RowKey>>,
+    /// Every row that was not skipped while `locked_rows` were being chosen. `None` if they are too many.
+    pub available_rows: RefCell<Option<Vec<RowKey>>>,
 }
 
 pub struct Task {
@@ -326,7 +332,14 @@ impl Task {
         (self.skip_filter.borrow().as_deref().and_then(apply_filter)).unwrap_or_else(|| {
             let autocommit_locker = self.autocommit_session.get().zip(Some(LockMode::Exclusive));
             (self.skipping_locker.get().or(autocommit_locker)).is_none_or(|(session, mode)| {
-                (self.context.locks).make_available(session, &LockTarget::Row(row), mode)
+                let is_available =
+                    (self.context.locks).make_available(session, &LockTarget::Row(row), mode);
+                if let (true, Some(filter)) = (is_available, self.skip_filter.borrow().as_deref()) {
+                    let mut rows = filter.available_rows.borrow_mut();
+                    rows.take_if(|rows| rows.len() == MAX_AVAILABLE_ROW_COUNT);
+                    rows.iter_mut().for_each(|rows| rows.push(row));
+                }
+                is_available
             })
         })
     }

@@ -128,10 +128,13 @@ impl Plan {
             .read_tables
             .iter()
             .map(|table| (*table, false));
-        for (table, may_be_in_view) in
-            nested_tables.chain(other_tables.filter(|_| self.is_read_only))
+        let trigger_tables =
+            (self.table_use.trigger_query_tables.iter()).map(|table| (*table, true));
+        for (table, may_have_unknown_scan) in trigger_tables
+            .chain(nested_tables)
+            .chain(other_tables.filter(|_| self.is_read_only))
         {
-            if may_be_in_view
+            if may_have_unknown_scan
                 || (targets.iter()).all(|other| other.target.get_table() != Some(table))
             {
                 targets.push(ScanTarget {

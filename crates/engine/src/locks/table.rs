@@ -2,12 +2,13 @@
 
 use std::cell::RefCell;
 use std::future::poll_fn;
+use std::sync::Arc;
 use std::task::{Poll, Waker};
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::SessionId;
 use tenure_protocol::version::FieldSince;
+use tenure_protocol::{SessionId, SqlError};
 use tokio::time::Instant;
 
 use super::expiry::WriteDelay;
@@ -15,9 +16,12 @@ use super::overlap::{RangeStatus, UnlistedRanges};
 use super::queue::Lock;
 use super::range_index::RangeIndex;
 use super::{LockMode, LockPurpose, LockRequest, LockTarget, RowWrite, TableKey, Ticket};
+use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 
 /// Only this many of a session's locks are searched for waiters, so that the time is bounded.
 const MAX_SEARCHED_LOCK_COUNT: usize = 32;
+/// A session with fewer locks is never refused for their memory.
+const MIN_CHECKED_LOCK_COUNT: usize = 128;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum WaitOutcome {
@@ -67,6 +71,9 @@ pub(super) struct TableState {
     pub unlisted_ranges: UnlistedRanges,
     pub write_delay: WriteDelay,
     last_owner_number: u64,
+    /// The estimated bytes of `locks`. `reservation` follows it in steps of [`MIN_RESERVED_SIZE`].
+    size: usize,
+    reservation: Option<Reservation>,
     /// No session can use its predicted locks during a freeze, so they do not expire then.
     frozen_at: Option<Instant>,
 }
@@ -75,6 +82,23 @@ pub(super) struct TableState {
 pub struct LockTable(RefCell<TableState>);
 
 impl LockTable {
+    pub(crate) fn new(account: &Arc<MemoryAccount>) -> Self {
+        Self(RefCell::new(TableState {
+            reservation: Some(Reservation::new(account, 0)),
+            ..TableState::default()
+        }))
+    }
+
+    /// Fails if `session` has many locks, and the node has no memory for more.
+    pub fn check_memory(&self, session: SessionId) -> Result<(), SqlError> {
+        match &self.0.borrow().reservation {
+            Some(reservation) if self.count_locks_of(session) >= MIN_CHECKED_LOCK_COUNT => {
+                reservation.check_growth(0)
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.0.borrow().owners.is_empty()
     }
@@ -490,6 +514,8 @@ impl TableState {
     /// The caller must leave the lock with a holder or a waiter.
     fn get_or_create_lock(&mut self, target: &LockTarget) -> &mut Lock {
         self.locks.entry(target.clone()).or_insert_with(|| {
+            let new_size = self.size + target.estimate_lock_size();
+            set_size(&mut self.size, new_size, &mut self.reservation);
             if let Some(table) = get_multi_row_table(target) {
                 (self.multi_row_targets.entry(table).or_default()).insert_target(target);
             }
@@ -546,6 +572,8 @@ impl TableState {
             return;
         }
         self.locks.remove(target);
+        let new_size = self.size - target.estimate_lock_size();
+        set_size(&mut self.size, new_size, &mut self.reservation);
         if let Some(table) = get_multi_row_table(target)
             && let Some(targets) = self.multi_row_targets.get_mut(&table)
         {
@@ -627,6 +655,15 @@ impl Owner {
         if let Some(waker) = self.waker.take() {
             waker.wake();
         }
+    }
+}
+
+fn set_size(size: &mut usize, new_size: usize, reservation: &mut Option<Reservation>) {
+    let round_down = |size| size - size % MIN_RESERVED_SIZE;
+    if round_down(std::mem::replace(size, new_size)) != round_down(new_size)
+        && let Some(reservation) = reservation
+    {
+        reservation.resize(round_down(new_size));
     }
 }
 

@@ -148,6 +148,22 @@ impl LockRequest {
 }
 
 impl LockTarget {
+    /// Returns the bytes that a lock on this target takes in the lock table and its indexes.
+    pub(super) fn estimate_lock_size(&self) -> usize {
+        const LOCK_SIZE: usize = 500;
+        const INDEXED_KEY_SIZE: usize = 200;
+        let count_keys = |filter: &ColumnFilter| match &filter.keys {
+            KeyFilter::OneOf(keys) => keys.len(),
+            _ => 1,
+        };
+        match self {
+            Self::Range(_, filters) => {
+                LOCK_SIZE + INDEXED_KEY_SIZE * filters.iter().map(count_keys).sum::<usize>()
+            }
+            _ => LOCK_SIZE,
+        }
+    }
+
     pub fn get_table(&self) -> Option<TableKey> {
         match self {
             Self::Schema | Self::Advisory(_) => None,

@@ -30,6 +30,8 @@ const MAX_WRITE_SET_SIZE: usize = 64 << 20;
 /// Refreshing before each statement would take quadratic time.
 const MAX_REFRESH_STEP_COUNT: usize = 4096;
 const MAX_REFRESH_CPU_TIME: Duration = Duration::from_secs(1);
+/// A transaction with more locks also locks whole tables.
+const MAX_LOCK_COUNT: usize = 100_000;
 
 /// The steps that follow in the same request.
 #[derive(Clone, Copy, Default)]
@@ -52,6 +54,8 @@ pub(super) struct Admission {
     pub clause_inputs: Inputs,
     /// For each locking clause, how many random bytes its query drew. `None` if its rows are unlisted.
     pub clause_random_sizes: Vec<Option<usize>>,
+    /// It selects the rows of those queries only if it draws the same random values.
+    pub needs_same_random_values: bool,
     /// An attempt drew other random values than those queries, so they cannot list its rows.
     pub has_unpredictable_rows: bool,
     /// The row locks that its locking clauses have added. No client has relied on them yet.
@@ -108,7 +112,8 @@ impl RunningRequest<'_> {
     }
 
     pub(super) fn create_admission(&mut self) -> Admission {
-        let locks_whole_tables = self.has_exceeded_refresh_limit();
+        let locks_whole_tables = self.has_exceeded_refresh_limit()
+            || self.shared.get_locks().count_locks_of(self.id) > MAX_LOCK_COUNT;
         Admission {
             required_lsn: match locks_whole_tables {
                 true => Lsn::ZERO,
@@ -274,6 +279,7 @@ impl RunningRequest<'_> {
         {
             return Ok(Readiness::Restart);
         }
+        self.shared.get_locks().check_memory(self.id)?;
         if admission.has_large_result && self.get_snapshot_version().lsn < admission.required_lsn {
             return self.refresh_snapshot().await.map(|()| Readiness::Restart);
         }

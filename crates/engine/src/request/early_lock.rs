@@ -2,6 +2,7 @@
 //!
 //! That assumes that it waits for no client. If its outputs grow large enough for a partial, all steps
 //! since that write are undone before any of their outputs is sent, and run again on private pages.
+//! A freeze undoes them too, since no later request could.
 
 use tenure_protocol::statement::SessionState;
 

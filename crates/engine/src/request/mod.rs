@@ -251,7 +251,7 @@ impl<'a> RunningRequest<'a> {
             };
             match (self.try_run_step(step, lookahead, request.timeouts.statement_ms, sink)).await? {
                 StepOutcome::Finished => index += 1,
-                StepOutcome::Suspended => return Ok(Some(index)),
+                StepOutcome::Suspended => return Ok(Some(index - self.release_early_lock())),
                 StepOutcome::NeedsPartial => index -= self.release_early_lock(),
             }
         }

@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 
+use rustc_hash::FxHashSet;
 use tenure_protocol::statement::Execution;
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{LockingClause, WaitPolicy};
@@ -22,6 +23,15 @@ const MAX_LOCKED_ROW_COUNT: usize = 10_000;
 const MAX_DATABASE_LOCK_COUNT: usize = 50_000;
 /// A query that reads more of its transaction's writes locks only their key range.
 const MAX_REREAD_ROW_COUNT: usize = 64;
+
+/// The result of a locking clause's query.
+struct ClauseRows {
+    rows: Vec<RowKey>,
+    /// How many random bytes the query drew.
+    random_size: usize,
+    /// Present if `SKIP LOCKED` selects `rows` again only from among all of these.
+    available_rows: Option<Vec<RowKey>>,
+}
 
 impl RunningRequest<'_> {
     pub(super) async fn lock_reads(
@@ -172,6 +182,71 @@ impl RunningRequest<'_> {
         }
     }
 
+    /// Returns `None` if the rows of the clause at `index` cannot be listed. `inserted_rows` is present
+    /// if the statement has `SKIP LOCKED`.
+    async fn select_clause_rows(
+        &mut self,
+        statement: (&Plan, &Execution),
+        index: usize,
+        inserted_rows: Option<&Rc<FxHashSet<RowKey>>>,
+        admission: &mut Admission,
+    ) -> Result<Option<ClauseRows>, SqlError> {
+        if admission.has_unpredictable_rows {
+            return Ok(None);
+        }
+        let clause = &statement.0.translation.row_access.locking_clauses[index];
+        let locker = (self.id, get_clause_mode(clause));
+        let create_filter = |locked_rows| {
+            Some(Rc::new(SkipFilter {
+                inserted_rows: inserted_rows?.clone(),
+                locked_rows,
+                available_rows: Some(Vec::new()).into(),
+            }))
+        };
+        let (connection, task) = self.get_connection();
+        let mut run_query = async |filter| {
+            task.skipping_locker.set(Some(locker));
+            task.skip_filter.replace(filter);
+            (task.trace).start(admission.clause_inputs.clone(), TraceOptions::default());
+            let result =
+                (connection.query_clause_rows(task, statement, index, MAX_LOCKED_ROW_COUNT)).await;
+            let footprint = task.trace.finish();
+            admission.clause_inputs.random_seed = footprint.inputs.random_seed;
+            task.skipping_locker.set(None);
+            task.skip_filter.take();
+            result.map(|rows| (rows, footprint.random_size))
+        };
+        let filter = create_filter(None);
+        let (Some(rows), random_size) = run_query(filter.clone()).await? else {
+            return Ok(None);
+        };
+        let mut available_rows = None;
+        // The statement skips every other row, which can shift the random values of a condition.
+        if random_size > 0 && clause.wait_policy == WaitPolicy::SkipLocked {
+            let sort_rows = |mut rows: Vec<RowKey>| {
+                rows.sort_unstable();
+                rows
+            };
+            let expected = Some(sort_rows(rows.clone()));
+            if run_query(create_filter(expected.clone()))
+                .await?
+                .0
+                .map(sort_rows)
+                != expected
+            {
+                available_rows = filter.and_then(|filter| filter.available_rows.take());
+                if available_rows.is_none() {
+                    return Ok(None);
+                }
+            }
+        }
+        Ok(Some(ClauseRows {
+            rows,
+            random_size,
+            available_rows,
+        }))
+    }
+
     /// Locks the rows that the statement's locking clauses select.
     async fn lock_clause_rows(
         &mut self,
@@ -188,38 +263,23 @@ impl RunningRequest<'_> {
         let skips_rows = (clauses.iter()).any(|it| it.wait_policy == WaitPolicy::SkipLocked);
         let inserted_rows = skips_rows.then(|| workspace.write_set.get_inserted_rows());
         let is_inserted = |row: &RowKey| inserted_rows.as_ref().is_some_and(|it| it.contains(row));
-        let skip_filter = (inserted_rows.clone()).map(|inserted_rows| {
-            Rc::new(SkipFilter {
-                inserted_rows,
-                locked_rows: None,
-            })
-        });
         admission.clause_random_sizes = vec![None; clauses.len()];
+        admission.needs_same_random_values = false;
         self.task.replace_step_time_us(None);
         for (index, clause) in clauses.iter().enumerate() {
             let mode = get_clause_mode(clause);
-            let (connection, task) = self.get_connection();
-            task.skipping_locker.set(Some((id, mode)));
-            task.skip_filter.replace(skip_filter.clone());
-            (task.trace).start(admission.clause_inputs.clone(), TraceOptions::default());
-            let result = match admission.has_unpredictable_rows {
-                true => Ok(None),
-                false => {
-                    (connection.query_clause_rows(
-                        task,
-                        (plan, execution),
-                        index,
-                        MAX_LOCKED_ROW_COUNT,
-                    ))
-                    .await
-                }
-            };
-            let footprint = task.trace.finish();
-            admission.clause_inputs.random_seed = footprint.inputs.random_seed;
-            task.skipping_locker.set(None);
-            task.skip_filter.take();
-            let mut rows = match result {
-                Ok(Some(rows)) => rows,
+            let selection = self.select_clause_rows(
+                (plan, execution),
+                index,
+                inserted_rows.as_ref(),
+                admission,
+            );
+            let ClauseRows {
+                mut rows,
+                random_size,
+                available_rows,
+            } = match selection.await {
+                Ok(Some(selected)) => selected,
                 Err(error) if is_transient(&error) => return Err(error),
                 Ok(None)
                     if clause.wait_policy != WaitPolicy::Wait && self.has_locked_table(clause) =>
@@ -263,12 +323,15 @@ impl RunningRequest<'_> {
             {
                 return Ok(Readiness::Restart);
             }
-            admission.clause_random_sizes[index] = Some(footprint.random_size);
+            admission.clause_random_sizes[index] = Some(random_size);
+            admission.needs_same_random_values |= available_rows.is_some();
+            let mut rows = available_rows.unwrap_or(rows);
             rows.retain(|row| !is_inserted(row));
             locked_rows.iter_mut().for_each(|all| all.extend(&rows));
         }
         admission.clause_inputs.time_us = self.task.replace_step_time_us(None);
         admission.clause_inputs.locked_rows = locked_rows.filter(|_| skips_rows);
+        admission.needs_same_random_values |= admission.clause_inputs.locked_rows.is_none();
         (admission.clause_inputs.locked_rows.iter_mut()).for_each(|rows| rows.sort_unstable());
         Ok(Readiness::Ready)
     }

@@ -49,6 +49,7 @@ impl RunningRequest<'_> {
             self.task.skip_filter.replace(Some(Rc::new(SkipFilter {
                 inserted_rows: transaction.workspace.write_set.get_inserted_rows(),
                 locked_rows: inputs.locked_rows.clone(),
+                ..SkipFilter::default()
             })));
         }
         self.task.trace.start(inputs, options);

@@ -12,7 +12,7 @@ use super::admission::Admission;
 use super::replay::is_transient;
 use super::transaction::Attempt;
 use crate::connection::Plan;
-use crate::locks::{LockRequest, LockTarget, TableKey};
+use crate::locks::{LockMode, LockRequest, LockTarget, RowWrite, TableKey};
 use crate::task::{Interrupt, create_suspension_error};
 use crate::transaction::GeneratedRowids;
 
@@ -72,7 +72,7 @@ impl RunningRequest<'_> {
             &attempt.footprint,
             admission.clause_random_sizes.iter().flatten(),
         );
-        if footprint.inputs.locked_rows.is_none()
+        if admission.needs_same_random_values
             && random_sizes.any(|size| ![0, footprint.random_size].contains(size))
         {
             admission.has_unpredictable_rows = true;
@@ -145,8 +145,17 @@ impl RunningRequest<'_> {
                 .is_none_or(|rows| locks_key_ranges && (is_insert || rows.len() != 1));
         let targets = rows.into_iter().flatten().map(LockTarget::Row);
         let mut requests = Vec::from_iter(targets.map(LockRequest::for_own_write));
-        // `SKIP LOCKED` has fixed the rows that the statement can find.
-        if needs_scan_lock && attempt.footprint.inputs.locked_rows.is_none() {
+        let lacks_row_lock = |write: &RowWrite| {
+            let (locks, row) = (self.shared.get_locks(), LockTarget::Row(write.row));
+            write.row.table == table
+                && !write.is_insert
+                && !locks.holds_lock(self.id, &row, LockMode::Exclusive)
+        };
+        // `SKIP LOCKED` has fixed the rows that the statement can find, but may have locked others.
+        if needs_scan_lock
+            && (attempt.footprint.inputs.locked_rows.is_none()
+                || has_unlisted_rows && attempt.writes.get_rows().iter().any(lacks_row_lock))
+        {
             let scans = plan.list_scan_targets(execution, &self.task).into_iter();
             requests.extend((scans.filter(|it| it.is_written)).map(|it| {
                 LockRequest::for_own_write(it.target).with_unlisted_rows(has_unlisted_rows)

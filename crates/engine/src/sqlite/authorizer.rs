@@ -60,6 +60,8 @@ pub struct TableUse {
     pub read_tables: Vec<TableKey>,
     /// Read by a view or a trigger.
     pub nested_read_tables: Vec<TableKey>,
+    /// In the `FROM` of a query of a trigger.
+    pub trigger_query_tables: Vec<TableKey>,
     /// The views, triggers and common tables that it uses.
     pub nested_names: BTreeSet<String>,
     /// The first is the statement's own target.
@@ -80,14 +82,15 @@ impl TableUse {
         self.target_action == Some(ffi::SQLITE_INSERT)
     }
 
-    fn record_action(&mut self, action: i32, table: &str, is_nested: bool) {
-        let table = TableKey::new(table.as_bytes());
+    fn record_action(&mut self, action: i32, name: &str, is_nested: bool) {
+        let table = TableKey::new(name.as_bytes());
         let add_table = |tables: &mut Vec<TableKey>| {
             if !tables.contains(&table) {
                 tables.push(table);
             }
         };
         match action {
+            ffi::SQLITE_SELECT if !name.is_empty() => add_table(&mut self.trigger_query_tables),
             ffi::SQLITE_READ if is_nested => add_table(&mut self.nested_read_tables),
             ffi::SQLITE_READ => add_table(&mut self.read_tables),
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {

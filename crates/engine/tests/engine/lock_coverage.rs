@@ -1,12 +1,14 @@
 //! A lock covers the rows that its statement shows, whichever way the statement reaches them.
 
 use std::cell::RefCell;
+use std::collections::BTreeSet;
 use std::pin::pin;
 use std::rc::Rc;
 
 use futures::future::join_all;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
+use tenure_engine::{DatabaseConfig, NodeMemory};
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
@@ -274,10 +276,8 @@ async fn view_locks_its_table_beside_a_row_of_that_table() {
     }
 }
 
-/// SQLite reports a trigger's `new.id` and its query of the same table alike.
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "instead of 55P03")]
-async fn known_issue_triggers_query_locks_a_table_that_its_statement_scans() {
+async fn triggers_query_locks_a_table_that_its_statement_scans() {
     let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
     let trigger = "CREATE TRIGGER keep_one AFTER UPDATE ON job BEGIN \
         SELECT RAISE(ABORT, 'no job is new') WHERE NOT EXISTS (SELECT 1 FROM job WHERE state = 'new'); END";
@@ -421,8 +421,7 @@ async fn batched_updates_take_a_bounded_number_of_locks() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "item 5 is not locked after 9990 earlier row locks")]
-async fn known_issue_write_with_skip_locked_on_another_table_locks_its_rows() {
+async fn write_with_skip_locked_on_another_table_locks_its_rows() {
     for lock_count in [0, 9990] {
         let fixture = create_jobs(ConcurrencyControl::Hybrid, 10_100).await;
         let [mut holder, mut other] = fixture.connect();
@@ -444,4 +443,98 @@ async fn known_issue_write_with_skip_locked_on_another_table_locks_its_rows() {
             "item 5 is not locked after {lock_count} earlier row locks"
         );
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn trigger_that_reads_only_its_own_row_locks_no_table() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+    holder
+        .query(
+            "CREATE TRIGGER normalize AFTER UPDATE ON job BEGIN \
+             SELECT RAISE(ABORT, 'empty') WHERE new.state = ''; \
+             UPDATE job SET state = lower(state) WHERE id = new.id; END;;\
+             BEGIN;; UPDATE job SET state = 'DONE' WHERE id = 1",
+        )
+        .await;
+    other.timeouts.lock_ms = 1000;
+    other.query("DELETE FROM job WHERE id = 2").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn claim_past_the_row_lock_budget_locks_only_its_rows() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 6001).await;
+    let [mut holder, mut other] = fixture.connect();
+    let claim = "BEGIN;; UPDATE job SET state = 'taken' WHERE id IN \
+        (SELECT id FROM job ORDER BY id LIMIT 6000 FOR UPDATE SKIP LOCKED) RETURNING id";
+    assert_eq!(holder.query(claim).await.len(), 6000);
+    other.timeouts.lock_ms = 1000;
+    assert_eq!(other.query(claim).await, ["6001"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn skip_locked_with_a_random_condition_returns_each_row_that_it_locks() {
+    for order in ["ORDER BY random()", "ORDER BY id DESC"] {
+        let fixture = create_jobs(ConcurrencyControl::Hybrid, 1000).await;
+        let [mut first, mut second, mut other] = fixture.connect();
+        let claim = format!(
+            "BEGIN;; SELECT id FROM job WHERE random() < 0.3 {order} LIMIT 20 FOR UPDATE SKIP LOCKED"
+        );
+        let mut ids = first.query(&claim).await;
+        ids.extend(second.query(&claim).await);
+        assert_eq!(ids.len(), 40, "{order}");
+        hand_off(&fixture, [&mut first, &mut second, &mut other]);
+        let claim_all = "BEGIN;; SELECT id FROM job FOR UPDATE SKIP LOCKED";
+        ids.extend(other.query(claim_all).await);
+        assert_eq!((ids.len(), BTreeSet::from_iter(&ids).len()), (1000, 1000));
+        for (client, id) in [(&mut first, &ids[0]), (&mut second, &ids[20])] {
+            let sql = format!("UPDATE job SET state = 'done' WHERE id = {id};; COMMIT");
+            client.query(&sql).await;
+        }
+    }
+}
+
+fn format_key_query(batch_index: usize, clause: &str) -> String {
+    let ids = (batch_index * 1000..).take(1000).map(|id| id.to_string());
+    let ids = Vec::from_iter(ids).join(",");
+    format!("SELECT id FROM job WHERE id IN ({ids}) {clause}")
+}
+
+#[tokio::test]
+async fn queries_after_a_write_take_a_bounded_number_of_locks() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 1).await;
+    let [mut client, mut other] = fixture.connect();
+    client
+        .query("BEGIN;; DELETE FROM account WHERE id = 1")
+        .await;
+    for index in 0..150 {
+        client.query(&format_key_query(index, "")).await;
+    }
+    let lock_count = fixture.database.get_statistics().lock_count;
+    assert!(lock_count < 102_000, "{lock_count} locks");
+    other.timeouts.lock_ms = 1;
+    (other.expect_error("INSERT INTO job VALUES (149999, 'new')", UNAVAILABLE)).await;
+}
+
+#[tokio::test]
+async fn locks_count_against_the_memory_of_the_node() {
+    static MEMORY: NodeMemory = NodeMemory::new(16 << 20, 16 << 20);
+    let config = DatabaseConfig {
+        node_memory: &MEMORY,
+        ..DatabaseConfig::default()
+    };
+    let schema = "CREATE TABLE job(id INTEGER PRIMARY KEY)";
+    let fixture = Fixture::create_with_config(config, schema).await;
+    let [mut client] = fixture.connect();
+    client.query("BEGIN").await;
+    for index in 0..50 {
+        if let Err(error) = client
+            .try_query(&format_key_query(index, "FOR UPDATE"))
+            .await
+        {
+            assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
+            drop(fixture.database.release_memory());
+            return assert_eq!(MEMORY.get_working_bytes(), 0);
+        }
+    }
+    panic!("50,000 locks fit in 16 MiB");
 }

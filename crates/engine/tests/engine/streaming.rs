@@ -1,12 +1,14 @@
 //! Large results and cursors.
 
 use std::pin::pin;
+use std::time::Duration;
 
-use tenure_engine::Limits;
+use tenure_engine::{DatabaseConfig, Limits};
 use tenure_protocol::SqlState;
 use tenure_protocol::statement::{CursorId, Execution, Output, RowLimit, Step};
 use tenure_sql::oid;
 
+use crate::moves::hand_off;
 use crate::support::*;
 
 const IDS: &str = "SELECT id FROM t";
@@ -295,4 +297,36 @@ async fn request_with_a_commit_does_not_hold_the_write_lock_while_its_client_rea
             .await,
         ["4|4"]
     );
+}
+
+#[tokio::test]
+async fn suspended_request_with_a_commit_releases_the_write_lock() {
+    let config = DatabaseConfig {
+        max_repeated_cpu_time: Duration::MAX,
+        ..DatabaseConfig::default()
+    };
+    let fixture =
+        Fixture::create_with_config(config, "CREATE TABLE audit(id serial PRIMARY KEY)").await;
+    let [mut client] = fixture.connect();
+    let (session, mut steps) = (
+        client.id,
+        parse_steps(&format!(
+            "BEGIN;; INSERT INTO audit DEFAULT VALUES;; SELECT count(*) FROM {};;
+         SELECT zeroblob(200000) FROM generate_series(1, 3);; COMMIT",
+            format_series(500_000)
+        )),
+    );
+    {
+        let mut request = pin!(client.send_steps(steps.clone()));
+        while !fixture.database.holds_write_lock(session) {
+            assert!(futures::poll!(&mut request).is_pending());
+            tokio::task::yield_now().await;
+        }
+        fixture.database.try_freeze().unwrap();
+        steps.drain(..request.await.resume_step.unwrap());
+    }
+    let successor = hand_off(&fixture, [&mut client]);
+    assert!(!successor.holds_write_lock(session));
+    assert_eq!(client.send_steps(steps).await.reply.error, None);
+    assert_eq!(client.query("SELECT id FROM audit").await, ["1"]);
 }
