@@ -1,4 +1,4 @@
-# `IN` over an indexed legacy column copied the whole table (partly fixed)
+# `IN` over an indexed legacy column copied the whole table
 
 **Found by** an independent tester of recent fixes (a model), before a release.
 
@@ -7,13 +7,9 @@ The previous release searched the index.
 
 **Cause.** The [fix for legacy forms](bug-legacy-stored-forms.md) expanded each row of the subquery into its forms, so SQLite could not use the index as the set.
 
-**Fix.** If the subquery is a whole indexed column, each form of the left operand is searched for in that index.
-A left operand with its own index keeps the expansion, except in `NOT IN`, because otherwise its table would be scanned.
+**Fix.** A column that has only stored forms, as after an import, gets the previous release's plans for `IN`, joins, grouping and `DISTINCT`.
+If it has other forms and the subquery is the whole indexed column, each form of the left operand is searched for in that index.
 
-**Cost.** Up to 9 index searches for each row. Like `=`, they miss a timestamp in a form that SQLite's functions do not produce, such as one with an offset.
-A partial index on the left operand does not serve such a condition.
+**Cost.** The scan that the other entry describes. With other forms, up to 10 index searches for each row.
 
-**Left.** `IN` still copies the rows in every form if the subquery has other clauses, or the left operand is indexed or a column of a view or subquery.
-Grouping and `DISTINCT` still sort. `ALTER COLUMN ... TYPE` removes these costs.
-
-**Tests.** `in_searches_the_index_of_a_legacy_column` and `known_issue_queries_on_an_indexed_legacy_column_copy_no_rows` in the suite `sql`.
+**Tests.** `in_searches_the_index_of_a_legacy_column` and `queries_on_an_indexed_legacy_column_copy_no_rows` in the suite `sql`.

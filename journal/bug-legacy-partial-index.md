@@ -6,8 +6,9 @@
 
 **Cause.** An earlier fix turns `=` into a list of the value's forms, which does not imply the index's predicate.
 
-**Fix.** A comparison stays as written if a partial index has that column and constant.
+**Fix.** A comparison stays as written if the column has [only stored forms](bug-legacy-stored-forms.md). The first fix did that for every
+constant that a partial index has, and missed the constant's other forms.
 
-**Cost.** Like the index, that comparison does not match the constant's other forms. No query can both use the index and find rows outside it.
+**Cost.** A column with other forms does not use the index. No query can both use it and find rows outside it.
 
 **Test.** `a_partial_index_on_a_legacy_timestamp_is_usable` in the suite `sql`.

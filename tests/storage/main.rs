@@ -10,6 +10,7 @@ mod generated_schemas;
 mod handoffs;
 mod imported_definitions;
 mod imported_values;
+mod legacy_forms;
 mod outages;
 mod retention;
 mod round_trips;

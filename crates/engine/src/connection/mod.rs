@@ -11,6 +11,7 @@ mod pool;
 mod row_access;
 mod running_plan;
 mod schema;
+mod table_scans;
 mod temp;
 mod templates;
 mod translation;
@@ -328,7 +329,7 @@ impl Connection {
             )
         })?;
         let (translation, reservation) =
-            translate_statement(sql, parameter_types, &*self.handle, &self.relations.schema)?;
+            translate_statement(sql, parameter_types, self, &self.relations.schema)?;
         Ok((translation.into(), reservation))
     }
 

@@ -114,7 +114,7 @@ impl Plan {
             row_access: RowAccess::default(),
             key_enforcement: KeyEnforcement::default(),
         };
-        let schema = Schema::new(&**handle, &connection.relations.schema);
+        let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;
         plan.key_enforcement = connection.choose_key_enforcement(&plan, sql.unwrap_or_default())?;

@@ -12,6 +12,7 @@ use tenure_sql::{RowidTable, Translation, has_insert_into};
 
 use super::foreign_keys::KeyCache;
 use super::plan::StatementCache;
+use super::table_scans::ScanCache;
 use crate::sqlite::{Handle, read_rows};
 
 /// What was derived from the schema since it last changed.
@@ -34,15 +35,18 @@ struct RowidSources {
 /// The cache of the newest committed schema, which all connections at that schema use until they
 /// change it, create temp objects or set a PRAGMA. It is freed with the last of them.
 #[derive(Default)]
-pub(super) struct SharedRelationCache(RefCell<(Lsn, Weak<RelationCache>)>);
+pub(super) struct SharedRelationCache {
+    newest: RefCell<(Lsn, Weak<RelationCache>)>,
+    pub scans: ScanCache,
+}
 
 impl SharedRelationCache {
     pub fn get_newest_cache(&self) -> Option<Rc<RelationCache>> {
-        self.0.borrow().1.upgrade()
+        self.newest.borrow().1.upgrade()
     }
 
     pub fn get_cache(&self, schema_lsn: Lsn) -> Rc<RelationCache> {
-        let (newest_lsn, newest_cache) = &mut *self.0.borrow_mut();
+        let (newest_lsn, newest_cache) = &mut *self.newest.borrow_mut();
         let cache = newest_cache
             .upgrade()
             .filter(|_| *newest_lsn == schema_lsn)

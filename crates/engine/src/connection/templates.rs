@@ -85,7 +85,7 @@ impl Connection {
         if template.has_condition && self.may_plan_by_value(template) {
             return None;
         }
-        let translation = template.translate(Schema::new(&*self.handle, &self.relations.schema))?;
+        let translation = template.translate(Schema::new(self, &self.relations.schema))?;
         let plan = self.compile_translation(translation.into()).ok()?;
         (plan.columns == original.columns
             && plan.untyped_column_indexes == original.untyped_column_indexes)

@@ -31,16 +31,30 @@ struct RemoteSource {
     has_temp_database: bool,
 }
 
-impl SchemaSource for RemoteSource {
-    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
-        let (sql, (sender, rows)) = (sql.to_owned(), oneshot::channel());
-        let parameters = Vec::from_iter(parameters.iter().copied().map(str::to_owned));
-        let lookup = move |source: &dyn SchemaSource| {
-            let parameters = Vec::from_iter(parameters.iter().map(String::as_str));
-            drop(sender.send(source.query_rows(&sql, &parameters)));
-        };
+impl RemoteSource {
+    fn run_lookup(
+        &self,
+        query: impl FnOnce(&dyn SchemaSource) -> Result<Vec<Row>, SqlError> + Send + 'static,
+    ) -> Result<Vec<Row>, SqlError> {
+        let (sender, rows) = oneshot::channel();
+        let lookup = move |source: &dyn SchemaSource| drop(sender.send(query(source)));
         let _ = self.lookups.blocking_send(Box::new(lookup));
         rows.blocking_recv().map_err(create_thread_error)?
+    }
+}
+
+impl SchemaSource for RemoteSource {
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        let sql = sql.to_owned();
+        let parameters = Vec::from_iter(parameters.iter().copied().map(str::to_owned));
+        self.run_lookup(move |source| {
+            source.query_rows(&sql, &Vec::from_iter(parameters.iter().map(String::as_str)))
+        })
+    }
+
+    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+        let sql = sql.to_owned();
+        self.run_lookup(move |source| source.scan_table(&sql))
     }
 
     fn has_temp_database(&self) -> bool {

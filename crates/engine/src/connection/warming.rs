@@ -17,8 +17,7 @@ impl Connection {
         &self,
         statements: &Arc<[HotStatement]>,
     ) -> Result<(), SqlError> {
-        let translations =
-            translate_batch(statements.clone(), &*self.handle, &self.relations.schema)?;
+        let translations = translate_batch(statements.clone(), self, &self.relations.schema)?;
         // After a failed page read, a translation may lack the types of its columns.
         if with_current_task(Task::has_failure) == Some(false) {
             let mut cache = self.relations.translations.borrow_mut();

@@ -114,6 +114,10 @@ impl PageCache {
         self.history.get_oldest_snapshot_lsn()
     }
 
+    pub fn find_snapshot_lsn_from(&self, min_lsn: Lsn) -> Option<Lsn> {
+        self.history.find_snapshot_lsn_from(min_lsn)
+    }
+
     pub fn open_snapshot(&mut self, lsn: Lsn) {
         self.history.add_snapshot(lsn);
     }

@@ -75,6 +75,14 @@ impl History {
         self.snapshots.front().map(|(lsn, _)| *lsn)
     }
 
+    /// Returns the LSN of the oldest snapshot that is not before `min_lsn`.
+    pub fn find_snapshot_lsn_from(&self, min_lsn: Lsn) -> Option<Lsn> {
+        self.snapshots
+            .iter()
+            .map(|(lsn, _)| *lsn)
+            .find(|lsn| *lsn >= min_lsn)
+    }
+
     pub fn add_snapshot(&mut self, lsn: Lsn) {
         let index = self.snapshots.partition_point(|(other, _)| *other < lsn);
         match self.snapshots.get_mut(index) {

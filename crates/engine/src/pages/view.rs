@@ -119,6 +119,45 @@ impl PageView {
         self.access.set(Access::Read);
     }
 
+    pub fn get_limits(&self) -> &Limits {
+        &self.limits
+    }
+
+    /// Opens a second view, of the oldest committed state with this view's schema that a snapshot can
+    /// read. The caller must close it. Runs on a coroutine.
+    pub fn open_oldest_view(&self) -> Result<Self, SqlError> {
+        let (own, view) = (
+            self.version.get(),
+            Self::new(self.store.clone(), self.limits),
+        );
+        let oldest_lsn = self
+            .store
+            .cache
+            .borrow()
+            .find_snapshot_lsn_from(own.schema_lsn);
+        let lsn = oldest_lsn.map_or(own.lsn, |it| it.min(own.lsn));
+        view.version.set(Version {
+            lsn,
+            content_lsn: own.content_lsn.min(lsn),
+            page_count: self.get_base_page_count(),
+            ..own
+        });
+        self.store.cache.borrow_mut().open_snapshot(lsn);
+        view.access.set(Access::Read);
+        if lsn < own.content_lsn {
+            let mut page_count = [0; 4];
+            view.read_page(
+                HEADER_PAGE,
+                COUNTERS.start + 4,
+                &mut page_count,
+                &BufferStamp::default(),
+            )
+            .inspect_err(|_| view.close())?;
+            view.set_page_count(u32::from_be_bytes(page_count));
+        }
+        Ok(view)
+    }
+
     /// Moves to a transaction's snapshot. SQLite must not be in a transaction on any other.
     pub fn open_transaction_snapshot(&self, snapshot: &Rc<Snapshot>, can_write: bool) {
         let is_open = (self.snapshot.borrow().as_ref()).is_some_and(|it| Rc::ptr_eq(it, snapshot));

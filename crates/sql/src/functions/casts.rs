@@ -45,8 +45,9 @@ pub(crate) fn cast_value(
     is_explicit: bool,
     environment: &dyn Environment,
 ) -> FunctionResult {
-    if *value == Value::Null || (source == target.without_modifier() && is_canonical(value, target))
-    {
+    let keeps_form = source == target.without_modifier()
+        || source == Type::Any && (target.is_temporal() || target == Type::Uuid);
+    if *value == Value::Null || (keeps_form && is_canonical(value, target)) {
         return Ok(value.clone().into_owned());
     }
     let converted = match (source.without_modifier(), target.without_modifier()) {

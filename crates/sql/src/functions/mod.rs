@@ -30,6 +30,7 @@ pub use self::aggregates::{AGGREGATES, Accumulator, Aggregate};
 pub(crate) use self::casts::cast_value;
 pub use self::legacy::SERVER_VERSION;
 pub(crate) use self::legacy::*;
+pub(crate) use self::stored_form::{CLASSIFY_FORM_FUNCTION, Forms, classify_form};
 use crate::catalog;
 use crate::codec::format_value;
 pub use crate::environment::Environment;
@@ -199,6 +200,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_json_get", 2, strict!(json::get_member)),
     define_deterministic("pg_json_get_text", 2, strict!(json::get_member_text)),
     define_deterministic("tenure_json_alternative", 1, json::get_alternative),
+    define_deterministic(CLASSIFY_FORM_FUNCTION, 2, stored_form::call_classify_form),
     define_deterministic("pg_legacy_json", 1, stored_form::check_legacy_json),
     define_deterministic("pg_jsonb_wrap", 1, strict!(json::wrap_scalar)),
     define_deterministic("pg_json_array_length", 1, strict!(json::count_elements)),

@@ -6,9 +6,9 @@
 use tenure_protocol::{SqlError, SqlState};
 
 use super::{FunctionResult, cast_value, get_type_argument};
-use crate::codec::is_canonical;
+use crate::codec::{format_text, is_canonical};
 use crate::decimal::Decimal;
-use crate::environment::Environment;
+use crate::environment::{Environment, NoEnvironment};
 use crate::types::Type;
 use crate::value::Value;
 
@@ -40,4 +40,65 @@ pub(super) fn check_legacy_json(arguments: &[Value<'_>], _: &dyn Environment) ->
             .with_hint("Convert the column with ALTER COLUMN ... TYPE."));
     }
     Ok(arguments[0].clone().into_owned())
+}
+
+/// The function that returns the code of [`classify_form`] for a value and a type code.
+pub(crate) const CLASSIFY_FORM_FUNCTION: &str = "pg_classify_form";
+
+/// The forms in which a legacy column holds its values. Each variant includes the earlier ones.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Forms {
+    Stored,
+    /// `bytea` as text. A timestamp as a date, or with 3 or 6 fractional digits, a `T`, or a `T` and a `Z`.
+    Listed,
+    Arbitrary,
+}
+
+impl Forms {
+    pub fn from_code(code: i64) -> Self {
+        match code {
+            0 => Self::Stored,
+            1 => Self::Listed,
+            _ => Self::Arbitrary,
+        }
+    }
+}
+
+/// A `value` that contradicts `data_type` equals no other, so it counts as [`Forms::Stored`].
+pub(crate) fn classify_form(value: &Value<'_>, data_type: Type) -> Forms {
+    if is_canonical(value, data_type) {
+        return Forms::Stored;
+    }
+    match (
+        value,
+        cast_value(value, Type::Any, data_type, false, &NoEnvironment),
+    ) {
+        (Value::Null | Value::Integer(_) | Value::Real(_), _) => Forms::Stored,
+        (_, Err(_)) if format_text(value, data_type, &NoEnvironment).is_err() => Forms::Stored,
+        (_, Ok(stored)) if stored == *value => Forms::Stored,
+        _ if data_type == Type::Bytea => Forms::Listed,
+        (Value::Text(text), Ok(Value::Text(stored)))
+            if is_canonical(&Value::Text(stored.clone()), Type::TIMESTAMP)
+                && is_listed_timestamp(text, &stored) =>
+        {
+            Forms::Listed
+        }
+        _ => Forms::Arbitrary,
+    }
+}
+
+fn is_listed_timestamp(text: &str, stored: &str) -> bool {
+    let is_padded_to = |length: usize| {
+        let padding = ".000000".get(stored.len() - 19..length - 19);
+        let form = [stored, padding.unwrap_or_default()].concat();
+        text == form || text.strip_suffix('Z').unwrap_or(text) == form.replace(' ', "T")
+    };
+    stored.strip_suffix(" 00:00:00") == Some(text)
+        || [stored.len(), 23, 26].into_iter().any(is_padded_to)
+}
+
+pub(super) fn call_classify_form(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+    Ok(Value::Integer(
+        classify_form(&arguments[0], get_type_argument(&arguments[1])?) as i64,
+    ))
 }

@@ -65,7 +65,11 @@ impl Generator<'_> {
                 append_clause(&mut sql, "WHERE", &condition);
             }
         }
-        append_clause(&mut sql, "RETURNING", &self.render_list(&change.returning));
+        append_clause(
+            &mut sql,
+            "RETURNING",
+            &join_list(&change.returning, |it| self.render_unconverted(it)),
+        );
         sql
     }
 
@@ -103,7 +107,7 @@ impl Generator<'_> {
         sql
     }
 
-    fn render_column_names(&self, source: SourceId, indexes: &[usize]) -> String {
+    pub(super) fn render_column_names(&self, source: SourceId, indexes: &[usize]) -> String {
         join_list(indexes, |&index| {
             self.render_column_name(ColumnReference { source, index })
         })
@@ -209,7 +213,11 @@ impl Generator<'_> {
     fn render_upsert(&self, source: SourceId, upsert: &Upsert) -> String {
         let mut sql = " ON CONFLICT".to_owned();
         if !upsert.keys.is_empty() {
-            sql.extend([" (", &self.render_list(&upsert.keys), ")"]);
+            sql.extend([
+                " (",
+                &join_list(&upsert.keys, |it| self.render_unconverted(it)),
+                ")",
+            ]);
         }
         append_clause(&mut sql, "WHERE", &self.render_list(&upsert.predicate));
         if upsert.assignments.is_empty() {
@@ -222,13 +230,16 @@ impl Generator<'_> {
     }
 
     fn render_assignments(&self, source: SourceId, assignments: &[Assignment]) -> String {
-        join_list(assignments, |assignment| {
+        let mut assignments = Vec::from_iter(assignments);
+        let key_assignment = self.render_legacy_key_assignment(source, &mut assignments);
+        let others = assignments.iter().map(|assignment| {
             let names = self.render_column_names(source, &assignment.column_indexes);
             let value = self.render_expression(&assignment.value);
             match assignment.column_indexes.len() {
                 1 => format!("{names} = {value}"),
                 _ => format!("({names}) = {value}"),
             }
-        })
+        });
+        join_list(others.chain(key_assignment), |sql| sql)
     }
 }

@@ -3,7 +3,7 @@
 use super::{Generator, Naming, append_clause, join_list};
 use crate::quoting::quote_name;
 use crate::routines::render_parameter;
-use crate::tree::{Aggregate, Expression, ExpressionKind, SortKey, Window};
+use crate::tree::{Aggregate, ColumnReference, Expression, ExpressionKind, SortKey, Window};
 
 /// Precedes the direction of a sort key that has no `NULLS` clause because it is `NOT NULL`. With the clause,
 /// SQLite uses an index only for the first key. This is a stored format.
@@ -19,15 +19,21 @@ impl Generator<'_> {
             ExpressionKind::Constant(value) => value.to_sql_literal(),
             ExpressionKind::Parameter(index) => render_parameter(*index, expression.data_type),
             ExpressionKind::Argument => self.render_expression(&operands[0]),
-            ExpressionKind::Column(reference) if self.sources[reference.source].is_lateral => {
-                self.render_lateral_column(*reference)
-            }
             ExpressionKind::Column(reference) => {
-                let name = self.render_column_name(*reference);
-                match &self.sources[reference.source].qualifier {
-                    Some(qualifier) => [&quote_name(qualifier), ".", &name].concat(),
-                    None => name,
-                }
+                self.convert_legacy_column(expression, self.render_reference(*reference), false)
+            }
+            ExpressionKind::Syntax(["(", test @ (" IS NULL)" | " IS NOT NULL)")]) => {
+                ["(", &self.render_unconverted(&operands[0]), test].concat()
+            }
+            ExpressionKind::Comparison("=" | "IS NOT DISTINCT FROM", routine)
+                if operands.iter().any(|it| it.as_column().is_some())
+                    && operands
+                        .iter()
+                        .all(|it| it.contains(|part| part.as_column().is_some())) =>
+            {
+                routine.render(&Vec::from_iter(
+                    operands.iter().map(|it| self.render_join_operand(it)),
+                ))
             }
             ExpressionKind::Output(index) => (index + 1).to_string(),
             ExpressionKind::Call(routine) | ExpressionKind::Comparison(_, routine) => {
@@ -63,6 +69,18 @@ impl Generator<'_> {
                 format!("({})", self.render_query(query, Naming::Unnamed))
             }
         })
+    }
+
+    pub(super) fn render_reference(&self, reference: ColumnReference) -> String {
+        let source = &self.sources[reference.source];
+        if source.is_lateral {
+            return self.render_lateral_column(reference);
+        }
+        let name = self.render_column_name(reference);
+        match &source.qualifier {
+            Some(qualifier) => [&quote_name(qualifier), ".", &name].concat(),
+            None => name,
+        }
     }
 
     pub(super) fn render_each(&self, expressions: &[Expression]) -> Vec<String> {
@@ -121,8 +139,7 @@ impl Generator<'_> {
     fn render_aggregate(&self, aggregate: &Aggregate, operands: &[Expression]) -> String {
         let mut arguments = self.render_each(operands);
         if let Some(first) = arguments.first_mut().filter(|_| aggregate.is_distinct) {
-            let key = operands[0].data_type.collate(std::mem::take(first));
-            *first = self.convert_legacy_column(&operands[0], key);
+            *first = operands[0].data_type.collate(std::mem::take(first));
         }
         let mut order = String::new();
         append_clause(&mut order, "ORDER BY", &self.render_order(&aggregate.order));
@@ -142,7 +159,7 @@ impl Generator<'_> {
         append_clause(
             &mut sql,
             "PARTITION BY",
-            &join_list(&window.partition, |key| self.render_group_key(key)),
+            &self.render_keys(&window.partition),
         );
         append_clause(&mut sql, "ORDER BY", &self.render_order(&window.order));
         if let Some(frame) = &window.frame {

@@ -1,84 +1,158 @@
-//! Joins, `IN`, grouping and unique keys over a legacy column that may hold a value in several forms.
+//! Reads of a legacy column that may hold one value in several forms.
 //!
-//! Stored definitions are exempt, because the previous release and plain SQLite must be able to run them.
+//! Each read converts the value to its stored form, so no operator sees another form. That hides the column's
+//! indexes. So a column that has [`Forms::Stored`] is read unchanged, and one that has [`Forms::Listed`] is
+//! searched for each form of a value.
 
-use tenure_protocol::SqlState;
-
-use super::{Generator, join_list};
-use crate::ddl::{render_conversion, render_error};
-use crate::functions::LEGACY_TIMESTAMP_COLLATION;
-use crate::quoting::quote_name;
-use crate::routines::list_legacy_forms;
+use super::{Generator, Naming, join_list};
+use crate::ddl::render_conversion;
+use crate::functions::{Forms, LEGACY_TIMESTAMP_COLLATION};
 use crate::schema::{Column, RelationKind};
-use crate::tree::{Expression, ExpressionKind, FromItem, Origin, QueryBody, SourceId};
+use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
 use crate::types::Type;
-
-const CONVERSION_ADVICE: &str = "convert the column with ALTER COLUMN ... TYPE";
 
 impl Generator<'_> {
     fn find_legacy_column(&self, value: &Expression) -> Option<&Column> {
-        let reference = value.as_column().filter(|_| self.stored_in.is_none())?;
-        let column = self.sources[reference.source]
-            .relation
-            .columns
-            .get(reference.index);
-        column.filter(|it| has_legacy_forms(it))
+        // SQLite's own functions and operators, such as `quote`, get the value as it is stored.
+        let reference = value.as_column().filter(|_| value.data_type != Type::Any)?;
+        let source = &self.sources[reference.source];
+        (source.relation.columns.get(reference.index))
+            .filter(|it| it.origin.is_some() && !source.is_derived)
     }
 
-    /// Like [`Self::render_key`], with one form for each value.
-    pub(super) fn render_group_key(&self, key: &Expression) -> String {
-        self.convert_legacy_column(key, self.render_key(key))
+    /// May scan `column`. [`Self::generate_sql`] reports a failure.
+    pub(super) fn find_forms(&self, column: &Column) -> Forms {
+        let Some(origin) = column
+            .origin
+            .as_ref()
+            .filter(|_| self.error.get().is_none())
+        else {
+            return Forms::Stored;
+        };
+        self.schema.find_forms(origin).unwrap_or_else(|error| {
+            self.error.get_or_init(|| error);
+            Forms::Stored
+        })
     }
 
-    /// `sql` is the text of `value`.
-    pub(super) fn convert_legacy_column(&self, value: &Expression, sql: String) -> String {
-        match self.find_legacy_column(value) {
-            Some(column) => render_stored_form(&sql, column.data_type),
-            None => sql,
+    /// Converts `sql`, which is the reference `value`. Unless `may_join`, a column without an index is converted
+    /// without a scan.
+    pub(super) fn convert_legacy_column(
+        &self,
+        value: &Expression,
+        sql: String,
+        may_join: bool,
+    ) -> String {
+        let Some(column) = self.find_legacy_column(value) else {
+            return sql;
+        };
+        let needs_scan = column.is_indexed
+            || self.stored_in.is_some()
+            || may_join && column.data_type != Type::Bool;
+        match needs_scan && self.find_forms(column) == Forms::Stored {
+            true => sql,
+            false => render_stored_form(&sql, column.data_type),
         }
     }
 
-    /// Returns `None` unless `condition` searches a legacy column for another column, a list or a query.
+    /// Renders a value on which SQLite may build a temporary index.
+    pub(super) fn render_join_operand(&self, value: &Expression) -> String {
+        self.convert_legacy_column(value, self.render_unconverted(value), true)
+    }
+
+    /// Renders a value whose consumer accepts every form.
+    pub(super) fn render_unconverted(&self, value: &Expression) -> String {
+        match value.as_column() {
+            Some(reference) => self.charge_text(self.render_reference(reference)),
+            None => self.render_expression(value),
+        }
+    }
+
+    /// Returns `None` unless `condition` compares a column that has [`Forms::Listed`], and an index can serve it.
     pub(super) fn render_legacy_search(&self, condition: &Expression) -> Option<String> {
         if let Some(sql) = self.render_index_probes(condition, false) {
             return Some(sql);
         }
-        let (subject, query) = match (&condition.kind, &condition.operands[..]) {
+        let is_aggregate = |it: &Expression| matches!(it.kind, ExpressionKind::Aggregate(_));
+        let is_listed = |value: &Expression, is_join: bool| {
+            // A table's own expressions have no qualifier, and can have no subquery.
+            value
+                .as_column()
+                .is_some_and(|it| self.sources[it.source].qualifier.is_some())
+                && self.find_legacy_column(value).is_some_and(|it| {
+                    (it.is_indexed || is_join)
+                        && self.find_forms(it) == Forms::Listed
+                        && !condition.contains(is_aggregate)
+                })
+        };
+        let search = |subject: &Expression, query: &str| {
+            render_form_search(&self.render_unconverted(subject), query, subject.data_type)
+        };
+        match (&condition.kind, &condition.operands[..]) {
             (ExpressionKind::Syntax(["(NOT ", ")"]), [operand]) => {
-                return self.render_index_probes(operand, true);
+                self.render_index_probes(operand, true)
             }
-            (ExpressionKind::Comparison(operator @ ("=" | "<>"), _), [left, right]) => {
-                return self.render_legacy_join(operator, [left, right]);
-            }
-            (ExpressionKind::InList, [subject, candidates @ ..]) if !candidates.is_empty() => {
-                self.find_legacy_column(subject)?;
-                if condition.contains(|it| matches!(it.kind, ExpressionKind::Aggregate(_))) {
-                    return None;
-                }
+            (ExpressionKind::InList, [subject, candidates @ ..])
+                if !candidates.is_empty() && is_listed(subject, false) =>
+            {
                 let rows = join_list(candidates, |it| format!("({})", self.render_expression(it)));
-                (
+                Some(search(
                     subject,
-                    format!("(WITH tenure_unused AS (SELECT 1) VALUES {rows})"),
-                )
+                    &format!("(WITH tenure_unused AS (SELECT 1) VALUES {rows})"),
+                ))
             }
             (ExpressionKind::Syntax(["(", " IN ", ")"]), [row, query])
-                if row.kind == ExpressionKind::Row && row.operands.len() == 1 =>
+                if row.kind == ExpressionKind::Row
+                    && row.operands.len() == 1
+                    && is_listed(&row.operands[0], false) =>
             {
-                let subject = &row.operands[0];
-                let has_legacy_result = matches!(&query.kind, ExpressionKind::Subquery(it)
-                    if self.stored_in.is_none() && it.columns.iter().any(has_legacy_forms));
-                if !has_legacy_result {
-                    self.find_legacy_column(subject)?;
-                }
-                (subject, self.render_expression(query))
+                Some(search(&row.operands[0], &self.render_expression(query)))
             }
-            _ => return None,
-        };
-        Some(render_form_search(
-            &self.render_key(subject),
-            &query,
-            subject.data_type,
-        ))
+            (
+                ExpressionKind::Comparison(operator @ ("=" | "<" | "<=" | ">" | ">="), routine),
+                [left, right],
+            ) if left.data_type.without_modifier() == right.data_type.without_modifier() => {
+                let is_join =
+                    *operator == "=" && left.as_column().is_some() && right.as_column().is_some();
+                let mut terms = Vec::new();
+                for (column, other, lower_operator) in [(left, right, '>'), (right, left, '<')] {
+                    if !is_listed(column, is_join) || other.is_volatile() {
+                        continue;
+                    }
+                    let (name, value) = (
+                        self.render_unconverted(column),
+                        self.render_expression(other),
+                    );
+                    terms.push(match *operator {
+                        "=" => search(column, &format!("(SELECT {value})")),
+                        _ if column.data_type == Type::Bytea => continue,
+                        // Each listed form starts with its date.
+                        _ if operator.starts_with(lower_operator) => {
+                            format!("{name} >= substr({value}, 1, 10)")
+                        }
+                        _ => format!("{name} < substr({value}, 1, 10) || 'U'"),
+                    });
+                }
+                terms.first()?;
+                // SQLite builds a temporary index only for `=` on a column. The previous release lacks the collation.
+                if is_join
+                    && left.data_type != Type::Bytea
+                    && self.stored_in.is_none()
+                    && [left, right]
+                        .iter()
+                        .filter_map(|it| self.find_legacy_column(it))
+                        .all(|it| self.find_forms(it) <= Forms::Listed)
+                {
+                    let [left, right] = [left, right].map(|it| self.render_unconverted(it));
+                    terms.push(format!(
+                        "{left} = {right} COLLATE {LEGACY_TIMESTAMP_COLLATION}"
+                    ));
+                }
+                terms.push(routine.render(&[left, right].map(|it| self.render_expression(it))));
+                Some(format!("({})", terms.join(" AND ")))
+            }
+            _ => None,
+        }
     }
 
     /// Renders `subject IN (SELECT indexed_column FROM table)` as an index search for each form of `subject`.
@@ -93,36 +167,34 @@ impl Generator<'_> {
         let (ExpressionKind::Row, [subject]) = (&row.kind, &row.operands[..]) else {
             return None;
         };
-        let output = self.find_indexed_output(query)?;
-        self.find_legacy_column(output)
-            .or(self.find_legacy_column(subject))?;
-        if subject.is_volatile()
+        let ExpressionKind::Subquery(query) = &query.kind else {
+            return None;
+        };
+        let column = self.find_legacy_column(self.find_indexed_output(query)?)?;
+        if self.find_forms(column) != Forms::Listed
+            || subject.is_volatile()
             || subject.contains(|it| matches!(it.kind, ExpressionKind::Aggregate(_)))
             || (!is_negated && self.may_have_index(subject))
         {
             return None;
         }
-        let query = self.render_expression(query);
+        let query = self.render_query(query, Naming::Result);
         let probes = Vec::from_iter(
-            list_searched_forms(subject.data_type)
+            list_forms("stored", subject.data_type)
                 .iter()
-                .map(|form| format!("({form}) IN {query}")),
+                .map(|form| format!("({form}) IN ({query})")),
         );
-        let original = self.render_expression(subject);
         // `+` removes the affinity, which could rule out the index. With `OFFSET`, SQLite converts the value only once.
         Some(format!(
-            "(SELECT {}({}) FROM (SELECT +({original}) AS original, +({}) AS stored LIMIT -1 OFFSET 0))",
+            "(SELECT {}({}) FROM (SELECT +({}) AS stored LIMIT -1 OFFSET 0))",
             if is_negated { "NOT " } else { "" },
             probes.join(" OR "),
-            self.convert_legacy_column(subject, original.clone())
+            self.render_expression(subject)
         ))
     }
 
     /// Returns the output of `query` if it is `SELECT indexed_column FROM table` without other clauses.
-    fn find_indexed_output<'a>(&self, query: &'a Expression) -> Option<&'a Expression> {
-        let ExpressionKind::Subquery(query) = &query.kind else {
-            return None;
-        };
+    fn find_indexed_output<'a>(&self, query: &'a Query) -> Option<&'a Expression> {
         let QueryBody::Select(select) = &query.body else {
             return None;
         };
@@ -154,159 +226,56 @@ impl Generator<'_> {
         })
     }
 
-    /// Either column's index can serve the result.
-    fn render_legacy_join(&self, operator: &str, operands: [&Expression; 2]) -> Option<String> {
-        let data_type = operands
-            .iter()
-            .find_map(|it| self.find_legacy_column(it))?
-            .data_type;
-        let is_similar_column = |it: &&Expression| {
-            it.as_column().is_some()
-                && it.data_type.without_modifier() == data_type.without_modifier()
-        };
-        operands.iter().all(is_similar_column).then_some(())?;
-        let [left_source, right_source] = operands.map(|it| it.as_column().map(|it| it.source));
-        if operator == "<>" || left_source == right_source {
-            let [left, right] = operands.map(|it| self.render_group_key(it));
-            return Some(format!("({left} {operator} {right})"));
-        }
-        let [left, right] = operands.map(|it| self.render_expression(it));
-        let pairs = [(&left, &right), (&right, &left)];
-        if data_type != Type::Bytea {
-            let searches = pairs.map(|(column, value)| {
-                render_form_search(column, &format!("(SELECT {value})"), data_type)
-            });
-            // SQLite builds a temporary index only for `=`.
-            return Some(format!(
-                "({left} = {right} COLLATE {LEGACY_TIMESTAMP_COLLATION} AND {})",
-                searches.join(" AND ")
-            ));
-        }
-        let terms = if operands.iter().all(|it| self.is_indexed(it)) {
-            pairs
-                .map(|(column, value)| {
-                    format!("{column} IN (CAST({value} AS BLOB), CAST({value} AS TEXT))")
-                })
-                .join(" AND ")
-        } else {
-            // No collation equates text with a blob, and a join without an index would take quadratic time.
-            let message = format!("a joined legacy bytea column holds text; {CONVERSION_ADVICE}");
-            let error = render_error(SqlState::DATATYPE_MISMATCH, &message);
-            let terms = [operands, [operands[1], operands[0]]].map(|[column, value]| {
-                let [column_test, value_test] = [column, value].map(|it| self.render_text_test(it));
-                let index_test = if self.is_indexed(column) { &column_test } else { "0" };
-                let [column, value] = [column, value].map(|it| self.render_expression(it));
-                // An outer join that finds no match evaluates only the value that it searches for.
-                format!("iif({column_test}, {error}, 1) AND {column} = iif({value_test} OR {index_test}, {error}, {value})")
-            });
-            terms.join(" AND ")
-        };
-        Some(format!("({terms})"))
-    }
-
-    /// Returns the condition that the `bytea` column `value` holds text. A search of its index would skip that.
-    fn render_text_test(&self, value: &Expression) -> String {
-        match value.as_column().filter(|_| self.is_indexed(value)) {
-            Some(column) => {
-                let (table, name) = (
-                    self.render_relation_name(column.source),
-                    self.render_column_name(column),
-                );
-                format!("EXISTS (SELECT 1 FROM {table} WHERE {name} >= '' AND {name} < x'')")
-            }
-            None => format!("typeof({}) = 'text'", self.render_expression(value)),
-        }
-    }
-
     fn is_indexed(&self, value: &Expression) -> bool {
         value.as_column().is_some_and(|column| {
             let mut indexes = self.sources[column.source].relation.indexes.iter();
             indexes.any(|keys| keys.first().is_some_and(|key| key.index == column.index))
         })
     }
-
-    /// Returns conditions that fail if `target` has a key of `tenure_rows` in a form that its index misses.
-    pub(super) fn render_legacy_key_checks(
-        &self,
-        target: SourceId,
-        column_indexes: &[usize],
-    ) -> Vec<String> {
-        let relation = &self.sources[target].relation;
-        let keys = relation.unique_keys.iter().filter(|key| {
-            self.stored_in.is_none()
-                && key
-                    .column_indexes
-                    .iter()
-                    .any(|it| has_legacy_forms(&relation.columns[*it]))
-                && key
-                    .column_indexes
-                    .iter()
-                    .all(|it| column_indexes.contains(it))
-        });
-        Vec::from_iter(keys.map(|key| {
-            let (mut searches, mut equalities) = (Vec::new(), Vec::new());
-            for column in key.column_indexes.iter().map(|it| &relation.columns[*it]) {
-                let name = quote_name(column.get_stored_name());
-                let value = format!("tenure_rows.{name}");
-                let mut forms = list_legacy_forms(&value, column.data_type);
-                equalities.push(format!("tenure_stored.{name} = {value}"));
-                forms.push(value);
-                searches.push(format!("tenure_stored.{name} IN ({})", forms.join(", ")));
-            }
-            let message = format!(
-                "duplicate key value violates unique constraint \"{}\", which has it in a legacy form; {CONVERSION_ADVICE}",
-                key.name
-            );
-            // The index itself handles a key that is also stored in the same form.
-            format!(
-                "CASE (SELECT max({}) FROM {} AS tenure_stored WHERE {}) WHEN 0 THEN {} ELSE 1 END",
-                equalities.join(" AND "),
-                self.render_relation_name(target),
-                searches.join(" AND "),
-                render_error(SqlState::UNIQUE_VIOLATION, &message)
-            )
-        }))
-    }
 }
 
-pub(super) fn has_legacy_forms(column: &Column) -> bool {
-    column.is_legacy
-        && matches!(
-            column.data_type,
-            Type::Bytea | Type::Timestamp(_) | Type::Timestamptz(_)
-        )
-}
-
-fn render_stored_form(sql: &str, data_type: Type) -> String {
+/// The previous release and an export can run the result, so a stored definition may contain it.
+pub(super) fn render_stored_form(sql: &str, data_type: Type) -> String {
+    let conversion = render_conversion(sql, data_type.without_modifier());
     match data_type {
-        Type::Bytea => format!("CAST({sql} AS BLOB)"),
-        _ => format!(
-            "iif(typeof({sql}) = 'text', {}, {sql})",
-            render_conversion(sql, data_type.without_modifier())
-        ),
+        Type::Bytea => format!("iif(typeof({sql}) = 'text', CAST({sql} AS BLOB), {sql})"),
+        Type::Uuid => conversion,
+        _ => format!("iif(typeof({sql}) = 'text', {conversion}, {sql})"),
     }
 }
 
-/// Returns the forms of a value, as expressions over the columns `original` and `stored`.
-fn list_searched_forms(data_type: Type) -> Vec<String> {
-    let mut forms = list_legacy_forms("stored", data_type);
-    forms.extend(["stored", "original"].map(String::from));
+/// Returns the expressions for [`Forms::Listed`] of `value`, which has the stored form of `data_type`.
+fn list_forms(value: &str, data_type: Type) -> Vec<String> {
+    if data_type == Type::Bytea {
+        return vec![value.to_owned(), format!("CAST({value} AS TEXT)")];
+    }
+    let [milliseconds, microseconds] = [23, 26].map(|length| {
+        format!("iif(length({value}) BETWEEN 19 AND {length}, {value} || substr('.000000', length({value}) - 18, {length} - length({value})), {value})")
+    });
+    let mut forms = vec![format!(
+        "iif({value} GLOB '* 00:00:00', substr({value}, 1, 10), {value})"
+    )];
+    for form in [value, &milliseconds, &microseconds] {
+        let iso_form = format!("replace({form}, ' ', 'T')");
+        forms.extend([form.to_owned(), format!("{iso_form} || 'Z'"), iso_form]);
+    }
     forms
 }
 
-/// Returns the condition that `subject` is some form of a value of `query`, which is in parentheses.
-fn render_form_search(subject: &str, query: &str, data_type: Type) -> String {
-    let forms = list_searched_forms(data_type);
+/// Returns the condition that `subject` is a listed form of a value of `query`, which is in parentheses.
+pub(super) fn render_form_search(subject: &str, query: &str, data_type: Type) -> String {
+    let forms = list_forms("stored", data_type);
     let branches = String::from_iter(
         forms
             .iter()
             .enumerate()
             .map(|(index, form)| format!(" WHEN {index} THEN {form}")),
     );
-    // With `OFFSET`, SQLite converts each value only once.
+    // With `OFFSET`, SQLite converts each value only once. The empty term names the column, because a
+    // correlated `WITH` in a view would fail every later rename.
     format!(
-        "({subject} IN (WITH tenure_values(original) AS NOT MATERIALIZED {query} SELECT CASE column1{branches} END \
-         FROM (SELECT original, {} AS stored FROM tenure_values LIMIT -1 OFFSET 0) CROSS JOIN (VALUES {})))",
+        "({subject} IN (SELECT CASE column1{branches} END FROM (SELECT {} AS stored \
+         FROM (SELECT NULL AS original WHERE 0 UNION ALL SELECT * FROM {query}) LIMIT -1 OFFSET 0) CROSS JOIN (VALUES {})))",
         render_stored_form("original", data_type),
         join_list(0..forms.len(), |index| format!("({index})"))
     )

@@ -6,10 +6,11 @@
 mod changes;
 mod expressions;
 mod legacy_forms;
+mod legacy_keys;
 mod queries;
 mod stages;
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 
 use tenure_protocol::{SqlError, SqlState};
 
@@ -17,7 +18,7 @@ pub use self::changes::COUNT_MATCH_FUNCTION;
 pub(crate) use self::expressions::OMITTED_NULL_ORDER;
 pub(crate) use self::queries::Naming;
 use crate::quoting::quote_name;
-use crate::schema::Namespace;
+use crate::schema::{Namespace, Schema};
 use crate::tree::{ColumnReference, ROWID_NAMES, Source, SourceId, Statement};
 
 /// Each level of a tree copies the text of the levels below it. This bounds the sum of those copies,
@@ -26,16 +27,26 @@ const BASE_COPY_LIMIT: usize = 64 << 20;
 const COPY_LIMIT_PER_BYTE: usize = 64;
 
 pub(crate) struct Generator<'a> {
+    schema: Schema<'a>,
     sources: &'a [Source],
     /// The database whose schema will hold the text, as part of a view or trigger.
     stored_in: Option<Namespace>,
     remaining_size: Cell<usize>,
+    /// The first failure, after which the text is discarded.
+    error: OnceCell<SqlError>,
 }
 
 impl<'a> Generator<'a> {
-    pub fn new(sources: &'a [Source], stored_in: Option<Namespace>, source_size: usize) -> Self {
+    pub fn new(
+        schema: Schema<'a>,
+        sources: &'a [Source],
+        stored_in: Option<Namespace>,
+        source_size: usize,
+    ) -> Self {
         Self {
+            schema,
             sources,
+            error: OnceCell::new(),
             stored_in,
             remaining_size: Cell::new(BASE_COPY_LIMIT + COPY_LIMIT_PER_BYTE * source_size),
         }
@@ -44,6 +55,9 @@ impl<'a> Generator<'a> {
     /// Returns the text that `render` produces, unless that exceeded the limit.
     pub fn generate_sql(&self, render: impl FnOnce(&Self) -> String) -> Result<String, SqlError> {
         let sql = render(self);
+        if let Some(error) = self.error.get() {
+            return Err(error.clone());
+        }
         if self.remaining_size.get() == 0 {
             let message = "the statement nests too much text too deeply";
             return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
@@ -53,7 +67,7 @@ impl<'a> Generator<'a> {
 
     pub fn render_statement(&self, statement: &Statement) -> String {
         match statement {
-            Statement::Query(query) => self.render_query(query, Naming::Unnamed),
+            Statement::Query(query) => self.render_query(query, Naming::Result),
             Statement::Change(change) => self.render_change(change),
         }
     }

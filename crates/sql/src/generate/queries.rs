@@ -1,10 +1,7 @@
 //! The text of queries and their `FROM` clauses.
 
-use std::borrow::Cow;
-
 use tenure_protocol::SqlState;
 
-use super::legacy_forms::has_legacy_forms;
 use super::{Generator, append_clause, format_derived_name, join_list};
 use crate::quoting::quote_name;
 use crate::routines::{Routine, Volatility};
@@ -22,6 +19,8 @@ const MAX_MIXED_ROW_COUNT: usize = 100;
 #[derive(Clone, Copy)]
 pub(crate) enum Naming {
     Unnamed,
+    /// No aliases, and the values go to the client, whose encoder accepts every form.
+    Result,
     Positional,
     Declared,
 }
@@ -48,20 +47,10 @@ impl Generator<'_> {
                 }
             }
             QueryBody::SetOperation(operator, operands) => {
-                let operands = [&operands[0], &operands[1]].map(|operand| {
-                    let mut operand = Cow::Borrowed(operand);
-                    // `DISTINCT` converts the legacy columns.
-                    if *operator != "UNION ALL"
-                        && self.stored_in.is_none()
-                        && operand.limit.is_none()
-                        && operand.offset.is_none()
-                        && operand.columns.iter().any(has_legacy_forms)
-                        && let QueryBody::Select(select) = &mut operand.to_mut().body
-                    {
-                        select.is_distinct = true;
-                    }
-                    operand
-                });
+                let naming = match naming {
+                    Naming::Result => Naming::Unnamed,
+                    other => other,
+                };
                 let left = self.render_set_operand(&operands[0], naming, true);
                 let right = self.render_set_operand(&operands[1], Naming::Unnamed, false);
                 format!("{left} {operator} {right}")
@@ -122,12 +111,21 @@ impl Generator<'_> {
 
     fn render_select(&self, query: &Query, select: &Select, naming: Naming) -> String {
         let outputs = join_list(select.outputs.iter().enumerate(), |(index, output)| {
-            let sql = match select.is_distinct {
-                true => self.render_group_key(output),
-                false => self.render_key(output),
+            let is_sorted = || {
+                query
+                    .order
+                    .iter()
+                    .any(|it| it.key.kind == ExpressionKind::Output(index))
             };
+            let sql = output.data_type.collate(match naming {
+                Naming::Result if !select.is_distinct && !is_sorted() => {
+                    self.render_unconverted(output)
+                }
+                Naming::Positional => self.render_join_operand(output),
+                _ => self.render_expression(output),
+            });
             match naming {
-                Naming::Unnamed => sql,
+                Naming::Unnamed | Naming::Result => sql,
                 Naming::Positional => format!("{sql} AS {}", format_derived_name(index)),
                 Naming::Declared => format!("{sql} AS {}", quote_name(&query.columns[index].name)),
             }
@@ -155,7 +153,7 @@ impl Generator<'_> {
             match key.as_constant() {
                 // SQLite would read an integer as a column's position.
                 Some(_) => "NULL".to_owned(),
-                None => self.render_group_key(key),
+                None => self.render_key(key),
             }
         });
         append_clause(&mut sql, "GROUP BY", &keys);

@@ -4,7 +4,7 @@
 //! of those and is among the first `n` such rows by `c`. An index on `(b, c)` serves both scans, so at
 //! most `2n` rows are sorted. Each further stage adds one such scan.
 
-use super::{Generator, append_clause};
+use super::{Generator, append_clause, join_list};
 use crate::quoting::quote_name;
 use crate::tree::{Query, Select, SortKey, SourceId};
 
@@ -26,11 +26,9 @@ impl Generator<'_> {
             self.render_relation_name(source),
             self.render_list(&query.create_row_count()),
         );
-        let keys = self.render_list(
-            order[..starts[starts.len() - 1]]
-                .iter()
-                .map(|term| &term.key),
-        );
+        let keys = join_list(&order[..starts[starts.len() - 1]], |term| {
+            self.render_unconverted(&term.key)
+        });
         let render_scan = |mut conditions: Vec<String>, order: &[SortKey]| {
             conditions.extend(self.render_each(select.filter.as_slice()));
             let mut sql = format!("SELECT {alias}.rowid AS rowid, {keys} FROM {table} AS {alias}");

@@ -112,11 +112,8 @@ impl Resolver<'_> {
     ) -> Result<Expression> {
         let left = self.adapt_flag(left, right.data_type)?;
         let right = self.adapt_flag(right, left.data_type)?;
-        let mut routine = resolve_operator(operator, &[left.data_type, right.data_type])?;
+        let routine = resolve_operator(operator, &[left.data_type, right.data_type])?;
         let operands = self.coerce_arguments(&routine, vec![left, right])?;
-        if let Some(index) = self.find_searched_legacy_column(&operands) {
-            routine.include_legacy_forms(operator, index);
-        }
         let kind = ExpressionKind::Comparison(operator, routine.into());
         Ok(Expression::new(kind, operands, Type::Bool))
     }

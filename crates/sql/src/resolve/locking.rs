@@ -196,7 +196,7 @@ impl Resolver<'_> {
                     select.outputs.append(&mut rowids);
                 }
                 clause.rowid_query =
-                    Some(self.generate_sql(|it| it.render_query(&query, Naming::Unnamed))?);
+                    Some(self.generate_sql(|it| it.render_query(&query, Naming::Result))?);
             }
             self.row_access.locking_clauses.push(clause);
         }

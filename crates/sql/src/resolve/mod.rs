@@ -136,7 +136,8 @@ impl<'a> Resolver<'a> {
 
     /// Returns the text that `render` produces for a tree that this resolver has built.
     pub fn generate_sql(&self, render: impl FnOnce(&Generator<'_>) -> String) -> Result<String> {
-        Generator::new(&self.sources, self.stored_in, self.source_size).generate_sql(render)
+        Generator::new(self.schema, &self.sources, self.stored_in, self.source_size)
+            .generate_sql(render)
     }
 
     pub fn resolve_statement(&mut self, parsed: &DataStatement) -> Result<Statement> {

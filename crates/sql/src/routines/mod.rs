@@ -5,7 +5,6 @@
 
 mod casts;
 mod comparisons;
-mod legacy_forms;
 mod operators;
 mod overloads;
 mod postgres_functions;
@@ -22,7 +21,6 @@ pub use self::casts::{
     parse_number_literal,
 };
 use self::comparisons::IndexRange;
-pub(crate) use self::legacy_forms::list_legacy_forms;
 use self::operators::OPERATORS;
 use self::overloads::{OverloadTable, index_signatures, select_overload};
 use self::postgres_functions::POSTGRES_FUNCTIONS;

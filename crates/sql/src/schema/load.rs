@@ -35,7 +35,13 @@ impl Schema<'_> {
         for object in &objects {
             let relation = match object.kind {
                 ObjectKind::Table => self.load_table(object, &objects)?,
-                ObjectKind::View => self.load_view(object)?,
+                ObjectKind::View => {
+                    let mut view = self.load_view(object)?;
+                    for column in &mut view.columns {
+                        column.set_origin(object.namespace, &object.name, true);
+                    }
+                    view
+                }
                 ObjectKind::Index | ObjectKind::Trigger => continue,
             };
             relations.push(Arc::new(Relation {
@@ -115,7 +121,7 @@ impl Schema<'_> {
         Ok(Relation::from_table(object.namespace, &table, &indexes))
     }
 
-    fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {
+    pub(super) fn load_view(&self, object: &StoredObject) -> Result<Relation, SqlError> {
         let view = ViewDefinition::parse_stored(&object.sql)?;
         let kind = RelationKind::View {
             query_sql: view.query.sql.clone(),

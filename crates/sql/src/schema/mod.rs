@@ -7,6 +7,7 @@
 mod constraint_mode;
 pub(crate) mod definition;
 mod foreign_keys;
+mod forms;
 mod legacy_view;
 mod load;
 mod outdated;
@@ -14,8 +15,8 @@ mod relation;
 mod sequences;
 mod stored_name;
 
-use std::cell::{OnceCell, RefCell};
-use std::collections::{HashMap, HashSet};
+use std::cell::RefCell;
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
 
@@ -24,6 +25,7 @@ use tenure_protocol::SqlError;
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
+pub use self::forms::StoredColumn;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::StoredSequence;
 pub(crate) use self::stored_name::{
@@ -40,6 +42,11 @@ pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
 
+    /// Runs a query over the rows of a table, in the earliest state that a user of the [`SchemaCache`] can see.
+    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+        self.query_rows(sql, &[])
+    }
+
     /// Returning `false` avoids the query that would open the temp database.
     fn has_temp_database(&self) -> bool {
         true
@@ -54,7 +61,8 @@ pub struct SchemaCache {
     relations: RefCell<HashMap<String, Vec<Arc<Relation>>>>,
     /// The objects of the relations that are not loaded yet. `None` while few relations are in use.
     unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
-    outdated_names: OnceCell<HashSet<String>>,
+    outdated: outdated::OutdatedCache,
+    forms: forms::FormCache,
 }
 
 impl SchemaCache {
@@ -139,6 +147,13 @@ impl StoredObject {
     /// Triggers and virtual tables are SQLite's own syntax, so their names are always legacy names.
     pub fn is_legacy(&self) -> bool {
         self.find_marker().is_none()
+    }
+
+    /// Returns whether the translator wrote this trigger, with or without a marker.
+    pub(crate) fn is_generated_trigger(&self) -> bool {
+        self.sql.starts_with("CREATE TRIGGER \"")
+            && self.sql.contains(" BEGIN\n  ")
+            && self.sql.ends_with(";\nEND")
     }
 
     fn find_marker(&self) -> Option<Marker> {

@@ -3,55 +3,127 @@
 //! That text cannot be replaced: a trigger of that build has no source, and a view's source can have
 //! another meaning by now. So a statement that uses one is refused.
 
-use std::collections::HashSet;
+use std::cell::{OnceCell, RefCell};
+use std::collections::{BTreeSet, HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
 use super::definition::{TriggerDefinition, ViewDefinition};
-use super::{ObjectKind, Schema};
+use super::{ObjectKind, Schema, StoredObject};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::lexer::{Kind, Lexer, Token};
+use crate::quoting::unquote_text;
+
+#[derive(Default)]
+pub(super) struct OutdatedCache {
+    /// The views and triggers that an earlier build generated, by name.
+    candidates: OnceCell<HashMap<String, Vec<StoredObject>>>,
+    valid_names: RefCell<HashSet<String>>,
+}
 
 impl Schema<'_> {
     /// Fails if `name`, which a statement uses as a view or trigger, is outdated.
     pub fn check_stored_query(&self, name: &str) -> Result<(), SqlError> {
-        let names = match self.cache.outdated_names.get() {
-            Some(names) => names,
+        let cache = &self.cache.outdated;
+        let candidates = match cache.candidates.get() {
+            Some(candidates) => candidates,
             None => {
                 // Another request may load them while this one is suspended.
-                let names = self.list_outdated_names()?;
-                self.cache.outdated_names.get_or_init(|| names)
+                let candidates = self.list_outdated_candidates()?;
+                cache.candidates.get_or_init(|| candidates)
             }
         };
-        match names.contains(name) {
-            false => Ok(()),
-            true => Err(create_unsupported_error(
-                &format!("using \"{name}\", which an earlier version translated incorrectly,"),
-                "Drop that view or trigger, and create it again.",
-            )),
-        }
-    }
-
-    fn list_outdated_names(&self) -> Result<HashSet<String>, SqlError> {
-        let mut names = HashSet::new();
-        for object in self.list_objects("type IN ('view', 'trigger')", &[])? {
+        let Some(objects) = candidates
+            .get(name)
+            .filter(|_| !cache.valid_names.borrow().contains(name))
+        else {
+            return Ok(());
+        };
+        for object in objects {
             let is_outdated = match object.kind {
                 ObjectKind::View => is_outdated_view(&object.sql),
                 _ => self.is_outdated_trigger(&object.sql)?,
             };
-            names.extend(is_outdated.then_some(object.name));
+            if is_outdated || self.compares_other_forms(object)? {
+                return Err(create_unsupported_error(
+                    &format!("using \"{name}\", which an earlier version translated incorrectly,"),
+                    "Drop that view or trigger, and create it again.",
+                ));
+            }
         }
-        Ok(names)
+        cache.valid_names.borrow_mut().insert(name.to_owned());
+        Ok(())
+    }
+
+    fn list_outdated_candidates(&self) -> Result<HashMap<String, Vec<StoredObject>>, SqlError> {
+        let mut candidates = HashMap::<_, Vec<_>>::new();
+        for object in self.list_objects("type IN ('view', 'trigger')", &[])? {
+            let is_candidate = match object.kind {
+                ObjectKind::View => ViewDefinition::parse_stored(&object.sql)
+                    .is_ok_and(|view| view.column_types.is_some() && view.revision == 0),
+                _ => {
+                    object.is_generated_trigger()
+                        && TriggerDefinition::parse_stored(&object.sql).is_none()
+                }
+            };
+            if is_candidate {
+                candidates
+                    .entry(object.name.clone())
+                    .or_default()
+                    .push(object);
+            }
+        }
+        Ok(candidates)
+    }
+
+    /// Returns whether `object` may compare a legacy column that has other forms, without converting it.
+    fn compares_other_forms(&self, object: &StoredObject) -> Result<bool, SqlError> {
+        if !self.has_legacy_relation()? {
+            return Ok(false);
+        }
+        let tokens = Vec::from_iter(Lexer::for_stored(&object.sql));
+        let may_compare_outputs = tokens.array_windows().any(|[first, second]| {
+            first.is_any(&[
+                "DISTINCT",
+                "INTERSECT",
+                "EXCEPT",
+                "BY",
+                "min",
+                "max",
+                "nullif",
+            ]) || first.matches_text("UNION") && !second.matches_text("ALL")
+                || first.text == "(" && second.is_any(&["SELECT", "VALUES"])
+        });
+        // Every generated operator has parentheses, so a reference outside them, or directly in a row, is a copy.
+        let (mut names, mut are_rows) = (BTreeSet::new(), Vec::new());
+        let mut is_in_values = false;
+        for [previous, token] in tokens.array_windows() {
+            match token.text {
+                "VALUES" => is_in_values = true,
+                ";" | "ON" => is_in_values = false,
+                "(" => are_rows.push(is_in_values && are_rows.is_empty()),
+                ")" => drop(are_rows.pop()),
+                _ if previous.text == "."
+                    && (may_compare_outputs || are_rows.last() == Some(&false)) =>
+                {
+                    let rest = &object.sql[token.get_end_offset()..];
+                    if !rest.starts_with(" IS NULL)") && !rest.starts_with(" IS NOT NULL)") {
+                        names.insert(unquote_text(token.text));
+                    }
+                }
+                _ => {}
+            }
+        }
+        for name in names {
+            if self.may_read_other_forms(object, &name)? {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 
     fn is_outdated_trigger(&self, sql: &str) -> Result<bool, SqlError> {
-        if !sql.starts_with("CREATE TRIGGER \"")
-            || !sql.contains(" BEGIN\n  ")
-            || TriggerDefinition::parse_stored(sql).is_some()
-        {
-            return Ok(false);
-        }
         let mut cursor = Cursor::for_stored(sql);
         while cursor.advance().is_some() {
             if cursor.accept("INSERT INTO")
@@ -70,10 +142,8 @@ impl Schema<'_> {
 
 fn is_outdated_view(sql: &str) -> bool {
     ViewDefinition::parse_stored(sql).is_ok_and(|view| {
-        view.column_types.is_some()
-            && view.revision == 0
-            && (has_outdated_text(&view.query.sql)
-                || view.query.source.is_some_and(|it| has_corrected_form(&it)))
+        has_outdated_text(&view.query.sql)
+            || view.query.source.is_some_and(|it| has_corrected_form(&it))
     })
 }
 

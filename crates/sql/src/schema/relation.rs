@@ -1,10 +1,13 @@
 //! A table or view with its columns and keys.
 
+use std::sync::Arc;
+
 use super::definition::{
     Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename, TableDefinition,
 };
-use super::{Namespace, matches_name, split_stored_name};
+use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::identifier::{Identifier, LookupName};
+use crate::portable::list_readable_names;
 use crate::types::Type;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,8 +24,6 @@ pub struct Relation {
     pub unique_keys: Vec<UniqueKey>,
     /// The leading plain columns of each index that is not partial.
     pub indexes: Vec<Vec<IndexColumn>>,
-    /// The condition of each partial index, in SQLite's dialect.
-    pub index_predicates: Vec<String>,
     pub has_rowid: bool,
     pub has_triggers: bool,
 }
@@ -48,6 +49,10 @@ pub struct Column {
     pub data_type: Type,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
+    /// Present if the column may hold a value in another form than the stored form of `data_type`.
+    pub origin: Option<Arc<StoredColumn>>,
+    /// It has an `origin`, and an index names it or it belongs to a view.
+    pub is_indexed: bool,
     pub is_not_null: bool,
     /// An operand in SQLite's dialect.
     pub default_sql: Option<String>,
@@ -83,6 +88,10 @@ pub struct UniqueKey {
     pub is_primary: bool,
     /// Empty for a partial index and for one with an expression.
     pub column_indexes: Vec<usize>,
+    /// Like `column_indexes`, but also for a partial index.
+    pub plain_column_indexes: Vec<usize>,
+    /// The condition of a partial index, in SQLite's dialect.
+    pub predicate_sql: Option<String>,
     /// What follows `ON CONFLICT` to name this key in SQLite.
     pub target_sql: String,
 }
@@ -102,6 +111,8 @@ impl Column {
             data_type,
             is_legacy: false,
             ignores_case: false,
+            origin: None,
+            is_indexed: false,
             is_not_null: false,
             default_sql: None,
             generation: Generation::None,
@@ -119,6 +130,17 @@ impl Column {
             ignores_case: name.ignores_case,
             ..Self::new(name.text, data_type)
         }
+    }
+
+    pub(super) fn set_origin(
+        &mut self,
+        namespace: Namespace,
+        relation_name: &str,
+        is_indexed: bool,
+    ) {
+        self.origin =
+            StoredColumn::new(namespace, relation_name, &self.name, self.data_type).map(Arc::new);
+        self.is_indexed = is_indexed && self.origin.is_some();
     }
 
     /// Returns the name by which SQLite knows the column.
@@ -161,7 +183,6 @@ impl Relation {
             columns,
             unique_keys: Vec::new(),
             indexes: Vec::new(),
-            index_predicates: Vec::new(),
             has_rowid: false,
             has_triggers: false,
         }
@@ -176,6 +197,14 @@ impl Relation {
             name: index.name.clone(),
             is_primary: index.constraint == Some(KeyKind::Primary),
             column_indexes: index.find_key_columns(table).unwrap_or_default(),
+            plain_column_indexes: Option::from_iter(
+                index
+                    .keys
+                    .iter()
+                    .map(|key| table.find_stored_column(key.get_column_name()?)),
+            )
+            .unwrap_or_default(),
+            predicate_sql: index.predicate.as_ref().map(|it| it.sql.clone()),
             target_sql: index.render_target(),
         };
         let find_column = |key: &IndexKey| {
@@ -188,25 +217,28 @@ impl Relation {
         };
         let constraint_indexes = table.list_constraint_indexes();
         let indexes = constraint_indexes.iter().chain(indexes);
+        let mut columns = list_columns(table);
+        if columns.iter().any(|it| it.is_legacy) {
+            let indexed_names = list_readable_names(&String::from_iter(
+                indexes.clone().map(|it| it.render_target() + "\n"),
+            ));
+            for column in columns.iter_mut().filter(|it| it.is_legacy) {
+                column.set_origin(
+                    namespace,
+                    &table.name,
+                    indexed_names.contains(&column.name.to_ascii_lowercase()),
+                );
+            }
+        }
         Self {
             is_legacy: table.is_legacy,
             ignores_case: table.ignores_case,
             indexes: (indexes.clone().filter(|index| index.predicate.is_none()))
                 .map(|index| index.keys.iter().map_while(find_column).collect())
                 .collect(),
-            index_predicates: Vec::from_iter(
-                indexes
-                    .clone()
-                    .filter_map(|it| Some(it.predicate.as_ref()?.sql.clone())),
-            ),
             unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
             has_rowid: table.has_rowid,
-            ..Self::new(
-                namespace,
-                &table.name,
-                RelationKind::Table,
-                list_columns(table),
-            )
+            ..Self::new(namespace, &table.name, RelationKind::Table, columns)
         }
     }
 

@@ -9,6 +9,7 @@ mod definitions;
 mod dialect;
 mod errors;
 mod inference;
+mod legacy_forms;
 mod plans;
 mod portable;
 mod results;

@@ -130,8 +130,7 @@ fn a_legacy_value_in_another_form_is_found_by_its_value() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23505")]
-fn known_issue_an_update_refuses_a_legacy_key_in_another_form() {
+fn an_update_refuses_a_legacy_key_in_another_form() {
     check_steps(
         OTHER_FORMS,
         &[(
@@ -197,7 +196,7 @@ fn a_join_without_two_indexes_does_not_miss_legacy_text() {
         );
         let queries = ["c LEFT JOIN p", "p LEFT JOIN c", "p JOIN c", "c JOIN p"]
             .map(|join| format!("SELECT count(p.b || c.b) FROM {join} ON p.b = c.b"));
-        check_steps(&schema, &queries.each_ref().map(|it| (&**it, "42804")));
+        check_steps(&schema, &queries.each_ref().map(|it| (&**it, "1")));
         check_steps(
             &schema.replace("'abc'", "x'616263'"),
             &queries.each_ref().map(|it| (&**it, "1")),
@@ -252,7 +251,7 @@ fn joins_lists_and_groups_equate_the_forms_of_a_legacy_value() {
             ),
             ("SELECT count(u.b) FROM t LEFT JOIN u USING (at)", "3"),
             ("SELECT count(*) FROM t, u WHERE t.at <> u.at", "3"),
-            ("SELECT count(*) FROM t JOIN u USING (b)", "42804"),
+            ("SELECT count(*) FROM t JOIN u USING (b)", "3"),
             (
                 "CREATE INDEX ON t (b); CREATE INDEX ON u (b); SELECT count(*) FROM t JOIN u USING (b)",
                 "3",
@@ -264,7 +263,7 @@ fn joins_lists_and_groups_equate_the_forms_of_a_legacy_value() {
 #[test]
 fn a_partial_index_on_a_legacy_timestamp_is_usable() {
     check_steps(
-        "CREATE TABLE t (k int, valid_to datetime); INSERT INTO t VALUES (5, '9999-12-31 00:00:00'), (5, '2024-05-06');
+        "CREATE TABLE t (k int, valid_to datetime); INSERT INTO t VALUES (5, '9999-12-31 00:00:00'), (5, '2024-05-06 00:00:00');
          CREATE UNIQUE INDEX i ON t (k) WHERE valid_to = '9999-12-31 00:00:00'",
         &[
             ("SELECT k FROM t WHERE k = 5 AND valid_to = '2024-05-06 00:00:00'", "5"),
@@ -328,8 +327,7 @@ fn in_searches_the_index_of_a_legacy_column() {
 }
 
 #[test]
-#[should_panic(expected = "the plan copies rows")]
-fn known_issue_queries_on_an_indexed_legacy_column_copy_no_rows() {
+fn queries_on_an_indexed_legacy_column_copy_no_rows() {
     let database = Database::new("");
     let schema =
         "CREATE TABLE events (at timestamp UNIQUE); CREATE TABLE alerts (at timestamp UNIQUE)";

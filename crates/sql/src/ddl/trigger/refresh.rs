@@ -125,10 +125,7 @@ fn pair_columns<'a>(
 fn find_outdated_part(trigger: &StoredObject, old: &Relation, new: &Relation) -> Option<String> {
     let sql = &trigger.sql;
     // A legacy trigger has SQLite's meaning, and SQLite looks everything up when it runs.
-    let is_generated = sql.starts_with("CREATE TRIGGER \"")
-        && sql.contains(" BEGIN\n  ")
-        && sql.ends_with(";\nEND");
-    if !is_generated {
+    if !trigger.is_generated_trigger() {
         return None;
     }
     let is_written = [

@@ -77,6 +77,21 @@ pub(in crate::ddl) fn record_rename(
     relation: &Relation,
     column_names: Option<(&str, &str)>,
 ) -> Result<(), SqlError> {
+    // The script has not run yet, so `sqlite_schema` has the old names.
+    let relation = &mut relation.clone();
+    for origin in relation
+        .columns
+        .iter_mut()
+        .filter_map(|it| it.origin.as_mut())
+    {
+        let origin = std::sync::Arc::make_mut(origin);
+        origin.relation_name = table.name.to_ascii_lowercase();
+        if let Some((name, _)) =
+            column_names.filter(|(_, it)| it.eq_ignore_ascii_case(&origin.name))
+        {
+            origin.name = name.to_ascii_lowercase();
+        }
+    }
     for trigger in list_dependents(script.schema, ObjectKind::Trigger, table)? {
         let Some(old) = TriggerDefinition::parse_stored(&trigger.sql) else {
             continue;

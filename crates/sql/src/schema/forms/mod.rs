@@ -1,0 +1,127 @@
+//! Determines whether a legacy column can hold a value in another form than the stored form of its type.
+//!
+//! Translated statements write only stored forms. So if no row has another form, and no default or trigger
+//! can write one, the column keeps that property and needs no conversion.
+
+mod writers;
+
+use std::cell::{OnceCell, RefCell};
+use std::collections::{HashMap, HashSet};
+
+use tenure_protocol::SqlError;
+
+use self::writers::Definitions;
+use super::{Namespace, Schema, StoredObject};
+use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms};
+use crate::quoting::quote_name;
+use crate::types::Type;
+
+/// A column of a table or view, by its lowercase names in `sqlite_schema`.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct StoredColumn {
+    pub(crate) namespace: Namespace,
+    pub(crate) relation_name: String,
+    pub(crate) name: String,
+    pub(crate) data_type: Type,
+}
+
+impl StoredColumn {
+    /// Returns `None` if each value of `data_type` has one form.
+    pub(crate) fn new(
+        namespace: Namespace,
+        relation_name: &str,
+        name: &str,
+        data_type: Type,
+    ) -> Option<Self> {
+        (data_type.is_temporal() || matches!(data_type, Type::Bytea | Type::Uuid | Type::Bool))
+            .then(|| Self {
+                namespace,
+                relation_name: relation_name.to_ascii_lowercase(),
+                name: name.to_ascii_lowercase(),
+                data_type: data_type.without_modifier(),
+            })
+    }
+}
+
+#[derive(Default)]
+pub(super) struct FormCache {
+    definitions: OnceCell<Definitions>,
+    forms: RefCell<HashMap<StoredColumn, Forms>>,
+}
+
+impl Schema<'_> {
+    /// Returns the forms that `column` holds or can get. The first call scans it, and each column that it copies.
+    pub(crate) fn find_forms(&self, column: &StoredColumn) -> Result<Forms, SqlError> {
+        let cache = &self.cache.forms.forms;
+        if let Some(forms) = cache.borrow().get(column) {
+            return Ok(*forms);
+        }
+        let definitions = self.get_definitions()?;
+        let (mut pending, mut visited) = (vec![column.clone()], HashSet::new());
+        let mut forms = Forms::Stored;
+        while let Some(source) = pending.pop().filter(|_| forms != Forms::Arbitrary) {
+            if visited.insert(source.clone()) {
+                forms = forms.max(definitions.classify_writers(&source, &mut pending));
+                if forms != Forms::Arbitrary && definitions.is_table_column(&source) {
+                    forms = forms.max(self.scan_column(&source)?);
+                }
+            }
+        }
+        cache.borrow_mut().insert(column.clone(), forms);
+        Ok(forms)
+    }
+
+    /// Returns whether a column called `name`, of a relation that `object` names, can hold another form.
+    pub(super) fn may_read_other_forms(
+        &self,
+        object: &StoredObject,
+        name: &str,
+    ) -> Result<bool, SqlError> {
+        for (_, column) in self.get_definitions()?.list_named_columns(object, name) {
+            if let Some(column) = column
+                && self.find_forms(&column)? != Forms::Stored
+            {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    pub(super) fn has_legacy_relation(&self) -> Result<bool, SqlError> {
+        Ok(!self.get_definitions()?.is_empty())
+    }
+
+    fn get_definitions(&self) -> Result<&Definitions, SqlError> {
+        let cell = &self.cache.forms.definitions;
+        if let Some(definitions) = cell.get() {
+            return Ok(definitions);
+        }
+        // Another request may load them while this one is suspended.
+        let mut definitions = Definitions::new(self.list_objects("type <> 'index'", &[])?);
+        for view in self
+            .list_objects("type = 'view'", &[])?
+            .iter()
+            .filter(|it| it.is_legacy())
+        {
+            match self.load_view(view) {
+                // SQLite keeps a view whose table or function is missing.
+                Err(error) if error.state.as_str().starts_with("42") => {}
+                result => definitions.legacy_views.push(result?),
+            }
+        }
+        Ok(cell.get_or_init(|| definitions))
+    }
+
+    fn scan_column(&self, column: &StoredColumn) -> Result<Forms, SqlError> {
+        let sql = format!(
+            "SELECT ifnull(max({CLASSIFY_FORM_FUNCTION}({}, {})), 0) FROM {}.{}",
+            quote_name(&column.name),
+            column.data_type.get_code(),
+            column.namespace.get_sqlite_name(),
+            quote_name(&column.relation_name)
+        );
+        Ok(Forms::from_code(
+            self.source.scan_table(&sql)?[0][0].get_integer()?,
+        ))
+    }
+}

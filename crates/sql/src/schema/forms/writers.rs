@@ -1,0 +1,530 @@
+//! Finds the forms that defaults, triggers, foreign key actions and views can give a column.
+//!
+//! Whatever is not recognized counts as [`Forms::Arbitrary`], which is slower but never wrong.
+
+use std::cell::OnceCell;
+use std::collections::{BTreeSet, HashMap};
+
+use super::StoredColumn;
+use crate::cursor::Cursor;
+use crate::functions::{Forms, classify_form};
+use crate::lexer::{Kind, Lexer};
+use crate::portable::list_readable_names;
+use crate::quoting::{quote_name, unquote_text};
+use crate::schema::definition::{
+    ConstraintKind, TableDefinition, TriggerDefinition, ViewDefinition,
+};
+use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
+use crate::types::Type;
+
+/// The conversions of `strftime` with a fixed width, and a result of each.
+const TIME_FIELDS: [(&str, &str); 9] = [
+    ("%F", "%Y-%m-%d"),
+    ("%T", "%H:%M:%S"),
+    ("%Y", "2024"),
+    ("%m", "05"),
+    ("%d", "06"),
+    ("%H", "07"),
+    ("%M", "08"),
+    ("%S", "09"),
+    ("%f", "09.500"),
+];
+
+/// A table or view, and the table's definition once it is parsed.
+type LazyDefinition = (StoredObject, OnceCell<Option<TableDefinition>>);
+
+/// The tables, views and triggers of a schema. It is empty if no relation is legacy.
+#[derive(Default)]
+pub(super) struct Definitions {
+    /// By lowercase name.
+    relations: HashMap<(Namespace, String), LazyDefinition>,
+    triggers: Vec<StoredObject>,
+    /// Their definitions have no column types.
+    pub legacy_views: Vec<Relation>,
+}
+
+/// Classifies the expressions of one definition that yield values for `target`.
+struct Classifier<'a> {
+    definitions: &'a Definitions,
+    object: &'a StoredObject,
+    target: &'a StoredColumn,
+    /// Receives the columns whose values are copied.
+    sources: &'a mut Vec<StoredColumn>,
+}
+
+impl Definitions {
+    pub fn new(objects: Vec<StoredObject>) -> Self {
+        let (triggers, relations): (Vec<_>, Vec<_>) = objects
+            .into_iter()
+            .partition(|it| it.kind == ObjectKind::Trigger);
+        if !relations
+            .iter()
+            .any(|it| it.is_legacy() && !it.name.starts_with("sqlite_"))
+        {
+            return Self::default();
+        }
+        let entries = relations.into_iter().map(|it| {
+            (
+                (it.namespace, it.name.to_ascii_lowercase()),
+                (it, OnceCell::new()),
+            )
+        });
+        Self {
+            relations: entries.collect(),
+            triggers,
+            legacy_views: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.relations.is_empty()
+    }
+
+    fn find_relation(
+        &self,
+        namespace: Namespace,
+        name: &str,
+    ) -> Option<(&StoredObject, Option<&TableDefinition>)> {
+        let (object, table) = self
+            .relations
+            .get(&(namespace, name.to_ascii_lowercase()))?;
+        let table = table.get_or_init(|| TableDefinition::parse_stored(&object.sql).ok().flatten());
+        Some((object, table.as_ref()))
+    }
+
+    pub fn is_table_column(&self, column: &StoredColumn) -> bool {
+        (self.find_relation(column.namespace, &column.relation_name))
+            .is_some_and(|(_, table)| table.is_some())
+    }
+
+    /// Returns the other relations whose names occur in `object`.
+    fn list_relations(
+        &self,
+        object: &StoredObject,
+    ) -> Vec<(&StoredObject, Option<&TableDefinition>)> {
+        let mut relations = Vec::new();
+        for name in list_readable_names(&object.sql) {
+            relations.extend(self.find_relation(Namespace::Main, &name));
+            if object.namespace == Namespace::Temp {
+                relations.extend(self.find_relation(Namespace::Temp, &name));
+            }
+        }
+        relations.retain(|(it, _)| it.kind != ObjectKind::View || *it != object);
+        relations
+    }
+
+    /// Returns the type of each column that `name` may denote in `object`, and the column if it may have other forms.
+    pub fn list_named_columns(
+        &self,
+        object: &StoredObject,
+        name: &str,
+    ) -> Vec<(Type, Option<StoredColumn>)> {
+        let relations = self.list_relations(object).into_iter();
+        Vec::from_iter(relations.filter_map(|(relation, table)| {
+            let mut legacy_views = self.legacy_views.iter();
+            let (data_type, is_legacy) = if let Some(table) = table {
+                let column = &table.columns[table.find_stored_column(name)?];
+                (column.data_type, column.is_legacy)
+            } else if let Some(view) = legacy_views
+                .find(|it| it.name == relation.name && it.namespace == relation.namespace)
+            {
+                (view.columns[view.find_column(name)?].data_type, true)
+            } else if let Ok(ViewDefinition {
+                column_names,
+                column_types: Some(types),
+                ..
+            }) = ViewDefinition::parse_stored(&relation.sql)
+            {
+                (
+                    *types.get(
+                        column_names
+                            .iter()
+                            .position(|it| it.eq_ignore_ascii_case(name))?,
+                    )?,
+                    true,
+                )
+            } else {
+                list_readable_names(&relation.sql)
+                    .contains(&name.to_ascii_lowercase())
+                    .then_some((Type::Any, false))?
+            };
+            let column = StoredColumn::new(relation.namespace, &relation.name, name, data_type);
+            Some((data_type, column.filter(|_| is_legacy)))
+        }))
+    }
+
+    /// Returns the forms that definitions compute for `target`, and adds the columns that they copy to `sources`.
+    pub fn classify_writers(
+        &self,
+        target: &StoredColumn,
+        sources: &mut Vec<StoredColumn>,
+    ) -> Forms {
+        if self.is_empty() {
+            return Forms::Stored;
+        }
+        let Some((object, table)) = self.find_relation(target.namespace, &target.relation_name)
+        else {
+            return Forms::Arbitrary;
+        };
+        let mut classifier = Classifier {
+            definitions: self,
+            object,
+            target,
+            sources,
+        };
+        match table {
+            Some(table) => classifier.classify_table(table),
+            None => classifier.classify_view(),
+        }
+        .unwrap_or(Forms::Arbitrary)
+    }
+}
+
+impl Classifier<'_> {
+    fn classify_table(&mut self, table: &TableDefinition) -> Option<Forms> {
+        let column = &table.columns[table.find_stored_column(&self.target.name)?];
+        let expressions = column.default.iter().chain(&column.generated);
+        let mut forms = self.classify_each(
+            expressions
+                .filter(|it| it.source.is_none())
+                .map(|it| &*it.sql),
+        )?;
+        for constraint in &table.constraints {
+            if let ConstraintKind::Foreign(key) = &constraint.kind
+                && key.on_update == "CASCADE"
+                && let Some(index) = key
+                    .columns
+                    .iter()
+                    .position(|it| it.eq_ignore_ascii_case(&column.name))
+                && let Some((parent, Some(definition))) = self
+                    .definitions
+                    .find_relation(self.target.namespace, &key.parent)
+            {
+                let name = match key.parent_columns.get(index) {
+                    Some(name) => name,
+                    None => definition
+                        .get_primary_key()?
+                        .columns
+                        .get(index)?
+                        .get_column_name()?,
+                };
+                self.object = parent;
+                forms = forms.max(self.classify_reference(name)?);
+            }
+        }
+        for trigger in &self.definitions.triggers {
+            self.object = trigger;
+            forms = forms.max(self.classify_trigger(table)?);
+        }
+        Some(forms)
+    }
+
+    fn classify_trigger(&mut self, table: &TableDefinition) -> Option<Forms> {
+        let (mut cursor, mut forms) = (Cursor::for_stored(&self.object.sql), Forms::Stored);
+        let mut is_target = false;
+        while let Some(token) = cursor.advance() {
+            let mut rest = cursor.clone();
+            if token.is_any(&["INTO", "UPDATE"]) && !rest.is_at("SET") {
+                if rest.accept("OR") {
+                    rest.advance();
+                }
+                is_target = rest.take_name().ok()?.eq_ignore_ascii_case(&table.name);
+            }
+            if !is_target || !token.is_any(&["INTO", "SET"]) {
+                continue;
+            }
+            if TriggerDefinition::parse_stored(&self.object.sql).is_some() {
+                return Some(Forms::Stored);
+            } else if self.object.is_generated_trigger() {
+                return Some(self.add_copied_columns());
+            }
+            let values = match token.matches_text("SET") {
+                true => self.list_assigned_values(&mut rest)?,
+                false => self.list_inserted_values(&mut rest, table)?,
+            };
+            forms = forms.max(self.classify_each(values.iter().map(String::as_str))?);
+        }
+        Some(forms)
+    }
+
+    /// The generated text of an earlier release yields another form only by copying a column.
+    fn add_copied_columns(&mut self) -> Forms {
+        let tokens = Vec::from_iter(Lexer::for_stored(&self.object.sql));
+        let references = tokens.array_windows().filter(|[dot, _]| dot.text == ".");
+        for name in BTreeSet::from_iter(references.map(|[_, name]| unquote_text(name.text))) {
+            let columns = self
+                .definitions
+                .list_named_columns(self.object, &name)
+                .into_iter();
+            let columns =
+                columns.filter(|(data_type, _)| has_same_form(*data_type, self.target.data_type));
+            self.sources
+                .extend(columns.filter_map(|(_, column)| column));
+        }
+        Forms::Stored
+    }
+
+    fn list_assigned_values(&self, cursor: &mut Cursor<'_>) -> Option<Vec<String>> {
+        let mut values = Vec::new();
+        loop {
+            let names = cursor.take_until(&["=", "=="]).ok()?;
+            cursor.advance();
+            let value = take_value(cursor)?;
+            if list_readable_names(names).contains(&self.target.name) {
+                values.push(value.to_owned());
+            }
+            if !cursor.accept(",") {
+                return Some(values);
+            }
+        }
+    }
+
+    fn list_inserted_values(
+        &self,
+        cursor: &mut Cursor<'_>,
+        table: &TableDefinition,
+    ) -> Option<Vec<String>> {
+        let mut names = cursor.take_optional_list(Cursor::take_name).ok()?;
+        if names.is_empty() {
+            names.extend(
+                table
+                    .columns
+                    .iter()
+                    .filter(|it| it.generated.is_none())
+                    .map(|it| it.name.clone()),
+            );
+        }
+        let Some(index) = names
+            .iter()
+            .position(|it| it.eq_ignore_ascii_case(&self.target.name))
+        else {
+            return Some(Vec::new());
+        };
+        let rows = self.take_output_lists(cursor)?;
+        rows.into_iter()
+            .map(|row| row.into_iter().nth(index))
+            .collect()
+    }
+
+    /// Consumes a query, and returns the outputs of each of its terms and of each row of `VALUES`.
+    fn take_output_lists(&self, cursor: &mut Cursor<'_>) -> Option<Vec<Vec<String>>> {
+        let mut lists = Vec::new();
+        loop {
+            if cursor.accept("VALUES") {
+                let take_field =
+                    |cursor: &mut Cursor<'_>| cursor.take_until(&[",", ")"]).map(str::to_owned);
+                lists.extend(
+                    cursor
+                        .take_list(|it| it.take_optional_list(take_field))
+                        .ok()?,
+                );
+            } else {
+                cursor.expect("SELECT").ok()?;
+                cursor.accept_any(&["DISTINCT", "ALL"]);
+                let mut outputs = Vec::new();
+                while outputs.is_empty() || cursor.accept(",") {
+                    match take_value(cursor)? {
+                        star if star.ends_with('*') => {
+                            outputs.extend(self.expand_star(star, cursor.clone())?)
+                        }
+                        output => outputs.push(output.to_owned()),
+                    }
+                }
+                lists.push(outputs);
+            }
+            let _ = cursor.take_until(&["UNION", "INTERSECT", "EXCEPT", ";"]);
+            if !cursor.accept_any(&["UNION ALL", "UNION", "INTERSECT", "EXCEPT"]) {
+                return Some(lists);
+            }
+        }
+    }
+
+    /// Returns the quoted columns of `star`, if it covers only the first table of the next `FROM` clause.
+    fn expand_star(&self, star: &str, mut cursor: Cursor<'_>) -> Option<Vec<String>> {
+        let _ = cursor.take_until(&["FROM"]);
+        cursor.advance();
+        let name = cursor.take_name().ok()?;
+        let table = self.definitions.find_relation(Namespace::Main, &name)?.1?;
+        let is_only_table = match Cursor::for_stored(star).take_name() {
+            Ok(qualifier) => {
+                cursor.accept("AS");
+                qualifier == name || cursor.take_name().ok()? == qualifier
+            }
+            Err(_) => {
+                let _ = cursor.take_until(&[",", "JOIN", "WHERE", "GROUP", "ORDER", "UNION", ";"]);
+                !cursor.accept_any(&[",", "JOIN"])
+            }
+        };
+        is_only_table.then(|| {
+            table
+                .columns
+                .iter()
+                .map(|it| quote_name(&it.name))
+                .collect()
+        })
+    }
+
+    fn classify_view(&mut self) -> Option<Forms> {
+        let view = ViewDefinition::parse_stored(&self.object.sql).ok()?;
+        if view.revision > 0 {
+            return Some(Forms::Stored);
+        } else if view.column_types.is_some() {
+            return Some(self.add_copied_columns());
+        }
+        let lists = self.take_output_lists(&mut Cursor::for_stored(&view.query.sql))?;
+        let index = match &view.column_names[..] {
+            [] => lists[0].iter().position(|output| {
+                (Lexer::for_stored(output).last())
+                    .is_some_and(|it| unquote_text(it.text).eq_ignore_ascii_case(&self.target.name))
+            }),
+            names => names
+                .iter()
+                .position(|it| it.eq_ignore_ascii_case(&self.target.name)),
+        }?;
+        self.classify_each(
+            lists
+                .iter()
+                .filter_map(|it| it.get(index).map(String::as_str)),
+        )
+    }
+
+    fn classify_each<'s>(&mut self, values: impl IntoIterator<Item = &'s str>) -> Option<Forms> {
+        let (mut pending, mut forms) = (Vec::from_iter(values), Forms::Stored);
+        while let Some(sql) = pending.pop() {
+            forms = forms.max(self.classify_value(sql, &mut pending)?);
+        }
+        Some(forms)
+    }
+
+    /// `sql` is an expression with an optional alias. Adds the operands that it may return to `branches`.
+    fn classify_value<'s>(&mut self, sql: &'s str, branches: &mut Vec<&'s str>) -> Option<Forms> {
+        let mut cursor = Cursor::for_stored(sql);
+        let mut head = cursor.take_if(|it| it.text != "(").ok();
+        while cursor.accept(".") {
+            head = cursor.advance();
+        }
+        if head.is_some_and(|it| it.matches_text("CASE")) {
+            (Lexer::for_stored(sql)
+                .filter(|it| it.is_any(&["CASE", "END"]))
+                .count()
+                == 2)
+                .then_some(())?;
+            while !cursor.accept("END") {
+                let _ = cursor.take_until(&["THEN", "ELSE"]);
+                cursor.advance()?;
+                branches.push(cursor.take_until(&["WHEN", "ELSE", "END"]).ok()?);
+            }
+            head = None;
+        }
+        let is_call = cursor.is_at("(");
+        let arguments = cursor
+            .take_optional_list(|it| it.take_until(&[",", ")"]))
+            .ok()?;
+        cursor.accept("AS");
+        let _ = cursor.take_if(|it| it.is_name());
+        cursor.expect_end().ok()?;
+        let Some(head) = head else {
+            branches.extend(arguments);
+            return Some(Forms::Stored);
+        };
+        let data_type = self.target.data_type;
+        let seconds = if sql.to_ascii_lowercase().contains("subsec") {
+            "%f"
+        } else {
+            "%S"
+        };
+        let format = match (head.kind, &*head.text.to_ascii_lowercase(), is_call) {
+            (Kind::Number, ..) | (_, "null" | "true" | "false", false) => {
+                return Some(Forms::Stored);
+            }
+            (Kind::String, ..) => {
+                return Some(classify_form(
+                    &crate::Value::Text(unquote_text(head.text)),
+                    data_type,
+                ));
+            }
+            (Kind::Blob, ..) | (_, "randomblob" | "zeroblob" | "unhex", true) => {
+                return (data_type == Type::Bytea).then_some(Forms::Stored);
+            }
+            (_, "gen_random_uuid" | "uuid_generate_v4", true) => {
+                return (data_type == Type::Uuid).then_some(Forms::Stored);
+            }
+            // Only an import writes `pg_cast` into a legacy definition.
+            (_, "pg_cast" | "unixepoch" | "julianday", true) => return Some(Forms::Stored),
+            (_, "tenure_cast", true) => {
+                let cast_type = Type::from_legacy_declaration(&unquote_text(arguments.get(1)?));
+                return has_same_form(cast_type, data_type).then_some(Forms::Stored);
+            }
+            (_, name @ ("coalesce" | "ifnull" | "nullif" | "min" | "max" | "iif"), true) => {
+                branches.extend(arguments.iter().skip(usize::from(name == "iif")));
+                return Some(Forms::Stored);
+            }
+            (_, "current_date", false) | (_, "date", true) => "%F".to_owned(),
+            (_, "current_time", false) | (_, "time", true) => format!("%H:%M:{seconds}"),
+            (_, "current_timestamp", false)
+            | (_, "datetime" | "now" | "statement_timestamp", true) => {
+                format!("%F %H:%M:{seconds}")
+            }
+            (_, "strftime", true) => {
+                let mut cursor = Cursor::for_stored(arguments.first()?);
+                let format = cursor.take_if(|it| it.kind == Kind::String).ok()?;
+                cursor.expect_end().ok()?;
+                unquote_text(format.text).into_owned()
+            }
+            (Kind::Word | Kind::QuotedName, _, false) => {
+                return self.classify_reference(&unquote_text(head.text));
+            }
+            _ => return None,
+        };
+        let sample = TIME_FIELDS
+            .iter()
+            .fold(format, |text, (field, digits)| text.replace(field, digits));
+        (!sample.contains('%')).then(|| classify_form(&sample.into(), data_type))
+    }
+
+    /// Covers every column that `name` may denote.
+    fn classify_reference(&mut self, name: &str) -> Option<Forms> {
+        let tokens = Vec::from_iter(Lexer::for_stored(&self.object.sql));
+        let has_derived_table = tokens.array_windows().any(|[first, second, third]| {
+            first.is_any(&["FROM", "JOIN", ",", "AS", "MATERIALIZED"])
+                && second.text == "("
+                && third.is_any(&["SELECT", "VALUES", "WITH", "("])
+                || first.is_any(&["json_each", "json_tree"])
+        });
+        let columns = self.definitions.list_named_columns(self.object, name);
+        let is_copy = !has_derived_table
+            && !columns.is_empty()
+            && columns
+                .iter()
+                .all(|(data_type, _)| has_same_form(*data_type, self.target.data_type));
+        self.sources
+            .extend(columns.into_iter().filter_map(|(_, column)| column));
+        is_copy.then_some(Forms::Stored)
+    }
+}
+
+/// Consumes an item of a `SELECT` or `SET` list.
+fn take_value<'a>(cursor: &mut Cursor<'a>) -> Option<&'a str> {
+    let value = cursor
+        .take_until(&[
+            ",",
+            ";",
+            "FROM",
+            "WHERE",
+            "ON",
+            "UNION",
+            "INTERSECT",
+            "EXCEPT",
+        ])
+        .ok()?;
+    // `IS DISTINCT FROM` would end the list too early.
+    (!Lexer::for_stored(value).last()?.matches_text("DISTINCT")).then_some(value)
+}
+
+fn has_same_form(left: Type, right: Type) -> bool {
+    let types = [left, right].map(Type::without_modifier);
+    types[0] == types[1]
+        || types
+            .iter()
+            .all(|it| matches!(*it, Type::TIMESTAMP | Type::TIMESTAMPTZ))
+}

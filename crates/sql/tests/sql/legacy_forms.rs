@@ -1,0 +1,214 @@
+//! A legacy column whose values have several forms must give the results of an ordinary column.
+
+use tenure_sql::schema::{Schema, SchemaCache};
+
+use crate::database::Database;
+use crate::definitions::{check_steps, get_outcome};
+
+/// A type, three forms of one value of which the last is the stored form, and another value.
+#[rustfmt::skip]
+const VALUES: [(&str, [&str; 3], &str); 10] = [
+    ("timestamp", ["'2024-05-06'", "'2024-05-06T00:00:00.000Z'", "'2024-05-06 00:00:00'"], "'2024-05-06 01:00:00'"),
+    ("timestamp", ["'2024-05-06 07:08'", "'2024-05-06 07:08:00.0'", "'2024-05-06 07:08:00'"], "'infinity'"),
+    ("timestamptz", ["'2024-05-06T07:08:09.500000Z'", "'2024-05-06 07:08:09.500'", "'2024-05-06 07:08:09.5'"], "'2024-05-06 08:00:00'"),
+    ("timestamptz", ["'2024-05-07 01:00:00+02:00'", "'2024-05-06 23:00:00+00'", "'2024-05-06 23:00:00'"], "'2024-05-06 23:30:00'"),
+    ("date", ["'2024-05-06 07:08:09'", "'2024-05-06T00:00:00Z'", "'2024-05-06'"], "'2024-05-07'"),
+    ("time", ["'07:08'", "'07:08:00.000'", "'07:08:00'"], "'07:09:00'"),
+    ("boolean", ["'f'", "'false'", "false"], "true"),
+    ("bytea", ["'xyz'", "x'78797a'", "x'78797a'"], "x'00'"),
+    ("uuid", ["'A0EEBC99-9C0B-4EF8-BB6D-6BB9BD380A11'", "x'a0eebc999c0b4ef8bb6d6bb9bd380a11'", "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'"], "'a0000000-0000-0000-0000-000000000000'"),
+    ("timestamp", ["'2024-05-06 00:00:00'"; 3], "'2024-05-06 01:00:00'"),
+];
+
+/// `$v` is the value that has several forms, and `$w` another.
+const STATEMENTS: [&str; 24] = [
+    "SELECT id FROM t WHERE v = $v ORDER BY 1",
+    "SELECT id FROM t WHERE v IN ($v, NULL) ORDER BY 1",
+    "SELECT v < $w, v <= $v, v > $v, $w >= v, v <> $v, v IS DISTINCT FROM $v, v NOT IN ($w, $w) FROM t ORDER BY id",
+    "SELECT id FROM t WHERE v BETWEEN least($v, $w) AND greatest($v, $w) ORDER BY 1",
+    "SELECT id FROM t WHERE v = (SELECT v FROM t WHERE id = 2) ORDER BY 1",
+    "SELECT id FROM t WHERE v IN (SELECT v FROM t WHERE id = 2) ORDER BY 1",
+    "SELECT id FROM t WHERE (v, 1) IN (SELECT $v, 1) AND (v, id) > ($v, 1)",
+    "SELECT $v IN (SELECT v FROM t), $v NOT IN (SELECT v FROM t)",
+    "SELECT count(*), count(b.id) FROM t a LEFT JOIN t b USING (v)",
+    "SELECT count(*) FROM t a JOIN t b ON a.v = coalesce(b.v, $v)",
+    "SELECT count(*) FROM t a JOIN (SELECT v FROM t) b (w) ON v = w",
+    "SELECT v, count(*) FROM t GROUP BY v HAVING v = $v",
+    "SELECT DISTINCT v FROM t ORDER BY 1",
+    "SELECT id, v FROM t ORDER BY 2, id DESC LIMIT 2",
+    "SELECT rank() OVER (ORDER BY v), CASE v WHEN $v THEN 1 END, nullif(v, $v) FROM t ORDER BY id",
+    "SELECT v FROM t EXCEPT SELECT $v ORDER BY 1",
+    "SELECT id FROM legacy_view WHERE w = $v ORDER BY 1",
+    "CREATE VIEW matches AS SELECT a.id FROM t a JOIN t b USING (v) WHERE a.v = $v; SELECT count(*) FROM matches",
+    "CREATE TABLE log (n int); CREATE TRIGGER g AFTER UPDATE ON t WHEN old.v = $v
+     BEGIN INSERT INTO log SELECT count(*) FROM t WHERE v = old.v; END; UPDATE t SET id = id; TABLE log",
+    "ALTER TABLE t ADD CHECK (v IN ($v, $w)); SELECT 1",
+    "CREATE TABLE copy AS SELECT v FROM t; INSERT INTO copy SELECT v FROM t; SELECT count(DISTINCT v) FROM copy",
+    "ALTER TABLE t RENAME v TO x; UPDATE t SET id = id; TABLE log",
+    "UPDATE t SET x = $w WHERE x = $v AND id = 1 RETURNING id",
+    "DELETE FROM t WHERE x = $v RETURNING id, x",
+];
+
+fn create_legacy_database(schema: &str) -> Database {
+    let database = Database::new("");
+    database.connection.execute_batch(schema).unwrap();
+    database
+}
+
+#[test]
+fn statements_give_the_results_of_an_ordinary_column() {
+    for (type_name, [first, second, stored], other) in VALUES {
+        for index in ["", "CREATE INDEX i ON t (v, id);"] {
+            let format_schema = |first, second| {
+                format!(
+                "CREATE TABLE t (id int, v {type_name}); {index} CREATE VIEW legacy_view AS SELECT id, v AS w FROM t;
+                 INSERT INTO t VALUES (1, {first}), (2, {second}), (3, {other}), (4, NULL)"
+            )
+            };
+            let legacy = create_legacy_database(&format_schema(first, second));
+            let ordinary = Database::new(&format_schema(stored, stored).replace("x'", "'\\x"));
+            let [value, other] =
+                [stored, other].map(|it| format!("{}::{type_name}", it.replace("x'", "'\\x")));
+            for statement in STATEMENTS {
+                let sql = statement.replace("$v", &value).replace("$w", &other);
+                let expected = ordinary.run_script(&sql).expect(&sql).rows;
+                assert_eq!(
+                    get_outcome(&legacy, &sql),
+                    expected,
+                    "{first} {index} {sql}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn every_write_refuses_a_key_that_exists_in_another_form() {
+    for form in ["2024-05-06", "2024-05-06 02:00:00+02"] {
+        let schema = format!(
+            "CREATE TABLE t (id int UNIQUE, n int, at timestamptz DEFAULT '2024-05-06 00:00:00', UNIQUE (n, at));
+             INSERT INTO t VALUES (1, 1, '{form}'), (2, 2, '2024-05-06 00:00:00'), (3, 1, NULL);
+             CREATE TABLE p (at timestamptz, n int); CREATE UNIQUE INDEX i ON p (at) WHERE n > 0;
+             INSERT INTO p VALUES ('{form}', 1), ('2024-05-07', 0); CREATE TABLE e (n int)"
+        );
+        check_steps(
+            &schema,
+            &[
+                ("UPDATE t SET n = 1 WHERE id = 2", "23505"),
+                ("UPDATE t SET n = 2 WHERE id = 1", "23505"),
+                (
+                    "UPDATE t SET at = o.at, id = 4 FROM t o WHERE t.id = 3 AND o.id = 2",
+                    "23505",
+                ),
+                (
+                    "UPDATE t SET (n, at) = (SELECT 1, timestamptz '2024-05-06') WHERE id = 3",
+                    "0A000",
+                ),
+                ("INSERT INTO t (id, n) VALUES (4, 1)", "23505"),
+                (
+                    "INSERT INTO t (id) VALUES (3) ON CONFLICT (id) DO UPDATE SET at = excluded.at",
+                    "23505",
+                ),
+                ("INSERT INTO p VALUES ('2024-05-06', 2)", "23505"),
+                ("INSERT INTO p VALUES ('2024-05-07', 2)", ""),
+                (
+                    "CREATE TRIGGER g AFTER INSERT ON e BEGIN UPDATE t SET n = new.n WHERE id = 2;
+              INSERT INTO p VALUES ('2024-05-08', new.n); END",
+                    "",
+                ),
+                ("INSERT INTO e VALUES (1)", "23505"),
+                (
+                    "INSERT INTO e VALUES (5); UPDATE t SET at = at, id = -id, n = n; SELECT id, n FROM t ORDER BY 1",
+                    "-3|1; -2|5; -1|1",
+                ),
+            ],
+        );
+    }
+}
+
+const TABLES: &str = "CREATE TABLE t (id int, at timestamp UNIQUE); CREATE TABLE e (id int, at timestamp);
+    CREATE TABLE notes (note text, day timestamp); INSERT INTO notes VALUES ('2024-05-06 00:00', '2024-05-06')";
+
+#[test]
+fn a_translation_finds_the_forms_that_a_trigger_writes_later() {
+    for statement in [
+        "INSERT INTO t VALUES (1, date(new.at))",
+        "REPLACE INTO t (at) VALUES (strftime('%Y-%m-%dT%H:%M:%fZ', new.at))",
+        "INSERT INTO t (at) SELECT note FROM notes",
+        "INSERT INTO t (at) SELECT at FROM (SELECT note AS at FROM notes)",
+        "INSERT INTO t (at) SELECT NULL UNION SELECT day FROM notes",
+        "INSERT INTO t (id) VALUES (1); UPDATE OR FAIL \"T\" SET id = 2, at = CASE WHEN 0 THEN new.at ELSE '2024-05-06' END",
+        "INSERT INTO t (id) VALUES (1); UPDATE t SET (id, at) = (2, new.at || '.0')",
+        "INSERT INTO t (at) VALUES (new.at), (new.at) ON CONFLICT DO UPDATE SET at = coalesce(NULL, date(at))",
+        "UPDATE e SET at = date(at); INSERT INTO t SELECT * FROM e",
+    ] {
+        let database = create_legacy_database(&format!(
+            "{TABLES}; CREATE TRIGGER g AFTER INSERT ON e BEGIN {statement}; END"
+        ));
+        let translation = database
+            .translate("SELECT count(*) FROM t WHERE at = '2024-05-06'", &[])
+            .unwrap();
+        database
+            .run_script("INSERT INTO e VALUES (1, '2024-05-06')")
+            .unwrap();
+        assert_eq!(
+            database.run_translation(&translation, &[]).unwrap().rows,
+            "1",
+            "{statement}"
+        );
+    }
+}
+
+#[test]
+fn triggers_and_views_that_keep_the_stored_form_keep_the_index() {
+    let database = create_legacy_database(&format!(
+        "{TABLES}; CREATE VIEW v AS SELECT * FROM t; CREATE VIEW w AS SELECT t.at AS at, e.id FROM t LEFT JOIN e USING (id);
+         CREATE TRIGGER g AFTER UPDATE OF id ON e BEGIN UPDATE t SET at = CURRENT_TIMESTAMP, id = 1 WHERE id = new.id;
+         INSERT INTO t VALUES (1, new.at), (2, coalesce(old.at, datetime('now'))); INSERT INTO t SELECT * FROM e WHERE id = 1; END"
+    ));
+    for relation in ["t", "v", "w"] {
+        let plan = get_outcome(
+            &database,
+            &format!("EXPLAIN QUERY PLAN SELECT at FROM {relation} ORDER BY at LIMIT 1"),
+        );
+        assert!(
+            plan.contains("autoindex_t") && !plan.contains("TEMP B-TREE"),
+            "{relation}: {plan}"
+        );
+    }
+}
+
+/// The definitions are as deaca46 stores them.
+#[test]
+fn an_earlier_releases_definition_cannot_compare_other_forms() {
+    let definitions = r#"
+        CREATE VIEW "copies" /*tenure {"source":"SELECT at FROM t","types":["timestamp without time zone"]}*/ ("at")
+            AS SELECT "t"."at" AS "at" FROM "t" AS "t";
+        CREATE VIEW "groups" /*tenure {"source":"SELECT DISTINCT at FROM t","types":["timestamp without time zone"]}*/ ("at")
+            AS SELECT DISTINCT "t"."at" AS "at" FROM "t" AS "t";
+        CREATE TRIGGER "archive" AFTER DELETE ON "t" BEGIN
+  INSERT INTO "e" ("id", "at") VALUES ("old"."id", "old"."at");
+END;
+        CREATE TRIGGER "purge" AFTER DELETE ON "e" BEGIN
+  DELETE FROM "t" WHERE ("t"."at" = "old"."at");
+END"#;
+    for (form, is_stored_form) in [("2024-05-06", false), ("2024-05-06 00:00:00", true)] {
+        let database = create_legacy_database(&format!(
+            "{TABLES}; INSERT INTO t VALUES (1, '{form}'); {definitions}"
+        ));
+        let cache = SchemaCache::default();
+        let are_usable = ["copies", "archive", "groups", "purge"].map(|name| {
+            Schema::new(&database, &cache)
+                .check_stored_query(name)
+                .is_ok()
+        });
+        assert_eq!(are_usable, [true, true, is_stored_form, is_stored_form]);
+        assert_eq!(
+            get_outcome(
+                &database,
+                "SELECT count(*) FROM copies WHERE at = '2024-05-06'"
+            ),
+            "1"
+        );
+    }
+}
