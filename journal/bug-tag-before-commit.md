@@ -16,3 +16,6 @@ showed that this was too narrow.
 **Cost.** For a deferred constraint at `Sync`, PostgreSQL sends the tag and then the error. Tenure sends only the error.
 
 **Tests.** `copy_gets_no_tag_if_the_commit_at_its_sync_fails` and its neighbours in the gateway's `outcomes`.
+
+**Not a bug of the server.** pg-cursor asks for the tag with `Flush`, and ignores an error of the commit at the later `Sync`: its
+`read()` never returns, so it reports no commit. It does the same on PostgreSQL 15 with a deferred foreign key.
