@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde_json::json;
 
+use crate::support::{query_integer, wait_until};
 use crate::{count_items, insert_item, start_shop};
 
 const IDLE_TIMEOUT: Duration = Duration::from_millis(200);
@@ -70,4 +71,32 @@ async fn connections_that_race_the_stop_all_succeed() {
         cluster.get_database("shop").await["term"].as_u64().unwrap() > 1,
         "the database never stopped"
     );
+}
+
+#[tokio::test]
+async fn sequences_do_not_move_back_in_a_handoff_or_a_stop() {
+    let (cluster, database) = start_shop(&["--no-restart"], json!({})).await;
+    let client = cluster.connect(&database).await;
+    let insert = |table| format!("INSERT INTO {table} DEFAULT VALUES RETURNING id");
+    for sql in [
+        "CREATE TABLE a (id bigserial PRIMARY KEY); CREATE TABLE b (id bigserial PRIMARY KEY)",
+        "BEGIN; SELECT setval('a_id_seq', 100); ROLLBACK; BEGIN",
+    ] {
+        client.batch_execute(sql).await.unwrap();
+    }
+    assert_eq!(query_integer(&client, &insert("b")).await.unwrap(), 1);
+    cluster.move_writer("shop").await;
+    drop(client);
+    wait_until("the database stops", async || {
+        let response = cluster.post("/v1/databases/shop/stop", json!({})).await;
+        response.status == 200
+    })
+    .await;
+    let client = cluster.connect(&database).await;
+    for (table, expected) in [("a", 101), ("b", 2)] {
+        assert_eq!(
+            query_integer(&client, &insert(table)).await.unwrap(),
+            expected
+        );
+    }
 }

@@ -6,6 +6,7 @@ use tenure_protocol::messages::compute_control::{
 use tenure_rpc::Incoming;
 
 use crate::shard::Shard;
+use crate::writer_handle::WriterHandle;
 
 pub async fn serve_controller(shard: &Shard, incoming: Incoming) {
     let answer = |request| std::future::ready(handle_request(shard, request));
@@ -57,6 +58,11 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
                 .collect(),
         ),
         ComputeRequest::Writer(id, command) => match shard.context.directory.get_writer(id) {
+            Some(writer)
+                if matches!(command, WriterCommand::Stop { .. }) && !prepare_stop(&writer) =>
+            {
+                ComputeResponse::Busy
+            }
             Some(writer) => writer.update(|machine, now| machine.handle_command(command, now)),
             None => {
                 if matches!(
@@ -69,6 +75,24 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
             }
         },
     }
+}
+
+/// Returns false while the engine commits the ids that it has only in memory. The controller then
+/// repeats its command.
+fn prepare_stop(writer: &WriterHandle) -> bool {
+    let engine = writer
+        .get_engine()
+        .filter(|_| writer.get_machine().is_unused());
+    let Some(engine) = engine.filter(|engine| engine.has_id_floors()) else {
+        return true;
+    };
+    let database = writer.database;
+    tokio::task::spawn_local(async move {
+        if let Err(error) = engine.commit_id_floors().await {
+            tracing::warn!(%database, %error, "cannot store the ids of rolled-back transactions");
+        }
+    });
+    false
 }
 
 /// Returns the load since the previous call.

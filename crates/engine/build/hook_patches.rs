@@ -9,4 +9,31 @@ pub const PATCHES: &[(&str, &str)] = &[
         "$0 if( pTab && !IsView(pTab) && pParse->pToplevel && pParse->zAuthContext ) \
          sqlite3AuthCheck(pParse, SQLITE_SELECT, pTab->zName, 0, 0);",
     ),
+    // `sqlite/id_hook.rs` can raise each id of an `AUTOINCREMENT` table. The register before the table's
+    // counter has its name.
+    (
+        "        v = pMem->u.i + 1;\n      }",
+        "$0 if( pC->iDb==0 ){ \
+           i64 tenure_generate_id(const char*, i64); \
+           i64 id = tenure_generate_id(pMem[-1].z, v); \
+           if( id<v ){ rc = SQLITE_FULL; goto abort_due_to_error; } \
+           v = id; \
+         }",
+    ),
+    // A client's own id counts only once its row has passed the constraints. P5 marks the instruction
+    // before them, which counts the ids that the engine has reserved.
+    (
+        "autoIncStep(pParse, regAutoinc, regRowid);\n\n#ifndef SQLITE_OMIT_GENERATED_COLUMNS",
+        "if( regAutoinc>0 && iDb==0 ){ autoIncStep(pParse, regAutoinc, regRowid); sqlite3VdbeChangeP5(v, 1); }\n\
+         #ifndef SQLITE_OMIT_GENERATED_COLUMNS",
+    ),
+    (
+        "bUseSeek = (isReplace==0 || !sqlite3VdbeHasSubProgram(v));",
+        "autoIncStep(pParse, regAutoinc, regRowid); $0",
+    ),
+    (
+        "if( pIn1->u.i<pIn2->u.i){",
+        "int tenure_record_reserved_id(const char*, i64); \
+         if( (!pOp->p5 || tenure_record_reserved_id(pIn1[-1].z, pIn2->u.i)) && pIn1->u.i<pIn2->u.i ){",
+    ),
 ];

@@ -7,17 +7,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Request, StateId};
-use tenure_protocol::{ConcurrencyControl, Lsn, SessionId};
+use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
 
 use crate::connection::ConnectionPool;
 use crate::locks::{
     LockMode, LockTable, LockTarget, Predictions, ReleaseHistory, Tickets, WriteLock,
 };
 use crate::pages::{PageCache, PageStore, Version};
-use crate::request::{execute_batch, execute_request};
+use crate::request::{commit_all_floors, execute_batch, execute_request};
 use crate::rowids::RowidSequences;
 use crate::session::{SessionSlot, SessionTable};
-use crate::task::{Interrupt, TaskContext};
+use crate::task::{Interrupt, TaskContext, is_suspension_error};
 use crate::trace::DigestKey;
 use crate::transfer::StagedTransactions;
 use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initialize_sqlite};
@@ -233,6 +233,36 @@ impl Database {
     /// Returns the [`StartupImage::writer_hints`] for a later writer, if they have changed.
     pub fn take_new_hints(&self) -> Option<Bytes> {
         self.shared.predictions.borrow_mut().take_new_hints()
+    }
+
+    /// Returns whether a later writer could repeat an id or undo a `setval` of an uncommitted transaction.
+    pub fn has_id_floors(&self) -> bool {
+        !self
+            .shared
+            .task_context
+            .id_floors
+            .borrow()
+            .get_active_floors()
+            .is_empty()
+    }
+
+    /// Commits a transaction that prevents this, unless a request is running or a freeze intervenes. An
+    /// error discards the ids, so that a database which cannot be written can still stop.
+    pub async fn commit_id_floors(&self) -> Result<(), SqlError> {
+        if self.count_running_requests() > 0 {
+            return Ok(());
+        }
+        match commit_all_floors(&self.shared).await {
+            Err(error) if !is_suspension_error(&error) => {
+                self.shared
+                    .task_context
+                    .id_floors
+                    .borrow_mut()
+                    .clear_floors();
+                Err(error)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Applies to the transactions that begin afterwards.

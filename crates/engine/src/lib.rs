@@ -27,6 +27,7 @@ mod cpu_share;
 mod database;
 mod freeze;
 mod handoff;
+mod id_floors;
 mod interface;
 mod locks;
 mod memory;

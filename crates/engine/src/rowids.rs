@@ -4,6 +4,7 @@
 //! choose the same one. A transaction that is about to show a rowid to its client therefore starts a
 //! sequence for the table, and from then on every insert into that table goes through the sequence.
 //! Nothing is stored: once no transaction is writing, the tables themselves have the largest rowids.
+//! Only [`crate::id_floors`] remembers those of transactions that were rolled back.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -40,9 +41,11 @@ pub struct Sequence {
 
 /// One statement's use of a sequence.
 pub struct RowidSource {
+    pub table: TableKey,
     sequence: Rc<Sequence>,
     session: SessionId,
     last_rowid: i64,
+    pub last_generated_rowid: Option<i64>,
 }
 
 impl RowidSequences {
@@ -94,8 +97,10 @@ impl Sequence {
 }
 
 impl RowidSource {
-    pub fn new(sequence: Rc<Sequence>, session: SessionId) -> Self {
+    pub fn new(table: TableKey, sequence: Rc<Sequence>, session: SessionId) -> Self {
         Self {
+            table,
+            last_generated_rowid: None,
             sequence,
             session,
             last_rowid: i64::MIN,
@@ -124,7 +129,7 @@ impl RowidSource {
         if rowid <= self.last_rowid {
             return Err(create_conflict_error());
         }
-        self.last_rowid = rowid;
+        (self.last_rowid, self.last_generated_rowid) = (rowid, Some(rowid));
         self.sequence.advance_to(rowid, self.session);
         Ok(())
     }

@@ -67,6 +67,7 @@ impl Session {
     /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
     pub fn end_transaction(&mut self, shared: &Shared, id: SessionId) {
         self.roll_back(shared);
+        (shared.task_context.id_floors.borrow_mut()).restore_floors(id, 0);
         if !self.advisory_locks.is_empty() {
             (self.advisory_locks).release_scopes(shared, id, |it| it > LockScope::Session);
         }

@@ -19,6 +19,7 @@ use tokio::sync::Semaphore;
 use crate::DatabaseConfig;
 use crate::cpu_share::{CpuShare, EXEMPT_TIME, MIN_LARGE_VALUE_SIZE};
 use crate::freeze::StepProgress;
+use crate::id_floors::{FloorMap, IdFloors};
 use crate::locks::{LockMode, LockTable, LockTarget, RowKey};
 use crate::memory::{MemoryAccount, Reservation, SqliteAccount};
 use crate::pages::PageMiss;
@@ -43,6 +44,7 @@ pub enum Interrupt {
 /// What the tasks of one database share.
 pub struct TaskContext {
     pub locks: LockTable,
+    pub id_floors: RefCell<IdFloors>,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
@@ -65,6 +67,7 @@ impl TaskContext {
         ));
         Self {
             database_name: RefCell::default(),
+            id_floors: RefCell::default(),
             locks: LockTable::new(&memory_account),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
@@ -111,6 +114,8 @@ pub struct Task {
     pub blocking_target: RefCell<Option<LockTarget>>,
     /// Set for an insert that takes its rowids from a sequence.
     pub rowid_source: RefCell<Option<RowidSource>>,
+    /// The rows of `sqlite_sequence` that the running statement has written: an inserted value, or else 0.
+    pub sequence_writes: RefCell<FloorMap>,
     /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
     pub match_count: Cell<u64>,
     /// FTS5 has stored an option. It keeps that in the connection even if the private pages are dropped.
@@ -160,6 +165,7 @@ impl Task {
             autocommit_session: Cell::new(None),
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
+            sequence_writes: RefCell::default(),
             match_count: Cell::new(0),
             has_changed_table_option: Cell::new(false),
             step_time_us: Cell::new(None),

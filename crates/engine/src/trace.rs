@@ -4,6 +4,7 @@
 //! [`Inputs`] of its first execution, so that only the database's contents can change its result.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use chacha20::ChaCha12Rng;
@@ -13,6 +14,7 @@ use tenure_protocol::statement::{IntervalStyle, TimeZoneId};
 use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SqlError, SqlState};
 
+use crate::id_floors::{FloorMap, GeneratedIds};
 use crate::locks::{RowKey, RowWrite, TableKey};
 use crate::sqlite::TableUse;
 use crate::transaction::GeneratedRowids;
@@ -45,11 +47,19 @@ pub struct Inputs {
     /// The insert ran in the form that takes its rowids from a sequence.
     #[serde(with = "FieldSince::<4>")]
     pub uses_sequence: bool,
+    /// The floors that raised its ids, or that it wrote to `sqlite_sequence`.
+    #[serde(with = "FieldSince::<4>")]
+    pub id_floors: FloorMap,
+    /// The tables whose unreserved ids it may have shown.
+    #[serde(with = "FieldSince::<4>")]
+    pub shown_id_tables: Vec<TableKey>,
 }
 
 impl Inputs {
     pub fn get_heap_size(&self) -> usize {
-        size_of_val(&*self.rowids) + self.locked_rows.as_deref().map_or(0, size_of_val)
+        size_of_val(&*self.rowids)
+            + self.id_floors.len() * size_of::<(TableKey, i64)>()
+            + self.locked_rows.as_deref().map_or(0, size_of_val)
     }
 }
 
@@ -70,6 +80,8 @@ pub struct TraceOptions {
     pub is_discardable: bool,
     /// The step runs again at the same version, and must write the same rows.
     pub is_rebuild: bool,
+    /// The step is in its transaction's log.
+    pub is_replay: bool,
 }
 
 #[derive(Default)]
@@ -79,6 +91,7 @@ pub struct Footprint {
     /// Identifies all outputs of the step.
     pub digest: u64,
     pub writes: Vec<RowWrite>,
+    pub generated_ids: BTreeMap<TableKey, GeneratedIds>,
     pub is_too_large: bool,
     pub has_large_result: bool,
     /// How many random bytes the step drew.
@@ -173,6 +186,48 @@ impl Trace {
             rowids.get(index).copied()
         });
         recorded_rowid.flatten().unwrap_or(next_rowid)
+    }
+
+    pub fn is_replay(&self) -> bool {
+        self.update(|footprint| footprint.options.is_replay) == Some(true)
+    }
+
+    /// Returns the recorded floor of `table`. The first id of a first execution records `current_floor`.
+    pub fn exchange_id_floor(&self, table: TableKey, current_floor: Option<i64>) -> Option<i64> {
+        let exchange = |footprint: &mut Footprint| {
+            let floors = &mut footprint.inputs.id_floors;
+            if !footprint.options.is_replay && !footprint.generated_ids.contains_key(&table) {
+                floors.extend(Some(table).zip(current_floor));
+            }
+            floors.get(&table).copied()
+        };
+        self.update(exchange).unwrap_or(current_floor)
+    }
+
+    /// Like [`Self::exchange_id_floor`], for all tables.
+    pub fn exchange_id_floors(&self, current_floors: &FloorMap) -> FloorMap {
+        let exchange = |footprint: &mut Footprint| {
+            if !footprint.options.is_replay {
+                footprint.inputs.id_floors.clone_from(current_floors);
+            }
+            footprint.inputs.id_floors.clone()
+        };
+        self.update(exchange)
+            .unwrap_or_else(|| current_floors.clone())
+    }
+
+    pub fn record_ids(&self, table: TableKey, ids: GeneratedIds) {
+        self.update(|footprint| {
+            footprint
+                .generated_ids
+                .entry(table)
+                .or_insert(ids)
+                .append(ids)
+        });
+    }
+
+    pub fn clear_ids(&self) {
+        self.update(|footprint| footprint.generated_ids.clear());
     }
 
     /// Returns the recorded time zone, or else records and returns `session_zone`.

@@ -142,6 +142,11 @@ impl Writer {
         }
     }
 
+    /// Returns whether the writer serves, without a session or a handoff. Its engine may then commit.
+    pub fn is_unused(&self) -> bool {
+        self.phase == Phase::Serving && self.sessions.table.is_empty() && self.handoff.is_none()
+    }
+
     /// Deciding to stop and granting a lease both happen here, so they cannot race.
     fn stop(&mut self, are_gateways_polled: bool) -> ComputeResponse {
         if self.phase == Phase::Serving {

@@ -16,6 +16,7 @@ use tenure_sql::{Insert, ParameterSource, Translation, oid};
 use super::Connection;
 use super::foreign_keys::KeyEnforcement;
 use super::row_access::RowAccess;
+use crate::id_floors::SEQUENCE_TABLE;
 use crate::locks::TableKey;
 use crate::sqlite::{Effects, Statement, TableUse};
 
@@ -145,7 +146,7 @@ impl Plan {
     }
 
     /// Returns whether its whole execution is one run of its SQLite statement. That excludes DDL, `COPY`,
-    /// explicit locks, and foreign keys that the engine must check.
+    /// explicit locks, `setval`, and foreign keys that the engine must check.
     pub fn is_plain_statement(&self) -> bool {
         self.statement.is_some()
             && self.translation.parameter_source != ParameterSource::CopyRows
@@ -153,6 +154,7 @@ impl Plan {
             && self.translation.advisory_call.is_none()
             && !self.translation.is_definition
             && matches!(self.key_enforcement, KeyEnforcement::None)
+            && !(self.table_use.written_tables).contains(&TableKey::new(SEQUENCE_TABLE))
     }
 
     /// SQLite computes the result of many PRAGMAs when it compiles them, and translation converts the

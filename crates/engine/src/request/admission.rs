@@ -63,6 +63,8 @@ pub(super) struct Admission {
     /// What the last attempt turned out to need.
     pub missing_locks: Vec<LockRequest>,
     pub missing_sequences: Vec<TableKey>,
+    /// The tables whose unreserved rowids the statement may show.
+    pub shown_id_tables: Vec<TableKey>,
     /// The next attempt sends outputs as it runs, so it cannot be undone.
     pub has_large_result: bool,
     pub has_locks: bool,
@@ -280,7 +282,10 @@ impl RunningRequest<'_> {
             return Ok(Readiness::Restart);
         }
         self.shared.get_locks().check_memory(self.id)?;
-        if admission.has_large_result && self.get_snapshot_version().lsn < admission.required_lsn {
+        if admission.has_large_result
+            && (self.get_snapshot_version().lsn < admission.required_lsn
+                || !admission.shown_id_tables.is_empty() && self.has_bypassed_sequence())
+        {
             return self.refresh_snapshot().await.map(|()| Readiness::Restart);
         }
         Ok(Readiness::Ready)

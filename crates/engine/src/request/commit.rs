@@ -74,7 +74,10 @@ impl RunningRequest<'_> {
             },
         };
         match result {
-            Ok(()) => self.end_transaction(),
+            Ok(()) => {
+                self.commit_id_floors();
+                self.end_transaction()
+            }
             Err(_) => self.session.discard_workspace(self.shared),
         }
         result
@@ -99,6 +102,7 @@ impl RunningRequest<'_> {
         };
         self.shared.release_schema_lock(self.id, unneeded_mode);
         self.session.write_guard = Some(result?);
+        self.renumber_hidden_ids();
         let is_snapshot_in_use = self.session.is_snapshot_in_use();
         let transaction = self.get_transaction()?;
         transaction.phase = Phase::Exclusive;

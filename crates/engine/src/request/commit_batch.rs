@@ -174,6 +174,7 @@ impl Batch<'_> {
     ) -> Option<WriteSet> {
         let options = TraceOptions {
             records_writes: true,
+            is_replay: true,
             ..TraceOptions::default()
         };
         task.replace_step_time_us(logged.inputs.time_us);
@@ -199,6 +200,7 @@ fn finish_commit(shared: &Shared, commit: &BatchedCommit<'_>, state: SessionStat
     };
     request.task.state.set(state);
     request.record_observed_reads();
+    request.commit_id_floors();
     request.end_transaction();
     request.outputs.push(Output::Done { row_count: 0 });
     request.finish(Ok(None))

@@ -7,6 +7,7 @@
 use tenure_protocol::statement::SessionState;
 
 use super::RunningRequest;
+use crate::id_floors::IdFloors;
 use crate::locks::LockMode;
 use crate::transaction::Phase;
 
@@ -25,6 +26,7 @@ pub(super) struct Checkpoint {
     output_position: usize,
     step_count: u32,
     log_length: usize,
+    id_floors: IdFloors,
 }
 
 impl RunningRequest<'_> {
@@ -38,6 +40,7 @@ impl RunningRequest<'_> {
                 output_position: self.outputs.get_position(),
                 step_count: transaction.step_count,
                 log_length: log.steps.len(),
+                id_floors: self.get_id_floors().clone(),
             }));
         }
     }
@@ -74,6 +77,7 @@ impl RunningRequest<'_> {
         self.shared.release_schema_lock(self.id, LockMode::Write);
         self.outputs.truncate(checkpoint.output_position);
         self.task.state.set(checkpoint.state);
+        *self.get_id_floors() = checkpoint.id_floors;
         step_count.wrapping_sub(checkpoint.step_count) as usize
     }
 }

@@ -145,6 +145,9 @@ impl RunningRequest<'_> {
         &mut self,
         base: ReplayBase,
     ) -> Result<Option<Workspace>, SqlError> {
+        if !matches!(base, ReplayBase::SameVersion(_)) {
+            self.renumber_hidden_ids();
+        }
         let Some(log) = self.get_log() else {
             return Ok(None);
         };
@@ -159,6 +162,7 @@ impl RunningRequest<'_> {
             ..Workspace::default()
         };
         let previous = self.session.replace_workspace(self.shared, workspace);
+        self.get_id_floors().restore_floors(self.id, 0);
         let state = self.task.state.replace(initial_state);
         self.shared.replay_count.update(|count| count + 1);
         let result = Box::pin(self.replay_steps(&mut steps, is_rebuild)).await;
@@ -187,8 +191,8 @@ impl RunningRequest<'_> {
             let options = TraceOptions {
                 records_writes: self.get_phase() == Some(Phase::Locking)
                     || Some(index) < last_skipping_index,
-                is_discardable: false,
                 is_rebuild,
+                ..TraceOptions::default()
             };
             let initial_cost = self.get_total_cost();
             if !self.replay_step(logged, options).await? {
@@ -258,6 +262,10 @@ impl RunningRequest<'_> {
         let has_sent_partial = self.task.progress.has_sent_partial.get();
         let (outputs, inputs) = (std::mem::take(&mut self.outputs), logged.inputs.clone());
         let early_lock = std::mem::take(&mut self.early_lock);
+        let options = TraceOptions {
+            is_replay: true,
+            ..options
+        };
         let (result, mut footprint) =
             (self.trace_step(&logged.step, inputs, options, &mut DiscardingSink)).await;
         (self.outputs, self.early_lock) = (outputs, early_lock);
@@ -274,7 +282,9 @@ impl RunningRequest<'_> {
         }
         let account = &self.shared.task_context.memory_account;
         let writes = WriteSet::from_step(&mut footprint);
+        self.repeat_assignments(&writes);
         self.get_workspace()?.add_writes(writes, account);
+        self.repeat_publication(&logged.inputs);
         if let Some(log) = self.get_log().filter(|_| footprint.inputs != logged.inputs) {
             log.revision += 1;
             logged.inputs = footprint.inputs;

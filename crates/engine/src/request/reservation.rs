@@ -6,6 +6,7 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
 
 use super::RunningRequest;
 use super::admission::{Admission, Readiness};
+use super::id_floors::list_overtaking_floors;
 use super::transaction::create_conflict_error;
 use crate::connection::{Connection, Plan, RowidKind};
 use crate::database::Shared;
@@ -63,12 +64,12 @@ impl RunningRequest<'_> {
     }
 }
 
-/// Returns whether the rows of `writes` can have rowids that others have reserved.
+/// Returns whether the rows of `writes` can have rowids that others have reserved or seen.
 pub(super) fn has_bypassed_sequence(shared: &Shared, writes: &WriteSet) -> bool {
     (writes.get_unreserved_tables().iter()).any(|(table, rowids)| {
         *rowids == GeneratedRowids::Reservable
             && shared.rowid_sequences.find_sequence(*table).is_some()
-    })
+    }) || !list_overtaking_floors(shared, writes).is_empty()
 }
 
 /// Returns the plan to run for `plan`, which is another one for an insert into a table that has
@@ -102,7 +103,8 @@ pub(super) async fn choose_plan(
             if (connection.contains_any_rowid(task, &plan, &target, &rowids)).await? {
                 return Err(create_conflict_error());
             }
-            let source = (chosen_plan.is_some()).then(|| RowidSource::new(sequence.clone(), id));
+            let source = (chosen_plan.is_some())
+                .then(|| RowidSource::new(target.table, sequence.clone(), id));
             task.rowid_source.replace(source);
         }
         let generated_rowids = match target.rowid_kind {

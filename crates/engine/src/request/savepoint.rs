@@ -32,6 +32,7 @@ impl RunningRequest<'_> {
     pub(super) async fn release_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
         let index = self.find_savepoint(name)?;
         self.control_savepoint("RELEASE", index).await?;
+        self.get_id_floors().release_savepoints(self.id, index);
         let workspace = self.get_workspace()?;
         workspace.savepoints.truncate(index);
         if let (0, Some(snapshot)) = (index, &workspace.snapshot) {
@@ -52,6 +53,7 @@ impl RunningRequest<'_> {
             connection.discard_uncommitted_schema();
         }
         self.control_savepoint("ROLLBACK TO", index).await?;
+        self.get_id_floors().restore_floors(self.id, index + 1);
         if let Some(connection) = &mut self.session.connection {
             connection.pending_violations.roll_back_to(index);
         }

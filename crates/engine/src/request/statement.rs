@@ -23,7 +23,7 @@ use crate::trace::create_stop_error;
 use crate::transaction::Cursor;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-enum Effect {
+pub(super) enum Effect {
     Read,
     Write,
     SchemaChange,
@@ -79,7 +79,9 @@ impl RunningRequest<'_> {
                     Box::pin(self.assign_pragma(assignment)).await?,
                     Rc::default(),
                 ))
-            } else if plan.is_script() {
+            } else if plan.is_script()
+                || plan.translation.is_definition && !self.list_floors_to_store().is_empty()
+            {
                 Some((
                     Box::pin(self.run_script(&plan, execution)).await?,
                     Rc::default(),
@@ -181,7 +183,7 @@ impl RunningRequest<'_> {
 
     /// Runs `function` on a coroutine, in the session's transaction if it has one. A transaction that
     /// only reads, and lacks the write lock, needs none in SQLite.
-    async fn run_in_transaction<T>(
+    pub(super) async fn run_in_transaction<T>(
         &mut self,
         effect: Effect,
         function: impl FnOnce(&mut Connection, &Task) -> Result<T, SqlError>,
@@ -251,12 +253,14 @@ impl RunningRequest<'_> {
             false => Effect::Write,
         };
         check_table_locks(&self.task, &plan)?;
+        self.task.sequence_writes.take();
         self.task.set_miss_deferral(self.should_defer_misses(&plan));
         let result = (self.run_in_transaction(effect, run_plan)).await;
         self.task.set_miss_deferral(false);
         if result? == Progress::NeedsWriteLock {
             return Ok(None);
         }
+        self.apply_sequence_writes(&plan, &rows);
         let change_count = plan
             .is_row_change()
             .then(|| self.task.state.get().change_count);
@@ -279,6 +283,7 @@ impl RunningRequest<'_> {
         self.buffer_cursors().await?;
         let is_autocommit = self.session.transaction.is_none();
         self.begin_transaction(TransactionMode::Deferred).await?;
+        self.store_id_floors().await?;
         let mut cursor = Cursor::create_empty();
         for index in 0..script.translation.statements.len() {
             let compile = |connection: &mut Connection, _: &Task| {
@@ -302,6 +307,7 @@ impl RunningRequest<'_> {
                 }
             }
         }
+        self.clear_generated_ids();
         if is_autocommit {
             self.commit_transaction().await?;
         }

@@ -11,6 +11,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::RunningRequest;
 use super::admission::{Admission, Lookahead, is_replayable};
+use super::id_floors::publish_ids;
 use super::output::compute_digest;
 use super::verdict::Verdict;
 use crate::OutputSink;
@@ -160,7 +161,7 @@ impl RunningRequest<'_> {
             self.task.set_miss_deferral(defers_misses);
             let attempt = self.run_attempt(step, &mut admission, sink).await;
             self.task.set_miss_deferral(false);
-            let (miss, attempt) = (self.task.deferred_miss.take(), attempt?);
+            let (miss, mut attempt) = (self.task.deferred_miss.take(), attempt?);
             if attempt.result.as_ref().is_err_and(is_stop_error) && self.must_release_early_lock() {
                 return attempt.result;
             } else if let (Some(miss), Err(_)) = (miss, &attempt.result) {
@@ -182,7 +183,10 @@ impl RunningRequest<'_> {
                 self.log_interrupted_rows(step, &attempt);
             }
             match verdict? {
-                Verdict::Keep => return self.keep_attempt(step, attempt),
+                Verdict::Keep => {
+                    attempt.footprint.inputs.shown_id_tables = admission.shown_id_tables;
+                    return self.keep_attempt(step, attempt);
+                }
                 Verdict::Retry => {}
                 Verdict::RefreshAndRetry => self.refresh_snapshot().await?,
                 Verdict::RetryExclusively => self.become_exclusive().await?,
@@ -234,7 +238,7 @@ impl RunningRequest<'_> {
         let options = TraceOptions {
             records_writes: is_private,
             is_discardable: is_private && !admission.has_large_result,
-            is_rebuild: false,
+            ..TraceOptions::default()
         };
         self.task.progress.is_writing.set(false);
         let (result, mut footprint) = self.trace_step(step, inputs, options, sink).await;
@@ -283,6 +287,9 @@ impl RunningRequest<'_> {
         if !self.task.progress.has_sent_partial.get() || self.output_row_count == 0 {
             return;
         }
+        for (table, ids) in attempt.writes.get_generated_ids() {
+            self.get_id_floors().raise_floor(*table, ids.last);
+        }
         let (mut step, account) = (
             StepLog::copy_step(step),
             &self.shared.task_context.memory_account,
@@ -326,6 +333,8 @@ impl RunningRequest<'_> {
             return attempt.result;
         };
         transaction.workspace.add_writes(attempt.writes, account);
+        (transaction.workspace.write_set).mark_ids_shown(&attempt.footprint.inputs.shown_id_tables);
+        publish_ids(self.shared, transaction);
         transaction.log.take_if(|log| !log.has_space_for(step));
         let Some(log) = &mut transaction.log else {
             self.discard_checkpoint();

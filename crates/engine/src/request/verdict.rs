@@ -82,7 +82,10 @@ impl RunningRequest<'_> {
             true => Vec::new(),
             false => self.choose_write_locks((plan, execution), attempt, admission)?,
         };
-        for (table, rowids) in self.list_shown_rowids(plan, attempt, admission)? {
+        let shown_rowids = self.list_shown_rowids(plan, attempt, admission)?;
+        let shows_taken_rowid = !shown_rowids.is_empty() && self.has_bypassed_sequence();
+        admission.shown_id_tables = shown_rowids.iter().map(|(table, _)| *table).collect();
+        for (table, rowids) in shown_rowids {
             match rowids {
                 GeneratedRowids::Reservable => admission.missing_sequences.push(table),
                 _ => requests.push(LockRequest::for_own_write(LockTarget::Inserts(table))),
@@ -105,10 +108,12 @@ impl RunningRequest<'_> {
         // A replay would give the earlier rows larger rowids than this one.
         let breaks_rowid_order = matches!(attempt.footprint.traits.insert_target, Some((_, None)))
             && self.has_bypassed_sequence();
-        Ok(match is_outdated || breaks_rowid_order {
-            true => Verdict::RefreshAndRetry,
-            false => Verdict::Keep,
-        })
+        Ok(
+            match is_outdated || breaks_rowid_order || shows_taken_rowid {
+                true => Verdict::RefreshAndRetry,
+                false => Verdict::Keep,
+            },
+        )
     }
 
     /// Returns what must not change for a write to give the same outputs in a replay.

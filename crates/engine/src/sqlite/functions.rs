@@ -114,7 +114,9 @@ fn choose_rowid(context: &mut Context<'_>) -> rusqlite::Result<OwnedValue> {
             source.reserve_explicit_rowid(convert_to_rowid(&value)?);
             return None;
         }
-        let rowid = (task.trace).exchange_rowid(source.get_next_rowid(largest_rowid)?);
+        let next_rowid =
+            task.apply_id_floor(source.table, source.get_next_rowid(largest_rowid)?)?;
+        let rowid = task.trace.exchange_rowid(next_rowid);
         Some(source.reserve_generated_rowid(rowid).map(|()| rowid))
     });
     let rowid = rowid.flatten().transpose().map_err(encode_error)?;

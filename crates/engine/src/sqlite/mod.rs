@@ -9,6 +9,7 @@ mod authorizer;
 mod environment;
 mod functions;
 mod handle;
+mod id_hook;
 mod imported;
 mod key_hook;
 mod pager_cache;

@@ -7,7 +7,9 @@ use rusqlite::ffi;
 use tenure_sql::Value;
 
 use super::Handle;
+use super::id_hook::handle_sequence_write;
 use crate::coroutine::with_current_task;
+use crate::id_floors::SEQUENCE_TABLE;
 use crate::locks::{Key, RowKey, RowWrite, TableKey};
 
 /// A lock on a later column covers every write to its table.
@@ -63,6 +65,11 @@ pub(super) unsafe extern "C" fn handle_row_write(
                 .ends_with(b"_config")
         {
             task.has_changed_table_option.set(true);
+        }
+        if unsafe {
+            CStr::from_ptr(table).to_bytes() == SEQUENCE_TABLE && CStr::from_ptr(schema) == c"main"
+        } {
+            unsafe { handle_sequence_write(task, connection, operation) };
         }
         let locks = &task.context.locks;
         for (rowid, is_insert) in old_row.into_iter().chain(new_row) {

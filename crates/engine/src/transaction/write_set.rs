@@ -1,7 +1,7 @@
 //! The rows that a transaction has written, which tell whose locks its commit must wait for.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 
@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use tenure_protocol::SessionId;
 
 use super::write_index::WriteIndex;
+use crate::id_floors::GeneratedIds;
 use crate::locks::{LockTable, LockTarget, RowKey, RowWrite, TableKey};
 use crate::sqlite::TableUse;
 use crate::trace::Footprint;
@@ -50,6 +51,8 @@ pub struct WriteSummary {
     /// A statement has read a rowid of those tables, and may have copied it anywhere.
     has_exposed_rowid: bool,
     has_changed_row: bool,
+    generated_ids: BTreeMap<TableKey, GeneratedIds>,
+    has_rollback: bool,
     size: usize,
 }
 
@@ -73,6 +76,8 @@ impl WriteSet {
             size: rows.iter().map(RowWrite::get_size).sum(),
             has_changed_row: rows.iter().any(|write| !write.is_insert),
             undone_ranges: Vec::new(),
+            generated_ids: std::mem::take(&mut footprint.generated_ids),
+            has_rollback: false,
             tables: (table_use.map(|it| it.written_tables.clone())).unwrap_or_default(),
             cleared_tables: Vec::from_iter(table_use.and_then(TableUse::get_cleared_table)),
             unreserved_tables,
@@ -101,10 +106,14 @@ impl WriteSet {
         all.has_exposed_rowid |= step.has_exposed_rowid && !all.unreserved_tables.is_empty();
         all.has_changed_row |= step.has_changed_row;
         all.size += step.size;
+        for (table, ids) in step.generated_ids {
+            all.generated_ids.entry(table).or_insert(ids).append(ids);
+        }
     }
 
     /// Marks all rows but the first `row_count` as undone.
     pub fn roll_back_to(&mut self, row_count: usize) {
+        self.summary.has_rollback = true;
         let ranges = &mut self.summary.undone_ranges;
         if row_count < self.rows.len() {
             ranges.truncate(ranges.partition_point(|range| range.start < row_count));
@@ -168,6 +177,33 @@ impl WriteSet {
     /// Returns the tables in which SQLite chose rowids.
     pub fn get_unreserved_tables(&self) -> &[(TableKey, GeneratedRowids)] {
         &self.summary.unreserved_tables
+    }
+
+    pub fn has_unreserved_rowids(&self, table: TableKey) -> bool {
+        self.summary
+            .unreserved_tables
+            .iter()
+            .any(|(other, _)| *other == table)
+    }
+
+    /// Has only `AUTOINCREMENT` tables.
+    pub fn get_generated_ids(&self) -> &BTreeMap<TableKey, GeneratedIds> {
+        &self.summary.generated_ids
+    }
+
+    pub fn mark_ids_shown(&mut self, tables: &[TableKey]) {
+        for table in tables {
+            (self.summary.generated_ids.entry(*table)).and_modify(|ids| ids.is_shown = true);
+        }
+    }
+
+    pub fn clear_generated_ids(&mut self) {
+        self.summary.generated_ids.clear();
+    }
+
+    /// Returns whether the transaction has rolled back to a savepoint.
+    pub fn has_rollback(&self) -> bool {
+        self.summary.has_rollback
     }
 
     /// Returns whether any write is an update or a deletion.

@@ -186,6 +186,7 @@ impl TransactionExporter {
                 transactions,
                 advisory_locks,
                 tickets: shared.tickets.borrow().clone(),
+                id_floors: shared.task_context.id_floors.borrow().clone(),
                 rowid_sequences: shared.rowid_sequences.clone(),
                 predictions: shared.predictions.borrow().clone(),
                 advisory_releases: Some(shared.advisory_releases.borrow().clone()),

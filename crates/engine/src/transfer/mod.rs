@@ -28,6 +28,7 @@ pub use self::temp_objects::{TempExporter, TempImporter, TempPart};
 use self::workspace::WorkspaceDelta;
 use crate::EngineError;
 use crate::database::Shared;
+use crate::id_floors::IdFloors;
 use crate::locks::{AdvisoryLocks, Predictions, ReleaseHistory, Tickets};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
 use crate::rowids::RowidSequences;
@@ -69,6 +70,8 @@ struct FinalPart<'a> {
     predictions: Predictions,
     #[serde(with = "FieldSince::<4>")]
     advisory_releases: Option<ReleaseHistory>,
+    #[serde(with = "FieldSince::<4>")]
+    id_floors: IdFloors,
 }
 
 /// A transaction whose read outlasted the freeze.

@@ -7,8 +7,7 @@ use crate::optimistic::create_fixture;
 use crate::support::*;
 
 #[tokio::test]
-#[should_panic(expected = "the rollback undid setval")]
-async fn known_issue_setval_outlasts_a_rollback() {
+async fn setval_outlasts_a_rollback() {
     let fixture = Fixture::create("CREATE TABLE t (id serial PRIMARY KEY)").await;
     let [mut client] = fixture.connect();
     client

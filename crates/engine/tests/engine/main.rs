@@ -14,6 +14,7 @@ mod exclusion;
 mod foreign_keys;
 mod functions;
 mod handoff;
+mod id_floors;
 mod interleaving;
 mod interrupts;
 mod large_statements;

@@ -251,10 +251,8 @@ async fn explicit_id_that_is_rolled_back_moves_no_sequence() {
     assert_sequence_ignores("BEGIN;; INSERT INTO event VALUES (2147483646, 'b');; ROLLBACK").await;
 }
 
-/// SQLite's `AUTOINCREMENT` records an id before it checks the row's constraints.
 #[tokio::test]
-#[should_panic(expected = "moved the sequence")]
-async fn known_issue_explicit_id_of_a_skipped_row_moves_no_sequence() {
+async fn explicit_id_of_a_skipped_row_moves_no_sequence() {
     assert_sequence_ignores("INSERT INTO event VALUES (2147483646, 'a') ON CONFLICT DO NOTHING")
         .await;
 }
@@ -275,8 +273,7 @@ async fn sequence_skips_the_uncommitted_explicit_ids_of_others_after_a_handoff()
 }
 
 #[tokio::test]
-#[should_panic(expected = "a returned id was issued again")]
-async fn known_issue_returned_id_is_not_reissued_after_a_rollback() {
+async fn returned_id_is_not_reissued_after_a_rollback() {
     let [mut client] = Fixture::create("CREATE TABLE t(id serial PRIMARY KEY)")
         .await
         .connect();

@@ -246,12 +246,11 @@ impl<'a> Script<'a> {
         let sequences = qualify_name(table.namespace, "sqlite_sequence");
         let name = quote_string(&table.name);
         self.add_statement(format!("DELETE FROM {sequences} WHERE name = {name}"))?;
-        match next_id - 1 {
-            0 => Ok(()),
-            last_id => self.add_statement(format!(
-                "INSERT INTO {sequences} VALUES ({name}, {last_id})"
-            )),
-        }
+        // Also for 0, since only a script of several statements excludes concurrent inserts.
+        let last_id = next_id - 1;
+        self.add_statement(format!(
+            "INSERT INTO {sequences} VALUES ({name}, {last_id})"
+        ))
     }
 
     pub fn is_pragma_enabled(&self, name: &str) -> Result<bool, SqlError> {

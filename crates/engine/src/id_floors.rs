@@ -1,0 +1,155 @@
+//! The ids that a rollback must not free.
+//!
+//! The last id of an `AUTOINCREMENT` table is a row of `sqlite_sequence`, which is part of each
+//! transaction. A table's *floor* is outside transactions: the largest id that a client may have seen
+//! before its commit, or the value of an uncommitted `setval`. New ids are above both.
+//!
+//! Floors move with a handoff, and are written to `sqlite_sequence` before a stop or a schema change. A
+//! crash loses them, as PostgreSQL's can lose the values that no committed transaction has used.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tenure_protocol::{ClusterVersion, SessionId};
+
+use crate::locks::TableKey;
+use crate::task::Task;
+
+/// An earlier version cannot move a floor, and so could not rebuild a transaction that has used one.
+pub const ID_FLOOR_VERSION: ClusterVersion = ClusterVersion(4);
+pub const SEQUENCE_TABLE: &[u8] = b"sqlite_sequence";
+
+pub type FloorMap = BTreeMap<TableKey, i64>;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct IdFloors {
+    active: FloorMap,
+    stored: Vec<StoredFloors>,
+}
+
+/// Floors that an exclusive transaction has written to `sqlite_sequence`, where it may lower them.
+#[derive(Clone, Serialize, Deserialize)]
+struct StoredFloors {
+    session: SessionId,
+    /// How many of the transaction's savepoints precede that write.
+    savepoint_count: usize,
+    floors: FloorMap,
+}
+
+/// The ids that a step or a transaction has generated for one table.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct GeneratedIds {
+    pub first: i64,
+    /// Or the value of a later `setval`.
+    pub last: i64,
+    /// A client may have seen them. In a step's footprint: `last` was assigned.
+    pub is_shown: bool,
+}
+
+impl IdFloors {
+    pub fn get_active_floors(&self) -> &FloorMap {
+        &self.active
+    }
+
+    pub fn get_floor(&self, table: TableKey) -> i64 {
+        self.active.get(&table).copied().unwrap_or(0)
+    }
+
+    pub fn set_floor(&mut self, table: TableKey, id: i64) {
+        match id {
+            1.. => self.active.insert(table, id),
+            _ => self.active.remove(&table),
+        };
+    }
+
+    pub fn raise_floor(&mut self, table: TableKey, id: i64) {
+        if id > self.get_floor(table) {
+            self.set_floor(table, id);
+        }
+    }
+
+    pub fn clear_floors(&mut self) {
+        self.active.clear();
+    }
+
+    /// Makes all floors inactive, unless `session` rolls back to before this call.
+    pub fn mark_stored(&mut self, session: SessionId, savepoint_count: usize) {
+        let floors = std::mem::take(&mut self.active);
+        self.stored.push(StoredFloors {
+            session,
+            savepoint_count,
+            floors,
+        });
+    }
+
+    /// Activates what `session` stored while it had at least `savepoint_count` savepoints.
+    pub fn restore_floors(&mut self, session: SessionId, savepoint_count: usize) {
+        let is_undone =
+            |it: &mut StoredFloors| it.session == session && it.savepoint_count >= savepoint_count;
+        while let Some(stored) = self.stored.pop_if(is_undone) {
+            for (table, id) in stored.floors {
+                self.raise_floor(table, id);
+            }
+        }
+    }
+
+    /// `session` has released all but its first `savepoint_count` savepoints.
+    pub fn release_savepoints(&mut self, session: SessionId, savepoint_count: usize) {
+        for stored in self.stored.iter_mut().filter(|it| it.session == session) {
+            stored.savepoint_count = stored.savepoint_count.min(savepoint_count);
+        }
+    }
+
+    pub fn confirm_stored(&mut self, session: SessionId) {
+        self.stored.retain(|it| it.session != session);
+    }
+}
+
+impl GeneratedIds {
+    pub fn append(&mut self, later: Self) {
+        self.first = self.first.min(later.first);
+        self.last = if later.is_shown {
+            later.last
+        } else {
+            self.last.max(later.last)
+        };
+        self.is_shown |= later.is_shown;
+    }
+}
+
+impl Task {
+    /// Returns `next_id`, or the first id above the floor of `table`. `None` is past `i64::MAX`.
+    pub fn apply_id_floor(&self, table: TableKey, next_id: i64) -> Option<i64> {
+        let floor = self.context.id_floors.borrow().active.get(&table).copied();
+        match (self.trace).exchange_id_floor(table, floor.filter(|floor| *floor >= next_id)) {
+            Some(floor) => Some(next_id.max(floor.checked_add(1)?)),
+            None => Some(next_id),
+        }
+    }
+
+    pub fn record_generated_id(&self, table: TableKey, id: i64) {
+        self.trace.record_ids(
+            table,
+            GeneratedIds {
+                first: id,
+                last: id,
+                is_shown: false,
+            },
+        );
+    }
+
+    /// Follows a statement's own write to the row of `table` in `sqlite_sequence`.
+    pub fn assign_id_floor(&self, table: TableKey, id: i64) {
+        if !self.trace.is_replay() {
+            self.context.id_floors.borrow_mut().set_floor(table, id);
+        }
+        self.trace.record_ids(
+            table,
+            GeneratedIds {
+                first: i64::MAX,
+                last: id,
+                is_shown: true,
+            },
+        );
+    }
+}

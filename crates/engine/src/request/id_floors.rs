@@ -1,0 +1,205 @@
+//! Connects transactions to [`crate::id_floors`].
+
+use std::cell::RefMut;
+
+use tenure_protocol::statement::{Request, TransactionMode};
+use tenure_protocol::{Revision, SessionId, SqlError};
+
+use super::RunningRequest;
+use super::statement::Effect;
+use crate::connection::{Connection, Plan};
+use crate::database::Shared;
+use crate::id_floors::{FloorMap, ID_FLOOR_VERSION, IdFloors, SEQUENCE_TABLE};
+use crate::locks::TableKey;
+use crate::task::Task;
+use crate::trace::Inputs;
+use crate::transaction::{Phase, Transaction, WriteSet};
+
+/// The `DataRow` of a `setval` that has no effect, because an argument is NULL.
+const NULL_ROW: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
+/// No gateway has this incarnation.
+const ENGINE_SESSION: SessionId = SessionId {
+    gateway: Revision(0),
+    sequence: 0,
+};
+
+/// Writes all floors to `sqlite_sequence`, in a transaction of their own.
+pub async fn commit_all_floors(shared: &Shared) -> Result<(), SqlError> {
+    let request = Request {
+        state: Default::default(),
+        timeouts: Default::default(),
+        steps: Vec::new(),
+    };
+    let Some(mut request) = RunningRequest::start(shared, ENGINE_SESSION, &request)? else {
+        return Ok(());
+    };
+    request.wait_for_exclusion().await?;
+    request.session.write_guard = Some(request.wait_for_write_lock().await?);
+    request.prepare_plan(b"", &[]).await?;
+    request.buffer_cursors().await?;
+    request.begin_transaction(TransactionMode::Deferred).await?;
+    request.store_id_floors().await?;
+    request.commit_transaction().await
+}
+
+fn are_floors_enabled(shared: &Shared) -> bool {
+    shared.store.storage.get_cluster_version() >= ID_FLOOR_VERSION
+}
+
+/// Raises the floors to the ids that the client of `transaction` may have seen, once a step is kept.
+pub(super) fn publish_ids(shared: &Shared, transaction: &Transaction) {
+    let writes = &transaction.workspace.write_set;
+    for (&table, ids) in writes.get_generated_ids() {
+        if (ids.is_shown
+            || transaction.phase == Phase::Exclusive
+            || !writes.has_unreserved_rowids(table))
+            && are_floors_enabled(shared)
+        {
+            (shared.task_context.id_floors.borrow_mut()).raise_floor(table, ids.last);
+        }
+    }
+}
+
+/// Returns the floors that have passed an id of `writes` which a replay is still free to change.
+pub(super) fn list_overtaking_floors(shared: &Shared, writes: &WriteSet) -> FloorMap {
+    let floors = shared.task_context.id_floors.borrow();
+    (writes.get_generated_ids().iter())
+        .filter(|(table, ids)| !ids.is_shown && writes.has_unreserved_rowids(**table))
+        .filter_map(|(table, ids)| {
+            let floor = *floors.get_active_floors().get(table)?;
+            (floor >= ids.first).then_some((*table, floor))
+        })
+        .collect()
+}
+
+impl<'a> RunningRequest<'a> {
+    pub(super) fn get_id_floors(&self) -> RefMut<'a, IdFloors> {
+        self.shared.task_context.id_floors.borrow_mut()
+    }
+
+    /// Makes the next replay replace the hidden ids that another transaction may have shown since.
+    pub(super) fn renumber_hidden_ids(&mut self) {
+        if let Some(transaction) = &mut self.session.transaction
+            && let (Phase::Locking, Some(log)) = (transaction.phase, &mut transaction.log)
+            && let floors = list_overtaking_floors(self.shared, &transaction.workspace.write_set)
+            && !floors.is_empty()
+        {
+            for logged in log.steps.iter_mut().filter(|it| !it.is_query) {
+                logged.inputs.id_floors.extend(&floors);
+            }
+            log.revision += 1;
+        }
+    }
+
+    /// The replay of an exclusive transaction repeats its changes to the floors, since a schema change
+    /// in it deactivates them. Any other replay would overwrite those of other sessions.
+    pub(super) fn repeat_assignments(&self, step_writes: &WriteSet) {
+        for (table, ids) in step_writes.get_generated_ids() {
+            if ids.is_shown && self.get_phase() == Some(Phase::Exclusive) {
+                self.get_id_floors().set_floor(*table, ids.last);
+            }
+        }
+    }
+
+    /// Takes the place of [`publish_ids`] after the replay of a step with `inputs`.
+    pub(super) fn repeat_publication(&mut self, inputs: &Inputs) {
+        if let Some(transaction) = &mut self.session.transaction {
+            (transaction.workspace.write_set).mark_ids_shown(&inputs.shown_id_tables);
+            if transaction.phase == Phase::Exclusive {
+                publish_ids(self.shared, transaction);
+            }
+        }
+    }
+
+    /// Drops the floors that the commit has made needless.
+    pub(super) fn commit_id_floors(&self) {
+        let mut floors = self.get_id_floors();
+        floors.confirm_stored(self.id);
+        let writes = (self.session.transaction.iter()).map(|it| &it.workspace.write_set);
+        for (table, ids) in writes
+            .filter(|it| !it.has_rollback())
+            .flat_map(WriteSet::get_generated_ids)
+        {
+            if floors.get_floor(*table) <= ids.last {
+                floors.set_floor(*table, 0);
+            }
+        }
+    }
+
+    /// Follows a write that has succeeded. `setval` is an insert into `sqlite_sequence` with a result.
+    pub(super) fn apply_sequence_writes(&mut self, plan: &Plan, result: &[u8]) {
+        for (table, id) in self.task.sequence_writes.take() {
+            let is_uncommitted_setval = !result.is_empty()
+                && self.session.transaction.is_some()
+                && are_floors_enabled(self.shared);
+            if result != NULL_ROW {
+                self.task
+                    .assign_id_floor(table, if is_uncommitted_setval { id } else { 0 });
+            }
+        }
+        if (plan.table_use.get_cleared_table())
+            .is_some_and(|it| it == TableKey::new(SEQUENCE_TABLE))
+            && plan.effects.writes_main_database
+        {
+            self.get_id_floors().clear_floors();
+            self.clear_generated_ids();
+        }
+    }
+
+    /// Returns the floors that must be stored before a schema change, which may restart, rename or drop
+    /// their sequences.
+    pub(super) fn list_floors_to_store(&self) -> FloorMap {
+        match self.session.write_guard {
+            Some(_) => {
+                (self.task.trace).exchange_id_floors(self.get_id_floors().get_active_floors())
+            }
+            None => FloorMap::new(),
+        }
+    }
+
+    pub(super) async fn store_id_floors(&mut self) -> Result<(), SqlError> {
+        let floors = self.list_floors_to_store();
+        if !floors.is_empty() {
+            let savepoint_count = self.get_workspace()?.savepoints.len();
+            self.get_id_floors().mark_stored(self.id, savepoint_count);
+            let store =
+                |connection: &mut Connection, _: &Task| raise_sequences(connection, &floors);
+            self.run_in_transaction(Effect::Write, store).await?;
+        }
+        Ok(())
+    }
+
+    /// Keeps the transaction's earlier ids from raising a sequence that it may have restarted.
+    pub(super) fn clear_generated_ids(&mut self) {
+        self.task.trace.clear_ids();
+        if let Some(transaction) = &mut self.session.transaction {
+            transaction.workspace.write_set.clear_generated_ids();
+        }
+    }
+}
+
+/// Ignores the floors of tables that do not exist. Runs on a coroutine.
+fn raise_sequences(connection: &Connection, floors: &FloorMap) -> Result<(), SqlError> {
+    const TABLES_SQL: &str = "SELECT name FROM main.sqlite_schema WHERE type = 'table' \
+        AND instr(lower(sql), 'autoincrement') \
+        AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence')";
+    const RAISE_SQL: [&str; 2] = [
+        "UPDATE main.sqlite_sequence SET seq = ?2 WHERE name = ?1 AND seq < ?2",
+        "INSERT INTO main.sqlite_sequence SELECT ?1, ?2 \
+         WHERE NOT EXISTS (SELECT 1 FROM main.sqlite_sequence WHERE name = ?1)",
+    ];
+    connection.handle.run_trusted(|connection| {
+        let names: Vec<String> = (connection
+            .prepare(TABLES_SQL)?
+            .query_map([], |row| row.get(0))?)
+        .collect::<Result<_, _>>()?;
+        for name in names {
+            if let Some(floor) = floors.get(&TableKey::new(name.as_bytes())) {
+                for sql in RAISE_SQL {
+                    connection.execute(sql, (&name, floor))?;
+                }
+            }
+        }
+        Ok(())
+    })
+}

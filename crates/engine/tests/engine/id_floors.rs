@@ -1,0 +1,226 @@
+//! A rollback frees no id that a client has seen, and does not undo `setval`.
+
+use std::collections::{BTreeMap, HashSet};
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
+use tenure_engine::DatabaseConfig;
+use tenure_protocol::{ClusterVersion, ConcurrencyControl, SqlState};
+
+use crate::moves::hand_off;
+use crate::support::*;
+
+const SCHEMA: &str = "CREATE TABLE t(id serial PRIMARY KEY, tag text)";
+const INSERT: &str = "INSERT INTO t DEFAULT VALUES RETURNING id";
+const MODES: [ConcurrencyControl; 3] = [
+    ConcurrencyControl::Hybrid,
+    ConcurrencyControl::Optimistic,
+    ConcurrencyControl::Lock,
+];
+
+/// Each is a script, in which `NEXT` is [`INSERT`], and all its rows.
+const CASES: &[(&str, &str)] = &[
+    ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
+    (
+        "BEGIN; NEXT; ROLLBACK; BEGIN; NEXT; NEXT; COMMIT; SELECT id FROM t",
+        "1 2 3 2 3",
+    ),
+    (
+        "BEGIN; SAVEPOINT s; NEXT; ROLLBACK TO s; NEXT; ROLLBACK TO s; COMMIT; NEXT",
+        "1 2 3",
+    ),
+    (
+        "BEGIN; SELECT setval('t_id_seq', 50, false); ROLLBACK; NEXT",
+        "50 50",
+    ),
+    (
+        "BEGIN; NEXT; SELECT setval('t_id_seq', 50); NEXT; ROLLBACK; NEXT",
+        "1 50 51 52",
+    ),
+    (
+        "BEGIN; SELECT setval('t_id_seq', 50); ROLLBACK; SELECT setval('t_id_seq', 5); NEXT",
+        "50 5 6",
+    ),
+    (
+        "BEGIN; NEXT; DELETE FROM t; SELECT setval('t_id_seq', 1, false); SELECT 0; NEXT; COMMIT",
+        "1 1 0 1",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; SELECT setval('t_id_seq', max(id)) FROM t; NEXT",
+        "1 NULL 2",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; ALTER SEQUENCE t_id_seq RESTART; NEXT",
+        "1 1",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; DELETE FROM sqlite_sequence; NEXT",
+        "1 1",
+    ),
+    ("BEGIN; NEXT; ROLLBACK; TRUNCATE t; NEXT", "1 2"),
+    (
+        "BEGIN; NEXT; TRUNCATE t RESTART IDENTITY; SELECT 0; NEXT; COMMIT; NEXT",
+        "1 0 1 2",
+    ),
+    (
+        "BEGIN; NEXT; TRUNCATE t RESTART IDENTITY; ROLLBACK; NEXT",
+        "1 2",
+    ),
+    (
+        "BEGIN; ALTER SEQUENCE t_id_seq RESTART WITH 50; ROLLBACK; NEXT",
+        "1",
+    ),
+    (
+        "BEGIN; SAVEPOINT s; NEXT; CREATE TABLE u(x int); ROLLBACK TO s; NEXT; COMMIT",
+        "1 2",
+    ),
+    (
+        "BEGIN; NEXT; SAVEPOINT s; TRUNCATE t RESTART IDENTITY; RELEASE s; SAVEPOINT s; ROLLBACK TO s; NEXT",
+        "1 1",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; DROP TABLE t; CREATE TABLE t(id serial PRIMARY KEY); NEXT",
+        "1 1",
+    ),
+    (
+        "DROP TABLE t; BEGIN; CREATE TABLE t(id serial PRIMARY KEY); NEXT; ROLLBACK; CREATE TABLE t(id serial PRIMARY KEY); NEXT",
+        "1 1",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; ALTER TABLE t RENAME TO u; INSERT INTO u DEFAULT VALUES RETURNING id",
+        "1 2",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; ALTER TABLE t ALTER id TYPE bigint; NEXT",
+        "1 2",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; VACUUM; ANALYZE; CREATE INDEX i ON t(tag); NEXT",
+        "1 2",
+    ),
+    (
+        "BEGIN; NEXT; ROLLBACK; CREATE TEMP TABLE t(id serial PRIMARY KEY); NEXT; DROP TABLE t; NEXT",
+        "1 1 2",
+    ),
+];
+
+#[tokio::test]
+async fn sequences_give_the_values_of_postgresql_through_handoffs() {
+    for (script, expected) in CASES {
+        for (mode, has_handoffs) in MODES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+            let fixture = Fixture::create(SCHEMA).await;
+            let ([mut client], mut rows) = (fixture.connect(), Vec::new());
+            for sql in script.replace("NEXT", INSERT).split("; ") {
+                client.database.set_concurrency_control(mode);
+                rows.extend(client.query(sql).await);
+                if has_handoffs && !script.contains("TEMP") {
+                    hand_off(&fixture, [&mut client]);
+                }
+            }
+            assert_eq!(
+                rows.join(" "),
+                *expected,
+                "{mode:?}, {has_handoffs}: {script}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+async fn only_a_rollback_leaves_floors_to_commit_before_a_stop() {
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client] = fixture.connect();
+    for (end, has_floors) in [("COMMIT", false), ("ROLLBACK", true)] {
+        client.query(&format!("BEGIN;; {INSERT}")).await;
+        client.query(end).await;
+        assert_eq!(fixture.database.has_id_floors(), has_floors);
+    }
+    drop(fixture.database.release_memory());
+    fixture.database.commit_id_floors().await.unwrap();
+    assert!(!fixture.database.has_id_floors());
+    let [mut client] = fixture.reopen(100).connect();
+    assert_eq!(client.query(INSERT).await, ["3"]);
+}
+
+#[tokio::test]
+async fn transaction_after_a_rollback_moves_in_the_last_released_version() {
+    let fixture = Fixture::create(SCHEMA).await;
+    fixture.storage.cluster_version.set(Some(ClusterVersion(3)));
+    let [mut client] = fixture.connect();
+    client.query(&format!("BEGIN;; {INSERT};; ROLLBACK")).await;
+    let ids = client.query(&format!("BEGIN IMMEDIATE;; {INSERT}")).await;
+    hand_off(&fixture, [&mut client]);
+    assert_eq!(client.query("COMMIT;; SELECT id FROM t").await, ids);
+}
+
+/// One session runs at a time, so each lock wait times out, and only a query can cause `40001`.
+#[tokio::test(start_paused = true)]
+async fn random_transactions_never_see_one_id_on_two_rows() {
+    for seed in 0..48 {
+        let config = DatabaseConfig {
+            concurrency_control: MODES[seed % 3],
+            min_copied_rebuild_time: [Duration::MAX, Duration::ZERO][seed / 2 % 2],
+            ..DatabaseConfig::default()
+        };
+        let mut fixture = Fixture::create_with_config(config, SCHEMA).await;
+        let mut clients = fixture.connect::<3>();
+        if seed % 2 == 1 {
+            // A table into which a trigger inserts reserves no ids.
+            let sql = "CREATE TABLE u(x int);; \
+                CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t(tag) VALUES ('u'); END";
+            clients[0].query(sql).await;
+        }
+        let (mut random, mut tags) = (SmallRng::seed_from_u64(seed as u64), BTreeMap::new());
+        let mut readers = HashSet::new();
+        for index in 0..300 {
+            let client = &mut clients[random.random_range(0..3)];
+            client.timeouts.lock_ms = 1;
+            let insert = format!("INSERT INTO t(tag) VALUES ('{index}')");
+            let sql = match (client.state.transaction, random.random_range(0..12)) {
+                (_, 0..3) => insert,
+                (_, 3..5) => format!("{insert} RETURNING id, tag"),
+                (_, 5) => "SELECT id, tag FROM t".into(),
+                (None, 6) => "BEGIN IMMEDIATE;; SAVEPOINT s".into(),
+                (None, _) => "BEGIN;; SAVEPOINT s".into(),
+                (_, 6) => "ROLLBACK TO s".into(),
+                (_, 7) => format!("CREATE VIEW v{index} AS SELECT 1"),
+                (_, 8 | 9) => "ROLLBACK".into(),
+                _ => "COMMIT".into(),
+            };
+            if sql.starts_with("SELECT") {
+                readers.insert(client.state.transaction);
+            }
+            let has_read =
+                client.state.transaction.is_some() && readers.contains(&client.state.transaction);
+            match client.try_query(&sql).await {
+                Err(error) if has_read && error.state == SqlState::SERIALIZATION_FAILURE => {}
+                Ok(rows) => {
+                    for row in rows {
+                        let (id, tag) = row.split_once('|').unwrap();
+                        let first_tag = tags.entry(id.to_owned()).or_insert(tag.to_owned());
+                        assert_eq!(
+                            first_tag, tag,
+                            "seed {seed}, step {index}: id {id} was reissued"
+                        );
+                    }
+                }
+                Err(error) => assert_eq!(
+                    error.state,
+                    SqlState::LOCK_NOT_AVAILABLE,
+                    "seed {seed}, step {index}: {sql}"
+                ),
+            }
+            if random.random_bool(0.1) {
+                let successor = Fixture::open(fixture.storage.clone(), config);
+                fixture.database.try_freeze().unwrap();
+                let part = fixture.database.create_exporter().export_final();
+                successor.database.install_transactions(&part).unwrap();
+                clients
+                    .iter_mut()
+                    .for_each(|it| it.database = successor.database.clone());
+                fixture = successor;
+            }
+        }
+    }
+}
