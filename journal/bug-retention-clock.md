@@ -8,7 +8,7 @@ got 410.
 **Cause.** Collection compared the writer's timestamp with the page server's clock.
 
 **Fix.** Each side of the comparison has two clocks: the later of the commit and its upload, and the earlier of the page
-server's and the leader's time. A step of a clock that all nodes share is not detected. Bounding the time by the
+server's and the leader's time. A step that all nodes share has [its own fix](bug-shared-clock-step.md). Bounding the time by the
 monotonic clock was rejected, since a process that starts with a slow clock would never collect.
 
 **Cost.** One HEAD request for each expiring layer. History stays longer by its upload delay, at most 20 minutes.

@@ -8,6 +8,7 @@
 //! A command's revision supplies the incarnation, generation or id that it creates.
 
 mod access;
+mod clock_steps;
 mod command;
 mod database;
 mod deletion;
@@ -64,6 +65,8 @@ pub struct Catalog {
     /// Starts with the first [`Command::RecordUsage`], so that replicas agree whichever part of a log
     /// of release 0.1.0 they apply again.
     usage_clock: Option<UsageClock>,
+    /// The usage clock just before each forward step of the Unix time, oldest first.
+    clock_steps: Vec<UsageClock>,
     nodes: Nodes,
     databases: BTreeMap<DatabaseId, Database>,
     /// Omits deleted databases, whose entries remain until their data is removed.
@@ -142,9 +145,7 @@ impl Catalog {
     /// operator, starts the grace period of a deletion, and advances the usage clock.
     pub fn set_time(&mut self, time_us: u64) {
         self.time_us = time_us;
-        if let Some(clock) = &mut self.usage_clock {
-            clock.advance_to(time_us);
-        }
+        self.advance_usage_clock(time_us);
     }
 
     /// Returns whether `command` would change the entry of `id` if it were applied now.

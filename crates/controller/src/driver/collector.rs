@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
+use tenure_node::get_unix_time_us;
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::{DatabaseId, Lsn};
 use tokio::sync::Notify;
@@ -227,6 +228,7 @@ fn build_collection_call(
 ) -> Option<Call> {
     let uploader = database.uploader.as_ref()?;
     let node = &catalog.get_nodes()[&uploader.node];
+    let retention = Duration::from_millis(database.history.retention_ms);
     let request = PageServerRequest::CollectGarbage {
         source: catalog.get_nodes().resolve_log_source(database),
         generation: uploader.generation,
@@ -238,7 +240,7 @@ fn build_collection_call(
         }),
         is_stopped: database.get_seal().is_some(),
         released_lsn,
-        leader_time_us: Some(tenure_node::get_unix_time_us()),
+        leader_time_us: Some(catalog.get_retention_time_us(retention, get_unix_time_us())),
     };
     node.is_up()
         .then(|| Call::PageServer(node.get_peer(), request))

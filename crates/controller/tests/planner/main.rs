@@ -3,6 +3,7 @@
 mod admission;
 mod autoscaler;
 mod balancer;
+mod clock_steps;
 mod deletion;
 mod failure_detector;
 mod handoff;

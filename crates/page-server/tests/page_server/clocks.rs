@@ -54,23 +54,6 @@ async fn history_expires_only_by_the_leaders_clock_too() {
     }
 }
 
-/// The commits and their upload are seconds old, and precede a step of every clock by one day.
-#[tokio::test]
-#[should_panic(expected = "a shared clock step expired retained history")]
-async fn known_issue_a_clock_step_that_all_nodes_share_expires_nothing() {
-    let mut cluster = Cluster::start().await;
-    cluster.object_age = Duration::from_hours(24);
-    let server = cluster.start_server(create_config()).await;
-    let generation = cluster.controller.issue_generation();
-    commit_at(&cluster, -DAY, 2);
-    server.flush_database(generation, Lsn(2)).await.unwrap();
-    assert!(is_retained_at(&server, generation, -DAY).await);
-    assert!(
-        is_retained_at(&server, generation, 0).await,
-        "a shared clock step expired retained history"
-    );
-}
-
 /// Collects with a retention period of one hour, and returns whether LSN 1 is still readable.
 async fn is_retained_at(server: &TestServer, generation: Revision, leader_offset: i64) -> bool {
     let request = PageServerRequest::CollectGarbage {

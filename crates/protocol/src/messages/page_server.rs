@@ -92,7 +92,8 @@ pub enum PageServerRequest {
         pinned_lsn: Option<Lsn>,
         is_stopped: bool,
         released_lsn: Lsn,
-        /// The leader's Unix time. A state expires only by both this clock and the page server's.
+        /// The leader's Unix time, without its recent forward steps. A state expires only by both this
+        /// clock and the page server's.
         #[serde(with = "FieldSince::<4>")]
         leader_time_us: Option<u64>,
     },

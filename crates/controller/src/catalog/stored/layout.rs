@@ -109,6 +109,7 @@ store_structs! {
         revision, time_us, cluster_id, nodes, databases, ids_by_name, creations, pin_counts,
         restored_databases, default_session_state since 2, store_id since 2, version since 2,
         usage_clock since 2, skipped_pins since 4,
+        clock_steps since 4,
     }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }

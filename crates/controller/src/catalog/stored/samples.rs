@@ -119,6 +119,16 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
         ("catalog", build_catalog()),
         ("suspended_catalog", build_suspended_catalog()),
         (
+            "catalog_with_clock_step",
+            Catalog {
+                clock_steps: vec![UsageClock {
+                    elapsed: Duration::from_secs(114),
+                    unix_time_us: 115,
+                }],
+                ..Catalog::default()
+            },
+        ),
+        (
             "catalog_with_skipped_pins",
             Catalog {
                 skipped_pins: [(DatabaseId(113), vec![BORROWED_OBJECT])].into(),
@@ -247,6 +257,7 @@ fn build_catalog() -> Catalog {
         default_session_state: SessionStatePolicy::Pin,
         version: None,
         usage_clock: None,
+        clock_steps: Vec::new(),
         skipped_pins: BTreeMap::new(),
         store_id: None,
         nodes: Nodes(nodes.into()),
