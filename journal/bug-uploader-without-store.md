@@ -8,7 +8,7 @@
 
 **Fix.** A page server already polls the store every second, and now reports silence as a link fault. That reuses the
 verdicts, notices and hysteresis of links between nodes. Marking it down was rejected: an outage of the store would take
-every page server down. A store that answers reads but fails one page server's writes still only causes a notice.
+every page server down. A store that answers reads but fails one page server's writes has [its own fix](bug-uploader-write-faults.md).
 
 **Cost.** It applies from cluster version 4 on.
 

@@ -321,28 +321,44 @@ async fn a_quiet_commit_is_uploaded_although_the_first_polls_are_lost() {
     }
 }
 
-/// The catalog begins a stop only for a writer that has served.
 #[tokio::test]
-#[should_panic(expected = "the damaged database stops")]
-async fn known_issue_a_database_whose_writer_cannot_start_can_be_stopped() {
-    let (cluster, _, client) = start_shop(&["--no-restart"], json!({})).await;
+async fn a_database_whose_writer_cannot_start_can_be_stopped() {
+    let (cluster, shop, client) = start_shop(&["--no-restart"], json!({})).await;
     let directory = get_object_directory(&cluster, "shop").await;
     for id in PAGE_SERVERS {
         restart_with_flags(&cluster, id, &["--upload-interval-ms=20"]).await;
     }
+    // A trim that a restart has interrupted is repeated only by the next upload.
+    let row_count = std::cell::Cell::new(0);
     let commit_lsn = get_commit_lsn(&cluster, "shop").await;
-    let is_uploaded = async || get_trim_lsn(&cluster, "shop").await >= commit_lsn;
-    wait_until("the log is uploaded", is_uploaded).await;
+    wait_until("the log is uploaded", async || {
+        insert_items(&client, 1).await;
+        row_count.update(|count| count + 1);
+        get_trim_lsn(&cluster, "shop").await >= commit_lsn
+    })
+    .await;
+    for id in PAGE_SERVERS {
+        cluster.kill_node(id).await;
+    }
+    let mut layers = Vec::new();
     for entry in fs::read_dir(directory.join("layers")).unwrap() {
-        fs::write(entry.unwrap().path(), "damaged").unwrap();
+        let path = entry.unwrap().path();
+        layers.push((path.clone(), fs::read(&path).unwrap()));
+        fs::write(path, "damaged").unwrap();
     }
     for id in PAGE_SERVERS {
-        cluster.restart_node(id).await;
+        cluster.start_node(id);
     }
     let node = cluster.get_writer_node("shop").await;
     cluster.kill_node(&node).await;
-    drop(client);
     cluster.wait_for_node_state(&node, "down").await;
-    let response = cluster.post("/v1/databases/shop/stop", json!({})).await;
-    assert_eq!(response.status, 200, "the damaged database stops");
+    let request_stop = async || cluster.post("/v1/databases/shop/stop", json!({})).await;
+    request_stop().await.expect_status(409);
+    drop(client);
+    assert_eq!(request_stop().await.expect_status(200)["state"], "stopped");
+
+    for (path, contents) in layers {
+        fs::write(path, contents).unwrap();
+    }
+    assert_eq!(count_stored_items(&cluster, &shop).await, row_count.get());
 }

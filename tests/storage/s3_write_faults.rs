@@ -10,10 +10,14 @@ use tokio::net::{TcpListener, TcpStream};
 use super::s3::{SeaweedServer, UP_ARGUMENTS};
 use super::*;
 
+const FORBIDDEN: &[u8] =
+    b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
+
 async fn forward_requests(
     mut client: TcpStream,
     server_address: String,
     refuses_writes: Arc<AtomicBool>,
+    refusal: &'static [u8],
 ) -> std::io::Result<()> {
     let mut server = TcpStream::connect(server_address).await?;
     let (mut request, mut response) = (vec![0; 65536], vec![0; 65536]);
@@ -30,7 +34,6 @@ async fn forward_requests(
             },
         }
     }
-    let refusal = b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
     client.write_all(refusal).await?;
     tokio::io::copy(&mut client, &mut tokio::io::sink())
         .await
@@ -38,8 +41,11 @@ async fn forward_requests(
 }
 
 /// Returns a cluster whose only running page server is `page-server-1`, the URL of its proxy, and the
-/// flag that makes the proxy refuse writes.
-async fn start_proxied_cluster(server: &SeaweedServer) -> (TestCluster, String, Arc<AtomicBool>) {
+/// flag that makes the proxy answer writes with `refusal`.
+async fn start_proxied_cluster(
+    server: &SeaweedServer,
+    refusal: &'static [u8],
+) -> (TestCluster, String, Arc<AtomicBool>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
     let refuses_writes = Arc::<AtomicBool>::default();
@@ -49,7 +55,12 @@ async fn start_proxied_cluster(server: &SeaweedServer) -> (TestCluster, String, 
     );
     tokio::spawn(async move {
         while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(forward_requests(client, address.clone(), Arc::clone(&flag)));
+            tokio::spawn(forward_requests(
+                client,
+                address.clone(),
+                Arc::clone(&flag),
+                refusal,
+            ));
         }
     });
     let arguments = [&UP_ARGUMENTS[..], &["--no-restart"]].concat();
@@ -76,7 +87,7 @@ async fn start_s3_server() -> SeaweedServer {
 #[tokio::test]
 async fn restarted_page_server_joins_while_the_bucket_is_full() {
     let server = start_s3_server().await;
-    let (cluster, proxy_url, refuses_writes) = start_proxied_cluster(&server).await;
+    let (cluster, proxy_url, refuses_writes) = start_proxied_cluster(&server, FORBIDDEN).await;
     cluster.kill_node("page-server-1").await;
     cluster.wait_for_node_state("page-server-1", "down").await;
     refuses_writes.store(true, Ordering::SeqCst);
@@ -85,10 +96,18 @@ async fn restarted_page_server_joins_while_the_bucket_is_full() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the page server whose writes fail is still the uploader")]
-async fn known_issue_page_server_whose_writes_fail_stops_being_the_uploader() {
+async fn page_server_whose_writes_fail_stops_being_the_uploader() {
+    check_uploader_change(FORBIDDEN).await;
+}
+
+#[tokio::test]
+async fn page_server_whose_writes_hang_stops_being_the_uploader() {
+    check_uploader_change(b"").await;
+}
+
+async fn check_uploader_change(refusal: &'static [u8]) {
     let server = start_s3_server().await;
-    let (cluster, _, refuses_writes) = start_proxied_cluster(&server).await;
+    let (cluster, _, refuses_writes) = start_proxied_cluster(&server, refusal).await;
     let shop = cluster.create_database("shop", json!({})).await;
     let client = cluster.connect(&shop).await;
     client

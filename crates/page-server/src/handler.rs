@@ -93,11 +93,10 @@ impl Handler {
                     max_lsn: lsn,
                 };
                 let read = |snapshot: Snapshot, lsn| async move {
-                    let end_lsn = snapshot.memory.get_end_lsn();
-                    if is_log_end && lsn < end_lsn {
-                        return Ok(Err(PageServerError::Storage(format!(
-                            "the acceptors' log ends at LSN {lsn}, but LSN {end_lsn} was committed"
-                        ))));
+                    if is_log_end
+                        && let Err(error) = check_log_end(lsn, snapshot.memory.get_end_lsn())
+                    {
+                        return Ok(Err(error));
                     }
                     if lsn == Lsn::ZERO {
                         return Ok(Ok(StartupImage::default()));
@@ -169,10 +168,13 @@ impl Handler {
                 source,
                 generation,
                 lsn,
+                is_log_end,
             } => {
-                self.open_for_upload(&source)?
-                    .flush(generation, lsn, context.config.wait_timeout)
-                    .await?;
+                let database = self.open_for_upload(&source)?;
+                (database.flush(generation, lsn, context.config.wait_timeout)).await?;
+                if is_log_end {
+                    check_log_end(lsn, database.poll_progress().ingested_lsn)?;
+                }
             }
             PageServerRequest::Detach { database, revision } => {
                 context.registry.detach_database(database, revision)
@@ -339,4 +341,14 @@ fn is_read_only(request: &PageServerRequest) -> bool {
             | PageServerRequest::Detach { .. }
             | PageServerRequest::GetStoreUsage
     )
+}
+
+/// Fails if the acceptors' log, which ends at `lsn`, lacks records that the page server has.
+fn check_log_end(lsn: Lsn, ingested_lsn: Lsn) -> Result<(), PageServerError> {
+    match lsn < ingested_lsn {
+        true => Err(PageServerError::Storage(format!(
+            "the acceptors' log ends at LSN {lsn}, but LSN {ingested_lsn} was committed"
+        ))),
+        false => Ok(()),
+    }
 }

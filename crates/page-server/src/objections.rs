@@ -21,7 +21,7 @@ impl PageServer {
         loop {
             sleep(RESTORE_POLL_INTERVAL).await;
             let result = self.storage.is_restore_requested().await;
-            if let Ok(true) = result.inspect(|_| self.node.record_store_answer())
+            if let Ok(true) = result.inspect(|_| self.record_store_answer())
                 && !self.is_restore_expected(&controller).await
             {
                 let result = self.storage.delete_restore_request().await;
@@ -30,6 +30,14 @@ impl PageServer {
                     "objecting to another cluster's restore onto this store"
                 );
             }
+        }
+    }
+
+    /// A store that takes no writes counts as silent, so that uploads move to another page server.
+    fn record_store_answer(&self) {
+        let handler = self.handler.borrow();
+        if !(handler.as_ref()).is_some_and(|it| it.context.storage.has_write_fault()) {
+            self.node.record_store_answer();
         }
     }
 

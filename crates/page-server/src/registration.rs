@@ -33,6 +33,7 @@ impl PageServer {
             tokio::select! {
                 () = self.node.wait_until_superseded(incarnation) => {}
                 _ = wait_for_new_handler => {}
+                never = context.storage.probe_writes() => match never {},
                 () = context.verifier.wait_for_other_copy() => self.discard_handler(),
             }
         }

@@ -46,7 +46,7 @@ impl Writer {
             WriterCommand::AbortCandidate => self.exit(),
             WriterCommand::Stop {
                 are_gateways_polled,
-            } => return self.stop(are_gateways_polled),
+            } => return self.stop(are_gateways_polled, now),
         }
         ComputeResponse::Done
     }
@@ -148,8 +148,10 @@ impl Writer {
     }
 
     /// Deciding to stop and granting a lease both happen here, so they cannot race.
-    fn stop(&mut self, are_gateways_polled: bool) -> ComputeResponse {
-        if self.phase == Phase::Serving {
+    fn stop(&mut self, are_gateways_polled: bool, now: Timestamp) -> ComputeResponse {
+        // A stop needs only the log, and the startup image of a damaged database never arrives.
+        let is_awaiting_image = self.phase == Phase::Starting && self.won_term.is_some();
+        if self.phase == Phase::Serving || is_awaiting_image {
             if !self.sessions.table.is_empty() {
                 return ComputeResponse::HasLeases;
             } else if self.handoff.is_some() {
@@ -158,7 +160,13 @@ impl Writer {
                 return ComputeResponse::LeasesUnknown;
             }
             self.phase = Phase::Stopped;
-            self.broadcast_state();
+            if is_awaiting_image {
+                // If the controller has abandoned this stop, it replaces only a writer with a route.
+                self.sessions.start_idle_timer(now);
+                self.announce_term(None);
+            } else {
+                self.broadcast_state();
+            }
             self.actions.push_back(Action::CloseEngine);
         }
         if self.phase == Phase::Stopped && self.is_log_drained() {

@@ -124,6 +124,7 @@ async fn flush_log(controller: &Controller, id: DatabaseId, lsn: Lsn) -> ApiResu
                 source: nodes.resolve_log_source(database),
                 generation: uploader.generation,
                 lsn,
+                is_log_end: false,
             };
             (nodes[&uploader.node].get_peer(), request)
         }))

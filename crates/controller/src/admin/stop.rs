@@ -16,6 +16,8 @@ use crate::driver::Controller;
 use crate::requests::RequestError;
 
 pub(super) const STOP_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a stop lets a writer start, so that the client that woke it gets its lease first.
+const START_TIMEOUT: Duration = Duration::from_secs(5);
 /// A client that has just disconnected expects a stop to succeed, although the release of its lease
 /// may still be on its way to the writer. So leases are counted a few times before a refusal.
 const LEASE_CHECK_COUNT: usize = 5;
@@ -39,10 +41,13 @@ pub(super) async fn stop_writer(
     let description = "the writer to stop and its log to be uploaded";
     while Instant::now() < deadline {
         check_no_session(controller, id).await?;
-        let Some((writer, has_handoff)) = controller
-            .wait_until(id, deadline, description, find_settled_writer)
-            .await?
-        else {
+        let start_deadline = deadline.min(Instant::now() + START_TIMEOUT);
+        let settled = controller.wait_until(id, start_deadline, description, find_settled_writer);
+        let assigned = match settled.await {
+            Err(RequestError::Timeout(_)) => controller.read_database(id, find_assigned_writer)?,
+            result => result?,
+        };
+        let Some((writer, has_handoff)) = assigned else {
             return Ok(());
         };
         if has_handoff {
@@ -55,7 +60,11 @@ pub(super) async fn stop_writer(
             Err(RequestError::Catalog(CatalogError::Stale)) => continue,
             result => result?,
         };
-        let remaining = controller.wait_until(id, deadline, description, find_settled_writer);
+        let find_remaining_writer = |catalog: &Catalog, database: &Database| {
+            let has_ended = (database.get_assignment()).is_none_or(|it| it.stop.is_none());
+            has_ended.then(|| find_assigned_writer(catalog, database))
+        };
+        let remaining = controller.wait_until(id, deadline, description, find_remaining_writer);
         match remaining.await? {
             None => return Ok(()),
             Some((remaining, _)) if remaining != writer => {}
@@ -78,11 +87,14 @@ pub(super) fn find_settled_writer(
     if database.get_seal().is_some() {
         return Some(None);
     }
-    let route = catalog.get_nodes().get_usable_route(database)?;
-    Some(Some((
-        route.writer.id,
-        database.get_active_handoff().is_some(),
-    )))
+    catalog.get_nodes().get_usable_route(database)?;
+    Some(find_assigned_writer(catalog, database))
+}
+
+/// Like [`find_settled_writer`], but the writer may be starting or stopping.
+fn find_assigned_writer(_: &Catalog, database: &Database) -> Option<(WriterId, bool)> {
+    let writer = database.get_assignment()?.writer.location.id;
+    Some((writer, database.get_active_handoff().is_some()))
 }
 
 /// Refuses early, so that a stop that the writer would refuse seldom shows as `stopping`.

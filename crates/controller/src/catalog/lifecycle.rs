@@ -1,7 +1,7 @@
 //! Wake, term renewal, failover, stop and suspension.
 
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::{Lsn, Revision, Term, WriterId};
+use tenure_protocol::{ClusterVersion, Lsn, Revision, Term, WriterId};
 
 use super::editor::{EditResult, Editor};
 use super::{Assignment, CatalogError, Cleanup, Effect, Lifecycle, Outcome, Stop};
@@ -164,10 +164,11 @@ impl Editor<'_> {
     pub(super) fn begin_stop(&mut self, writer: WriterId) -> EditResult {
         let has_handoff = self.database.get_active_handoff().is_some();
         let id = self.revision;
+        let requires_serving = self.version < ClusterVersion(4);
         let assignment = self.get_assignment_mut()?;
         if has_handoff
             || assignment.writer.location.id != writer
-            || assignment.serving_term.is_none()
+            || (requires_serving && assignment.serving_term.is_none())
         {
             return Err(CatalogError::Stale);
         }

@@ -85,6 +85,7 @@ impl Pass<'_> {
             source: self.build_log_source(),
             generation: uploader.generation,
             lsn,
+            is_log_end: true,
         };
         let peer = self.nodes[&uploader.node].get_peer();
         self.call_node(Revision::ZERO, Call::PageServer(peer, request))

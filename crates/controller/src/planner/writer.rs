@@ -24,9 +24,12 @@ impl Pass<'_> {
             return self.plan_failover(assignment);
         }
         self.replace_cut_off_writer(assignment);
+        if assignment.serving_term.is_none() && !self.start_writer(assignment) {
+            return;
+        }
         if let Some(stop) = assignment.stop {
             self.plan_stop(assignment, stop);
-        } else if assignment.serving_term.is_some() || self.start_writer(assignment) {
+        } else {
             self.check_suspected_writer(assignment);
             self.plan_handoff(assignment);
             self.announce_route(assignment);

@@ -18,6 +18,7 @@ mod reserve;
 mod tests;
 mod upload_window;
 mod write_barrier;
+mod write_health;
 mod writer;
 
 use std::ops::Range;
@@ -43,6 +44,7 @@ use objects::PartId;
 pub use ownership::{OwnerObject, RESTORE_POLL_INTERVAL};
 use upload_window::UploadWindow;
 use write_barrier::WriteBarrier;
+use write_health::WriteHealth;
 pub use writer::{ObjectWriter, PART_SIZE};
 
 /// The memory that the block cache spends on an entry beyond its contents.
@@ -121,6 +123,7 @@ pub struct Storage {
     memory_cache: Arc<quick_cache::sync::Cache<BlockKey, Bytes, BlockWeighter>>,
     disk_cache: Arc<DiskCache>,
     upload_window: Arc<UploadWindow>,
+    write_health: Arc<WriteHealth>,
     can_use_reserve: bool,
     /// The bytes of blocks that have arrived from the store.
     received_size: Arc<AtomicU64>,
@@ -155,6 +158,7 @@ impl Storage {
             memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
             upload_window: Arc::default(),
+            write_health: Arc::default(),
             can_use_reserve: false,
             received_size: Arc::default(),
         }))
@@ -165,6 +169,7 @@ impl Storage {
         Arc::new(Self {
             owner: Some(owner),
             write_barrier: Arc::default(),
+            write_health: Arc::default(),
             ..self.clone()
         })
     }

@@ -245,6 +245,7 @@ impl Storage {
             self.run_with_reserve(size, put).await?;
             self.sync_name(path).await
         };
+        let write = self.write_health.observe_write(write);
         self.upload_window.run_write(size, write).await?;
         self.check_root().await
     }

@@ -5,6 +5,8 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use tenure_page_server::Config;
 use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::page::PAGE_SIZE;
+use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{DatabaseId, Lsn};
 
 use crate::support::reference::Reference;
@@ -140,4 +142,22 @@ async fn a_lost_layer_blocks_neither_collections_nor_uploads() {
     assert!(!collection.await.unwrap().is_complete);
     cluster.commit_records(DATABASE, &reference.generate_records(10));
     server.flush_database(generation, Lsn(20)).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_log_is_not_sealed_below_its_uploads() {
+    let cluster = Cluster::start().await;
+    let mut builder = RecordBuilder::new(0, 1);
+    builder.add_page(1, None, &[1; PAGE_SIZE]);
+    cluster.commit_records(DATABASE, &vec![builder.finish(); 3]);
+    for (lsn, is_accepted) in [(3, true), (2, false), (0, false)] {
+        let server = cluster.start_server(create_config()).await;
+        let request = PageServerRequest::Flush {
+            source: server.source.clone(),
+            generation: cluster.controller.issue_generation(),
+            lsn: Lsn(lsn),
+            is_log_end: true,
+        };
+        assert_eq!(server.call(request).await.is_ok(), is_accepted, "LSN {lsn}");
+    }
 }

@@ -259,6 +259,7 @@ async fn delete_removes_every_object_of_one_database() {
         source,
         generation,
         lsn: Lsn::ZERO,
+        is_log_end: false,
     };
     assert!(server.call(late_flush).await.is_err());
     assert_eq!(cluster.list_objects("7").await, []);

@@ -75,6 +75,9 @@ pub enum PageServerRequest {
         source: LogSource,
         generation: Revision,
         lsn: Lsn,
+        /// The log is to be sealed at `lsn`, so the call fails if the page server has a later record.
+        #[serde(with = "FieldSince::<4>")]
+        is_log_end: bool,
     },
     /// The database stopped or moved: stop following it, unless attached after `revision`.
     Detach {

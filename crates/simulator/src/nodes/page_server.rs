@@ -139,6 +139,7 @@ impl Call for PageServerRequest {
                 source,
                 generation,
                 lsn,
+                ..
             } => {
                 server.follow_log(&source, Some(generation));
                 server.wait_for_ingest(source.database, lsn).await?;

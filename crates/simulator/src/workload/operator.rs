@@ -119,8 +119,8 @@ async fn cancel_handoff(database: DatabaseId) {
 
 async fn stop_database(database: DatabaseId) {
     let writer = get_cluster().raft.read_catalog(|catalog| {
-        let route = (catalog.get_nodes()).get_usable_route(catalog.get_entry(database)?)?;
-        Some(route.writer.id)
+        let assignment = catalog.get_entry(database)?.get_assignment()?;
+        Some(assignment.writer.location.id)
     });
     propose_edit(database, writer.map(DatabaseCommand::BeginStop)).await;
 }

@@ -122,6 +122,7 @@ impl TestServer {
             source: self.source.clone(),
             generation,
             lsn,
+            is_log_end: false,
         })
         .await
         .map(drop)
