@@ -8,7 +8,7 @@
 
 **Fix.** Replay writes `logs.incomplete` before it discards a segment or removes a first segment with a damaged header, and if there is no segment.
 
-**Left.** Damage in the last segment looks like a torn write. If a full disk cannot take the empty file, the node only warns.
+It missed [the last segment and full disks](bug-trusted-corrupt-last-segment.md).
 
 **Cost.** Such a database waits for the missing acceptor or its replacement.
 

@@ -1,13 +1,26 @@
-# `trust-disk` accepts a journal with a corrupt last segment (open)
+# `trust-disk` accepted a journal with a corrupt last segment
 
 **Found by** the developer (a model) of the fix in `bug-trusted-corrupt-journal.md`.
 
-**Symptom.** Replay drops the synced entries from the damaged one on, and does not mark the directory incomplete. `trust-disk`
-can then lose acknowledged commits.
+**Symptom.** Replay dropped the synced entries from the damaged one on, and did not mark the directory incomplete. `trust-disk`
+could then lose acknowledged commits. The same held for a log with a gap, as after the loss of the first segment, and for a disk too
+full for the marker.
 
-**Cause.** Replay takes any entry of the last segment that does not verify for a torn write.
+**Cause.** Replay took any entry of the last segment that does not verify for a torn write. Nothing said how far the journal had been synced.
 
-**Fix.** None was attempted, for lack of time.
+**Fix.** The writer puts that position into `synced.end` after each sync and before the replies. Replay marks the directory if it
+ends earlier, or if a log lacks a record. On a full disk it waits until the marker is written.
 
-**Test.** `known_issue_corrupt_last_segment_marks_the_directory_incomplete` in `crates/acceptor/src/journal/tests.rs`. It checks
-the marker that prevents `trust-disk`, and does not run the command.
+**Rejected.** A valid entry after the invalid one proves nothing, since a power loss can persist a batch's blocks in any order. A
+false alarm is not harmless either: after a power loss it could hit all three acceptors. A marker inside the segment shares the fate
+of a truncated or zeroed tail.
+
+**Limit.** The file is synced in the background, so after a power loss it can be about 100 ms old. Damage to entries of that time leaves
+the same bytes as a power loss before their sync. Only a second sync before each reply could tell them apart, which would double the
+disk's share of every commit. To `trust-disk`, such a disk is an outdated one. So is one that has lost its first segment, for a log
+that had no entry in any other.
+
+**Cost.** One buffered write of 16 bytes for each batch, and up to ten more syncs a second. Earlier releases ignore the file.
+
+**Tests.** `corrupt_last_segment_marks_the_directory_incomplete` and the two after it in `crates/acceptor/src/journal/tests.rs`, and
+`crates/acceptor/tests/damaged_disks.rs`.

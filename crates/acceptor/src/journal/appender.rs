@@ -197,6 +197,11 @@ impl Appender {
         images.map(|image| image.get_bytes().len()).sum::<usize>() - self.synced_end.offset as usize
     }
 
+    /// Records that replay has found a log without some of its entries.
+    pub fn mark_incomplete(&self) -> Result<(), JournalError> {
+        self.directory.mark_incomplete()
+    }
+
     pub fn is_disk_full(&self) -> bool {
         self.is_disk_full.load(Ordering::Relaxed)
     }

@@ -4,11 +4,12 @@ use std::fs::{self, File, TryLockError};
 use std::io::ErrorKind;
 use std::path::{Path, PathBuf};
 
-use super::{IoContext, JournalError};
+use super::{FULL_DISK_RETRY_INTERVAL, IoContext, JournalError};
 
 const SEGMENT_SUFFIX: &str = ".segment";
 /// The name of a segment between its release and its deletion.
 const RELEASED_NAME: &str = "released";
+const SYNCED_END_NAME: &str = "synced.end";
 
 #[derive(Debug)]
 pub struct Directory {
@@ -37,6 +38,10 @@ impl Directory {
 
     pub(super) fn get_segment_path(&self, sequence: u64) -> PathBuf {
         self.path.join(format!("{sequence:016x}{SEGMENT_SUFFIX}"))
+    }
+
+    pub(super) fn get_synced_end_path(&self) -> PathBuf {
+        self.path.join(SYNCED_END_NAME)
     }
 
     /// Returns the sequence numbers of the segment files in ascending order.
@@ -71,17 +76,12 @@ impl Directory {
         }
     }
 
-    /// Records that entries may have been lost, so that `trust-disk` is refused.
+    /// Records that entries may have been lost, so that `trust-disk` is refused. It waits for space,
+    /// because replay goes on to remove the evidence.
     pub(super) fn mark_incomplete(&self) -> Result<(), JournalError> {
-        match crate::disk_identity::mark_incomplete(&self.path).add_context("write to", &self.path)
-        {
-            // A node must start on a full disk.
-            Err(error) if error.is_disk_full() => {
-                tracing::warn!(%error, "the journal is incomplete; do not run `trust-disk`");
-                Ok(())
-            }
-            result => result,
-        }
+        retry_while_disk_full(|| {
+            crate::disk_identity::mark_incomplete(&self.path).add_context("write to", &self.path)
+        })
     }
 
     /// Returns `None` if the file system reports no capacity.
@@ -92,5 +92,22 @@ impl Directory {
 
     pub(super) fn sync(&self) -> Result<(), JournalError> {
         self.handle.sync_all().add_context("sync", &self.path)
+    }
+}
+
+pub(super) fn retry_while_disk_full(
+    mut write: impl FnMut() -> Result<(), JournalError>,
+) -> Result<(), JournalError> {
+    let mut is_logged = false;
+    loop {
+        match write() {
+            Err(error) if error.is_disk_full() => {
+                if !std::mem::replace(&mut is_logged, true) {
+                    tracing::error!("{error}; the node does not start until the disk has space");
+                }
+                std::thread::sleep(FULL_DISK_RETRY_INTERVAL);
+            }
+            result => return result,
+        }
     }
 }

@@ -13,6 +13,7 @@ pub mod format;
 mod pool;
 mod reader;
 mod replay;
+mod synced_end;
 #[cfg(test)]
 mod tests;
 mod writer;
@@ -92,6 +93,7 @@ pub fn open_journal(
     let directory = Arc::new(Directory::lock(path)?);
     let replayed = replay::replay_segments(&directory, visit_entry)?;
     let pool = pool::Pool::start(directory.clone(), segment_size, replayed.get_range())?;
+    let synced_end = synced_end::SyncedEndWriter::new(directory.get_synced_end_path());
     let appender = Appender::new(directory, segment_size, replayed, pool.get_full_flag());
-    Ok((appender, Writer::new(pool)))
+    Ok((appender, Writer::new(pool, synced_end)))
 }

@@ -4,8 +4,9 @@
 //! logs end at their first gap.
 //!
 //! The prefix ends at the first entry that does not verify. Usually that is a torn tail or the
-//! unused rest of the last segment. If later segments exist, entries were lost, and the prefix is
-//! the journal as it was at an earlier time. The protocol tolerates that like any outdated disk.
+//! unused rest of the last segment. If later segments exist, or more was [synced](super::synced_end),
+//! entries were lost, and the prefix is the journal as it was at an earlier time. The protocol
+//! tolerates that like any outdated disk.
 //! The directory is marked incomplete before the evidence of a loss is removed.
 
 use std::fs::{self, File};
@@ -14,6 +15,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use super::format::{self, FRAME_SIZE, HEADER_SIZE, SegmentEnd, SegmentHeader};
+use super::synced_end::read_synced_end;
 use super::{Directory, IoContext, JournalError, Position};
 
 #[derive(Debug, Default)]
@@ -25,6 +27,13 @@ pub struct ReplayedSegments {
 impl ReplayedSegments {
     pub fn get_range(&self) -> Range<u64> {
         self.first_sequence..self.first_sequence + self.ends.len() as u64
+    }
+
+    fn get_end(&self) -> Position {
+        (self.ends.last()).map_or_else(Position::default, |end| Position {
+            segment: self.get_range().end - 1,
+            offset: end.length,
+        })
     }
 
     fn is_continued_by(&self, header: &SegmentHeader) -> bool {
@@ -83,6 +92,18 @@ pub fn replay_segments(
                 unused_paths.push(path);
             }
         }
+    }
+    let (end, synced_end) = (
+        replayed.get_end(),
+        read_synced_end(&directory.get_synced_end_path())?,
+    );
+    if synced_end.is_none_or(|synced_end| end < synced_end) {
+        tracing::error!(
+            ?end,
+            ?synced_end,
+            "the journal is corrupt at its end; its logs will recover from the cluster"
+        );
+        directory.mark_incomplete()?;
     }
     for path in unused_paths {
         fs::remove_file(&path).add_context("remove", &path)?;

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use super::format::{SegmentEnd, SegmentHeader};
-use super::{Appender, EntrySource, FRAME_SIZE, JournalError, Position, Writer};
+use super::{Appender, EntrySource, FRAME_SIZE, IoContext, JournalError, Position, Writer};
 use crate::disk_identity;
 
 const SEGMENT_SIZE: u32 = 16 << 10;
@@ -302,20 +302,87 @@ fn detected_loss_of_entries_marks_the_directory_incomplete() {
     }));
 }
 
-/// `trust-disk` is refused only for a directory that is marked incomplete.
-#[test]
-#[should_panic(expected = "the directory is complete without two synced entries")]
-fn known_issue_corrupt_last_segment_marks_the_directory_incomplete() {
+/// Syncs three entries in the second segment, and passes their positions to `damage`. `trust-disk` is
+/// refused only for a directory that is marked incomplete.
+fn is_complete_after_damage(damage: impl FnOnce(&Path, [Position; 3])) -> bool {
     let directory = tempfile::tempdir().unwrap();
     let path = directory.path();
+    TestJournal::open(path).unwrap().write_entry(b"0").unwrap();
     let mut journal = TestJournal::open(path).unwrap();
     let positions = [b"1", b"2", b"3"].map(|payload| journal.write_entry(payload).unwrap());
     drop(journal);
     disk_identity::mark_complete(path, None);
-    overwrite_bytes(path, positions[1], &[7; 8]);
-    assert_eq!(TestJournal::open(path).unwrap().replayed, [b"1"]);
+    damage(path, positions);
+    // The first start overwrites the evidence.
+    for _ in 0..2 {
+        TestJournal::open(path).unwrap().write_entry(b"4").unwrap();
+    }
+    let is_complete = disk_identity::is_complete(path);
+    disk_identity::mark_complete(path, None);
+    TestJournal::open(path).unwrap();
     assert!(
-        !disk_identity::is_complete(path),
-        "the directory is complete without two synced entries"
+        disk_identity::is_complete(path),
+        "the loss is reported again"
     );
+    is_complete
+}
+
+#[test]
+fn corrupt_last_segment_marks_the_directory_incomplete() {
+    for bytes in [&[7; 8][..], &[0; 4096]] {
+        for index in 0..3 {
+            assert!(!is_complete_after_damage(|path, positions| {
+                overwrite_bytes(path, positions[index], bytes)
+            }));
+        }
+        assert!(!is_complete_after_damage(|path, [position, ..]| {
+            overwrite_bytes(
+                path,
+                Position {
+                    offset: 0,
+                    ..position
+                },
+                bytes,
+            )
+        }));
+    }
+    assert!(!is_complete_after_damage(|path, [.., position]| {
+        let file = fs::File::options()
+            .write(true)
+            .open(get_segment_path(path, 2));
+        file.unwrap().set_len(position.offset.into()).unwrap();
+    }));
+    assert!(!is_complete_after_damage(|path, _| {
+        fs::remove_file(get_segment_path(path, 2)).unwrap()
+    }));
+    assert!(!is_complete_after_damage(|path, _| {
+        fs::write(path.join("synced.end"), [7; 100]).unwrap()
+    }));
+}
+
+#[test]
+fn torn_write_and_earlier_release_leave_the_directory_complete() {
+    assert!(is_complete_after_damage(|path, [.., mut position]| {
+        position.offset += FRAME_SIZE as u32 + 1;
+        overwrite_bytes(path, position, &[7; 100]);
+    }));
+    assert!(is_complete_after_damage(|path, _| {
+        fs::remove_file(path.join("synced.end")).unwrap()
+    }));
+    assert!(is_complete_after_damage(|path, _| {
+        fs::write(path.join("synced.end"), [0; 16]).unwrap()
+    }));
+}
+
+#[test]
+fn write_of_the_incomplete_marker_waits_for_space() {
+    let mut results = vec![Ok(()), Err(std::io::ErrorKind::StorageFull.into())];
+    let write = || {
+        results
+            .pop()
+            .unwrap()
+            .add_context("write to", Path::new("."))
+    };
+    super::directory::retry_while_disk_full(write).unwrap();
+    assert!(results.is_empty());
 }

@@ -6,6 +6,7 @@
 use std::os::unix::fs::FileExt;
 
 use super::pool::{Pool, SegmentFile};
+use super::synced_end::SyncedEndWriter;
 use super::{Batch, IoContext, JournalError};
 
 pub const BLOCK_SIZE: usize = 4096;
@@ -14,15 +15,17 @@ const MAX_WRITE_SIZE: usize = 1 << 20;
 #[derive(Debug)]
 pub struct Writer {
     pool: Pool,
+    synced_end: SyncedEndWriter,
     current: Option<(u64, SegmentFile)>,
     /// Contains an aligned region of `MAX_WRITE_SIZE` bytes.
     buffer: Box<[u8]>,
 }
 
 impl Writer {
-    pub(super) fn new(pool: Pool) -> Self {
+    pub(super) fn new(pool: Pool, synced_end: SyncedEndWriter) -> Self {
         Self {
             pool,
+            synced_end,
             current: None,
             buffer: vec![0; MAX_WRITE_SIZE + BLOCK_SIZE].into(),
         }
@@ -50,7 +53,8 @@ impl Writer {
                 let blocks = &mut buffer[..chunk.len().next_multiple_of(BLOCK_SIZE)];
                 blocks[..chunk.len()].copy_from_slice(chunk);
                 blocks[chunk.len()..].fill(0);
-                write_blocks(segment, blocks, offset)?;
+                let result = segment.file.write_all_at(blocks, offset);
+                (result.add_context("write", &segment.path)).map_err(convert_write_error)?;
             }
             // Each segment is durable before the next one's header names its end.
             segment
@@ -58,6 +62,7 @@ impl Writer {
                 .sync_data()
                 .add_context("sync", &segment.path)?;
         }
+        (self.synced_end.write_position(batch.end)).map_err(convert_write_error)?;
         if let Some(sequence) = batch.release_before {
             self.pool.release_before(sequence);
         }
@@ -65,10 +70,9 @@ impl Writer {
     }
 }
 
-fn write_blocks(segment: &SegmentFile, blocks: &[u8], offset: u64) -> Result<(), JournalError> {
-    let result = segment.file.write_all_at(blocks, offset);
-    match result.add_context("write", &segment.path) {
-        Err(error) if error.is_disk_full() => Err(JournalError::NoSpace(segment.path.clone())),
-        result => result,
+fn convert_write_error(error: JournalError) -> JournalError {
+    match (error.is_disk_full(), error) {
+        (true, JournalError::Io { path, .. }) => JournalError::NoSpace(path),
+        (_, error) => error,
     }
 }

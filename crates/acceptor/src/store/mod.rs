@@ -61,7 +61,7 @@ impl Store {
         })?;
         let mut store = Self { journal, usage };
         for (database, replayed) in &mut logs {
-            store.repair_log(*database, &mut replayed.0, &mut replayed.1);
+            store.repair_log(*database, &mut replayed.0, &mut replayed.1)?;
         }
         Ok((store, logs, writer))
     }
@@ -73,15 +73,19 @@ impl Store {
         database: DatabaseId,
         metadata: &mut LogMetadata,
         log: &mut StoredLog,
-    ) {
+    ) -> Result<(), JournalError> {
         let flush_lsn = metadata.log.flush_lsn;
         let end_lsn = log.index.find_contiguous_end(metadata.log.trim_lsn);
+        if end_lsn < flush_lsn {
+            self.journal.mark_incomplete()?;
+        }
         if end_lsn < flush_lsn || log.index.iter_after(flush_lsn).next().is_some() {
             metadata.discard_records_after(end_lsn);
             let end_lsn = metadata.log.flush_lsn;
             tracing::warn!(%database, %end_lsn, "the journal has only a prefix of this log");
             self.write_change(database, log, JournalEntry::Metadata(metadata.clone()));
         }
+        Ok(())
     }
 
     pub fn write_change(

@@ -18,7 +18,9 @@ use tenure_protocol::messages::acceptor_control::{
     AcceptorControlService, AcceptorRequest, AcceptorResponse, LogStatus,
 };
 use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedService};
-use tenure_protocol::messages::probe::{Probe, ProbeService, TrustDiskResponse, TrustDiskService};
+use tenure_protocol::messages::probe::{
+    Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
+};
 use tenure_protocol::{DatabaseId, Epoch, Lsn, Membership, Peer, Service, TermGrant};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, Receiver, Sender};
 use tokio::sync::oneshot;
@@ -142,12 +144,15 @@ impl TestCluster {
         Endpoint::new(self.find_peer(index).unwrap().address, 0)
     }
 
+    pub async fn send_probe(&self, index: usize) -> Option<ProbeResponse> {
+        let endpoint = Endpoint::new(self.find_peer(index)?.address, 0);
+        let client = Client::<ProbeService>::new(endpoint, get_secret());
+        client.call(&Probe::default(), TIMEOUT).await.ok()
+    }
+
     /// Returns whether the acceptor is recovering, or `None` unless it runs and has registered.
     pub async fn probe_acceptor(&self, index: usize) -> Option<bool> {
-        let endpoint = Endpoint::new(self.find_peer(index)?.address, 0);
-        let probe = Probe::default();
-        let client = Client::<ProbeService>::new(endpoint, get_secret());
-        let response = client.call(&probe, TIMEOUT).await.ok()?;
+        let response = self.send_probe(index).await?;
         response.incarnation.map(|_| response.is_recovering)
     }
 

@@ -1,0 +1,57 @@
+//! `trust-disk` is refused for a journal that has lost synced entries.
+
+mod support;
+
+use std::fs;
+use std::path::Path;
+
+use support::{TestCluster, Writer, build_record, list_segments, wait_until};
+use tenure_protocol::DatabaseId;
+use tenure_protocol::messages::probe::TrustDiskResponse;
+
+const DATABASE: DatabaseId = DatabaseId(1);
+/// Each record of this size starts a new 16 KiB segment.
+const RECORD_SIZE: usize = 10_000;
+
+/// Commits three records, and passes the segment that has record `lsn` to `damage`.
+async fn trust_after_damage(lsn: u64, damage: impl FnOnce(&Path)) -> TrustDiskResponse {
+    let mut cluster = TestCluster::start(1, 16).await;
+    for record_count in [2, 1] {
+        let mut writer = Writer::win_election(&cluster, DATABASE, &[0]).await;
+        writer.commit_records(record_count, RECORD_SIZE).await;
+    }
+    assert!(cluster.crash_acceptor(0).await.is_none());
+    let prefix = build_record(DATABASE, lsn, 100);
+    let path = (list_segments(&cluster.get_data_path(0)).into_iter())
+        .find(|path| (fs::read(path).unwrap().windows(prefix.len())).any(|it| it == prefix));
+    damage(&path.unwrap());
+    cluster.start_acceptor(0).await;
+    wait_until("the acceptor reports its wait", async || {
+        !cluster.send_probe(0).await.unwrap().notices.is_empty()
+    })
+    .await;
+    cluster.trust_disk(0).await
+}
+
+#[tokio::test]
+async fn intact_journal_is_trusted() {
+    let response = trust_after_damage(3, |_| {}).await;
+    assert_eq!(response, TrustDiskResponse::Trusted);
+}
+
+#[tokio::test]
+async fn journal_with_a_corrupt_last_entry_is_not_trusted() {
+    let invert_byte = |path: &Path| {
+        let mut bytes = fs::read(path).unwrap();
+        bytes[RECORD_SIZE / 2] ^= 0xff;
+        fs::write(path, bytes).unwrap();
+    };
+    let response = trust_after_damage(3, invert_byte).await;
+    assert_eq!(response, TrustDiskResponse::NotWaiting);
+}
+
+#[tokio::test]
+async fn journal_without_its_first_segment_is_not_trusted() {
+    let response = trust_after_damage(1, |path| fs::remove_file(path).unwrap()).await;
+    assert_eq!(response, TrustDiskResponse::NotWaiting);
+}
