@@ -1,10 +1,12 @@
-//! Late registrations, and removing a node.
+//! Late registrations, removing a node, and a leader without its majority.
 
 use tenure_node::ControllerClient;
 use tenure_protocol::messages::compute_control::{
     ComputeControlService, ComputeRequest, ComputeResponse,
 };
-use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, Registration};
+use tenure_protocol::messages::controller::{
+    ControllerRequest, ControllerResponse, ControllerService, Registration,
+};
 use tenure_protocol::{Lsn, Peer, Revision, Role, Size};
 use tenure_rpc::{Client, Endpoint};
 
@@ -13,7 +15,7 @@ use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{TIMEOUT, TestCluster, wait_until};
 
-async fn call_leader(cluster: &TestCluster, request: ControllerRequest) -> ControllerResponse {
+pub async fn call_leader(cluster: &TestCluster, request: ControllerRequest) -> ControllerResponse {
     let addresses = get_flag(cluster, "controller-1", "--controllers");
     let addresses: Vec<_> = addresses.split(',').map(String::from).collect();
     let client = ControllerClient::new(&addresses, &read_secret(cluster));
@@ -123,4 +125,26 @@ async fn removed_acceptor_drops_its_records_if_it_returns() {
     let status = get_log_status(&cluster, id, credentials.database).await;
     assert_eq!(status.flush_lsn, Lsn::ZERO);
     ledger.assert_complete(&cluster).await;
+}
+
+/// The leader cannot tell dead followers from ones that have elected another and replaced the password.
+#[tokio::test]
+async fn leader_serves_no_credentials_that_a_majority_has_not_confirmed() {
+    let cluster = start_cluster(&[]).await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    let ids = cluster.list_node_ids("controller");
+    let mut followers = list_controllers_by_role(&cluster).await;
+    let address = get_flag(&cluster, &ids[followers.pop().unwrap()], "--listen");
+    let client = Client::<ControllerService>::new(Endpoint::new(address, 0), read_secret(&cluster));
+    let request = ControllerRequest::GetCredentials {
+        database_name: "ledger".into(),
+        gateway: None,
+    };
+    for index in &followers {
+        cluster.kill_node(&ids[*index]).await;
+    }
+    let response = client.call(&(None, request), TIMEOUT).await.unwrap();
+    assert!(response.is_err(), "the leader served credentials");
+    (followers.iter()).for_each(|index| cluster.start_node(&ids[*index]));
+    ledger.connect(&cluster).await;
 }

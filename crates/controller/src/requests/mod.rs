@@ -142,13 +142,17 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             database_name,
             gateway,
         } => {
+            // A successor may have replaced the password, or suspended or deleted the database.
+            leader.confirm_leadership().await?;
             if gateway
                 .is_some_and(|it| leader.read_catalog(|catalog| catalog.is_gateway_revoked(it)))
             {
                 return Err(RequestError::GatewayRevoked);
             }
-            let credentials = get_credentials(leader, &database_name).await?;
-            Ok(ControllerResponse::Credentials(credentials))
+            let credentials = leader.read_catalog(|it| find_credentials(it, &database_name));
+            Ok(ControllerResponse::Credentials(
+                credentials.ok_or(CatalogError::UnknownDatabase)?,
+            ))
         }
         ControllerRequest::GetRoute {
             database,
@@ -187,25 +191,14 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
     }
 }
 
-/// A hit needs no read barrier: this leader had a quorum a moment ago, and has applied every
-/// password change that it acknowledged.
-async fn get_credentials(leader: &impl Leader, name: &str) -> Decision<Credentials> {
-    let read_credentials = || {
-        leader.read_catalog(|catalog| {
-            catalog.find_database(name).map(|database| Credentials {
-                database: database.id,
-                user: database.name.clone(),
-                verifier: database.verifier.clone(),
-                route: catalog.get_nodes().get_usable_route(database),
-                is_suspended: database.is_suspended,
-            })
-        })
-    };
-    if let Some(credentials) = read_credentials() {
-        return Ok(credentials);
-    }
-    leader.confirm_leadership().await?;
-    Ok(read_credentials().ok_or(CatalogError::UnknownDatabase)?)
+fn find_credentials(catalog: &Catalog, name: &str) -> Option<Credentials> {
+    catalog.find_database(name).map(|database| Credentials {
+        database: database.id,
+        user: database.name.clone(),
+        verifier: database.verifier.clone(),
+        route: catalog.get_nodes().get_usable_route(database),
+        is_suspended: database.is_suspended,
+    })
 }
 
 /// Returns `None` if database `id` does not exist, or `reader` does.
