@@ -20,7 +20,12 @@ peer that had not started Raft, and was cut off from the other, also blocked a t
 after Raft has started. Discarding any minority log would let three starts on empty mount points displace the real disks one by one.
 
 **Cost.** One more round of probes at a start, about 50 ms. Raft's messages use version 4 as soon as both ends support it.
-A log that an earlier release initialized has no origin, so two such logs still cannot be told apart.
 
-**Tests.** `crates/controller/tests/raft_replication/identity.rs`, the last three of `raft_restart_rules.rs`, and
+**Logs of earlier releases** have no stored origin, and the first fix could not tell them apart. The epoch of a log's latest restore
+now serves as its origin. It comes from the snapshot and the unapplied entries too, since members that restart together have applied
+nothing. The first step of a restore does not count, because the catalog may refuse it. A member that merely missed its own log's
+restore is taken for a foreign one and starts empty. The comparison needs this build on every controller.
+
+**Tests.** `disk_from_before_an_earlier_releases_restore_does_not_join` with the released binary,
+`crates/controller/tests/raft_replication/identity.rs`, the last three of `raft_restart_rules.rs`, and
 `late_probe_of_a_dead_process_does_not_replace_its_successor`.

@@ -1,7 +1,7 @@
 //! The restart rules, without I/O.
 
 use tenure_controller::raft::restart::{
-    LogId, LogOrigin, MemberState, MemberView, ProcessId, Restart, StartPlan, Vote,
+    LogId, MemberState, MemberView, ProcessId, Restart, StartPlan, Vote,
 };
 
 const EMPTY: MemberState = MemberState {
@@ -162,26 +162,4 @@ fn peer_that_has_not_started_raft_may_be_unknown_to_the_other() {
     };
     restart.record_probe(2, (create_state(1, 5), Some(view)), 0);
     assert!(restart.plan_start(create_state(1, 5)).is_some());
-}
-
-/// Every log that was initialized before cluster version 4 has the default origin.
-#[test]
-#[should_panic(expected = "a disk from before the restore joins with LogOrigin(0)")]
-fn known_issue_disk_from_before_an_earlier_releases_restore_does_not_join() {
-    for [local_origin, origin] in [[LogOrigin(1), LogOrigin(2)], [LogOrigin::default(); 2]] {
-        let mut restart = Restart::new(0, 3);
-        restart.set_local_origin(Some(local_origin));
-        for peer_index in [1, 2] {
-            let view = MemberView {
-                origin,
-                is_restored: true,
-                ..MemberView::default()
-            };
-            restart.record_probe(peer_index, (create_state(1, 5), Some(view)), 0);
-        }
-        assert!(
-            restart.plan_start(create_state(1, 50)).is_none(),
-            "a disk from before the restore joins with {local_origin:?}"
-        );
-    }
 }

@@ -6,7 +6,7 @@ use tenure_node::get_build;
 use tenure_protocol::{ClusterVersion, Epoch, Revision};
 
 use crate::catalog::stored::{self, Stored};
-use crate::catalog::{Catalog, Command, Outcome};
+use crate::catalog::{Catalog, Command, Outcome, RestoreStep};
 use crate::raft::{Payload, StateMachine};
 
 pub struct Proposal {
@@ -61,5 +61,18 @@ impl StateMachine for Catalog {
 
     fn is_restored(&self) -> bool {
         self.get_revision().get_epoch() > Epoch::ZERO && !self.is_restoring()
+    }
+
+    fn get_epoch(&self) -> Epoch {
+        self.get_revision().get_epoch()
+    }
+
+    fn get_proposal_epoch(proposal: &Proposal) -> Epoch {
+        match proposal.command {
+            // The catalog may refuse this step.
+            Command::Restore(_, RestoreStep::Begin { .. }) => Epoch::ZERO,
+            Command::Restore(epoch, _) => epoch,
+            _ => Epoch::ZERO,
+        }
     }
 }

@@ -30,6 +30,10 @@ impl LogReader {
         }
     }
 
+    pub fn has_entry(&self, index: u64) -> bool {
+        self.lock_log().entries.contains_key(&index)
+    }
+
     pub fn find_command(&self, index: u64) -> Option<EncodedCommand> {
         match &self.lock_log().entries.get(&index)?.payload {
             EntryPayload::Normal(command) => Some(command.clone()),

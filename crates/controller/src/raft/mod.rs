@@ -17,6 +17,7 @@ mod origin;
 mod released_logs;
 mod replica;
 pub mod restart;
+mod restore_epoch;
 mod service;
 mod snapshot;
 mod state_store;
@@ -28,7 +29,7 @@ mod types;
 
 use std::io;
 
-use tenure_protocol::Revision;
+use tenure_protocol::{Epoch, Revision};
 
 #[cfg(test)]
 pub(crate) use network::RaftService;
@@ -56,5 +57,15 @@ pub trait StateMachine: Default + Payload + Send + Sync + 'static {
     /// Returns whether this state was made to replace another log's, which a member may then discard.
     fn is_restored(&self) -> bool {
         false
+    }
+
+    /// Returns the epoch of the latest restore that has begun.
+    fn get_epoch(&self) -> Epoch {
+        Epoch::ZERO
+    }
+
+    /// Returns an epoch that had begun when `command` was proposed.
+    fn get_proposal_epoch(_command: &Self::Command) -> Epoch {
+        Epoch::ZERO
     }
 }

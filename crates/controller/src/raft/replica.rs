@@ -18,7 +18,8 @@ use super::file_format::MemberIdentity;
 use super::log_store::LogReader;
 use super::members::Members;
 use super::network::{Network, RaftService};
-use super::restart::Restart;
+use super::restart::{LogOrigin, Restart};
+use super::restore_epoch::RestoreEpoch;
 use super::state_store::{self, AppliedState, StateStore};
 use super::storage::{self, OpenError, Storage};
 use super::types::{EncodedCommand, Types};
@@ -62,6 +63,7 @@ pub(super) struct Shared<S: StateMachine> {
     pub identity: MemberIdentity,
     pub network: Network,
     pub log_reader: LogReader,
+    pub restore_epoch: RestoreEpoch,
     /// `None` once the local log has reached the floor.
     pub restart: watch::Sender<Option<Restart>>,
     /// Set once the restart rules let Raft start.
@@ -73,6 +75,13 @@ pub(super) struct Shared<S: StateMachine> {
     shutdown_request: Notify,
     /// Why the replica stopped, set after its directory is unlocked.
     stop_reason: watch::Sender<Option<String>>,
+}
+
+impl<S: StateMachine> Shared<S> {
+    pub fn resolve_origin(&self) -> LogOrigin {
+        let stored_origin = self.network.origin_file.get_origin();
+        (self.restore_epoch).resolve_origin(stored_origin, &self.log_reader, &self.applied)
+    }
 }
 
 /// One member of the replicated state machine. It runs until [`Replica::shut_down`].
@@ -103,10 +112,13 @@ impl<S: StateMachine> Replica<S> {
         } = tokio::task::spawn_blocking(move || storage::open_storage(&config.data_dir, identity))
             .await
             .expect("opening the storage does not panic")?;
-        let mut restart = Restart::new(index, count);
-        let last_log_id = log_store.reader.get_member_state().last_log_id;
-        restart.set_local_origin(last_log_id.map(|_| origin_file.get_origin()));
+        let restore_epoch =
+            RestoreEpoch::read_snapshot::<S>(origin_file.get_origin(), &snapshot_file);
         let shared = Arc::new(Shared {
+            restore_epoch: restore_epoch.map_err(|source| OpenError::Io {
+                path: directory.clone(),
+                source,
+            })?,
             directory,
             sync_timer,
             identity,
@@ -117,13 +129,17 @@ impl<S: StateMachine> Replica<S> {
                 secret: config.secret,
             },
             log_reader: log_store.reader.clone(),
-            restart: watch::Sender::new(Some(restart)),
+            restart: watch::Sender::default(),
             raft: OnceLock::new(),
             leadership: watch::Sender::default(),
             applied: Arc::default(),
             shutdown_request: Notify::new(),
             stop_reason: watch::Sender::default(),
         });
+        let mut restart = Restart::new(index, count);
+        let last_log_id = shared.log_reader.get_member_state().last_log_id;
+        restart.set_local_origin(last_log_id.map(|_| shared.resolve_origin()));
+        shared.restart.send_replace(Some(restart));
         let replica = Self(shared.clone());
         tokio::spawn(async move {
             let reason = tokio::select! {

@@ -76,7 +76,7 @@ pub async fn handle_call<S: StateMachine>(
             let state = shared.log_reader.get_member_state();
             let is_restored = shared.applied.read(S::is_restored).1;
             let view = MemberView {
-                origin: shared.network.origin_file.get_origin(),
+                origin: shared.resolve_origin(),
                 processes: shared.network.members.processes.lock().clone(),
                 is_restored,
                 is_running: shared.raft.get().is_some(),

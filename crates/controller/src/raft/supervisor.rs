@@ -190,6 +190,7 @@ async fn discard_log<S: StateMachine>(
     snapshot_file.clear();
     shared.network.origin_file.clear();
     log_store.clear().await?;
+    shared.restore_epoch.clear();
     (shared.restart).send_modify(|it| it.iter_mut().for_each(|it| it.set_local_origin(None)));
     Ok(())
 }
