@@ -13,7 +13,7 @@ join a later term without a conflict.
 page server refuses the startup image if it has a later record. The conflict check covers every term that the acceptor missed.
 
 **Cost.** Such a database now waits for a disk or a restore. The failover of an empty database needs a page server.
-Several outdated disks still go unnoticed if the page server that answers has not seen their missing commits.
+Several outdated disks are [not always noticed](bug-outdated-acceptors.md).
 
 **Tests.** `database_whose_acceptors_all_start_empty_waits_until_a_disk_returns` and
 `writer_does_not_start_below_what_page_servers_have` in `tests/recovery/node_identity.rs`, and `crates/protocol/tests/term_history.rs`.

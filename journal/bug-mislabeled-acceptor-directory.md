@@ -7,6 +7,10 @@ correct id is refused. No loss was seen. This is a regression of [the fix that a
 
 **Cause.** An acceptor records its id if the catalog lists every stored log for that id. With three acceptors, that holds for all three ids.
 
-**Open.** The error now says to delete `node.id` if its id is wrong. No fix of the cause was attempted.
+**Fix.** Such a directory is labeled only from cluster version 4 on. The upgrade to it needs every node to have started on this
+build under its own id. A later start without the file records no id that the catalog had at another address.
 
-**Test.** `known_issue_earlier_releases_directory_is_not_labeled_with_a_peers_id` in `tests/recovery/node_identity.rs`.
+**Cost.** Until `cluster upgrade`, an upgraded acceptor starts under any id. It keeps the logs that are not listed for that id.
+
+**Tests.** `earlier_releases_directory_is_not_labeled_with_a_peers_id` in `tests/recovery/node_identity.rs`, and the rolling upgrade in
+`released_upgrade.rs`.

@@ -1,11 +1,19 @@
 //! Nodes at each other's addresses, two processes with one id, and disks under the wrong id.
 
+use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
+use tenure_protocol::messages::page_server::{
+    LogSource, PageServerRequest, PageServerResponse, PageServerService,
+};
+use tenure_protocol::{DatabaseId, Peer};
+use tenure_rpc::{Client, Endpoint};
+
 use crate::disasters::{create_backup, restore_backup, wipe_nodes};
 use crate::empty_acceptors::assert_database_waits_for_disks;
 use crate::ledger::Ledger;
+use crate::nodes::call_leader;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::{TestCluster, get_sqlstate, wait_until};
+use crate::support::{TIMEOUT, TestCluster, get_sqlstate, wait_until};
 
 async fn is_ready(cluster: &TestCluster, id: &str) -> bool {
     let url = format!("{}/ready", cluster.get_node(id).monitoring_url.unwrap());
@@ -174,10 +182,14 @@ async fn database_whose_acceptors_all_start_empty_waits_until_a_disk_returns() {
     assert_database_waits_for_disks(&cluster, &mut ledger, start_writer).await;
 }
 
-#[tokio::test]
-async fn writer_does_not_start_below_what_page_servers_have() {
-    let cluster = start_cluster(&["--page-servers", "1"]).await;
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
+/// Restarts the acceptors on copies that lack five commits. `after_commits` runs while all nodes are
+/// up, and `after_crash` while the acceptors and the writer are down.
+async fn assert_outdated_disks_start_no_writer(
+    cluster: &TestCluster,
+    after_commits: impl Future<Output = ()>,
+    after_crash: impl Future<Output = ()>,
+) {
+    let mut ledger = Ledger::create(cluster, "ledger").await;
     let acceptors = cluster.list_node_ids("acceptor");
     let get_path = |id| cluster.get_node(id).data_dir.unwrap();
     for id in &acceptors {
@@ -189,20 +201,78 @@ async fn writer_does_not_start_below_what_page_servers_have() {
         assert!(command.status().unwrap().success());
         cluster.resume_node(id);
     }
-    let session = ledger.connect(&cluster).await;
+    let session = ledger.connect(cluster).await;
     ledger.insert_rows(&session, 5).await;
-    // A branch uploads its source.
-    expect_success(&cluster, &["db", "branch", "ledger", "copy"]).await;
+    after_commits.await;
     cluster.kill_node("compute-small-1").await;
     for id in &acceptors {
         cluster.kill_node(id).await;
         cluster.wipe_node(id);
         std::fs::rename(get_path(id).with_extension("outdated"), get_path(id)).unwrap();
-        cluster.start_node(id);
     }
+    after_crash.await;
+    acceptors.iter().for_each(|id| cluster.start_node(id));
     cluster.start_node("compute-small-1");
-    wait_for_node_list(&cluster, "the acceptors' log ends at LSN").await;
+    wait_for_node_list(cluster, "the acceptors' log ends at LSN").await;
     assert_ne!(cluster.get_database("ledger").await["state"], "running");
+}
+
+#[tokio::test]
+async fn writer_does_not_start_below_what_page_servers_have() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    // A branch uploads its source.
+    let upload =
+        async { drop(expect_success(&cluster, &["db", "branch", "ledger", "copy"]).await) };
+    assert_outdated_disks_start_no_writer(&cluster, upload, async {}).await;
+}
+
+#[tokio::test]
+async fn writer_does_not_start_below_what_only_its_second_page_server_has() {
+    let cluster = start_cluster(&[]).await;
+    let id = "page-server-2";
+    let ingest_commits = async {
+        let snapshot = cluster
+            .get("/v1/databases/ledger/snapshot")
+            .await
+            .expect_status(200);
+        let build_peer = |id: &String| Peer {
+            id: id.as_str().into(),
+            address: get_flag(&cluster, id, "--listen").into(),
+        };
+        let source = LogSource {
+            database: DatabaseId(snapshot["database_id"].as_u64().unwrap()),
+            acceptors: cluster
+                .list_node_ids("acceptor")
+                .iter()
+                .map(build_peer)
+                .collect(),
+        };
+        let endpoint = Endpoint::new(get_flag(&cluster, id, "--listen"), 0);
+        let client = Client::<PageServerService>::new(endpoint, read_secret(&cluster));
+        let ControllerResponse::CatalogId(catalog) =
+            call_leader(&cluster, ControllerRequest::GetCatalogId).await
+        else {
+            panic!("expected the catalog's id");
+        };
+        let call = (Some(catalog), PageServerRequest::GetProgress(vec![source]));
+        wait_until("the page server has the commits", async || {
+            matches!(client.call(&call, TIMEOUT).await.unwrap().unwrap(),
+                PageServerResponse::Progress(reports) if snapshot["lsn"] == reports[0].ingested_lsn.0)
+        })
+        .await;
+    };
+    // The writer prefers the uploader, which then is the one without the commits.
+    let replace_uploader = async {
+        cluster.kill_node("page-server-1").await;
+        cluster.wait_for_node_state("page-server-1", "down").await;
+        cluster.start_node("page-server-1");
+        cluster.wait_for_node_state("page-server-1", "up").await;
+        cluster.pause_node(id);
+        cluster.wait_for_node_state(id, "down").await;
+        cluster.resume_node(id);
+        cluster.wait_for_node_state(id, "up").await;
+    };
+    assert_outdated_disks_start_no_writer(&cluster, ingest_commits, replace_uploader).await;
 }
 
 #[tokio::test]
@@ -257,13 +327,14 @@ async fn restore_does_not_return_an_id_to_a_superseded_acceptor() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the compute node has not rejoined")]
-async fn known_issue_compute_node_leaves_an_empty_catalog_when_the_disks_return() {
-    let (cluster, compute) = (start_cluster(&[]).await, "compute-small-1");
+async fn nodes_leave_an_empty_catalog_when_the_disks_return() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
     let controllers = cluster.list_node_ids("controller");
+    let ids = ["compute-small-1", "gateway-1", "acceptor-1"];
     let get_path = |id| cluster.get_node(id).data_dir.unwrap();
-    let list_incarnations = || {
-        let log = cluster.read_log(compute);
+    let list_incarnations = |id| {
+        let log = cluster.read_log(id);
         let suffixes = log.split("registered incarnation=").skip(1);
         Vec::from_iter(suffixes.filter_map(|it| it.split_once(' ')?.0.parse::<u64>().ok()))
     };
@@ -271,55 +342,55 @@ async fn known_issue_compute_node_leaves_an_empty_catalog_when_the_disks_return(
         cluster.kill_node(id).await;
         std::fs::rename(get_path(id), get_path(id).with_extension("unmounted")).unwrap();
     }
-    let incarnation = list_incarnations().pop().unwrap();
     controllers.iter().for_each(|id| cluster.start_node(id));
-    // A probe with a higher incarnation would make it register again.
-    while list_incarnations().pop() <= Some(incarnation) {
-        let count = list_incarnations().len();
-        cluster.restart_node(compute).await;
-        wait_until("it has registered", async || {
-            list_incarnations().len() > count
-        })
-        .await;
+    for id in ids {
+        let incarnation = list_incarnations(id).pop();
+        // A probe with a higher incarnation would make it register again.
+        while list_incarnations(id).pop() <= incarnation {
+            let count = list_incarnations(id).len();
+            cluster.kill_node(id).await;
+            if id == "acceptor-1" {
+                cluster.wipe_node(id);
+            }
+            cluster.start_node(id);
+            wait_until("it has registered", async || {
+                list_incarnations(id).len() > count
+            })
+            .await;
+        }
     }
     for id in &controllers {
         cluster.kill_node(id).await;
         cluster.wipe_node(id);
         std::fs::rename(get_path(id).with_extension("unmounted"), get_path(id)).unwrap();
     }
-    let count = list_incarnations().len();
     controllers.iter().for_each(|id| cluster.start_node(id));
-    cluster.wait_for_node_state("acceptor-1", "up").await;
-    // A node checks its incarnation every 2 s.
-    tokio::time::sleep(std::time::Duration::from_secs(5)).await;
-    assert!(
-        list_incarnations().len() > count,
-        "the compute node has not rejoined"
-    );
+    for id in ids {
+        cluster.wait_for_node_state(id, "up").await;
+    }
+    ledger.assert_complete(&cluster).await;
 }
 
 #[tokio::test]
-#[should_panic(expected = "node.id names acceptor-2")]
-async fn known_issue_earlier_releases_directory_is_not_labeled_with_a_peers_id() {
-    let cluster = start_cluster(&[]).await;
-    Ledger::create(&cluster, "ledger").await;
-    cluster.kill_node("acceptor-1").await;
+async fn earlier_releases_directory_is_not_labeled_with_a_peers_id() {
+    let (cluster, id) = (start_cluster(&[]).await, "acceptor-1");
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    cluster.kill_node(id).await;
     cluster.kill_node("acceptor-2").await;
-    let path = cluster
-        .get_node("acceptor-1")
-        .data_dir
-        .unwrap()
-        .join("node.id");
+    let path = cluster.get_node(id).data_dir.unwrap().join("node.id");
     std::fs::remove_file(&path).unwrap();
-    cluster.start_node_with("acceptor-1", |argv| {
-        set_flag(argv, "--node-id", "acceptor-2")
-    });
-    wait_until("it has recovered", async || {
-        is_ready(&cluster, "acceptor-1").await && path.exists()
+    cluster.start_node_with(id, |argv| set_flag(argv, "--node-id", "acceptor-2"));
+    wait_until("it has recovered", async || is_ready(&cluster, id).await).await;
+    ledger.stop(&cluster).await;
+    assert!(!path.exists(), "node.id names acceptor-2");
+
+    cluster.restart_node(id).await;
+    cluster.start_node("acceptor-2");
+    wait_until("node.id names acceptor-1", async || {
+        std::fs::read_to_string(&path).is_ok_and(|text| text.contains(id))
     })
     .await;
-    let text = std::fs::read_to_string(path).unwrap();
-    assert!(!text.contains("acceptor-2"), "node.id names acceptor-2");
+    ledger.assert_complete(&cluster).await;
 }
 
 /// Rows 11 and 12 are only on the replacement and on the lost acceptor.

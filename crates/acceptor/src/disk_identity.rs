@@ -3,14 +3,17 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
+use std::time::Duration;
 
-use tenure_protocol::NodeId;
+use tenure_node::Node;
+use tenure_protocol::{ClusterVersion, NodeId};
 
 use crate::Error;
 
 const NODE_FILE_NAME: &str = "node.id";
 /// An empty file. It exists from the directory's first use until all of the node's logs count.
 const INCOMPLETE_FILE_NAME: &str = "logs.incomplete";
+const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Fails if `directory` has the logs of another node. Under `id` they would count for nobody.
 pub fn claim_directory(directory: &Path, id: &NodeId, has_logs: bool) -> Result<(), Error> {
@@ -50,12 +53,17 @@ pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
     replace_file(directory, INCOMPLETE_FILE_NAME, "")
 }
 
-/// `confirmed_id` is set if the catalog lists every log here for that node. It names a directory
-/// that an earlier release wrote.
-pub fn mark_complete(directory: &Path, confirmed_id: Option<NodeId>) {
-    if let Some(id) = confirmed_id {
-        record_node_id(directory, &id);
+/// Names a directory that an earlier release wrote. Its logs may be listed for a peer as well, so they
+/// do not prove the id. The cluster's upgrade does, since each node must have started under its own.
+pub async fn record_id_after_upgrade(node: &Node, directory: &Path) {
+    while node.get_secret().get_cluster_version() < ClusterVersion(4) {
+        tokio::time::sleep(VERSION_POLL_INTERVAL).await;
     }
+    let (directory, id) = (directory.to_owned(), node.get_peer().id.clone());
+    let _ = tokio::task::spawn_blocking(move || record_node_id(&directory, &id)).await;
+}
+
+pub fn mark_complete(directory: &Path) {
     // If the removal fails, the next start only refuses `trust-disk`.
     let result = fs::remove_file(directory.join(INCOMPLETE_FILE_NAME));
     if let Err(error) = result.and_then(|()| File::open(directory)?.sync_all())

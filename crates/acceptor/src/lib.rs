@@ -127,6 +127,8 @@ struct Registration {
     incarnation: Revision,
     /// Whether the data directory already belonged to this catalog.
     is_cluster_verified: bool,
+    /// Whether the catalog had this node's id at another address, so that the id may be a mistake.
+    has_moved: bool,
 }
 
 async fn register_acceptor(
@@ -137,10 +139,13 @@ async fn register_acceptor(
     let stored_id = cluster_id::read_cluster_id(directory);
     loop {
         let catalog = cluster_id::join_cluster(node, directory, log_epoch).await;
+        // Without logs, the node may be leaving a catalog, and the new one would not answer.
+        let has_moved = log_epoch.is_some() && node.has_other_registered_address().await;
         let registration = node.register_with_catalog(node.create_registration(), catalog);
         if let Some(incarnation) = registration.await? {
             return Ok(Registration {
                 incarnation,
+                has_moved,
                 is_cluster_verified: stored_id == Some(catalog.cluster_id),
             });
         }
@@ -164,29 +169,37 @@ async fn follow_catalog(
                 async { is_verified && obsolete_logs::remove_obsolete_logs(acceptor, node).await },
             );
             let path = directory.to_owned();
-            let id = (!has_unlisted_log && is_verified).then(|| acceptor.id.clone());
-            let _ =
-                tokio::task::spawn_blocking(move || disk_identity::mark_complete(&path, id)).await;
+            let _ = tokio::task::spawn_blocking(move || disk_identity::mark_complete(&path)).await;
+            let is_id_confirmed = is_verified && !has_unlisted_log && !registration.has_moved;
             acceptor.is_disk_new.set(false);
             node.set_recovering(false);
             tokio::join!(
                 tombstones::forget_tombstones(acceptor, node),
                 obsolete_logs::retry_removal(acceptor, node, has_unlisted_log),
+                async {
+                    if is_id_confirmed {
+                        disk_identity::record_id_after_upgrade(node, directory).await
+                    }
+                },
             )
         };
         tokio::select! {
-            (never, ()) = recover => match never {},
+            (never, (), ()) = recover => match never {},
             () = node.wait_until_superseded(registration.incarnation) => {}
+            () = node.wait_for_other_cluster(|| !acceptor.state.borrow().logs.is_empty()) => {}
         }
         node.set_recovering(true);
         let log_epoch = (acceptor.state.borrow().logs.iter())
             .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
             .max();
         registration = register_acceptor(node, directory, log_epoch).await?;
+        (acceptor.is_disk_new).set(!disk_identity::is_complete(directory));
         let previous = acceptor.node_incarnation.replace(registration.incarnation);
         // Within one epoch, another process may have counted as this node meanwhile. A restore has
-        // fenced the logs instead.
-        if previous.get_epoch() == registration.incarnation.get_epoch() {
+        // fenced the logs instead. In another cluster, an earlier process may have had logs.
+        if previous.get_epoch() == registration.incarnation.get_epoch()
+            || (log_epoch.is_none() && !registration.is_cluster_verified)
+        {
             acceptor.restart_logs(registration.incarnation);
             node.get_secret().close_connections();
         }

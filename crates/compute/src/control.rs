@@ -25,6 +25,7 @@ fn handle_request(shard: &Shard, request: ComputeRequest) -> ComputeResponse {
                 {
                     return ComputeResponse::Unknown;
                 }
+                shard.context.node.bind_to_cluster();
                 shard.start_writer(*spec);
             }
             ComputeResponse::Done

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{TryFutureExt, select_ok};
+use futures::future::{TryFutureExt, select_ok, try_join_all};
 use rustc_hash::FxHashSet;
 use tenure_engine::Prefetch;
 use tenure_node::links::Links;
@@ -27,6 +27,8 @@ const HEDGE_LATENCY_FACTOR: u32 = 3;
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a failover waits for a page server to say how much of the log it has.
+const LOG_END_TIMEOUT: Duration = Duration::from_millis(500);
 /// A read is repeated for this long before its statement fails.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -40,6 +42,8 @@ pub enum ReadError {
     UnexpectedResponse,
     #[error("the database has no page server")]
     NoPageServer,
+    #[error("the acceptors' log ends at LSN {1}, but page server {0} has LSN {2}")]
+    MissingCommits(NodeId, Lsn, Lsn),
 }
 
 impl From<ReadError> for SqlError {
@@ -97,17 +101,51 @@ impl PageClient {
         if lsn == Lsn::ZERO && !is_log_end {
             return Ok(StartupImage::default());
         }
-        match self
-            .read(writer, || PageServerRequest::GetStartupImage {
-                source: writer.get_log_source(),
-                lsn,
-                is_log_end,
-            })
-            .await?
-        {
+        let read_image = self.read(writer, || PageServerRequest::GetStartupImage {
+            source: writer.get_log_source(),
+            lsn,
+            is_log_end,
+        });
+        let verify_log_end = async {
+            let (mut backoff, mut failures) =
+                (Backoff::default(), self.read_failures.create_sibling());
+            while is_log_end && let Err(error) = self.check_log_end(writer, lsn).await {
+                if writer.is_engine_closed() {
+                    return Err(error);
+                }
+                failures.record_failure(format!("database {}: {error}", writer.database));
+                backoff.wait().await;
+            }
+            Ok(())
+        };
+        match tokio::try_join!(read_image, verify_log_end)?.0 {
             PageServerResponse::StartupImage(image) if image.lsn == lsn => Ok(image),
             _ => Err(ReadError::UnexpectedResponse),
         }
+    }
+
+    /// Fails if a page server has a record after `lsn`, which the acceptors have therefore lost.
+    async fn check_log_end(&self, writer: &WriterHandle, lsn: Lsn) -> Result<(), ReadError> {
+        let request = &PageServerRequest::GetProgress(vec![writer.get_log_source()]);
+        let check_peer = async |peer: Peer| {
+            if let Ok(PageServerResponse::Progress(reports)) =
+                self.call(&peer, request, LOG_END_TIMEOUT).await
+                && let Some(progress) = reports.first().filter(|it| it.ingested_lsn > lsn)
+            {
+                return Err(ReadError::MissingCommits(
+                    peer.id,
+                    lsn,
+                    progress.ingested_lsn,
+                ));
+            }
+            Ok(())
+        };
+        let peers = writer.get_page_servers().into_iter();
+        let reachable_peers =
+            peers.filter(|peer| self.links.get_silence(&peer.id) < LOG_END_TIMEOUT);
+        try_join_all(reachable_peers.map(&check_peer))
+            .await
+            .map(drop)
     }
 
     pub async fn fetch_pages(

@@ -91,6 +91,7 @@ async fn maintain_registration(
             // The wait fails only without a sender, which `node` holds.
             _ = live_gateways.wait_for(|live| live.is_revoked(incarnation)) => {}
             () = node.wait_until_superseded(incarnation) => {}
+            () = node.wait_for_other_cluster(|| node.is_bound_to_cluster()) => {}
         }
         tracing::warn!(%incarnation, "the controller revoked this gateway; closing all sessions");
         process.terminate_sessions(Termination::Revocation).await;

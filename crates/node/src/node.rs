@@ -1,6 +1,7 @@
 //! One process's identity in the cluster.
 
 mod hung_syncs;
+mod other_cluster;
 mod registration;
 mod store_link;
 
@@ -59,6 +60,9 @@ struct Shared {
     is_disk_full: AtomicBool,
     /// Set while another process has this node's id.
     has_successor: AtomicBool,
+    /// Set by each probe from this node's own cluster.
+    is_probed_by_own_cluster: AtomicBool,
+    has_served_database: AtomicBool,
     /// The build of a replaced process that still serves sessions, if it is older than this one.
     predecessor_build: Mutex<Option<Build>>,
     load_source: OnceLock<Arc<dyn LoadSource>>,
@@ -129,6 +133,8 @@ impl Node {
             is_disk_hung: AtomicBool::new(false),
             is_disk_full: AtomicBool::new(false),
             has_successor: AtomicBool::new(false),
+            is_probed_by_own_cluster: AtomicBool::new(false),
+            has_served_database: AtomicBool::new(false),
             predecessor_build: Mutex::default(),
             load_source: OnceLock::new(),
             recorder: recorder.transpose()?,
@@ -174,6 +180,7 @@ impl Node {
         let is_older = |build: &Build| build.versions.newest < get_build().versions.newest;
         *self.shared.predecessor_build.lock() = state.build.filter(is_older);
         self.set_incarnation(state.incarnation);
+        self.bind_to_cluster();
         self.shared.live_gateways.send_replace(state.live_gateways);
         (self.shared.is_draining).store(state.is_draining, Ordering::SeqCst);
         Ok(())
@@ -366,7 +373,12 @@ impl NodeListener {
             while connections.try_join_next().is_some() {}
             match incoming.get_service() {
                 ServiceKind::Probe => {
-                    let answer_probe = move |probe| std::future::ready(node.answer_probe(probe));
+                    let is_own_cluster = !incoming.is_from_other_cluster();
+                    let answer_probe = move |probe| {
+                        (node.shared.is_probed_by_own_cluster)
+                            .fetch_or(is_own_cluster, Ordering::Relaxed);
+                        std::future::ready(node.answer_probe(probe))
+                    };
                     connections.spawn(incoming.serve_calls::<ProbeService, _>(answer_probe));
                 }
                 ServiceKind::TrustDisk => {

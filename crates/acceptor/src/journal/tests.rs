@@ -272,7 +272,7 @@ fn detected_loss_of_entries_marks_the_directory_incomplete() {
                 .write_entry(payload)
                 .unwrap()
         });
-        disk_identity::mark_complete(path, None);
+        disk_identity::mark_complete(path);
         damage(path, position);
         // The second start finds no damage.
         for _ in 0..2 {
@@ -311,14 +311,14 @@ fn is_complete_after_damage(damage: impl FnOnce(&Path, [Position; 3])) -> bool {
     let mut journal = TestJournal::open(path).unwrap();
     let positions = [b"1", b"2", b"3"].map(|payload| journal.write_entry(payload).unwrap());
     drop(journal);
-    disk_identity::mark_complete(path, None);
+    disk_identity::mark_complete(path);
     damage(path, positions);
     // The first start overwrites the evidence.
     for _ in 0..2 {
         TestJournal::open(path).unwrap().write_entry(b"4").unwrap();
     }
     let is_complete = disk_identity::is_complete(path);
-    disk_identity::mark_complete(path, None);
+    disk_identity::mark_complete(path);
     TestJournal::open(path).unwrap();
     assert!(
         disk_identity::is_complete(path),

@@ -84,9 +84,9 @@ pub struct MockController {
 }
 
 impl MockController {
-    pub async fn start() -> Self {
+    pub async fn start(version: ClusterVersion) -> Self {
         let secret = super::get_secret();
-        secret.raise_cluster_version(ClusterVersion::NEWEST);
+        secret.raise_cluster_version(version);
         let mut listener = Listener::bind("127.0.0.1:0", secret).await.unwrap();
         let controller = Self {
             address: listener.get_local_address().unwrap(),
@@ -150,6 +150,11 @@ impl MockController {
 
     pub fn answer_next_registration_as(&self, cluster_id: u64) {
         self.catalog.lock().unwrap().other_cluster_id = Some(cluster_id);
+    }
+
+    /// The controllers restart with another catalog.
+    pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.catalog.lock().unwrap().cluster_id = cluster_id;
     }
 
     pub fn count_registrations(&self) -> usize {

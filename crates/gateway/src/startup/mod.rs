@@ -156,7 +156,10 @@ async fn fetch_credentials(
         };
         let response = timeout_at(deadline, shard.controller.call(&request)).await;
         match response.map_err(create_timeout_error)? {
-            Ok(ControllerResponse::Credentials(credentials)) => return Ok(Some(credentials)),
+            Ok(ControllerResponse::Credentials(credentials)) => {
+                shard.node.bind_to_cluster();
+                return Ok(Some(credentials));
+            }
             Ok(_) => return Err(create_refusal("the controller sent no credentials")),
             Err(ControllerError::GatewayRevoked) => revoked_incarnation = gateway,
             Err(ControllerError::UnknownDatabase) => return Ok(None),

@@ -197,6 +197,7 @@ impl Catalog {
                 self.lookup_count += 1;
                 (self.route.clone().map(ControllerResponse::Route)).ok_or(unavailable)
             }
+            ControllerRequest::GetCatalogId => Err(unavailable),
             request => panic!("a gateway sent {request:?}"),
         }
     }

@@ -55,6 +55,12 @@ impl Links {
             .get_scheduling_delay(self.created_at.elapsed())
     }
 
+    /// Returns the age of the oldest ping that `peer` has not answered, if that is abnormal.
+    pub fn get_silence(&self, peer: &NodeId) -> Duration {
+        let mut links = self.list_abnormal_links().into_iter();
+        (links.find(|(id, _)| id == peer)).map_or(Duration::ZERO, |(_, status)| status.silence)
+    }
+
     pub fn is_degraded(&self, peer: &NodeId) -> bool {
         let mut links = self.list_abnormal_links().into_iter();
         links.any(|(id, status)| id == *peer && status.is_degraded())

@@ -57,7 +57,11 @@ impl Node {
 
     fn adopt_incarnation(&self, catalog: CatalogId, incarnation: Revision) {
         self.shared.secret.set_cluster_id(catalog.cluster_id);
-        *self.shared.catalog_id.lock() = Some(catalog);
+        let previous = self.shared.catalog_id.lock().replace(catalog);
+        // The revisions of two clusters are not comparable.
+        if previous.is_some_and(|previous| previous.cluster_id != catalog.cluster_id) {
+            self.shared.live_gateways.send_replace(Default::default());
+        }
         tracing::info!(%incarnation, address = %self.shared.peer.address, "registered");
         self.set_incarnation(Some(incarnation));
         self.shared.has_successor.store(false, Ordering::SeqCst);
@@ -172,6 +176,12 @@ impl Node {
         }
     }
 
+    /// Returns whether the catalog has this node's id at another address. It needs cluster version 4.
+    pub async fn has_other_registered_address(&self) -> bool {
+        matches!(self.fetch_incarnation_status(Revision::ZERO).await,
+            Some(IncarnationStatus::Superseded { address }) if address != self.shared.peer.address)
+    }
+
     pub(super) fn has_successor(&self) -> bool {
         self.shared.has_successor.load(Ordering::SeqCst)
     }
@@ -183,7 +193,12 @@ impl Node {
     ) -> Result<Infallible, NodeError> {
         loop {
             let incarnation = self.register(create_registration()).await?;
-            self.wait_until_superseded(incarnation).await;
+            let knows_database =
+                || self.shared.role == Role::Controller || self.is_bound_to_cluster();
+            tokio::select! {
+                () = self.wait_until_superseded(incarnation) => {}
+                () = self.wait_for_other_cluster(knows_database) => {}
+            }
         }
     }
 }
