@@ -29,7 +29,11 @@ use crate::task::{Interrupt, Task};
 
 /// The rest of a stack is for SQLite's later passes over a parse tree, which recurse without allocating.
 const MAX_ALLOCATING_STACK_DEPTH: usize = 2 << 20;
-const MAX_POOLED_STACK_COUNT: usize = 64;
+/// Valgrind takes the start of a coroutine on a reused stack for an access to the frames that were popped there.
+const MAX_POOLED_STACK_COUNT: usize = match option_env!("TENURE_UNPOOLED_STACKS") {
+    Some(_) => 0,
+    None => 64,
+};
 /// The next statement on a pooled stack is not charged for its pages.
 const MAX_POOLED_STACK_DEPTH: usize = 64 << 10;
 
