@@ -4,14 +4,17 @@
 
 **Cause.** SQLite runs a row's foreign key actions from the newest key to the oldest, each with all its consequences.
 
-**Fix.** If a `DELETE`'s actions can reach a table with a `RESTRICT` key to its target, it checks that key for all matches first.
-A patch to SQLite also checks a row's `RESTRICT` keys before its other actions, which covers updates and the rows that a cascade or trigger deletes.
+**Fix.** PostgreSQL runs cascades breadth first. So a `DELETE` follows each path of cascades to a `RESTRICT` key before it deletes anything,
+and fails for a child that no shorter path removes. It does so only if an equally long or longer path reaches that child's table.
+A patch to SQLite also checks a row's `RESTRICT` keys before its other actions, which covers updates and the rows that a trigger deletes.
+The first fix checked only the keys to the statement's own table, and missed a cascade through the child's other parent.
 
-**Cost.** Translating a `DELETE` scans `sqlite_schema` once more.
+**Rejected.** Comparing all deleted parents and children would fail the common deletion of a tenant whose items restrict its categories, which PostgreSQL allows.
 
-**Left.** SQLite runs cascades depth first and PostgreSQL breadth first, so a cascade through one parent can remove a child before its other,
-restricted parent is deleted. Comparing all deleted parents and children in the engine was
-rejected: it would fail the common deletion of a tenant whose items restrict its categories, which PostgreSQL allows.
+**Cost.** Translating a `DELETE` scans `sqlite_schema` once more, and such a `DELETE` reads those paths twice. For paths of equal length PostgreSQL's
+result depends on the age of the keys, which is not stored, so Tenure fails.
 
-**Tests.** `restrict_applies_before_another_keys_action`, `restrict_applies_to_cascades_triggers_and_updates` and
-`known_issue_restrict_applies_before_the_cascade_of_another_parent` in the suite `sql`.
+**Left.** Paths of over 10 keys, cascades of updates and a trigger's `DELETE` keep SQLite's order between different parents.
+
+**Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL, including the expected results of
+the three `restrict_applies_*` tests in the suite `sql`. The generator failed on 3 of its first 70 seeds before the fix, and on none of 2,000 after it.

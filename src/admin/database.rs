@@ -111,11 +111,15 @@ pub async fn run_database_command(invocation: Invocation<DatabaseCommand>) -> an
         DatabaseCommand::Import {
             name,
             file,
+            keeps_values,
             size,
             settings,
         } => {
             let request = build_create_request(&name, size, &settings);
-            publish_password(cluster, &import_database(cluster, &request, &file).await?)
+            publish_password(
+                cluster,
+                &import_database(cluster, &request, &file, keeps_values).await?,
+            )
         }
         DatabaseCommand::Export {
             name,

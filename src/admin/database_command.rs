@@ -54,6 +54,9 @@ Examples:
         name: String,
         /// The SQLite file
         file: PathBuf,
+        /// If a value cannot be converted, import all as they are, as for an export of an earlier release
+        #[arg(long = "keep-values")]
+        keeps_values: bool,
         /// The size of its compute node [default: small]
         #[arg(long, value_parser = SIZES)]
         size: Option<String>,

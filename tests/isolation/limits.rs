@@ -214,18 +214,25 @@ async fn full_gateway_refuses_connections_until_one_closes() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "statements within the documented limits were refused")]
-async fn known_issue_expressions_at_their_documented_limits_succeed() {
+async fn expressions_at_their_documented_limits_succeed() {
     let cluster = crate::start_cluster().await;
     let session = Tenant::create(&cluster, "shop").await.session;
     let mut errors = Vec::new();
     for expression in [
         ["id = 1"; 1000].join(" OR "),
-        format!("{}1{}", "(SELECT ".repeat(50), ")".repeat(50)),
+        format!("{}1{}", "(SELECT ".repeat(100), ")".repeat(100)),
+        format!(
+            "{}id{}",
+            "(SELECT 1 + ".repeat(100),
+            " FROM items WHERE id = 1)".repeat(100)
+        ),
+        ["id = 1"; 1000].join(" AND "),
         format!("greatest({})", ["id"; 127].join(", ")),
         format!("id IN ({})", ["id + 1"; 2000].join(", ")),
     ] {
-        let sql = format!("SELECT {expression} FROM items");
+        let sql = format!(
+            "SELECT {expression} FROM items; SELECT 1 FROM items WHERE {expression} IS NOT NULL"
+        );
         errors.extend(session.batch_execute(&sql).await.err());
     }
     assert!(

@@ -12,6 +12,7 @@ mod migrations;
 mod pair;
 mod plans;
 mod report;
+mod restrictions;
 mod statement;
 #[path = "../support/mod.rs"]
 mod support;

@@ -142,20 +142,30 @@ async fn a_check_stays_on_a_column_that_sqlite_has_renamed() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "SQLite 3.44 cannot parse the schema")]
-async fn known_issue_a_very_deep_definition_fits_the_parser_of_older_versions() {
+async fn a_very_deep_definition_fits_the_parser_of_older_versions() {
     let (cluster, _, client) = start_shop(&[], json!({})).await;
-    query_rows(
+    let [floats, sum, texts] = [
+        ("id::float8", 95, " + "),
+        ("n", 40, " + "),
+        ("s", 150, " || "),
+    ]
+    .map(|(term, count, operator)| vec![term; count].join(operator));
+    let [queries, conditions] =
+        ["(SELECT ", "(n > 1 OR "].map(|it| format!("{}true{}", it.repeat(40), ")".repeat(40)));
+    let sql = format!("CREATE VIEW v AS SELECT {floats} FROM items;
+        CREATE TABLE t (n numeric CHECK ({sum} > 0), s text, total numeric GENERATED ALWAYS AS ({sum}) STORED);
+        CREATE VIEW w AS SELECT {texts} FROM t; CREATE TRIGGER g AFTER DELETE ON t BEGIN SELECT {sum} FROM t; END;
+        CREATE VIEW nested AS SELECT {queries} AS a, {conditions} AS b FROM t;
+        CREATE INDEX ON t (({sum})) WHERE {sum} > 1; INSERT INTO t VALUES (1.5, 'a')");
+    query_rows(&client, &sql).await;
+    check_round_trips(
+        &cluster,
+        "shop",
         &client,
-        &format!(
-            "CREATE VIEW v AS SELECT {} FROM items",
-            ["id::float8"; 95].join(" + ")
-        ),
+        "TABLE v; TABLE w; TABLE t; PRAGMA integrity_check",
     )
     .await;
-    let path = cluster.get_data_path().join("export");
-    export_database(&cluster, "shop", &path, &[]).await;
-    let plain = rusqlite::Connection::open(path).unwrap();
+    let plain = rusqlite::Connection::open(cluster.get_data_path().join("shop-portable")).unwrap();
     plain
         .set_limit(rusqlite::limits::Limit::SQLITE_LIMIT_PARSER_DEPTH, 100)
         .unwrap();
@@ -176,4 +186,37 @@ async fn keys_and_views_keep_their_meaning() {
     let path = create_foreign_file(&cluster, "shop-portable", sql);
     let copy = import_copy(&cluster, "renamed", Path::new(&path)).await;
     assert_eq!(query_rows(&copy, "TABLE v").await, "2.50");
+}
+
+#[tokio::test]
+async fn an_earlier_releases_export_keeps_a_value_without_a_stored_form() {
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    // The first two files have the header and the schema of an exact and a portable export of 0.1.0.
+    for (name, default, change_counter) in [
+        ("exact", "(now())", 1),
+        ("portable", "((CURRENT_TIMESTAMP))", 2),
+        ("imported", "NULL", 9),
+    ] {
+        let sql = format!(
+            "CREATE TABLE t (at time DEFAULT {default}, n integer); INSERT INTO t VALUES ('2024-05-06 07:08:09', 1.5)"
+        );
+        let path = create_foreign_file(&cluster, name, &sql);
+        let mut bytes = std::fs::read(&path).unwrap();
+        (bytes[27], bytes[95]) = (change_counter, change_counter);
+        std::fs::write(&path, bytes).unwrap();
+        let mut arguments = vec!["db", "import", name, &path];
+        if name == "imported" {
+            assert_refusal(&cluster.run_cli(&arguments).await, "--keep-values");
+            arguments.push("--keep-values");
+        }
+        let output = cluster.run_cli(&arguments).await;
+        assert!(output.status.success(), "{name}: {output:?}");
+        let client = cluster
+            .connect(&super::formats::read_credentials(&cluster, name))
+            .await;
+        assert_eq!(
+            query_rows(&client, "SELECT quote(at), quote(n) FROM t").await,
+            "'2024-05-06 07:08:09'|1.5"
+        );
+    }
 }

@@ -46,6 +46,26 @@ pub const PATCHES: &[(&str, &str)] = &[
          for(pFKey = sqlite3FkReferences(pTab); pFKey; pFKey=pFKey->pNextTo){ \
            if( pFKey->aAction[pChanges!=0]==OE_Restrict ) continue; $0",
     ),
+    // The height of an expression includes that of its subqueries. Adding both would make the depth of
+    // nested subqueries quadratic.
+    (
+        "u32 nNestedSelect;   /* Number of nested selects using this NC */",
+        "$0 int nExprHeight;",
+    ),
+    (
+        "#if SQLITE_MAX_EXPR_DEPTH>0\n  w.pParse->nHeight += pExpr->nHeight;",
+        "$0 pNC->nExprHeight = pExpr->nHeight;",
+    ),
+    (
+        "#if SQLITE_MAX_EXPR_DEPTH>0\n    w.pParse->nHeight += pExpr->nHeight;",
+        "$0 pNC->nExprHeight = pExpr->nHeight;",
+    ),
+    (
+        "          sqlite3WalkSelect(pWalker, pExpr->x.pSelect);",
+        "int nCounted = sqlite3SelectExprHeight(pExpr->x.pSelect); \
+         nCounted = MAX(0, MIN(nCounted, pNC->nExprHeight-1)); \
+         pParse->nHeight -= nCounted; $0 pParse->nHeight += nCounted;",
+    ),
     // A seek-scan omits the second pass that `NULLS LAST` needs.
     ("nInMul<2 && OptimizationEnabled(db, SQLITE_SeekScan)", "0"),
     // To estimate a row count, the planner would call a function with arguments that it has converted to

@@ -8,6 +8,7 @@ use serde_json::{Value, json};
 use tenure_protocol::page::PAGE_SIZE;
 
 use super::imported_schema::Scope;
+use super::imported_values::ValueLocation;
 use super::source_file::{PageReader, SourceFile};
 use super::{WorkDirectory, create_progress_bar, run_in_thread, run_until_signal};
 use crate::admin::Cluster;
@@ -21,9 +22,11 @@ pub async fn import_database(
     cluster: &Cluster,
     request: &Value,
     path: &Path,
+    keeps_values: bool,
 ) -> anyhow::Result<Value> {
     let import = async {
-        let (source, _directory) = run_until_signal(open_source(cluster, path)).await?;
+        let (source, _directory) =
+            run_until_signal(open_source(cluster, path, keeps_values)).await?;
         let import = cluster.client.post(&["imports"], request).await?;
         let id = import["id"].to_string();
         let result = run_until_signal(upload_and_commit(cluster, &id, source)).await;
@@ -42,19 +45,27 @@ pub async fn import_database(
 async fn open_source(
     cluster: &Cluster,
     path: &Path,
+    keeps_values: bool,
 ) -> anyhow::Result<(SourceFile, Option<WorkDirectory>)> {
     let source = SourceFile::open(path)?;
-    let is_unchanged_export = source.is_unchanged_export;
+    let fallback_scope = match source.is_unchanged_export {
+        true => Some(Scope::Definitions),
+        false => {
+            (keeps_values || source.may_be_earlier_export()?).then_some(Scope::AllButLegacyValues)
+        }
+    };
     match convert_source(cluster, source, Scope::DefinitionsAndRows).await {
         // Tenure has served these rows as they are, and a backup must come back.
-        Err(error) if is_unchanged_export => {
-            let result =
-                convert_source(cluster, SourceFile::open(path)?, Scope::Definitions).await?;
+        Err(error) if let Some(scope) = fallback_scope => {
+            let result = convert_source(cluster, SourceFile::open(path)?, scope).await?;
             cluster.output.print_progress(&format!(
                 "warning: the rows stay exactly as they were exported: {error:#}"
             ));
             Ok(result)
         }
+        Err(error) if error.is::<ValueLocation>() => Err(anyhow::anyhow!(
+            "{error:#}; --keep-values imports the values of an earlier release's export as they are"
+        )),
         result => result,
     }
 }

@@ -22,6 +22,8 @@ use super::schema_edit::{
 pub enum Scope {
     Definitions,
     DefinitionsAndRows,
+    /// Queries convert a legacy column's values, and refuse those that contradict its type.
+    AllButLegacyValues,
 }
 
 pub struct Conversion {
@@ -50,13 +52,17 @@ impl Conversion {
         }
         replace_quoted_strings(&mut objects)?;
         let (mut tables, mut stale_table_names) = (Vec::new(), Vec::new());
-        if scope == Scope::DefinitionsAndRows {
+        if scope != Scope::Definitions {
             for table in objects
                 .iter_mut()
                 .filter(|it| it.kind == "table" && !it.name.starts_with("sqlite_"))
             {
                 check_row_sizes(connection, table)?;
-                tables.extend(TableConversion::plan(connection, table)?);
+                tables.extend(TableConversion::plan(
+                    connection,
+                    table,
+                    scope == Scope::AllButLegacyValues,
+                )?);
             }
             tables
                 .iter()

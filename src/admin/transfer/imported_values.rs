@@ -24,11 +24,22 @@ pub struct TableConversion {
     reformatted_columns: Vec<TypedColumn>,
 }
 
+/// The context of an error about one value.
+#[derive(Debug)]
+pub struct ValueLocation(String);
+
+impl std::fmt::Display for ValueLocation {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.0)
+    }
+}
+
 impl TableConversion {
     /// Converts the defaults and generated columns in the definition of `object`. Returns `None` for a virtual table.
     pub fn plan(
         connection: &Connection,
         object: &mut SchemaObject,
+        keeps_legacy_values: bool,
     ) -> anyhow::Result<Option<Self>> {
         let table = TypedTable::parse(&object.sql)
             .map_err(|error| anyhow!("{object}: {}", error.message))?;
@@ -41,6 +52,9 @@ impl TableConversion {
             columns: table.list_columns(),
             reformatted_columns: Vec::new(),
         };
+        conversion
+            .columns
+            .retain(|it| !(keeps_legacy_values && it.is_legacy));
         let flags = conversion.find_changed_columns(connection)?;
         for (column, flag) in std::mem::take(&mut conversion.columns)
             .into_iter()
@@ -119,11 +133,11 @@ impl TableConversion {
         Ok(flags)
     }
 
-    fn describe_value(&self, column: &TypedColumn, row_label: &str) -> String {
-        format!(
+    fn describe_value(&self, column: &TypedColumn, row_label: &str) -> ValueLocation {
+        ValueLocation(format!(
             "table {:?}, column {:?}, {row_label}",
             self.table_name, column.name
-        )
+        ))
     }
 
     /// Fails if one of `objects` relies on the form that the values have before the conversion.

@@ -6,7 +6,7 @@ use std::path::Path;
 
 use anyhow::ensure;
 use rusqlite::Connection;
-use tenure_sql::portable::convert_to_portable_sql;
+use tenure_sql::portable::{convert_to_portable_sql, truncate_deep_expressions};
 
 use super::old_parser::OldParser;
 use super::schema_edit::{
@@ -58,6 +58,15 @@ fn plan_rewrites(connection: &Connection, notes: &mut Vec<String>) -> anyhow::Re
         if !parser.can_parse(&object, &portable.sql)? {
             if parser.can_parse(&object, &object.sql)? {
                 notes.push(format!("warning: {object} keeps Tenure's functions, which SQLite lacks, because their substitutes would nest too deeply"));
+                continue;
+            }
+            let sql = truncate_deep_expressions(&object.sql);
+            if parser.can_parse(&object, &sql)? {
+                notes.push(format!("warning: SQLite cannot use {object}, because an expression in it nests too deeply"));
+                rewrites.push(Rewrite {
+                    object: SchemaObject { sql, ..object },
+                    has_substitutes: false,
+                });
                 continue;
             }
             notes.push(format!(

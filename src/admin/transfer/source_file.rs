@@ -19,6 +19,7 @@ use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
 const HEADER_SIZE: usize = 100;
 /// The header's write and read versions: 1 for a rollback journal, 2 for WAL.
 const FORMAT_VERSIONS: std::ops::Range<usize> = 18..20;
+const CHANGE_COUNTER_OFFSET: u64 = 24;
 const LOCK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// A file in a read transaction, which lasts until it is dropped.
@@ -86,6 +87,18 @@ impl SourceFile {
             has_wal,
             is_unchanged_export: header[EXPORT_STAMP_OFFSET..] == *EXPORT_STAMP,
         })
+    }
+
+    /// Returns whether the schema has a marker or function of Tenure, or the substitute of 0.1.0 for `now()`.
+    pub fn may_be_earlier_export(&self) -> anyhow::Result<bool> {
+        let mut change_counter = [0; 4];
+        self.pages
+            .file
+            .read_exact_at(&mut change_counter, CHANGE_COUNTER_OFFSET)?;
+        let sql = "SELECT 1 FROM sqlite_schema, (VALUES ('/*tenure'), ('tenure_cast('), ('now()'), ('((CURRENT_TIMESTAMP))')) \
+                   WHERE instr(sql, column1)";
+        // The engine leaves the counter at 1, and a portable export raises it once.
+        Ok(u32::from_be_bytes(change_counter) <= 2 && self.connection.prepare(sql)?.exists([])?)
     }
 
     pub fn needs_conversion(&self) -> anyhow::Result<bool> {

@@ -96,3 +96,15 @@ SELECT "time"(timestamptz '2024-01-02 02:00Z'), pg_catalog.time(timestamp '2024-
 CREATE TABLE t (id int PRIMARY KEY, a boolean DEFAULT TRUE, b int DEFAULT (0), c text DEFAULT E'a\\b', d text DEFAULT NULL, e boolean DEFAULT ((False)), f text DEFAULT $$it's$$);
 SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't'::regclass;
 SELECT conkey[1], conkey[2], conkey[0] FROM pg_constraint WHERE conrelid = 't'::regclass;
+
+-- A subscript after a space is no alias.
+CREATE TABLE t (j jsonb, n int);
+INSERT INTO t VALUES ('[5, 6]', 1);
+-- may be refused
+SELECT j [n] FROM t;
+-- may be refused
+SELECT '6' = j [n] FROM t;
+-- may be refused
+SELECT (ARRAY[7, 8]) [ n + 1 ] FROM t;
+-- may be refused
+UPDATE t SET n = 0 RETURNING t.j [n];

@@ -9,6 +9,10 @@ use crate::tree::{Aggregate, ColumnReference, Expression, ExpressionKind, SortKe
 /// SQLite uses an index only for the first key. This is a stored format.
 pub(crate) const OMITTED_NULL_ORDER: &str = "/*tenure:not null*/";
 
+/// SQLite counts each term of a chain as a level, so these chains are split. It refuses a longer one.
+const GROUPED_TERM_COUNTS: std::ops::RangeInclusive<usize> = 501..=1000;
+const TERMS_PER_GROUP: usize = 32;
+
 impl Generator<'_> {
     pub fn render_expression(&self, expression: &Expression) -> String {
         if let Some(sql) = self.render_legacy_search(expression) {
@@ -40,8 +44,8 @@ impl Generator<'_> {
                 routine.render(&self.render_each(operands))
             }
             ExpressionKind::Aggregate(aggregate) => self.render_aggregate(aggregate, operands),
-            ExpressionKind::And => format!("({})", self.render_each(operands).join(" AND ")),
-            ExpressionKind::Or => format!("({})", self.render_each(operands).join(" OR ")),
+            ExpressionKind::And => self.render_terms(operands, " AND "),
+            ExpressionKind::Or => self.render_terms(operands, " OR "),
             ExpressionKind::InList => {
                 let candidates = self.render_list(&operands[1..]);
                 // SQLite would search the rows of a lone subquery.
@@ -120,6 +124,17 @@ impl Generator<'_> {
                 (false, false) => format!("{key} {direction} NULLS {position}"),
             }
         })
+    }
+
+    fn render_terms(&self, terms: &[Expression], operator: &str) -> String {
+        let mut texts = self.render_each(terms);
+        if GROUPED_TERM_COUNTS.contains(&texts.len()) {
+            texts = texts
+                .chunks(TERMS_PER_GROUP)
+                .map(|group| format!("({})", group.join(operator)))
+                .collect();
+        }
+        format!("({})", texts.join(operator))
     }
 
     fn render_case(&self, has_subject: bool, operands: &[Expression]) -> String {

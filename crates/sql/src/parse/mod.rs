@@ -125,6 +125,6 @@ pub(crate) fn fold_identifier(identifier: &ast::Ident) -> Identifier {
             Some(_) => name.to_owned(),
             None => name.to_ascii_lowercase(),
         },
-        ignores_case: identifier.quote_style == Some('`'),
+        ignores_case: matches!(identifier.quote_style, Some('`' | '[')),
     }
 }

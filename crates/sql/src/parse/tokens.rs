@@ -133,7 +133,12 @@ impl Tokenizer<'_> {
             self.push_token(Token::Number(name.into_owned(), false), source);
             return Ok(Token::RBracket);
         }
-        Ok(Token::make_word(&name, Some('`')))
+        // The resolver tells an alias from a subscript by the type of the operand.
+        let may_be_subscript = self.previous.is_some_and(is_operand);
+        Ok(Token::make_word(
+            &name,
+            Some(if may_be_subscript { '[' } else { '`' }),
+        ))
     }
 
     fn convert_string(&mut self, source: &lexer::Token<'_>) -> Result<Token, SqlError> {

@@ -9,6 +9,7 @@ use tenure_protocol::SqlError;
 
 use super::calls::{Node, rewrite_nodes};
 use super::substitutes::{find_substitute, render_interval_key};
+use crate::cursor::Cursor;
 use crate::functions::{AGGREGATES, FUNCTIONS};
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
@@ -18,6 +19,10 @@ use crate::types::{INTERVAL_COLLATION, JSONB_COLLATION, NUMERIC_COLLATION};
 
 /// A JSON array with the checksum and the original text follows. This is a stored format.
 const COMMENT_PREFIX: &str = "/*tenure:exported ";
+
+/// A level of parentheses takes up to about 8 of the 100 entries in the stack of an older parser.
+const MAX_EXPORTED_DEPTH: usize = 8;
+const DEEP_EXPRESSION_SUBSTITUTE: &str = "pg_raise('54001', 'an export omitted this expression')";
 
 #[derive(Debug, Default, PartialEq, Eq)]
 pub struct PortableSql {
@@ -84,21 +89,66 @@ pub fn convert_to_portable_sql(sql: &str) -> PortableSql {
     });
     // An import also needs the original to notice the renames that outdate a source.
     if portable != sql || sql.starts_with("CREATE TABLE") && sql.contains(MARKER_PREFIX) {
-        let json = serde_json::json!([crc32fast::hash(portable.as_bytes()), sql]).to_string();
-        // `VACUUM` drops what follows the last token.
-        let offset = Lexer::for_stored(&portable)
-            .last()
-            .map_or(0, |token| token.start);
-        portable.insert_str(
-            offset,
-            &format!("{COMMENT_PREFIX}{}*/", json.replace('/', "\\u002f")),
-        );
+        attach_original(&mut portable, sql);
     }
     PortableSql {
         sql: portable,
         has_substitutes,
         remaining_functions,
     }
+}
+
+fn attach_original(portable: &mut String, sql: &str) {
+    let json = serde_json::json!([crc32fast::hash(portable.as_bytes()), sql]).to_string();
+    // `VACUUM` drops what follows the last token.
+    let offset = Lexer::for_stored(portable)
+        .last()
+        .map_or(0, |token| token.start);
+    portable.insert_str(
+        offset,
+        &format!("{COMMENT_PREFIX}{}*/", json.replace('/', "\\u002f")),
+    );
+}
+
+/// Replaces the most deeply nested operands of the definition `sql` with a call that fails. An older SQLite
+/// that cannot parse one definition reads nothing in the file.
+pub fn truncate_deep_expressions(sql: &str) -> String {
+    let (mut output, mut copied_end, mut depth) = (String::new(), 0, 0_usize);
+    // An index is rebuilt with the new text.
+    let is_index = Cursor::for_stored(sql).accept_any(&["CREATE INDEX", "CREATE UNIQUE"]);
+    let value = if is_index {
+        "NULL"
+    } else {
+        DEEP_EXPRESSION_SUBSTITUTE
+    };
+    let (mut cursor, mut follows_symbol) = (Cursor::for_stored(sql), false);
+    while let Some(token) = cursor.advance() {
+        let is_parenthesis = token.text == "(";
+        // Generated text has keywords in upper case.
+        let is_function = token.text.starts_with(|it: char| it.is_ascii_lowercase())
+            && !token.text.starts_with("tenure_");
+        let substitute = match is_parenthesis {
+            _ if depth < MAX_EXPORTED_DEPTH => None,
+            true if cursor.accept_any(&["SELECT", "WITH"]) => Some(format!("(SELECT {value})")),
+            true => (follows_symbol || cursor.accept_any(&["CASE", "NOT"]))
+                .then(|| format!("({value})")),
+            false => (is_function && cursor.accept("(")).then(|| value.to_owned()),
+        };
+        follows_symbol =
+            (token.kind == Kind::Symbol || token.is_any(&["AND", "OR"])) && substitute.is_none();
+        if let Some(substitute) = substitute {
+            let _ = cursor.take_until(&[")"]);
+            cursor.advance();
+            output.extend([&sql[copied_end..token.start], &substitute]);
+            copied_end = cursor.get_consumed_end();
+        } else {
+            depth = (depth + usize::from(is_parenthesis))
+                .saturating_sub(usize::from(token.text == ")"));
+        }
+    }
+    output += &sql[copied_end..];
+    attach_original(&mut output, sql);
+    output
 }
 
 fn is_added_function(name: &str, argument_count: usize) -> bool {

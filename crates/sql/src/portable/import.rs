@@ -30,7 +30,7 @@ pub struct TypedColumn {
     pub default_sql: Option<String>,
     pub affinity: &'static str,
     pub is_generated: bool,
-    is_legacy: bool,
+    pub is_legacy: bool,
 }
 
 impl TypedTable {

@@ -7,7 +7,7 @@ mod substitutes;
 
 pub use self::export::{
     PortableSql, convert_to_portable_sql, list_changed_names, remove_outdated_sources,
-    restore_exported_sql,
+    restore_exported_sql, truncate_deep_expressions,
 };
 pub use self::import::{
     TypedColumn, TypedTable, apply_call_limits, convert_imported_value, find_content_table,

@@ -19,6 +19,7 @@ use crate::value::Value;
 
 /// A longer list of rows becomes a subquery, because a chain of `OR` counts as depth.
 const MAX_EXPANDED_ROW_COUNT: usize = 100;
+const MAX_EXPANDED_VALUE_COUNT: usize = 900;
 pub(super) const MEMBERSHIP_TEST: &[&str] = &["(", " IN ", ")"];
 
 impl Resolver<'_> {
@@ -72,6 +73,19 @@ impl Resolver<'_> {
                 terms.push(self.search_list(subject, fixed, common_type)?);
             }
             _ => others.append(&mut fixed),
+        }
+        // A chain of `OR` counts as depth, so many candidates of one type form a list.
+        while others.len() > MAX_EXPANDED_VALUE_COUNT
+            && let Some(data_type) = others
+                .iter()
+                .map(|it| it.data_type.without_modifier())
+                .find(|it| *it != Type::Unknown)
+        {
+            let list = others
+                .extract_if(.., |it| it.data_type.without_modifier() == data_type)
+                .collect();
+            let subject = self.copy_row(&subject)?.remove(0);
+            terms.push(self.search_list(subject, list, data_type)?);
         }
         for candidate in others {
             let subject = self.copy_row(&subject)?;

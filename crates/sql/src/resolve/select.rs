@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::rc::Rc;
 
-use sqlparser::ast::{self, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
+use sqlparser::ast::{self, Expr, OrderByExpr, SelectItem, SelectItemQualifiedWildcardKind};
 use tenure_protocol::SqlState;
 
 use super::coercion::check_comparable;
@@ -15,6 +15,7 @@ use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
 use crate::schema::Column;
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, Select, SortKey};
+use crate::types::Type;
 
 /// SQLite's limit.
 const MAX_COLUMN_COUNT: usize = 2000;
@@ -120,6 +121,34 @@ impl Resolver<'_> {
             .transpose()
     }
 
+    /// Returns whether PostgreSQL can subscript the last operand of `source`, which resolved to `value`.
+    fn ends_with_container(source: &Expr, value: &Expression) -> bool {
+        let mut last = source;
+        while let Expr::BinaryOp { right: operand, .. }
+        | Expr::UnaryOp { expr: operand, .. }
+        | Expr::Between { high: operand, .. }
+        | Expr::IsDistinctFrom(_, operand)
+        | Expr::IsNotDistinctFrom(_, operand)
+        | Expr::Like {
+            pattern: operand, ..
+        }
+        | Expr::ILike {
+            pattern: operand, ..
+        } = last
+        {
+            last = operand;
+        }
+        let is_container =
+            |it: &Expression| matches!(it.data_type, Type::Jsonb | Type::Array(_) | Type::Name);
+        match last {
+            Expr::Function(_) | Expr::Cast { .. } | Expr::Case { .. } => false,
+            _ if std::ptr::eq(last, source) => is_container(value),
+            Expr::Value(_) => false,
+            _ => std::iter::successors(value.operands.last(), |it| it.operands.last())
+                .any(is_container),
+        }
+    }
+
     pub(super) fn resolve_select_list(&mut self, items: &[SelectItem]) -> Result<Vec<Output>> {
         let mut outputs = Vec::new();
         for item in items {
@@ -127,6 +156,12 @@ impl Resolver<'_> {
                 SelectItem::UnnamedExpr(source) => outputs.push(self.resolve_output(source)?),
                 SelectItem::ExprWithAlias { expr, alias } => {
                     let value = self.resolve_expression(expr)?;
+                    if alias.quote_style == Some('[') && Self::ends_with_container(expr, &value) {
+                        return refuse(
+                            "a subscript other than a literal or a parameter",
+                            "Use -> on a JSON value, or write AS before an alias.",
+                        );
+                    }
                     let name = fold_alias(alias);
                     let mut output = self.create_output(&name, value);
                     output.column.ignores_case = name.ignores_case;

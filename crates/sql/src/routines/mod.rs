@@ -156,6 +156,19 @@ pub fn resolve_function(name: &str, arguments: &[Type]) -> Result<Routine, SqlEr
         ("greatest" | "least", _) if !arguments.iter().all(|argument| argument.is_comparable()) => {
             None
         }
+        // With the type code, one call would exceed SQLite's limit of 127 arguments.
+        ("greatest" | "least", _) if arguments.len() == 127 => {
+            select_overload(name, &POSTGRES_TABLE, arguments)?.map(|routine| {
+                let (prefix, _) = routine.template.split_once('{').unwrap_or_default();
+                Routine {
+                    template: format!(
+                        "{prefix}{}",
+                        routine.template.replacen(", {2}", "), {2}", 1)
+                    ),
+                    ..routine
+                }
+            })
+        }
         // PostgreSQL reads these calls as casts.
         ("date" | "json" | "jsonb", &[source])
             if source != Type::Any

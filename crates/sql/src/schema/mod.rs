@@ -26,6 +26,7 @@ pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
 pub use self::forms::StoredColumn;
+pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::StoredSequence;
 pub(crate) use self::stored_name::{

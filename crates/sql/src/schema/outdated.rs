@@ -9,11 +9,11 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use tenure_protocol::SqlError;
 
 use super::definition::{TriggerDefinition, ViewDefinition};
-use super::{ObjectKind, Schema, StoredObject};
+use super::{Column, Generation, ObjectKind, Schema, StoredObject};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::lexer::{Kind, Lexer, Token};
-use crate::quoting::unquote_text;
+use crate::quoting::{quote_name, unquote_text};
 
 #[derive(Default)]
 pub(super) struct OutdatedCache {
@@ -136,8 +136,67 @@ impl Schema<'_> {
                 return Ok(true);
             }
         }
-        Ok(has_outdated_text(sql))
+        Ok(has_outdated_text(sql) || self.omits_added_column(sql)?)
     }
+
+    /// Returns whether an `INSERT ... SELECT` in the trigger `sql` copies the leading columns of one table to those
+    /// of another, and the next column of both has the same name. It may have been a `*` that preceded that column.
+    fn omits_added_column(&self, sql: &str) -> Result<bool, SqlError> {
+        let mut cursor = Cursor::for_stored(sql);
+        while cursor.advance().is_some() {
+            if cursor.accept("INTO")
+                && let Ok(name) = cursor.take_name()
+                && let Ok(names) = cursor.take_optional_list(Cursor::take_name)
+                && let Some(target) = self.find_sqlite_relation(&name)?
+                && let mut columns = target
+                    .columns
+                    .iter()
+                    .filter(|it| it.generation != Generation::Computed)
+                && names
+                    .iter()
+                    .all(|name| columns.next().is_some_and(|it| it.name == *name))
+                && let Some(omitted) = columns.next()
+                && let Ok(query) = cursor.take_until(&[";"])
+            {
+                let tokens = Vec::from_iter(Lexer::for_stored(sql));
+                for [_, name] in tokens.array_windows().filter(|[keyword, name]| {
+                    keyword.is_any(&["ON", "FROM", "JOIN"]) && name.kind == Kind::QuotedName
+                }) {
+                    if let Some(source) = self
+                        .find_sqlite_relation(&unquote_text(name.text))?
+                        .filter(|it| it.name != target.name)
+                        && let Some(index) = source.find_column(&omitted.name)
+                        && may_have_star(query, &source.columns[..index])
+                    {
+                        return Ok(true);
+                    }
+                }
+            }
+        }
+        Ok(false)
+    }
+}
+
+/// Returns whether a select list in the generated text `sql` has each of `columns`, as the expansion of `*` does.
+pub(crate) fn may_have_star(sql: &str, columns: &[Column]) -> bool {
+    let mut cursor = Cursor::for_stored(sql);
+    while let Some(token) = cursor.advance() {
+        if token.text == "EXISTS" {
+            cursor.accept("( SELECT");
+        } else if token.text == "SELECT" && !columns.is_empty() {
+            let outputs = cursor
+                .clone()
+                .take_until(&["FROM", "WHERE", "UNION", ")", ";"])
+                .unwrap_or_default();
+            if columns
+                .iter()
+                .all(|it| outputs.contains(&format!(".{}", quote_name(&it.name))))
+            {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 fn is_outdated_view(sql: &str) -> bool {

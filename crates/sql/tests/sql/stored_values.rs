@@ -273,8 +273,7 @@ fn a_partial_index_on_a_legacy_timestamp_is_usable() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_restrict_applies_before_the_cascade_of_another_parent() {
+fn restrict_applies_before_the_cascade_of_another_parent() {
     let sql = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
         CREATE TABLE q (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
         CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES q ON DELETE CASCADE);

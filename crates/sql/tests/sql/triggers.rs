@@ -162,3 +162,47 @@ fn a_star_follows_columns_that_are_added_in_separate_steps() {
         );
     }
 }
+
+/// The trigger is deaca46's translation of `INSERT INTO archive SELECT * FROM live WHERE a = old.a`.
+const EARLIER_ARCHIVE: &str = r#"CREATE TABLE live (a int, b int); CREATE TABLE archive (a int, b int);
+    CREATE TRIGGER "g" BEFORE DELETE ON "live" BEGIN
+  INSERT INTO "archive" ("a", "b") SELECT "live"."a", "live"."b" FROM "live" AS "live" WHERE ("live"."a" = "old"."a");
+END"#;
+
+#[test]
+fn an_earlier_releases_star_refuses_an_added_column() {
+    check_steps(
+        EARLIER_ARCHIVE,
+        &[
+            ("ALTER TABLE archive ADD note text", ""),
+            ("ALTER TABLE live ADD note text", "2BP01"),
+        ],
+    );
+    check_steps(
+        &EARLIER_ARCHIVE.replace(r#""live"."b""#, "1"),
+        &[("ALTER TABLE live ADD note text", "")],
+    );
+}
+
+#[test]
+fn an_earlier_releases_star_that_lacks_a_column_is_refused() {
+    for (tables, is_usable) in [
+        (&["archive"][..], true),
+        (&["live"], true),
+        (&["archive", "live"], false),
+    ] {
+        let database = crate::database::Database::new("");
+        let changes = String::from_iter(
+            tables
+                .iter()
+                .map(|it| format!("; ALTER TABLE {it} ADD note text")),
+        );
+        database
+            .connection
+            .execute_batch(&format!("{EARLIER_ARCHIVE}{changes}"))
+            .unwrap();
+        let result =
+            tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
+        assert_eq!(result.is_ok(), is_usable, "{tables:?}");
+    }
+}

@@ -196,7 +196,9 @@ const TIME_UNITS: [Unit; 5] = [
 /// Returns the words and the numbers. None is empty.
 fn split_fields(text: &str) -> Result<Vec<&str>> {
     let mut fields = Vec::with_capacity(8);
-    for mut rest in text.split([' ', '\t', '\r', '\n', ',', '@']) {
+    let is_separator =
+        |it: char| it.is_ascii_whitespace() || it.is_ascii_punctuation() && !"+-.:/".contains(it);
+    for mut rest in text.split(is_separator) {
         while let Some(first) = rest.chars().next() {
             let is_word = first.is_alphabetic();
             let size = rest.find(|next: char| next.is_alphabetic() != is_word);

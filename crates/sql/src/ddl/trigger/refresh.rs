@@ -12,7 +12,7 @@ use crate::ddl::table::add_null_orders;
 use crate::lexer::Lexer;
 use crate::quoting::{quote_name, quote_string};
 use crate::schema::definition::{MARKER_PREFIX, TriggerDefinition};
-use crate::schema::{Column, ObjectKind, Relation, StoredObject};
+use crate::schema::{Column, ObjectKind, Relation, StoredObject, may_have_star};
 
 /// `object` becomes `new_relation`. It had `old_relation`, unless the statement creates it.
 pub(in crate::ddl) fn refresh_triggers(
@@ -121,12 +121,20 @@ fn pair_columns<'a>(
     })
 }
 
-/// Describes a default or key of `old` that `new` lacks, and that the text of `trigger` may contain.
+/// Describes a default, key or column list of `old` that `new` lacks, and that the text of `trigger` may contain.
 fn find_outdated_part(trigger: &StoredObject, old: &Relation, new: &Relation) -> Option<String> {
     let sql = &trigger.sql;
     // A legacy trigger has SQLite's meaning, and SQLite looks everything up when it runs.
     if !trigger.is_generated_trigger() {
         return None;
+    }
+    if pair_columns(old, new).count() < new.columns.len()
+        && TriggerDefinition::parse_stored(sql).is_none()
+        && (trigger.table_name == old.name
+            || sql.contains(&format!("{} AS ", quote_name(&old.name))))
+        && may_have_star(sql, &old.columns)
+    {
+        return Some("the columns".to_owned());
     }
     let is_written = [
         "INTO", "UPDATE", "ROLLBACK", "ABORT", "FAIL", "IGNORE", "REPLACE",
