@@ -9,4 +9,5 @@
 | A power loss during the replacement of `raft/snapshot` or `raft/log` could leave the old name on freed blocks | ext4 with `data=writeback` frees a replaced file's blocks before the rename is durable | The old file stays open until the directory is synced | None |
 
 **Tests.** `damage_to_the_last_command_of_the_only_copy_is_no_torn_write` reproduces the first. The other two need a power
-loss within one sync. They were not reproduced and have no test.
+loss within one sync. They were not reproduced. `restart_ends_only_after_the_recovered_log_is_synced` and
+`replaced_file_stays_open_until_its_rename_is_durable` check the order of their steps.

@@ -22,3 +22,12 @@ A model found these by comparing the tests with the manual. None had hidden a kn
 - `random_mix` without limits has overlapping faults throughout, which excuse all five of its databases.
 - An idle session is inspected only at the end, so its error has no time.
 - Any two data errors of a statement with several rows still agree.
+
+## Checks that the fixes had weakened
+
+| Check | Now |
+| --- | --- |
+| The log's test network ignored every `SupersededAcceptor` | It permits that error only for a vote of an earlier process |
+| The acceptor's tests ran only in cluster version 4 | `released_versions.rs` also runs them in versions 2 and 3 |
+| The simulated operator judged a disk by a superseded process, whose state could excuse a run from the liveness checks | It looks only at the successor |
+| The simulator's check of empty results had never failed | `planted_bugs.rs` lets them skip the output gate |

@@ -15,6 +15,8 @@ mod link_matrix;
 mod network;
 mod nodes;
 #[cfg(test)]
+mod planted_bugs;
+#[cfg(test)]
 mod recovery_times;
 mod runtime;
 mod scenario;

@@ -36,6 +36,8 @@ pub struct Scenario {
     pub max_fault_duration_us: u64,
     /// The percentage of protocol steps that a fault follows within a few message delays.
     pub targeted_fault_percent: u64,
+    /// A planted bug: in a transaction with writes, an append to an empty list skips the output gate.
+    pub has_ungated_results: bool,
 }
 
 impl Scenario {
@@ -87,6 +89,7 @@ impl Scenario {
             max_fault_interval_us: choose(&[1_000_000, 4_000_000, 16_000_000]),
             max_fault_duration_us: choose(&[200_000, 3_000_000, 8_000_000]),
             targeted_fault_percent: choose(&[0, 3, 10, 30]),
+            has_ungated_results: false,
         }
     }
 }

@@ -73,12 +73,20 @@ pub fn replace_file(path: &Path, identity: MemberIdentity, payloads: &[&[u8]]) -
         write_frame(&mut file, payload)?;
     }
     file.sync_all()?;
+    rename_durably(&temporary_path, path, sync_parent_directory)?;
+    Ok(file)
+}
+
+pub(super) fn rename_durably(
+    source_path: &Path,
+    path: &Path,
+    sync_parent: impl FnOnce(&Path) -> io::Result<()>,
+) -> io::Result<()> {
     // ext4 with `data=writeback` frees a replaced file's blocks before the rename is durable, unless
     // the file is open.
     let _replaced_file = path.exists().then(|| File::open(path)).transpose()?;
-    fs::rename(&temporary_path, path)?;
-    sync_parent_directory(path)?;
-    Ok(file)
+    fs::rename(source_path, path)?;
+    sync_parent(path)
 }
 
 pub fn sync_parent_directory(path: &Path) -> io::Result<()> {

@@ -196,7 +196,7 @@ async fn discard_log<S: StateMachine>(
 }
 
 /// Waits for the local log to reach the floor durably, and then ends the restart.
-async fn enable_campaigns<S: StateMachine>(
+pub(super) async fn enable_campaigns<S: StateMachine>(
     shared: &Shared<S>,
     raft: &Raft<S>,
     plan: StartPlan,

@@ -1,5 +1,5 @@
-//! Runs `openraft`'s own test suite of its storage contract on the log and state stores, and
-//! sends the probes that only a delayed connection can.
+//! Runs `openraft`'s own test suite of its storage contract on the log and state stores, sends
+//! the probes that only a delayed connection can, and checks what precedes a sync.
 
 use std::sync::Arc;
 
@@ -13,8 +13,10 @@ use super::file_format::MemberIdentity;
 use super::log_store::LogStore;
 use super::members::{Members, ProcessId};
 use super::network::{Claim, Network};
+use super::restart::{Restart, StartPlan};
 use super::state_store::StateStore;
 use super::storage::open_storage;
+use super::supervisor::enable_campaigns;
 use super::types::Types;
 use super::{Payload, Replica, ReplicaConfig, StateMachine};
 
@@ -97,5 +99,57 @@ async fn late_probe_of_a_dead_process_does_not_replace_its_successor() {
     assert_eq!(send_claim(&dead, None).await, dead_id);
     assert_eq!(send_claim(&live, dead_id).await, live_id);
     assert_eq!(send_claim(&dead, None).await, live_id);
+    replica.shut_down().await;
+}
+
+/// A file system frees the blocks of a file that has neither a name nor a descriptor.
+#[test]
+#[cfg(target_os = "linux")]
+fn replaced_file_stays_open_until_its_rename_is_durable() {
+    let directory = TempDir::new().unwrap();
+    let [source_path, path] = ["snapshot.tmp", "snapshot"].map(|name| {
+        let path = directory.path().canonicalize().unwrap().join(name);
+        std::fs::write(&path, name).unwrap();
+        path
+    });
+    let mut open_paths = Vec::new();
+    let list_open_paths = |_: &_| {
+        let descriptors = std::fs::read_dir("/proc/self/fd")?.flatten();
+        open_paths.extend(descriptors.flat_map(|entry| entry.path().read_link()));
+        Ok(())
+    };
+    super::file_format::rename_durably(&source_path, &path, list_open_paths).unwrap();
+    assert!(open_paths.contains(&path.with_file_name("snapshot (deleted)")));
+}
+
+#[tokio::test]
+async fn restart_ends_only_after_the_recovered_log_is_synced() {
+    let directory = TempDir::new().unwrap();
+    let config = ReplicaConfig {
+        data_dir: directory.path().into(),
+        members: vec![String::new()],
+        member_index: 0,
+        secret: ClusterSecret::new("a secret"),
+    };
+    let replica = Replica::<EmptyState>::open(config).await.unwrap();
+    replica.wait_until_rejoined().await;
+    // The last step of the restart runs again, on a disk that syncs only when the test says so.
+    let shared = &replica.0;
+    shared.restart.send_replace(Some(Restart::new(0, 1)));
+    let (writer, mut writes) = tokio::sync::mpsc::channel(1);
+    let log_store = LogStore::new(Default::default(), writer);
+    let plan = StartPlan {
+        adopted_vote: None,
+        should_initialize: false,
+    };
+    let finish_sync = async {
+        let (_, callback) = writes.recv().await.expect("the log is never synced");
+        assert!(shared.restart.borrow().is_some());
+        callback.io_completed(Ok(()));
+    };
+    let raft = shared.raft.get().unwrap();
+    let (result, ()) = tokio::join!(enable_campaigns(shared, raft, plan, log_store), finish_sync);
+    result.unwrap();
+    assert!(shared.restart.borrow().is_none());
     replica.shut_down().await;
 }

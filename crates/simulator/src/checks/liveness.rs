@@ -56,9 +56,13 @@ async fn trust_waiting_disks() -> bool {
     let Some(destroyed) = cluster.faults.destroyed_acceptor.get() else {
         return true;
     };
+    // Until a successor has registered, the node's server is the process that it has superseded.
+    let get_acceptor = |node: NodeIndex| {
+        node.get_server::<Acceptor>()
+            .filter(|it| !it.is_superseded.get())
+    };
     let is_waiting = |node: &NodeIndex| {
-        let acceptor = node.get_server::<Acceptor>();
-        *node != destroyed && acceptor.is_none_or(|it| it.is_recovering() || it.is_superseded.get())
+        *node != destroyed && get_acceptor(*node).is_none_or(|it| it.is_recovering())
     };
     let deadline = get_time() + OPERATOR_DELAY;
     let mut waiting = cluster.list_nodes(Role::Acceptor);
@@ -67,7 +71,7 @@ async fn trust_waiting_disks() -> bool {
         waiting.retain(is_waiting);
     }
     for node in waiting {
-        let Some(acceptor) = node.get_server::<Acceptor>() else {
+        let Some(acceptor) = get_acceptor(node) else {
             continue;
         };
         let is_blocked = |database: &Database| {

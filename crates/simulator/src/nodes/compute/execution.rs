@@ -14,7 +14,7 @@ use crate::cluster::get_cluster;
 use crate::coverage::{Event, record_event};
 use crate::runtime::random::{draw_bool, draw_duration};
 use crate::runtime::{run_with_timeout, spawn};
-use crate::statement::{Row, encode_value, get_run_time};
+use crate::statement::{Row, encode_value, get_run_time, is_append};
 
 impl HostedWriter {
     /// Runs `request` until it first waits, so that the engine knows it before any later action.
@@ -38,9 +38,13 @@ impl HostedWriter {
         let has_rows = rows
             .iter()
             .any(|row| row.length > 0 || !row.values.is_empty());
+        let skips_gate = get_cluster().scenario.has_ungated_results
+            && is_writing
+            && !has_rows
+            && (request.steps.iter()).all(|step| matches!(step, Step::Begin(_)) || is_append(step));
         let execution = Execution {
             session,
-            gate_lsn: Some(engine.get_head_lsn()),
+            gate_lsn: (!skips_gate).then(|| engine.get_head_lsn()),
             is_writing,
         };
         let mut outputs: Vec<_> = rows
