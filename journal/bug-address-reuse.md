@@ -21,5 +21,5 @@ server's version is known, so it would have ended the rolling upgrade.
 **Cost.** 24 bytes in a handshake, and no round trip. Each append hashes an address more. A process of the previous
 release does not identify itself, so the check is complete only once every node runs the new build.
 
-**Tests.** `crates/rpc/tests/identity.rs`, and `tests/recovery/node_identity.rs`. The simulator swaps acceptors' addresses,
+**Tests.** `crates/rpc/tests/identity.rs`, `crates/compute/src/acceptor_links/tests.rs` and `tests/recovery/node_identity.rs`. The simulator swaps acceptors' addresses,
 and without its model of the check, 10 of the first 325 seeds fail.

@@ -16,7 +16,17 @@ log proves that nothing else was committed, and a commit still needs acceptors t
 **Failed attempt.** The first version took any log that ended at the commit position as having the commits, as an ordinary
 election may. One of 60,000 random schedules then adopted an older term's record. The donor must be in one of the writer's own terms.
 
-**Cost.** One election for each abandoned term. Both faults within the handoff itself still make the database wait.
+**Within the handoff.** Both faults before that renewal still stopped the database, because the candidate's term lay between two of
+the writer's. The writer now skips a term that it has never sent to the candidate. It also skips one whose candidate says, as it exits,
+that it has not won, which needs cluster version 4. The candidate itself must not count the recovering vote: the writer may have thawed and
+committed on the other two acceptors. If the candidate dies with the final LSN, it may have committed too, and the wait is necessary.
+
+**Second reading.** Another developer (a model) checked the renewal rule against later terms, joint memberships, seals and restores,
+and found no fault. A voter that may have forgotten a later term has restarted after this one was issued, so its vote does not count.
+
+**Cost.** One election for each abandoned term.
 
 **Test.** `cancelled_term_is_void_and_the_writer_can_renew_past_it` in `crates/controller/tests/planner/handoff.rs`, and
-`a_renewal_counts_a_recovering_vote_unless_another_writer_may_have_committed` in `crates/consensus/tests/log_protocol`.
+`a_renewal_counts_a_recovering_vote_unless_another_writer_may_have_committed` in `crates/consensus/tests/log_protocol`. For the handoff:
+`handoff_survives_a_restart_with_another_acceptor_down`, a model scenario and random schedules there, `writer_protocol/acceptor_restarts.rs`, and
+`acceptor_that_restarts_in_a_handoff_recovers_while_another_is_down` in `tests/recovery`.

@@ -246,3 +246,30 @@ async fn pinned_writer_stays_when_only_an_unused_gateway_is_cut_off() {
     let script = "COMMIT; SELECT n FROM scratch";
     holder.batch_execute(script).await.unwrap();
 }
+
+#[tokio::test]
+async fn idle_session_of_a_gateway_that_cannot_reach_the_new_writer_delays_no_lock_call() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let (idle, holder) = (quiet.connect().await, quiet.connect().await);
+    let lock = "SELECT pg_advisory_lock(1)";
+    holder.batch_execute(lock).await.unwrap();
+    let other = cluster.try_connect(&quiet.database, 1).await.unwrap();
+    let old_node = cluster.get_writer_node("quiet").await;
+    proxies.impair_links(&["gateway-1"], &cluster.list_node_ids("compute"), Cut);
+    proxies.impair_links(&cluster.list_node_ids("controller"), &[&old_node], Cut);
+    wait_until("the holder is closed", async || holder.is_closed()).await;
+    wait_until("the new writer serves", async || {
+        other
+            .batch_execute("SELECT count(*) FROM items")
+            .await
+            .is_ok()
+    })
+    .await;
+    other
+        .batch_execute("SET lock_timeout = '40s'")
+        .await
+        .unwrap();
+    other.batch_execute(lock).await.unwrap();
+    assert!(!idle.is_closed());
+}

@@ -438,3 +438,30 @@ async fn known_issue_restore_ignores_a_replaced_acceptor_that_has_restarted() {
     cluster.start_node("acceptor-2");
     ledger.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn acceptor_that_restarts_in_a_handoff_recovers_while_another_is_down() {
+    for step in ["after-handoff-term", "after-final-lsn"] {
+        let cluster = TestCluster::start(&["--no-restart", "--compute", "small=3"]).await;
+        let mut ledger = Ledger::create(&cluster, "ledger").await;
+        cluster.kill_node("acceptor-3").await;
+        let failpoint = cluster.arm_failpoint(step);
+        let path = cluster
+            .request_handoff("ledger", serde_json::json!({}))
+            .await;
+        failpoint.wait_until_reached().await;
+        cluster.restart_node("acceptor-1").await;
+        wait_until("the acceptor has the catalog's term", async || {
+            cluster
+                .read_log("acceptor-1")
+                .matches("adopted the catalog")
+                .count()
+                >= 2
+        })
+        .await;
+        drop(failpoint);
+        cluster.wait_for_node_state("acceptor-1", "up").await;
+        cluster.wait_for_handoff_state(&path, "completed").await;
+        ledger.assert_complete(&cluster).await;
+    }
+}

@@ -5,16 +5,19 @@
 
 use std::cell::RefCell;
 use std::rc::Rc;
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::append::{AcceptorMessage, AppendService, ProposerMessage};
 use tenure_protocol::{DatabaseId, Peer};
-use tenure_rpc::{Backoff, ClusterSecret};
+use tenure_rpc::{Backoff, ClusterSecret, Sender};
 use tokio::sync::Semaphore;
 use tokio::task::spawn_local;
 
 use crate::acceptor_connection::AcceptorConnection;
-use crate::writer_handle::WriterDirectory;
+use crate::writer_handle::{WriterDirectory, WriterHandle};
+
+const TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct AcceptorLinks {
     secret: ClusterSecret,
@@ -51,20 +54,27 @@ impl AcceptorLinks {
         }
     }
 
+    fn iter_users(&self, acceptor: &Peer) -> impl Iterator<Item = Rc<WriterHandle>> {
+        let writers = self.directory.list_writers().into_iter();
+        writers.filter(|writer| writer.uses_acceptor(acceptor))
+    }
+
     fn set_connection(&self, acceptor: &Peer, connection: Option<Rc<AcceptorConnection>>) {
         self.links.borrow_mut().insert(acceptor.clone(), connection);
     }
 }
 
 async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
-    let list_users = || {
-        let writers = links.directory.list_writers().into_iter();
-        writers.filter(|writer| writer.uses_acceptor(&acceptor))
-    };
+    let list_users = || links.iter_users(&acceptor);
     let mut backoff = Backoff::default();
     while list_users().next().is_some() {
         match tenure_rpc::connect::<AppendService>(&(&acceptor).into(), &links.secret).await {
             Ok((sender, mut receiver)) => {
+                spawn_local(report_transfers(
+                    links.clone(),
+                    acceptor.clone(),
+                    sender.clone(),
+                ));
                 let connection = AcceptorConnection::new(sender, links.large_append_queue.clone());
                 links.set_connection(&acceptor, Some(connection.clone()));
                 list_users().for_each(|writer| {
@@ -92,6 +102,22 @@ async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
     links.links.borrow_mut().remove(&acceptor);
 }
 
+/// A large record delays every log on the connection, and on a slow link for longer than their timeouts.
+async fn report_transfers(
+    links: Rc<AcceptorLinks>,
+    acceptor: Peer,
+    sender: Sender<(DatabaseId, ProposerMessage)>,
+) {
+    while !sender.is_closed() {
+        if sender.take_transfer_progress() {
+            for writer in links.iter_users(&acceptor) {
+                writer.update(|machine, _| machine.handle_acceptor_transfer(&acceptor.id));
+            }
+        }
+        tokio::time::sleep(TRANSFER_POLL_INTERVAL).await;
+    }
+}
+
 /// Each message names its term, so the database's other writers ignore it. Returns false if the
 /// sender is a superseded process.
 fn deliver_message(
@@ -111,3 +137,6 @@ fn deliver_message(
     });
     is_current
 }
+
+#[cfg(test)]
+mod tests;

@@ -176,7 +176,9 @@ impl HostedWriter {
                 .candidacy
                 .report_outcome(CandidateMessage::Serving(route)),
             Action::Exit => {
-                self.candidacy.report_outcome(CandidateMessage::Gone);
+                let version = self.context.node.get_secret().get_cluster_version();
+                let message = self.handle.get_machine().build_exit_message(version);
+                self.candidacy.report_outcome(message);
                 (self.context.scheduler).set_timer(self.handle.id, self.timer.take(), None);
                 self.has_exited.set(true);
             }

@@ -61,6 +61,7 @@ struct Shared {
     close_requested: Notify,
     is_receiver_waiting: AtomicBool,
     silent_interval_count: AtomicU32,
+    has_transfer_progress: AtomicBool,
 }
 
 impl Shared {
@@ -79,6 +80,7 @@ impl Shared {
             close_requested: Notify::new(),
             is_receiver_waiting: AtomicBool::new(false),
             silent_interval_count: AtomicU32::new(0),
+            has_transfer_progress: AtomicBool::new(false),
         }
     }
 
@@ -183,6 +185,7 @@ async fn write_frames(write_half: &mut WriteHalf, shared: &Shared) -> std::io::R
                 if index > 0 {
                     // A peer that takes a large message is alive, although its own frames may be unread.
                     shared.silent_interval_count.store(0, Ordering::Relaxed);
+                    shared.has_transfer_progress.store(true, Ordering::Relaxed);
                     shared.outbox.lock().writing_size -= chunk.len();
                 }
             }
@@ -240,6 +243,11 @@ impl<M> Sender<M> {
     pub fn get_queued_size(&self) -> usize {
         let outbox = self.shared.outbox.lock();
         outbox.frames.get_size() + outbox.writing_size
+    }
+
+    /// Returns whether part of a large message has been sent or received since the previous call.
+    pub fn take_transfer_progress(&self) -> bool {
+        (self.shared.has_transfer_progress).swap(false, Ordering::Relaxed)
     }
 
     /// Waits until at most `max_queued_size` bytes are queued, or the connection is closed.
@@ -316,6 +324,9 @@ impl<M: DeserializeOwned> Receiver<M> {
                 .store(0, Ordering::Relaxed);
             if read_size == 0 {
                 return Err(RpcError::Closed);
+            }
+            if missing_size > MAX_UNINTERRUPTED_SIZE {
+                (self.shared.has_transfer_progress).store(true, Ordering::Relaxed);
             }
         }
     }

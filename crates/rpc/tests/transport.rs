@@ -207,7 +207,7 @@ async fn peer_that_slowly_reads_a_large_message_keeps_its_connection() {
     let (mut listener, endpoint) = bind_listener().await;
     let accept = async { listener.accept().await.accept_stream::<Bulk>().await };
     let secret = create_secret();
-    let ((sender, mut receiver), (_sender, mut slow_receiver)) =
+    let ((sender, mut receiver), (slow_sender, mut slow_receiver)) =
         tokio::try_join!(accept, connect::<Bulk>(&endpoint, &secret)).unwrap();
     // Like an acceptor's feed, the sender abandons a read and then only writes.
     assert!(receiver.receive().now_or_never().is_none());
@@ -225,4 +225,8 @@ async fn peer_that_slowly_reads_a_large_message_keeps_its_connection() {
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
     assert!(slow_receiver.receive().await.unwrap() == message);
+    for expected in [true, false] {
+        assert_eq!(sender.take_transfer_progress(), expected);
+        assert_eq!(slow_sender.take_transfer_progress(), expected);
+    }
 }

@@ -65,6 +65,8 @@ pub enum FeedError {
     Closed,
     #[error("the candidate gave up")]
     Gone,
+    #[error("the candidate gave up")]
+    NeverElected,
     #[error("the candidate's messages are out of order")]
     OutOfOrder,
     #[error("the candidate lagged for {MAX_LATE_TIME:?}")]
@@ -94,6 +96,9 @@ impl FeedReport {
             Self::Progress { is_ready } => writer.handle_candidate_progress(candidate, is_ready),
             Self::Serving(route) => writer.handle_candidate_serving(route),
             Self::Failed(error) => {
+                if error == FeedError::NeverElected {
+                    writer.handle_candidate_never_elected(candidate);
+                }
                 writer.handle_candidate_failed(candidate, error.to_string(), now)
             }
         }
@@ -199,6 +204,7 @@ impl<S: FeedSource> Feed<S> {
             }
             (CandidateMessage::Serving(_), _) => self.fail(FeedError::OutOfOrder),
             (CandidateMessage::Gone, _) => self.fail(FeedError::Gone),
+            (CandidateMessage::NeverElected(()), _) => self.fail(FeedError::NeverElected),
         }
     }
 

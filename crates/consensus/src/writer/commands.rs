@@ -96,20 +96,25 @@ impl Writer {
                 self.handle_handoff_term(*held_term, *candidate, grant, now);
             }
             (WriterRequest::ListSessions, response) => {
-                let complete_list = match &response {
+                let (complete_list, sessions_without_locks) = match &response {
                     Ok(ControllerResponse::Sessions {
                         sessions,
                         unreachable_gateways,
+                        sessions_without_locks,
                         ..
-                    }) if unreachable_gateways.is_empty() => Some(&sessions[..]),
-                    _ => None,
+                    }) if unreachable_gateways.is_empty() => {
+                        (Some(&sessions[..]), &sessions_without_locks[..])
+                    }
+                    _ => (None, &[][..]),
                 };
-                self.sessions.record_census(complete_list, now);
+                self.sessions
+                    .record_census(complete_list, sessions_without_locks, now);
                 let mut unverified = self.sessions.finish_verification(now);
                 if let Ok(ControllerResponse::Sessions {
                     sessions,
                     unreachable_gateways,
                     down_gateways,
+                    ..
                 }) = response
                 {
                     self.sessions.down_gateways = down_gateways;

@@ -186,6 +186,8 @@ impl Writer {
                 deadline: now + ELECTION_TIMEOUT,
             };
             handoff.timeline.record_drain(now);
+            self.candidate_terms
+                .record_send(grant.term, handoff.candidate.id);
             let state = FinalState {
                 grant: grant.clone(),
                 term,

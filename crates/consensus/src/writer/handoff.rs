@@ -152,7 +152,8 @@ impl Writer {
             || (self.handoff.as_mut()).is_some_and(|it| it.is_pinned(&self.sessions, policy))
     }
 
-    /// Returns whether every gateway has stated its sessions, and otherwise asks for them when due.
+    /// Returns whether no client relies on an advisory lock that this writer lacks. Until every gateway
+    /// has stated its sessions, it asks for them when due.
     pub fn confirm_sessions(&mut self, now: Timestamp) -> bool {
         if !self.sessions.are_complete
             && self.get_stable_term().is_some()
@@ -161,7 +162,7 @@ impl Writer {
             self.actions
                 .push_back(Action::CallController(WriterRequest::ListSessions));
         }
-        self.sessions.are_complete
+        self.sessions.are_advisory_locks_known()
     }
 
     fn needs_census(&self) -> bool {
@@ -276,6 +277,9 @@ impl Writer {
         grant: Option<TermGrant>,
         now: Timestamp,
     ) {
+        if let Some(grant) = &grant {
+            self.candidate_terms.record_grant(grant.term);
+        }
         if self.get_held_term() == Some(held_term)
             && let Some(handoff) = self.get_handoff_to(candidate)
             && let CandidateTerm::Requested = handoff.term

@@ -22,6 +22,7 @@
 mod action;
 mod advisory_locks;
 mod blockers;
+mod candidate_terms;
 mod commands;
 mod freeze;
 mod gate;
@@ -46,6 +47,7 @@ use tenure_protocol::messages::session::Notice;
 use tenure_protocol::{HandoffId, Lsn, NodeId, Route, Term, TermGrant, WriterId, WriterLocation};
 
 pub use action::{Action, LinkId, Timestamp};
+use candidate_terms::CandidateTerms;
 use gate::Gate;
 use handoff::Handoff;
 pub use output::Execution;
@@ -82,6 +84,7 @@ pub struct Writer {
     /// The newest term that this writer has won.
     won_term: Option<Term>,
     renewal: Renewal,
+    candidate_terms: CandidateTerms,
     lost_writer: Option<WriterId>,
     /// The position at which the host was told to open the engine.
     engine_lsn: Option<Lsn>,
@@ -124,6 +127,7 @@ impl Writer {
             proposer: None,
             won_term: None,
             renewal: Renewal::Unneeded,
+            candidate_terms: CandidateTerms::default(),
             lost_writer: None,
             engine_lsn: None,
             is_engine_open: false,
@@ -449,6 +453,9 @@ impl Writer {
             self.actions
                 .push_back(Action::ConnectAcceptors(grant.membership.clone()));
             proposer.start_reelection(grant);
+            for term in self.candidate_terms.take_unsent_terms() {
+                proposer.mark_term_unused(term);
+            }
             self.handle_handoff_term_voided(now);
         }
     }

@@ -130,6 +130,8 @@ struct Census {
     /// The sessions of the first complete list that have neither been stated here nor ended. A later
     /// session got its lease from this writer.
     unstated_sessions: Option<BTreeSet<SessionId>>,
+    /// Set once none of those has had an advisory lock. An earlier writer can no longer grant one.
+    has_no_unstated_lock: bool,
 }
 
 /// The check of leases whose holder is not attached.
@@ -280,12 +282,21 @@ impl Sessions {
         true
     }
 
+    pub fn are_advisory_locks_known(&self) -> bool {
+        self.are_complete || self.census.has_no_unstated_lock
+    }
+
     pub fn has_census_failed(&self) -> bool {
         !self.are_complete && !self.census.retry_delay.is_zero()
     }
 
     /// `sessions` is `None` unless every gateway has answered.
-    pub fn record_census(&mut self, sessions: Option<&[SessionId]>, now: Timestamp) {
+    pub fn record_census(
+        &mut self,
+        sessions: Option<&[SessionId]>,
+        sessions_without_locks: &[SessionId],
+        now: Timestamp,
+    ) {
         if !std::mem::take(&mut self.census.is_requested) {
             return;
         }
@@ -303,6 +314,8 @@ impl Sessions {
                 unstated.retain(|id| earlier.contains(id));
             }
             self.are_complete = unstated.is_empty();
+            census.has_no_unstated_lock |=
+                unstated.is_subset(&sessions_without_locks.iter().copied().collect());
             census.unstated_sessions = Some(unstated);
         }
     }

@@ -6,7 +6,10 @@
 //!
 //! Checks are counted instead of elapsed time, so a pause of this process is no stall.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
+
+use tenure_protocol::NodeId;
 
 use super::{Timestamp, Writer};
 
@@ -17,6 +20,8 @@ const MAX_CHECK_COUNT: u32 = 100;
 pub(super) struct Stall {
     check_at: Timestamp,
     check_count: u32,
+    /// The acceptors whose connections have moved part of a large message in this stall.
+    transferring_acceptors: BTreeSet<NodeId>,
 }
 
 impl Stall {
@@ -26,6 +31,21 @@ impl Stall {
 }
 
 impl Writer {
+    /// The connection to `acceptor` has moved part of a large message, of this or another database.
+    pub fn handle_acceptor_transfer(&mut self, acceptor: &NodeId) {
+        let Some(proposer) = &mut self.proposer else {
+            return;
+        };
+        proposer.handle_transfer(acceptor);
+        if let Some(stall) = &mut self.stall {
+            stall.transferring_acceptors.insert(acceptor.clone());
+            if proposer.has_progressing_majority(&stall.transferring_acceptors) {
+                stall.transferring_acceptors.clear();
+                stall.check_count = 0;
+            }
+        }
+    }
+
     /// A stall lasts while a reply waits for acceptors, and no reply leaves.
     pub(super) fn check_stall(&mut self, has_released: bool, now: Timestamp) {
         let is_waiting = !self.gate.is_empty();
@@ -36,6 +56,7 @@ impl Writer {
         let stall = self.stall.get_or_insert(Stall {
             check_at: now + CHECK_INTERVAL,
             check_count: 0,
+            transferring_acceptors: BTreeSet::new(),
         });
         if now < stall.check_at {
             return;

@@ -53,6 +53,7 @@ enum Pending {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct AcceptorNode {
     pub log: AcceptorLog,
+    pub incarnation: Revision,
     pub disk: Disk,
     pub backup: Option<Disk>,
     /// Set from a restart on a damaged disk until recovery ends.
@@ -64,6 +65,7 @@ impl AcceptorNode {
     pub fn new() -> Self {
         Self {
             log: AcceptorLog::new(Revision::ZERO, LogMetadata::default()),
+            incarnation: Revision::ZERO,
             disk: Disk::default(),
             backup: None,
             has_lost_data: false,
@@ -134,6 +136,7 @@ impl AcceptorNode {
         }
         self.has_lost_data |= state != DiskState::Current;
         self.pending.clear();
+        self.incarnation = incarnation;
         self.log = AcceptorLog::new(incarnation, self.disk.metadata.clone());
     }
 

@@ -32,6 +32,8 @@ pub enum Action {
     Crash(usize),
     /// Issues a term that the writer does not receive.
     IssueUnusedTerm,
+    /// Ends a candidate that has not won. Its messages stay in flight, and the other writers learn of it.
+    AbortCandidate(usize),
     BeginReplacement {
         writer: usize,
         old: usize,
@@ -87,6 +89,7 @@ pub struct Writer {
     pub rounds: VecDeque<(Round, Term)>,
     pub is_handoff_candidate: bool,
     pub is_stopped: bool,
+    pub is_aborted: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -134,6 +137,7 @@ impl Cluster {
             Reelect(writer) => self.reelect_writer(writer, |_| Some(()))?,
             Stop(writer) => self.stop_writer(writer)?,
             Crash(writer) => self.crash_writer(writer)?,
+            AbortCandidate(writer) => self.abort_candidate(writer)?,
             IssueUnusedTerm => drop(self.catalog.issue_grant()),
             BeginReplacement { writer, old, new } => {
                 self.reelect_writer(writer, |catalog| catalog.begin_replacement(old, new))?;

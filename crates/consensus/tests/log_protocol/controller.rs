@@ -145,6 +145,7 @@ impl Cluster {
             rounds: VecDeque::new(),
             is_handoff_candidate: succession.is_some(),
             is_stopped: false,
+            is_aborted: false,
         }));
         for acceptor in 0..self.acceptors.len() {
             self.connect_link(self.writers.len() - 1, acceptor);
@@ -154,6 +155,18 @@ impl Cluster {
     pub fn hand_off(&mut self, writer: usize) -> Option<()> {
         let Seal { term, lsn } = self.find_drained_end(writer)?;
         self.start_writer(Some(ElectionMode::Succeed { term, lsn }));
+        Some(())
+    }
+
+    pub fn abort_candidate(&mut self, index: usize) -> Option<()> {
+        let candidate = self.writers.get(index)?;
+        require_condition(candidate.is_handoff_candidate && candidate.won_terms.is_empty())?;
+        let candidate = self.get_writer_mut(index);
+        (candidate.is_stopped, candidate.is_aborted) = (true, true);
+        let term = candidate.proposer.get_term();
+        for other in (0..self.writers.len()).filter(|other| *other != index) {
+            self.update_writer(other, |writer| writer.proposer.mark_term_unused(term));
+        }
         Some(())
     }
 

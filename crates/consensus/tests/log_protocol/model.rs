@@ -278,6 +278,29 @@ fn successive_disk_losses() {
 }
 
 #[test]
+fn renewal_past_an_aborted_candidate() {
+    Scenario::new(|cluster| {
+        cluster.writers[1].is_aborted
+            && cluster.get_proposer(0).get_term() == Term(3)
+            && cluster.get_proposer(0).is_start_committed()
+    })
+    .run_setup(|cluster| {
+        cluster.replicate_records(0, 1, &[A, B, C]);
+        cluster.run_actions([
+            HandOff(0),
+            Disconnect(0, C),
+            DropRequest(1, B),
+            Disconnect(1, B),
+        ]);
+    })
+    .allow_actions([1, 1], [Append(1)])
+    .allow_actions([1, 1], [Restart(A, Empty)])
+    .allow_actions([1, 1], [AbortCandidate(1)])
+    .allow_actions([1, 1], [Reelect(0)])
+    .check_invariants();
+}
+
+#[test]
 fn power_loss_with_unsynced_entries() {
     Scenario::new(|cluster| has_commit_in_term(cluster, 2))
         .run_setup(|cluster| {

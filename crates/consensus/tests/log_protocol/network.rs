@@ -129,11 +129,18 @@ impl Cluster {
     pub fn deliver_message(&mut self, message: Delayed) {
         let acceptor = match message {
             Delayed::Reply(writer, acceptor, message) => {
+                if self.writers[writer].is_aborted {
+                    return;
+                }
                 let id = build_acceptor_id(acceptor);
+                // A vote from before a restart can arrive after one from after it.
+                let incarnation = self.acceptors[acceptor].incarnation;
+                let is_outdated_vote = matches!(&message, AcceptorMessage::Vote(vote) if vote.node_incarnation < incarnation);
                 return self.update_writer(writer, |writer| {
                     match writer.proposer.handle_message(&id, message) {
-                        // A vote from before a restart can arrive after one from after it.
-                        Err(MessageError::SupersededAcceptor { .. }) => {}
+                        Err(MessageError::SupersededAcceptor { actual, expected })
+                            if is_outdated_vote && actual < expected && expected <= incarnation => {
+                        }
                         result => result.unwrap(),
                     }
                 });

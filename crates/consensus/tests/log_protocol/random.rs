@@ -20,12 +20,21 @@ type Generator = Xoshiro256PlusPlus;
 
 #[test]
 fn random_schedules_are_safe_and_recover() {
+    check_schedules(false);
+}
+
+#[test]
+fn random_schedules_with_aborted_candidates_are_safe_and_recover() {
+    check_schedules(true);
+}
+
+fn check_schedules(has_aborts: bool) {
     let seeds = std::env::var("LOG_SEEDS").unwrap_or("0..4000".into());
     let (first, end) = seeds.split_once("..").expect("LOG_SEEDS is FIRST..END");
     let seeds = first.parse::<u64>().unwrap()..end.parse().unwrap();
     let (mut commit_count, mut election_count) = (0, 0);
     for seed in seeds.clone() {
-        let cluster = run_schedule(seed);
+        let cluster = run_schedule(seed, has_aborts);
         commit_count += cluster.committed.len();
         let writers = cluster.writers.iter();
         election_count += writers.map(|writer| writer.won_terms.len()).sum::<usize>();
@@ -39,11 +48,11 @@ fn random_schedules_are_safe_and_recover() {
 
 #[test]
 fn a_seed_replays_exactly() {
-    assert_eq!(run_schedule(7), run_schedule(7));
-    assert_ne!(run_schedule(7), run_schedule(8));
+    assert_eq!(run_schedule(7, true), run_schedule(7, true));
+    assert_ne!(run_schedule(7, true), run_schedule(8, true));
 }
 
-fn run_schedule(seed: u64) -> Cluster {
+fn run_schedule(seed: u64, has_aborts: bool) -> Cluster {
     let generator = &mut Generator::seed_from_u64(seed);
     let limits = ProposerLimits {
         max_batch_bytes: generator.random_range(1..20),
@@ -70,7 +79,10 @@ fn run_schedule(seed: u64) -> Cluster {
             let is_delivery = index < 2;
             (weight * scales[index].max(is_delivery.into()), action)
         });
-        let (_, action) = *choices.choose_weighted(generator, |pair| pair.0).unwrap();
+        let (_, mut action) = *choices.choose_weighted(generator, |pair| pair.0).unwrap();
+        if has_aborts && generator.random_ratio(1, 30) {
+            action = AbortCandidate(cluster.writers.len() - 1);
+        }
         schedule.extend(cluster.apply_action(action).map(|()| action));
         assert_eq!(cluster.violation, None, "seed {seed}: {schedule:?}");
     }

@@ -340,18 +340,17 @@ fn known_issue_outdated_disks_elect_no_writer() {
 }
 
 #[test]
-#[should_panic(expected = "neither writer is elected while C is down")]
-fn known_issue_handoff_survives_a_restart_with_another_acceptor_down() {
+fn handoff_survives_a_restart_with_another_acceptor_down() {
     let mut cluster = Cluster::start();
     cluster.replicate_records(0, 2, &[A, B, C]);
-    cluster.run_actions([HandOff(0), Restart(A, Current), ReadCatalog(A)]);
-    // The candidate tries first. The controller then returns the database to the old writer.
-    let is_elected = [1, 0].into_iter().any(|writer| {
-        cluster.run_actions([Reconnect(writer, A), Reelect(writer)]);
+    cluster.run_actions([HandOff(0), Restart(A, Current), ReadCatalog(A), Reelect(0)]);
+    // The other writer may have committed on A and C, and A may have lost that.
+    for writer in [1, 0] {
+        cluster.run_actions([Reconnect(writer, A)]);
         cluster.advance_ticks(writer, 10, &[A, B]);
-        cluster.get_proposer(writer).is_elected()
-    });
-    cluster.advance_ticks(0, 10, &[A, B, C]);
-    assert!(is_elected || cluster.get_proposer(0).is_elected());
-    assert!(is_elected, "neither writer is elected while C is down");
+        assert!(!cluster.get_proposer(writer).is_elected());
+    }
+    cluster.run_actions([AbortCandidate(1)]);
+    cluster.replicate_records(0, 1, &[A, B]);
+    assert_eq!(cluster.committed.len(), 3);
 }

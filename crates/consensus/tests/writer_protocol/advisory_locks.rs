@@ -93,34 +93,32 @@ fn writer_of_a_failover_confirms_its_sessions_before_any_lock_call() {
     let response = ControllerResponse::Sessions {
         sessions: Vec::new(),
         down_gateways: Vec::new(),
+        sessions_without_locks: Vec::new(),
         unreachable_gateways: Vec::new(),
     };
     (host.writer).handle_controller_response(&request, Ok(response), cluster.now);
     assert!(host.writer.confirm_sessions(cluster.now));
 }
 
-/// The gateway lists session 1 to the leader, and never attaches to the new writer.
+/// The gateway lists its sessions to the leader, and never attaches to the new writer.
 #[test]
-#[should_panic(expected = "lock calls still wait after 600 s")]
-fn known_issue_unattached_gateway_delays_lock_calls_for_a_bounded_time() {
+fn unattached_gateway_delays_lock_calls_only_while_it_may_have_a_holder() {
     let mut cluster = Cluster::start();
     cluster.fail_over();
-    cluster.hosts[NEW]
-        .writer
-        .handle_link_closed(LINK, cluster.now);
-    for _ in 0..200 {
+    let sessions = [1, 2].map(build_session);
+    for (without_lock_count, unreachable_count, expected) in
+        [(0, 0, false), (1, 0, false), (2, 1, false), (2, 0, true)]
+    {
         cluster.advance_time(Duration::from_secs(3));
         let (host, request) = (&mut cluster.hosts[NEW], WriterRequest::ListSessions);
         assert!(std::mem::take(&mut host.controller_calls).contains(&request));
         let response = ControllerResponse::Sessions {
-            sessions: vec![build_session(1)],
+            sessions: sessions.into(),
+            sessions_without_locks: sessions[..without_lock_count].into(),
             down_gateways: Vec::new(),
-            unreachable_gateways: Vec::new(),
+            unreachable_gateways: vec![HOLDER.gateway.next(); unreachable_count],
         };
         (host.writer).handle_controller_response(&request, Ok(response), cluster.now);
-        if host.writer.confirm_sessions(cluster.now) {
-            return;
-        }
+        assert_eq!(host.writer.confirm_sessions(cluster.now), expected);
     }
-    panic!("lock calls still wait after 600 s");
 }

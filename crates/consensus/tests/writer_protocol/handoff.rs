@@ -170,6 +170,7 @@ fn handoff_after_a_failover_waits_until_every_gateway_has_stated_its_sessions() 
         assert_eq!(request, WriterRequest::ListSessions);
         let response = ControllerResponse::Sessions {
             down_gateways: Vec::new(),
+            sessions_without_locks: Vec::new(),
             sessions,
             unreachable_gateways,
         };
@@ -443,6 +444,7 @@ fn sessions_are_unconfirmed_while_one_states_a_lost_advisory_lock() {
         let response = ControllerResponse::Sessions {
             sessions,
             down_gateways: Vec::new(),
+            sessions_without_locks: Vec::new(),
             unreachable_gateways: Vec::new(),
         };
         writer.handle_controller_response(&WriterRequest::ListSessions, Ok(response), now);

@@ -216,6 +216,7 @@ pub struct Cluster {
     pub lock_timeout: Duration,
     pub hosts: Vec<Host>,
     pub acceptors: Vec<(NodeId, AcceptorLog)>,
+    pub down_acceptor: Option<NodeId>,
     pub now: Timestamp,
     /// What the next request states about its transaction.
     pub step_count: u32,
@@ -241,6 +242,7 @@ impl Cluster {
             lock_timeout: LOCK_TIMEOUT,
             hosts: Vec::new(),
             acceptors,
+            down_acceptor: None,
             now: Timestamp::ZERO,
             step_count: 0,
             transaction_image: None,
@@ -530,6 +532,7 @@ impl Cluster {
                     .for_each(|peer| host.writer.handle_acceptor_connected(&peer.id));
             }
             Action::SendToAcceptor(..) if host.is_partitioned => host.delayed.push(action),
+            Action::SendToAcceptor(id, _) if self.down_acceptor.as_ref() == Some(&id) => {}
             Action::SendToAcceptor(id, message) => {
                 let (_, log) = self
                     .acceptors

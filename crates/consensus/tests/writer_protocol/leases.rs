@@ -124,6 +124,7 @@ fn leases_of_a_silent_gateway_end_only_on_the_controllers_word() {
         assert_eq!(request, WriterRequest::ListSessions);
         let response = ControllerResponse::Sessions {
             down_gateways: Vec::new(),
+            sessions_without_locks: Vec::new(),
             sessions,
             unreachable_gateways,
         };

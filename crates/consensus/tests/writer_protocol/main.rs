@@ -1,5 +1,6 @@
 //! Scripted schedules for the writer state machine, on production acceptors.
 
+mod acceptor_restarts;
 mod advisory_locks;
 mod feed;
 mod handoff;

@@ -33,3 +33,23 @@ fn pause_of_the_writer_itself_is_not_a_stall() {
     cluster.heal_partition(OLD);
     assert_eq!(cluster.hosts[OLD].take_responses().len(), 1);
 }
+
+#[test]
+fn slow_transfer_to_a_majority_is_no_stall() {
+    for (acceptors, expected) in [(&["a", "b"][..], false), (&["a"], true)] {
+        let mut cluster = Cluster::start();
+        cluster.hosts[OLD].is_partitioned = true;
+        assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+        for _ in 0..30 {
+            cluster.advance_time(Duration::from_secs(1));
+            for id in acceptors {
+                cluster.hosts[OLD]
+                    .writer
+                    .handle_acceptor_transfer(&(*id).into());
+            }
+        }
+        assert_eq!(cluster.hosts[OLD].has_exited, expected);
+        cluster.advance_time(Duration::from_secs(11));
+        assert!(cluster.hosts[OLD].has_exited);
+    }
+}

@@ -59,10 +59,16 @@ async fn wait_for_contested_candidate(leader: &impl Leader, id: DatabaseId) {
 async fn list_session_ids(leader: &impl Leader, id: DatabaseId) -> Decision {
     leader.confirm_leadership().await?;
     let (mut sessions, mut unreachable_gateways) = (Vec::new(), Vec::new());
-    let mut down_gateways = Vec::new();
+    let (mut down_gateways, mut sessions_without_locks) = (Vec::new(), Vec::new());
     for (gateway, listed) in list_sessions(leader, id).await {
         match listed {
-            Some(listed) => sessions.extend(listed.iter().map(|session| session.id)),
+            Some(listed) => {
+                for session in listed {
+                    sessions.push(session.id);
+                    sessions_without_locks
+                        .extend(session.has_no_advisory_lock.then_some(session.id));
+                }
+            }
             None => {
                 unreachable_gateways.push(gateway.incarnation);
                 down_gateways.extend((!gateway.is_up()).then_some(gateway.incarnation));
@@ -73,6 +79,7 @@ async fn list_session_ids(leader: &impl Leader, id: DatabaseId) -> Decision {
         sessions,
         unreachable_gateways,
         down_gateways,
+        sessions_without_locks,
     })
 }
 

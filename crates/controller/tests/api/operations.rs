@@ -124,6 +124,7 @@ async fn session_postpones_a_handoff_and_refuses_a_stop() {
         .await;
     let expected = ControllerResponse::Sessions {
         down_gateways: Vec::new(),
+        sessions_without_locks: vec![session],
         sessions: vec![session],
         unreachable_gateways: Vec::new(),
     };

@@ -46,6 +46,7 @@ impl Router {
             has_answered: false,
         });
         if previous_writer != Some(writer) {
+            self.unanswered_since.get_or_insert(now);
             self.attach_backoff = Backoff::ATTACH;
             self.release_lost_writer(lost_writer);
             self.abandon_requests(|recipient| Some(recipient.writer) == lost_writer, now);
@@ -192,6 +193,7 @@ impl Router {
             return;
         }
         attachment.has_answered = true;
+        self.unanswered_since = None;
         let previous_phase = std::mem::replace(&mut attachment.phase, phase);
         self.release_held_commands(now);
         if matches!(previous_phase, Phase::Attaching { .. }) {

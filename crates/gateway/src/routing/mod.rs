@@ -79,6 +79,8 @@ pub struct Router {
     submission_count: u64,
     /// The newest route, and how far the router is with its writer.
     attachment: Option<Attachment>,
+    /// When the route first changed to another writer, if none has answered an `Attach` since.
+    unanswered_since: Option<Duration>,
     /// The handoff candidate being watched.
     successor: Option<WriterLocation>,
     is_lookup_in_flight: bool,
@@ -100,6 +102,7 @@ impl Router {
             held: BTreeMap::new(),
             submission_count: 0,
             attachment: None,
+            unanswered_since: None,
             successor: None,
             is_lookup_in_flight: false,
             lookup_backoff: Backoff::LOOKUP,

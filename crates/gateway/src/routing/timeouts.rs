@@ -62,6 +62,7 @@ impl Router {
         {
             self.check_interrupt(id, now);
         }
+        self.expire_unconfirmed_locks(now);
         if self.get_phase() != Phase::Frozen {
             self.release_held_commands(now);
         }
@@ -117,7 +118,7 @@ impl Router {
     }
 
     /// Returns whether `at` has come, and otherwise schedules a timeout for it.
-    fn check_due(&mut self, at: Duration, now: Duration) -> bool {
+    pub(super) fn check_due(&mut self, at: Duration, now: Duration) -> bool {
         if at > now {
             self.schedule_timeout(at);
         }

@@ -162,6 +162,7 @@ impl Shard {
                 client_address: entry.client_address.to_string(),
                 application_name: entry.application_name.borrow().to_string(),
                 pins: pins.iter_reasons().collect(),
+                has_no_advisory_lock: database.router.has_no_advisory_lock(id),
             })
         });
         sessions.collect()

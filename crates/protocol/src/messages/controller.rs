@@ -244,6 +244,9 @@ pub enum ControllerResponse {
         unreachable_gateways: Vec<Revision>,
         /// Those of them that are down. Their sessions do not count toward `max_sessions`.
         down_gateways: Vec<Revision>,
+        /// Those of `sessions` that have `SessionInfo::has_no_advisory_lock`.
+        #[serde(with = "FieldSince::<4>")]
+        sessions_without_locks: Vec<SessionId>,
     },
     /// The HTTP response to a forwarded call.
     AdminResult {

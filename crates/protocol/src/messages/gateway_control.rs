@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use super::session::PinReason;
 use crate::service::define_service;
-use crate::version::VariantSince;
+use crate::version::{FieldSince, VariantSince};
 use crate::{DatabaseId, Route, SessionId};
 
 define_service! {
@@ -54,6 +54,9 @@ pub struct SessionInfo {
     pub client_address: String,
     pub application_name: String,
     pub pins: Vec<PinReason>,
+    /// Whether it has no session-level advisory lock, and awaits no reply that could grant one.
+    #[serde(with = "FieldSince::<4>")]
+    pub has_no_advisory_lock: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

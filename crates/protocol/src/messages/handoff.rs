@@ -13,6 +13,7 @@ use super::session::{LeaseHolder, Pins, TransactionVersion};
 use crate::page::{PageImage, PageNumber};
 use crate::service::define_service;
 use crate::statement::{StateId, TypeOid};
+use crate::version::VariantSince;
 use crate::{Lsn, Route, SessionId, Term, TermGrant, WriterId};
 
 define_service! {
@@ -135,4 +136,7 @@ pub enum CandidateMessage {
     Serving(Route),
     /// The candidate is unknown or has given up.
     Gone,
+    /// The candidate has given up, and no acceptor has had an announcement of its term.
+    #[serde(with = "VariantSince::<4>")]
+    NeverElected(()),
 }

@@ -270,6 +270,7 @@ impl Call for GatewayRequest {
                 client_address: String::new(),
                 application_name: String::new(),
                 pins: Vec::new(),
+                has_no_advisory_lock: true,
             };
             sessions.map(describe).collect()
         };

@@ -129,14 +129,14 @@ impl Proposer {
 
     /// Returns whether a sole writer has a majority of any votes, and one with all of its commits. A
     /// recovering acceptor can then catch up as it would have in the previous term.
-    fn has_renewal_quorum(&self) -> bool {
+    pub(super) fn has_renewal_quorum(&self) -> bool {
         let has_voted = |link: &Link| self.get_vote(link).is_some();
         // Another term's log may end at the commit position too, with other records.
         let has_commits = |(lineage, donor): (&Lineage, &Vote)| {
             lineage.won_terms.contains(&donor.log.get_position().term)
                 && lineage.can_continue(&donor.log, &self.tail)
         };
-        self.is_sole_writer
+        self.exclusive_terms.is_sole_writer_through(self.grant.term)
             && iter_sets(&self.links).all(|set| has_majority(set, has_voted))
             && self
                 .lineage

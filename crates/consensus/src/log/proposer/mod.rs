@@ -5,10 +5,12 @@
 
 mod catch_up;
 mod election;
+mod exclusive_terms;
 mod invariants;
 mod link;
 mod replication;
 mod tail;
+mod transfers;
 
 use std::collections::VecDeque;
 
@@ -19,6 +21,7 @@ use tenure_protocol::{Lsn, NodeId, Term, TermGrant};
 use super::MessageError;
 use election::Lineage;
 pub use election::{Backlog, ElectionMode};
+use exclusive_terms::ExclusiveTerms;
 use link::{Link, LinkState};
 use tail::Tail;
 
@@ -52,8 +55,7 @@ pub struct ProposerLimits {
     pub poll_interval_ticks: u32,
     /// How long a read may take before it is repeated on another acceptor.
     pub read_timeout_ticks: u32,
-    /// How long the term's start may wait for one read before the term is refused. It must exceed
-    /// the transfer time of the largest record.
+    /// How long the term's start may wait for one read that makes no progress, before the term is refused.
     pub stall_timeout_ticks: u32,
 }
 
@@ -98,9 +100,7 @@ pub struct Proposer {
     confirmed_round: Round,
     events: VecDeque<ProposerEvent>,
     is_start_committed: bool,
-    /// Whether every term since one whose start was committed has been this writer's. Its own log
-    /// then has every commit, whatever the voters have lost.
-    is_sole_writer: bool,
+    exclusive_terms: ExclusiveTerms,
     has_reported_refusal: bool,
     has_reported_members: bool,
     ticks_since_poll: u32,
@@ -132,7 +132,7 @@ impl Proposer {
             confirmed_round: Round::default(),
             events: VecDeque::new(),
             is_start_committed: false,
-            is_sole_writer: false,
+            exclusive_terms: ExclusiveTerms::default(),
             has_reported_refusal: false,
             has_reported_members: false,
             ticks_since_poll: 0,
@@ -149,14 +149,25 @@ impl Proposer {
             return;
         }
         self.links = build_links(&grant, &self.links);
-        self.is_sole_writer = (self.is_sole_writer || self.is_start_committed)
-            && grant.term == self.grant.term.next();
+        if self.is_start_committed {
+            self.exclusive_terms.record_commit(self.grant.term);
+        }
+        self.exclusive_terms.insert(grant.term);
         self.grant = grant;
         self.phase = Phase::Campaigning;
         self.is_start_committed = false;
         self.has_reported_refusal = false;
         self.has_reported_members = false;
         self.stalled_ticks = 0;
+    }
+
+    /// Records that no writer has won `term`, or ever will. A renewal past it then needs no more votes
+    /// than one to the next term.
+    pub fn mark_term_unused(&mut self, term: Term) {
+        self.exclusive_terms.insert(term);
+        if self.phase == Phase::Campaigning && self.has_renewal_quorum() {
+            self.count_votes();
+        }
     }
 
     /// Reports a new connection to `acceptor`. Messages sent on an earlier one may have been lost.

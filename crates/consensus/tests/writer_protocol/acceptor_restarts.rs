@@ -1,0 +1,87 @@
+//! An acceptor restarts during a handoff, while another is down.
+
+use std::time::Duration;
+
+use tenure_consensus::feed::{FeedError, FeedReport};
+use tenure_consensus::log::AcceptorLog;
+use tenure_protocol::messages::acceptor_control::CatalogLog;
+use tenure_protocol::messages::compute_control::WriterCommand;
+use tenure_protocol::messages::handoff::CandidateMessage;
+use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Term};
+
+use crate::handoff::PAST_ELECTION_TIMEOUT;
+use crate::host::*;
+
+/// Acceptor `a` restarts and promises the candidate's term, and `c` stops answering.
+fn restart_acceptor(cluster: &mut Cluster) {
+    cluster.down_acceptor = Some("c".into());
+    let ((id, log), revision) = (&mut cluster.acceptors[0], Revision(2));
+    *log = AcceptorLog::new(revision, log.get_metadata().clone());
+    let catalog = CatalogLog {
+        database: DatabaseId(1),
+        revision,
+        newest_term: Term(2),
+        seal: None,
+    };
+    drop(log.handle_catalog(&catalog));
+    cluster.hosts[OLD].writer.handle_acceptor_connected(id);
+    cluster.run_until_idle();
+}
+
+#[test]
+fn writer_renews_past_a_term_that_it_has_not_sent() {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    // The pin postpones the freeze, although the term has been requested.
+    assert!(cluster.is_served(OLD, 1, Work::CreateTempTable));
+    cluster.grant_term(OLD);
+    restart_acceptor(&mut cluster);
+    cluster.grant_term(OLD);
+    assert!(cluster.is_served(OLD, 2, Work::Write));
+}
+
+#[test]
+fn writer_renews_past_a_sent_term_only_on_the_word_of_its_candidate() {
+    for (error, expected) in [
+        (FeedError::NeverElected, true),
+        (FeedError::Gone, false),
+        (FeedError::Closed, false),
+    ] {
+        let mut cluster = Cluster::start();
+        cluster.begin_handoff(None);
+        cluster.grant_term(OLD);
+        restart_acceptor(&mut cluster);
+        cluster.deliver_final_state();
+        cluster.advance_time(PAST_ELECTION_TIMEOUT);
+        cluster.run_command(NEW, WriterCommand::AbortCandidate);
+        cluster.grant_term(OLD);
+        let messages = [3, 4].map(|it| {
+            cluster.hosts[NEW]
+                .writer
+                .build_exit_message(ClusterVersion(it))
+        });
+        assert_eq!(
+            messages,
+            [CandidateMessage::Gone, CandidateMessage::NeverElected(())]
+        );
+        let (writer, candidate) = (&mut cluster.hosts[OLD].writer, build_location(NEW).id);
+        FeedReport::Failed(error).deliver_to(writer, candidate, cluster.now);
+        cluster.run_until_idle();
+        cluster.advance_time(Duration::from_secs(1));
+        assert_eq!(cluster.is_served(OLD, 1, Work::Write), expected);
+    }
+}
+
+#[test]
+fn candidate_that_has_won_never_reports_its_term_as_unused() {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    cluster.deliver_final_state();
+    let writer = &mut cluster.hosts[NEW].writer;
+    writer.fail("its engine failed".into());
+    assert_eq!(
+        writer.build_exit_message(ClusterVersion::NEWEST),
+        CandidateMessage::Gone
+    );
+}

@@ -1,0 +1,17 @@
+# A large commit on a slow link ended its writer
+
+**Found by** an independent tester of the core (a model).
+
+**Symptom.** A commit of 160 MB at 100 Mbit/s got `08007`, on every retry. Sessions with temp objects got `57P02`, and another
+database's writer on the node gave up too.
+
+**Cause.** A writer gave up after 10 s without releasing a reply, although its acceptors were receiving all that time. The read of a
+large record for a lagging acceptor had the same limit.
+
+**Fix.** Each connection reports the progress of a large message to all writers that share it. Their timeouts restart while a majority
+either makes such progress or has answered everything. Progress on one link alone does not keep a writer without a majority.
+
+**Cost.** One timer a second for each connection to an acceptor. The other databases of the shard still wait for the transfer.
+
+**Tests.** `slow_transfer_to_a_majority_is_no_stall` in `crates/consensus/tests/writer_protocol`, and
+`peer_that_slowly_reads_a_large_message_keeps_its_connection` in `tenure-rpc`.
