@@ -10,7 +10,13 @@ the old build to the new, for an upsert that mixes `DEFAULT` and explicit ids.
 [a fix](bug-before-trigger-skipped-ids.md), that reserves one id where the last release reserves two, so the replay returns
 another id than the client saw.
 
-**Open.** No fix was attempted. Equal results would need the old translation, with its bug, until `cluster upgrade`.
+**Fix.** A transaction that begins before cluster version 4 reserves ids as the last release does, and keeps that form when it moves.
 
-**Test.** `known_issue_open_insert_with_a_before_trigger_survives_an_upgrade` in `tests/recovery/released_upgrade.rs`, for the
-insert from the old build to the new. `an_open_insert_survives_an_upgrade` runs the same steps without the trigger, and passes.
+**Cost.** Such tables skip every second id until `cluster upgrade`.
+
+**Open.** Any other result that this release corrects still differs in a replay, as that of the upsert does. Equal results would need
+every old bug until `cluster upgrade`. The released writer cannot be made to postpone the handoff. The candidate could replay all
+transactions and refuse it, but only inside the freeze, whose election has 1 s while replays may take 2 s. That was not implemented.
+
+**Test.** `open_insert_with_a_before_trigger_survives_an_upgrade` in `tests/recovery/released_upgrade.rs`, in both directions, and
+`known_issue_transaction_with_a_corrected_result_survives_an_upgrade`.

@@ -129,6 +129,61 @@ async fn first_statement_cursor_sees_no_commit_after_its_declaration() {
 }
 
 #[tokio::test]
+async fn write_or_lock_does_not_show_a_cursor_later_commits() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    assert_outcomes(&client, &[("CREATE TABLE log (n int)", "")]).await;
+    for statement in ["DELETE FROM log", "SELECT n FROM log FOR UPDATE"] {
+        for (condition, expected) in [("id > 0", "40001"), ("id < 0", "0")] {
+            let declaration =
+                format!("DECLARE c CURSOR FOR SELECT count(*) FROM items WHERE {condition}");
+            assert_outcomes(&client, &[("BEGIN", ""), (&declaration, "")]).await;
+            assert_outcomes(&other, &[("INSERT INTO items DEFAULT VALUES", "")]).await;
+            assert_outcomes(
+                &client,
+                &[
+                    (statement, ""),
+                    ("FETCH ALL FROM c", expected),
+                    ("ROLLBACK", ""),
+                ],
+            )
+            .await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn locking_cursor_excludes_inserts_from_its_declaration() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    let declaration = "DECLARE c CURSOR FOR SELECT id FROM items FOR UPDATE";
+    assert_outcomes(&client, &[("BEGIN", ""), (declaration, "")]).await;
+    assert_outcomes(
+        &other,
+        &[
+            ("SET lock_timeout = 10", ""),
+            ("INSERT INTO items DEFAULT VALUES", "55P03"),
+        ],
+    )
+    .await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "FETCH ALL FROM c")]
+async fn known_issue_skip_locked_cursor_sees_no_insert_after_its_declaration() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    let declaration = "DECLARE c CURSOR FOR SELECT id FROM items FOR UPDATE SKIP LOCKED";
+    assert_outcomes(&client, &[("BEGIN", ""), (declaration, "")]).await;
+    assert_outcomes(&other, &[("INSERT INTO items DEFAULT VALUES", "")]).await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "")]).await;
+}
+
+#[tokio::test]
 async fn portal_sees_no_commit_after_its_bind() {
     let (cluster, database) = start_shop().await;
     let mut client = cluster.connect(&database).await;

@@ -52,15 +52,16 @@ async fn script_keeps_its_session_through_a_handoff() {
         COMMIT;
         \echo :id
     "#;
+    // The failed insert has used id 3, as in PostgreSQL.
     assert_eq!(
         run_script(&cluster, &database, script).await,
-        "33\n20\n10\n23505\n3"
+        "33\n20\n10\n23505\n4"
     );
     assert_ne!(cluster.get_writer_node("shop").await, node);
 
     cluster.stop_writer("shop").await;
     let output = run_script(&cluster, &database, r"\copy items TO STDOUT").await;
-    assert_eq!(output, "1\t10\n2\t20\n3\t\\N");
+    assert_eq!(output, "1\t10\n2\t20\n4\t\\N");
 }
 
 #[tokio::test]

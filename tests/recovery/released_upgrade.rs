@@ -62,8 +62,9 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     running.assert_complete(&cluster).await;
 }
 
-/// Inserts on a writer of the last release after `setup_sql`, and commits on one of this build.
-async fn assert_open_insert_survives_upgrade(setup_sql: &str) {
+/// After `setup_sql`, runs `begin_sql` and an insert on a writer of the last release, and commits on one
+/// of this build. Then does the same in the other direction.
+async fn assert_open_insert_survives_upgrade(setup_sql: &str, begin_sql: &str) {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=2"], &[]);
     cluster.install_executable(RELEASED_TENURE);
     cluster.start_again().await;
@@ -75,27 +76,41 @@ async fn assert_open_insert_survives_upgrade(setup_sql: &str) {
     // The drain leaves the writer on compute-small-1.
     replace_process(&cluster, "compute-small-2", None).await;
 
-    session.batch_execute("BEGIN").await.unwrap();
-    let insert = "INSERT INTO item (price) VALUES (1) RETURNING id";
-    let returned_id = query_integer(&session, insert).await.unwrap();
-    cluster.move_writer("shop").await;
-    let result = session.batch_execute("COMMIT").await;
-    assert!(result.is_ok(), "COMMIT got {:?}", get_sqlstate(&result));
-    let stored_id = query_integer(&session, "SELECT id FROM item").await;
-    assert_eq!(stored_id.unwrap(), returned_id);
+    for _ in 0..2 {
+        session.batch_execute(begin_sql).await.unwrap();
+        let insert = "INSERT INTO item (price) VALUES (1) RETURNING id";
+        let returned_id = query_integer(&session, insert).await.unwrap();
+        cluster.move_writer("shop").await;
+        let result = session.batch_execute("COMMIT").await;
+        assert!(result.is_ok(), "COMMIT got {:?}", get_sqlstate(&result));
+        let stored_id = query_integer(&session, "SELECT max(id) FROM item").await;
+        assert_eq!(stored_id.unwrap(), returned_id);
+    }
 }
 
 #[tokio::test]
 async fn an_open_insert_survives_an_upgrade() {
-    assert_open_insert_survives_upgrade("").await;
+    assert_open_insert_survives_upgrade("", "BEGIN").await;
 }
 
 #[tokio::test]
+async fn open_insert_with_a_before_trigger_survives_an_upgrade() {
+    for column in ["price", "id"] {
+        let trigger = format!(
+            "CREATE TRIGGER check_item BEFORE INSERT ON item
+             BEGIN SELECT RAISE(ABORT, 'zero') WHERE NEW.{column} = 0; END"
+        );
+        assert_open_insert_survives_upgrade(&trigger, "BEGIN").await;
+    }
+}
+
+/// The last release continues above the id of the skipped row.
+#[tokio::test]
 #[should_panic(expected = "COMMIT got Some(\"40001\")")]
-async fn known_issue_open_insert_with_a_before_trigger_survives_an_upgrade() {
+async fn known_issue_transaction_with_a_corrected_result_survives_an_upgrade() {
     assert_open_insert_survives_upgrade(
-        "CREATE TRIGGER check_price BEFORE INSERT ON item
-         BEGIN SELECT RAISE(ABORT, 'negative') WHERE NEW.price < 0; END",
+        "CREATE UNIQUE INDEX ON item (price) WHERE price = 0; INSERT INTO item VALUES (1, 0)",
+        "BEGIN IMMEDIATE; INSERT INTO item VALUES (1000, 0) ON CONFLICT DO NOTHING",
     )
     .await;
 }

@@ -29,6 +29,7 @@ use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
 use self::pool::PoolSlot;
+pub use self::row_access::InsertForm;
 pub use self::running_plan::{Progress, RunningPlan};
 pub use self::schema::RowidKind;
 use self::schema::{ConnectionSchema, RelationCache, SharedRelationCache};

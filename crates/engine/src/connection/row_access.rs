@@ -4,7 +4,8 @@
 use std::cell::{OnceCell, RefCell};
 use std::rc::Rc;
 
-use tenure_protocol::SqlError;
+use serde::{Deserialize, Serialize};
+use tenure_protocol::{ClusterVersion, SqlError};
 use tenure_sql::{Insert, Value};
 
 use super::schema::RowidKind;
@@ -15,17 +16,39 @@ use crate::task::Task;
 
 #[derive(Default)]
 pub(super) struct RowAccess {
-    insert_target: OnceCell<Option<InsertTarget>>,
+    /// This and the next are indexed by [`InsertForm`].
+    insert_targets: [OnceCell<Option<InsertTarget>>; 2],
     /// The same insert, with its rowids from a sequence.
-    reserving_plan: OnceCell<Option<Rc<Plan>>>,
+    reserving_plans: [OnceCell<Option<Rc<Plan>>>; 2],
     /// A query for one rowid of the insert's table.
     rowid_probe: OnceCell<Option<Rc<RefCell<Statement>>>>,
     /// For each locking clause, the query for the rowids that it locks.
     pub rowid_plans: OnceCell<Rc<[Option<Rc<Plan>>]>>,
 }
 
+/// How a transaction's inserts into a table with triggers take rowids from a sequence. A replay must
+/// use the form of the first execution, also on another build.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum InsertForm {
+    /// A `BEFORE` trigger takes a rowid of its own, as in cluster version 3.
+    #[default]
+    Values,
+    Select,
+}
+
+impl InsertForm {
+    pub fn for_version(version: ClusterVersion) -> Self {
+        if version >= ClusterVersion(4) {
+            Self::Select
+        } else {
+            Self::Values
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct InsertTarget {
+    form: InsertForm,
     pub table: TableKey,
     pub rowid_kind: RowidKind,
 }
@@ -45,15 +68,30 @@ impl Connection {
         &mut self,
         task: &Task,
         plan: &Plan,
+        form: InsertForm,
     ) -> Result<Option<InsertTarget>, SqlError> {
         let find_target = |connection: &Self| {
             let insert = Insert::parse(plan.get_sql()?)?;
+            let mut rowid_kind = connection.get_schema().find_rowid_kind(&insert.table)?;
+            if form == InsertForm::Values
+                && let RowidKind::Reservable(mut table) | RowidKind::ReadEarly(mut table) =
+                    rowid_kind
+            {
+                Rc::make_mut(&mut table).has_triggers = false;
+                rowid_kind = RowidKind::Reservable(table);
+            }
             Some(InsertTarget {
+                form,
                 table: TableKey::new(insert.table.as_bytes()),
-                rowid_kind: connection.get_schema().find_rowid_kind(&insert.table)?,
+                rowid_kind,
             })
         };
-        (self.derive_once(task, &plan.row_access.insert_target, find_target)).await
+        (self.derive_once(
+            task,
+            &plan.row_access.insert_targets[form as usize],
+            find_target,
+        ))
+        .await
     }
 
     pub async fn find_reserving_plan(
@@ -69,7 +107,12 @@ impl Connection {
             let sql = Insert::parse(plan.get_sql()?)?.format_with_chosen_rowids(table)?;
             connection.compile_variant(plan, &sql)
         };
-        (self.derive_once(task, &plan.row_access.reserving_plan, compile)).await
+        (self.derive_once(
+            task,
+            &plan.row_access.reserving_plans[target.form as usize],
+            compile,
+        ))
+        .await
     }
 
     /// Returns whether the table of an insert may have a row with one of `rowids`.

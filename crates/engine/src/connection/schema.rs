@@ -63,7 +63,9 @@ pub enum RowidKind {
     /// No column holds the rowid.
     Hidden,
     Reservable(Rc<RowidTable>),
-    /// A trigger would bypass a sequence by inserting into the table, or would notice it.
+    /// A `BEFORE` trigger would notice a sequence.
+    ReadEarly(Rc<RowidTable>),
+    /// A trigger would bypass a sequence by inserting into the table.
     Unreservable,
 }
 
@@ -153,7 +155,7 @@ fn load_rowid_kind(
             .iter()
             .any(|sql| table.is_rowid_read_early(sql))
         {
-            true => RowidKind::Unreservable,
+            true => RowidKind::ReadEarly(Rc::new(table)),
             false => RowidKind::Reservable(Rc::new(table)),
         },
     )

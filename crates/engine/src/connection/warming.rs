@@ -7,7 +7,7 @@ use tenure_protocol::SqlError;
 
 use super::plan::PLANS_PER_DROP;
 use super::translation::translate_batch;
-use super::{Connection, HotStatement};
+use super::{Connection, HotStatement, InsertForm};
 use crate::coroutine::with_current_task;
 use crate::task::Task;
 
@@ -42,7 +42,9 @@ impl Connection {
     ) -> Result<(), SqlError> {
         let plan = (self.prepare_plan(task, &statement.sql, &statement.parameter_types)).await?;
         if plan.is_row_change()
-            && let Some(target) = self.find_insert_target(task, &plan).await?
+            && let Some(target) = self
+                .find_insert_target(task, &plan, InsertForm::Select)
+                .await?
             && !plan.columns.is_empty()
         {
             self.find_reserving_plan(task, &plan, &target).await?;

@@ -16,6 +16,7 @@ use crate::transaction::{Phase, Residence};
 impl RunningRequest<'_> {
     /// Leaves any writes at the head, under the write lock.
     pub(super) async fn validate_for_commit(&mut self) -> Result<(), SqlError> {
+        self.get_transaction()?.cursor_checks.clear();
         if !self.writes_privately() {
             return self.rebuild_workspace_if_needed().await;
         } else if !self.get_workspace()?.may_have_writes() {
@@ -91,6 +92,7 @@ impl RunningRequest<'_> {
         } else if self.get_log().is_none() {
             self.buffer_cursors().await?;
         }
+        self.record_cursor_digests().await?;
         let acquire = async {
             self.wait_for_exclusion().await?;
             self.wait_for_write_lock().await

@@ -181,7 +181,9 @@ impl Batch<'_> {
         task.trace.start(logged.inputs.clone(), options);
         let mut plan = plan.clone();
         if plan.is_row_change() {
-            let future = choose_plan(self.shared, session, self.connection, task, plan);
+            let sessions = self.shared.sessions.borrow();
+            let form = sessions.get(&session)?.get_idle_transaction()?.insert_form;
+            let future = choose_plan(self.shared, session, self.connection, task, plan, form);
             plan = future.now_or_never()?.ok()?;
         }
         let future = (self.connection).run(task, |it| execute_plan(it, task, &plan, execution));

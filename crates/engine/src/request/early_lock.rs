@@ -9,7 +9,7 @@ use tenure_protocol::statement::SessionState;
 use super::RunningRequest;
 use crate::id_floors::IdFloors;
 use crate::locks::LockMode;
-use crate::transaction::Phase;
+use crate::transaction::{CursorCheck, Phase};
 
 #[derive(Default)]
 pub(super) enum EarlyLock {
@@ -27,6 +27,7 @@ pub(super) struct Checkpoint {
     step_count: u32,
     log_length: usize,
     id_floors: IdFloors,
+    cursor_checks: Vec<CursorCheck>,
 }
 
 impl RunningRequest<'_> {
@@ -40,6 +41,7 @@ impl RunningRequest<'_> {
                 output_position: self.outputs.get_position(),
                 step_count: transaction.step_count,
                 log_length: log.steps.len(),
+                cursor_checks: transaction.cursor_checks.clone(),
                 id_floors: self.get_id_floors().clone(),
             }));
         }
@@ -72,6 +74,7 @@ impl RunningRequest<'_> {
         }
         let step_count = std::mem::replace(&mut transaction.step_count, checkpoint.step_count);
         transaction.phase = Phase::Reading;
+        transaction.cursor_checks = checkpoint.cursor_checks;
         self.session.discard_workspace(self.shared);
         self.session.write_guard = None;
         self.shared.release_schema_lock(self.id, LockMode::Write);

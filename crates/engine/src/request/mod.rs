@@ -11,6 +11,7 @@ mod batch;
 mod commit;
 mod commit_batch;
 mod cursor;
+mod cursor_checks;
 mod early_lock;
 mod id_floors;
 mod output;

@@ -35,6 +35,7 @@ impl RunningRequest<'_> {
             && transaction.mode != ConcurrencyControl::Lock
             && transaction.observed_reads.len() < MAX_OBSERVED_READ_COUNT
             && !transaction.workspace.needs_connection()
+            && transaction.cursor_checks.is_empty()
             && !transaction.has_expired_prediction
             && transaction.log.as_ref().is_some_and(|log| {
                 log.steps.len() < MAX_PREDICTING_STEP_COUNT

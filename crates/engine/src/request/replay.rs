@@ -106,6 +106,9 @@ impl RunningRequest<'_> {
 
     /// Moves the snapshot to the head. Returns false, and leaves it, if that would change a result.
     pub(super) async fn try_refresh_snapshot(&mut self) -> Result<bool, SqlError> {
+        if self.get_snapshot_version().lsn < self.shared.store.get_head().content_lsn {
+            self.record_cursor_digests().await?;
+        }
         if self.try_advance_snapshot()? {
             return Ok(true);
         }
@@ -185,6 +188,7 @@ impl RunningRequest<'_> {
         // `SKIP LOCKED` needs the earlier inserts, also once the transaction is exclusive.
         let last_skipping_index = steps.iter().rposition(|it| it.inputs.locked_rows.is_some());
         for (index, logged) in steps.iter_mut().enumerate() {
+            self.compare_cursor_rows(index, logged, is_rebuild).await?;
             if self.can_skip_query(logged, is_rebuild).await? {
                 continue;
             }
@@ -252,6 +256,28 @@ impl RunningRequest<'_> {
         Ok(can_skip)
     }
 
+    /// Runs `step` as a part of a replay, without sending its outputs.
+    pub(super) async fn trace_hidden_step(
+        &mut self,
+        step: &Step,
+        inputs: Inputs,
+        options: TraceOptions,
+    ) -> (Result<(), SqlError>, Box<Footprint>) {
+        let has_sent_partial = self.task.progress.has_sent_partial.get();
+        let outputs = std::mem::take(&mut self.outputs);
+        let early_lock = std::mem::take(&mut self.early_lock);
+        let options = TraceOptions {
+            is_replay: true,
+            ..options
+        };
+        let outcome = self
+            .trace_step(step, inputs, options, &mut DiscardingSink)
+            .await;
+        (self.outputs, self.early_lock) = (outputs, early_lock);
+        self.task.progress.has_sent_partial.set(has_sent_partial);
+        outcome
+    }
+
     /// Returns whether the step gave the outputs and the error that its client saw.
     pub(super) async fn replay_step(
         &mut self,
@@ -259,17 +285,8 @@ impl RunningRequest<'_> {
         options: TraceOptions,
     ) -> Result<bool, SqlError> {
         self.shared.replayed_step_count.update(|count| count + 1);
-        let has_sent_partial = self.task.progress.has_sent_partial.get();
-        let (outputs, inputs) = (std::mem::take(&mut self.outputs), logged.inputs.clone());
-        let early_lock = std::mem::take(&mut self.early_lock);
-        let options = TraceOptions {
-            is_replay: true,
-            ..options
-        };
         let (result, mut footprint) =
-            (self.trace_step(&logged.step, inputs, options, &mut DiscardingSink)).await;
-        (self.outputs, self.early_lock) = (outputs, early_lock);
-        self.task.progress.has_sent_partial.set(has_sent_partial);
+            (self.trace_hidden_step(&logged.step, logged.inputs.clone(), options)).await;
         match result {
             // The step has become a write, such as `DROP TABLE IF EXISTS` of a new table.
             _ if std::mem::take(&mut self.is_lock_missing) => return Ok(false),

@@ -8,7 +8,7 @@ use super::RunningRequest;
 use super::admission::{Admission, Readiness};
 use super::id_floors::list_overtaking_floors;
 use super::transaction::create_conflict_error;
-use crate::connection::{Connection, Plan, RowidKind};
+use crate::connection::{Connection, InsertForm, Plan, RowidKind};
 use crate::database::Shared;
 use crate::locks::TableKey;
 use crate::rowids::{RowidSource, Sequence};
@@ -27,8 +27,9 @@ impl RunningRequest<'_> {
         if !plan.is_row_change() || is_hybrid && plan.columns.is_empty() {
             return Ok(None);
         }
+        let form = self.get_transaction()?.insert_form;
         let (connection, task) = self.get_connection();
-        let target = connection.find_insert_target(task, plan).await?;
+        let target = connection.find_insert_target(task, plan, form).await?;
         Ok(target
             .filter(|target| matches!(target.rowid_kind, RowidKind::Reservable(_)))
             .map(|target| target.table))
@@ -80,6 +81,7 @@ pub(super) async fn choose_plan(
     connection: &mut Connection,
     task: &Task,
     plan: Rc<Plan>,
+    form: InsertForm,
 ) -> Result<Rc<Plan>, SqlError> {
     let sequences = &shared.rowid_sequences;
     let mut traits = StatementTraits {
@@ -88,7 +90,7 @@ pub(super) async fn choose_plan(
         insert_target: None,
     };
     let mut chosen_plan = None;
-    if let Some(target) = connection.find_insert_target(task, &plan).await? {
+    if let Some(target) = connection.find_insert_target(task, &plan, form).await? {
         let rowids = task.trace.list_recorded_rowids();
         let required_use = task.trace.get_required_sequence_use();
         // A replay repeats the recorded rowids, also after their sequence has ended.

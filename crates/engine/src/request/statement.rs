@@ -14,7 +14,7 @@ use super::autocommit::check_table_locks;
 use super::cursor::create_buffer_error;
 use super::reservation::choose_plan;
 use crate::OutputSink;
-use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::connection::{Connection, InsertForm, Plan, Progress, RunningPlan};
 use crate::coroutine::report_failure;
 use crate::pages::Snapshot;
 use crate::sqlite::PragmaAssignment;
@@ -90,8 +90,11 @@ impl RunningRequest<'_> {
                 && (self.session.transaction.is_some() || !self.shared.rowid_sequences.is_empty())
             {
                 let (shared, id) = (self.shared, self.id);
+                let form = (self.session.transaction.as_ref())
+                    .map_or(InsertForm::Select, |it| it.insert_form);
                 let (connection, task) = self.get_connection();
-                let chosen_plan = choose_plan(shared, id, connection, task, plan.clone()).await?;
+                let chosen_plan =
+                    choose_plan(shared, id, connection, task, plan.clone(), form).await?;
                 let result = self.start_plan(chosen_plan, execution).await;
                 self.task.rowid_source.take();
                 result?

@@ -15,7 +15,7 @@ use super::id_floors::publish_ids;
 use super::output::compute_digest;
 use super::verdict::Verdict;
 use crate::OutputSink;
-use crate::connection::Connection;
+use crate::connection::{Connection, InsertForm};
 use crate::trace::{Footprint, Inputs, TraceOptions, is_stop_error};
 use crate::transaction::{
     Cost, LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet,
@@ -114,9 +114,11 @@ impl RunningRequest<'_> {
             mode: self.shared.concurrency_control.get(),
             phase,
             step_count: 0,
+            insert_form: InsertForm::for_version(self.shared.store.storage.get_cluster_version()),
             log: Some(StepLog::new(self.task.state.get(), self.shared.digest_key)),
             workspace: Workspace::default(),
             observed_reads: Vec::new(),
+            cursor_checks: Vec::new(),
             has_locking_clause: false,
             has_expired_prediction: false,
         }));
@@ -157,6 +159,7 @@ impl RunningRequest<'_> {
             {
                 return self.run_step(step, sink).await;
             }
+            self.check_cursor_rows(step)?;
             let defers_misses = miss_count < MAX_DEFERRED_MISS_COUNT && self.is_cheap_to_undo();
             self.task.set_miss_deferral(defers_misses);
             let attempt = self.run_attempt(step, &mut admission, sink).await;
@@ -335,6 +338,9 @@ impl RunningRequest<'_> {
         transaction.workspace.add_writes(attempt.writes, account);
         (transaction.workspace.write_set).mark_ids_shown(&attempt.footprint.inputs.shown_id_tables);
         publish_ids(self.shared, transaction);
+        if attempt.result.is_ok() {
+            transaction.update_cursor_checks(step);
+        }
         transaction.log.take_if(|log| !log.has_space_for(step));
         let Some(log) = &mut transaction.log else {
             self.discard_checkpoint();

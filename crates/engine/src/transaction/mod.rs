@@ -12,12 +12,13 @@ mod write_set;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::ConcurrencyControl;
-use tenure_protocol::statement::StateId;
+use tenure_protocol::statement::{CursorId, StateId};
 
 pub use self::cost::Cost;
 pub use self::step_log::{LoggedStep, StepLog};
 pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
 pub use self::write_set::{GeneratedRowids, WriteSet, WriteSummary};
+use crate::connection::InsertForm;
 use crate::locks::{Fingerprint, LockTarget};
 
 /// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
@@ -41,14 +42,32 @@ pub struct ObservedRead {
     pub is_followed_by_write: bool,
 }
 
+/// What is known of a cursor whose rows a move to a newer snapshot can change.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct CursorCheck {
+    /// `None` until its first fetch.
+    pub cursor: Option<CursorId>,
+    /// The step in the log that declared or opened it.
+    pub step_index: usize,
+    pub fetched_row_count: u64,
+    /// The snapshot has moved or is about to, so replays hash its rows.
+    pub is_active: bool,
+    /// For each part of its result at the declaration, the index of the first row and a digest.
+    pub digests: Vec<(u64, u64)>,
+    /// Present if the result at the current snapshot differs after this many rows.
+    pub unchanged_row_count: Option<u64>,
+}
+
 pub struct Transaction {
     pub id: StateId,
     pub mode: ConcurrencyControl,
     pub phase: Phase,
     pub step_count: u32,
+    pub insert_form: InsertForm,
     /// `None` once it has outgrown its limit, which a `Locking` transaction avoids.
     pub log: Option<StepLog>,
     pub workspace: Workspace,
+    pub cursor_checks: Vec<CursorCheck>,
     pub observed_reads: Vec<ObservedRead>,
     /// Its client prefers waits to aborts, so each of its writes locks its rows.
     pub has_locking_clause: bool,

@@ -10,12 +10,14 @@ use tenure_protocol::{ConcurrencyControl, SessionId};
 
 use super::workspace::{StagedWorkspace, WorkspaceImage};
 use crate::EngineError;
+use crate::connection::InsertForm;
 use crate::database::Shared;
 use crate::locks::HeldLock;
 use crate::pages::{ReadSet, Snapshot, UndoPosition, Version};
 use crate::trace::DigestKey;
 use crate::transaction::{
-    Cost, LoggedStep, ObservedRead, Phase, Residence, Savepoint, StepLog, Transaction, Workspace,
+    Cost, CursorCheck, LoggedStep, ObservedRead, Phase, Residence, Savepoint, StepLog, Transaction,
+    Workspace,
 };
 
 /// The steps of a log from `first_index` on. They replace any that the candidate has from there.
@@ -62,6 +64,10 @@ pub(super) struct TransactionImage<'a> {
     /// Makes the rebuild needless.
     #[serde(with = "FieldSince::<4>")]
     pub workspace: Option<WorkspaceImage<'a>>,
+    #[serde(with = "FieldSince::<4>")]
+    insert_form: InsertForm,
+    #[serde(with = "FieldSince::<4>")]
+    cursor_checks: Vec<CursorCheck>,
 }
 
 impl<'a> LogSuffix<'a> {
@@ -95,6 +101,8 @@ impl<'a> TransactionImage<'a> {
             has_locking_clause: transaction.has_locking_clause,
             mode: transaction.mode,
             phase: transaction.phase,
+            cursor_checks: transaction.cursor_checks.clone(),
+            insert_form: transaction.insert_form,
             step_count: transaction.step_count,
             log: transaction.log.as_ref().map(|log| LogImage {
                 initial_state: log.initial_state,
@@ -173,6 +181,8 @@ impl<'a> TransactionImage<'a> {
             has_locking_clause: self.has_locking_clause,
             mode: self.mode,
             phase: self.phase,
+            cursor_checks: self.cursor_checks,
+            insert_form: self.insert_form,
             step_count: self.step_count,
             log: self.log.map(create_log).transpose()?,
             workspace: Workspace {

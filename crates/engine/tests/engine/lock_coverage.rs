@@ -538,3 +538,26 @@ async fn locks_count_against_the_memory_of_the_node() {
     }
     panic!("50,000 locks fit in 16 MiB");
 }
+
+/// An unlisted range conflicts with each row lock that its rowid comparisons do not rule out.
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "clauses without a common row deadlock")]
+async fn known_issue_large_locking_clauses_on_different_rows_do_not_deadlock() {
+    let [mut first, mut second] = create_jobs(ConcurrencyControl::Hybrid, 20_010)
+        .await
+        .connect();
+    first
+        .query("UPDATE job SET state = 'old' WHERE id % 2 = 0")
+        .await;
+    first.query(&format_row_lock(1)).await;
+    second.query(&format_row_lock(2)).await;
+    let (first_result, second_result) = futures::join!(
+        first.try_query("SELECT id FROM job WHERE state = 'new' FOR UPDATE"),
+        second.try_query("SELECT id FROM job WHERE state = 'old' FOR UPDATE"),
+    );
+    let states = [first_result, second_result].map(|result| result.err().map(|error| error.state));
+    assert!(
+        !states.contains(&Some(SqlState::DEADLOCK_DETECTED)),
+        "clauses without a common row deadlock"
+    );
+}

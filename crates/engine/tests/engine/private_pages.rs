@@ -7,6 +7,7 @@ use tenure_engine::DatabaseConfig;
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
 use tenure_protocol::{ConcurrencyControl, SqlState};
 
+use crate::moves::hand_off;
 use crate::optimistic::{INCREMENT, SELECT_FIRST, create_fixture};
 use crate::support::*;
 
@@ -260,7 +261,13 @@ async fn rolled_back_reuse_of_free_pages_is_invisible_to_an_older_snapshot() {
 async fn declare_cursor(client: &mut Client, sql: &str) {
     client.query("BEGIN").await;
     (client.send_steps(vec![
-        create_describe_step(sql),
+        Step::Execute(Execution {
+            row_limit: Some(RowLimit {
+                cursor: CursorId::UNUSED,
+                row_count: 0,
+            }),
+            ..create_execution(sql)
+        }),
         Step::CloseCursor(CursorId::UNUSED),
     ]))
     .await;
@@ -278,19 +285,86 @@ async fn cursor_sees_no_commit_after_its_declaration() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the cursor sees a commit after its declaration")]
-async fn known_issue_unfetched_cursor_moves_with_the_snapshot_of_its_transaction() {
-    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
-    let [mut client, mut other] = fixture.connect();
+async fn cursor_returns_the_rows_of_its_declaration_until_it_reaches_a_changed_one() {
+    for mode in [
+        ConcurrencyControl::Hybrid,
+        ConcurrencyControl::Optimistic,
+        ConcurrencyControl::Lock,
+    ] {
+        for statement in [
+            "DELETE FROM account WHERE id = 2",
+            "SELECT 1 FROM account WHERE id = 2 FOR UPDATE",
+            "CREATE TABLE t(x)",
+        ] {
+            for (changed_id, early_row_count) in [(1, 0), (3, 0), (3, 1), (4, 0), (4, 1)] {
+                let fixture = create_fixture(mode).await;
+                let [mut client, mut other] = fixture.connect();
+                let (sql, mut rows, mut error) = ("SELECT value FROM account", Vec::new(), None);
+                declare_cursor(&mut client, sql).await;
+                let mut is_open = false;
+                let mut create_fetch = |row_count| {
+                    let limit = RowLimit {
+                        row_count,
+                        ..FIRST_ROW
+                    };
+                    match std::mem::replace(&mut is_open, true) {
+                        true => Step::Fetch(limit),
+                        false => Step::Execute(Execution {
+                            row_limit: Some(limit),
+                            ..create_execution(sql)
+                        }),
+                    }
+                };
+                while rows.len() < 3 && error.is_none() {
+                    if rows.len() == early_row_count {
+                        other.query("INSERT INTO file VALUES (1, NULL)").await;
+                        other
+                            .query(&format!(
+                                "UPDATE account SET value = 0 WHERE id = {changed_id}"
+                            ))
+                            .await;
+                        if statement.starts_with("DELETE") {
+                            client.send_steps(vec![create_fetch(0)]).await;
+                        }
+                        client.query(statement).await;
+                    }
+                    hand_off(&fixture, [&mut client, &mut other]);
+                    let step = create_fetch(1);
+                    let reply = client.send_steps(vec![step]).await.reply;
+                    rows.extend(decode_rows(&reply.outputs));
+                    error = reply.error.map(|error| error.state);
+                }
+                assert_eq!(
+                    rows,
+                    ["10", "20", "30"][..changed_id - 1],
+                    "{mode:?}: {statement}"
+                );
+                assert_eq!(
+                    error,
+                    (changed_id < 4).then_some(SqlState::SERIALIZATION_FAILURE)
+                );
+            }
+        }
+    }
+}
+
+#[tokio::test]
+async fn query_by_key_does_not_move_the_snapshot_of_a_declared_cursor() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     let sql = "SELECT value FROM account";
     declare_cursor(&mut client, sql).await;
     other.query(INCREMENT).await;
-    client
-        .query("SELECT value FROM account WHERE id = 2 FOR UPDATE")
+    client.query("SELECT data FROM file WHERE id = 1").await;
+    assert_eq!(open_cursor(&mut client, sql).await, ["10"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn declaration_after_a_write_locks_its_rows() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    client.query("BEGIN;; DELETE FROM file WHERE id = 1").await;
+    declare_cursor(&mut client, "SELECT value FROM account").await;
+    other.timeouts.lock_ms = 1000;
+    other
+        .expect_error(INCREMENT, SqlState::LOCK_NOT_AVAILABLE)
         .await;
-    assert_eq!(
-        open_cursor(&mut client, sql).await,
-        ["10"],
-        "the cursor sees a commit after its declaration"
-    );
 }

@@ -126,7 +126,7 @@ impl Session {
             }
             // PostgreSQL takes a query's snapshot at `Bind`.
             if portal.is_query() && self.transaction.is_block() {
-                self.push_empty_step();
+                self.push_declaration(&portal);
             }
         }
         let previous = self.portals.insert(bind.portal, portal);

@@ -186,6 +186,26 @@ impl Session {
         self.run_batch().await
     }
 
+    /// Opens and closes the query of `portal`, so that the writer notices if its rows change before they
+    /// are fetched, or locks them.
+    pub(super) fn push_declaration(&mut self, portal: &Portal) {
+        let statement = &portal.statement;
+        let step = Step::Execute(Execution {
+            result_types: statement.get_result_types(),
+            row_limit: Some(RowLimit {
+                cursor: CursorId::UNUSED,
+                row_count: 0,
+            }),
+            ..(portal.arguments.clone()).bind_to(statement, self.get_literal_context())
+        });
+        // A second execution of these would have an effect of its own.
+        let skips_rows = step.contains_sql("skip") && step.contains_sql("locked");
+        if !skips_rows && !step.contains_sql("_advisory_") && !step.contains_sql("setval") {
+            self.push_transactional_step(step, StepOutput::Discard, false);
+        }
+        self.push_empty_step();
+    }
+
     /// Adds a step that only fixes the transaction's snapshot, and restarts its idle timeout.
     pub(super) fn push_empty_step(&mut self) {
         let step = Step::CloseCursor(CursorId::UNUSED);
