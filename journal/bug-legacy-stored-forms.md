@@ -19,8 +19,10 @@ computed operands and stored definitions, and made every legacy column [slow](bu
 A collation would contradict the order of existing indexes.
 
 **Cost.** One scan for each indexed or joined column, writer and schema version: 0.9 to 1.5 s for 2.5 million rows that are not cached, in a test build on a shared machine. A cancelled scan starts again.
+An import that leaves only stored forms says so in header bytes 88 to 91, which earlier releases ignore, and its writers scan nothing.
 A column with other forms loses [some uses of its indexes](../docs/schema.md#legacy-objects).
 
-**Left.** SQLite enforces foreign keys, and the checks and index expressions that deaca46 stored, on the forms as they are.
+**Left.** SQLite enforces foreign keys on the forms as they are, so a child in another form than its parent is refused or counts as an orphan.
+A check of deaca46 that compares other forms refuses a statement's writes to its table, but not those of a trigger.
 
 **Tests.** `legacy_forms.rs` and `stored_values.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.

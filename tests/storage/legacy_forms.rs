@@ -60,3 +60,55 @@ async fn an_older_snapshot_finds_a_deleted_row() {
     assert_eq!(query_rows(&writer, SEARCH).await, "0");
     assert_eq!(query_rows(&reader, SEARCH).await, "1");
 }
+
+#[tokio::test]
+async fn an_import_stamps_only_a_file_that_keeps_stored_forms() {
+    use tenure_engine::{STORED_FORMS_FIELD, STORED_FORMS_STAMP};
+    let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+    for (name, function, number, is_stamped) in [
+        ("stored", "datetime", 1.0, true),
+        ("trigger", "date", 1.0, false),
+        ("kept", "datetime", 1.5, false),
+    ] {
+        let sql = format!("CREATE TABLE t (n integer, at timestamp UNIQUE); INSERT INTO t VALUES ({number}, '2024-05-06');
+            CREATE TRIGGER g AFTER INSERT ON t BEGIN UPDATE t SET at = {function}(at); END");
+        let path = create_foreign_file(&cluster, name, &sql);
+        // A stamp in the source must not count.
+        let mut bytes = std::fs::read(&path).unwrap();
+        bytes[STORED_FORMS_FIELD].copy_from_slice(&if is_stamped {
+            [0; 4]
+        } else {
+            STORED_FORMS_STAMP
+        });
+        std::fs::write(&path, bytes).unwrap();
+        assert!(
+            cluster
+                .run_cli(&["db", "import", name, &path, "--keep-values"])
+                .await
+                .status
+                .success()
+        );
+        let snapshot = cluster
+            .get(&format!("/v1/databases/{name}/snapshot"))
+            .await
+            .expect_status(200);
+        let url = format!(
+            "{}/v1/databases/{name}/pages?database_id={}&lsn={}&first=1&count=1",
+            cluster.manifest.admin_urls[0], snapshot["database_id"], snapshot["lsn"]
+        );
+        let http = reqwest::Client::builder().no_proxy().build().unwrap();
+        let response = http
+            .get(url)
+            .bearer_auth(&cluster.manifest.admin_token)
+            .send()
+            .await;
+        let page = response.unwrap().bytes().await.unwrap();
+        assert_eq!(
+            page[STORED_FORMS_FIELD] == STORED_FORMS_STAMP,
+            is_stamped,
+            "{name}"
+        );
+        let client = cluster.connect(&read_credentials(&cluster, name)).await;
+        assert_eq!(query_rows(&client, SEARCH).await, "1", "{name}");
+    }
+}

@@ -52,11 +52,12 @@ pub use database::{Database, Statistics};
 pub use freeze::{BlockReason, Blocker};
 pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
+pub use pages::{STORED_FORMS_FIELD, STORED_FORMS_STAMP};
 pub use prefetch::Prefetch;
 pub use release::ReleasedMemory;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{
-    confine_definition, convert_result, convert_value, load_schema_with_limits,
+    confine_definition, convert_result, convert_value, keeps_stored_forms, load_schema_with_limits,
     register_dialect_functions,
 };
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter};

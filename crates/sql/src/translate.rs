@@ -23,7 +23,7 @@ use crate::set_value::{SET_VALUE_FUNCTION, translate_set_value};
 use crate::split::split_statements;
 use crate::table_scan::RowAccess;
 use crate::template::Literals;
-use crate::tree::Statement;
+use crate::tree::{Action, Statement};
 use crate::types::{Type, VOID, oid};
 
 pub(crate) const DATA_COMMANDS: &[&str] = &[
@@ -237,6 +237,9 @@ pub(crate) fn translate_data_statement(
         Statement::Query(query) => query.columns,
         Statement::Change(change) => {
             check_temp_triggers(schema, resolver.get_relation(change.target.source))?;
+            if !matches!(change.action, Action::Delete { .. }) {
+                schema.check_table_expressions(resolver.get_relation(change.target.source))?;
+            }
             change.columns
         }
     };

@@ -84,6 +84,8 @@ async fn write_file(
     }
     file.as_file()
         .write_all_at(EXPORT_STAMP, EXPORT_STAMP_OFFSET as u64)?;
+    file.as_file()
+        .write_all_at(&[0; 4], tenure_engine::STORED_FORMS_FIELD.start as u64)?;
     file.as_file().sync_all()?;
     file.persist_noclobber(&path).map_err(|error| error.error)?;
     File::open(directory)?.sync_all()?;

@@ -66,7 +66,15 @@ async fn open_source(
         Err(error) if error.is::<ValueLocation>() => Err(anyhow::anyhow!(
             "{error:#}; --keep-values imports the values of an earlier release's export as they are"
         )),
-        result => result,
+        result => {
+            let (mut source, directory) = result?;
+            let source = run_in_thread(move || {
+                source.record_complete_conversion();
+                Ok(source)
+            })
+            .await?;
+            Ok((source, directory))
+        }
     }
 }
 

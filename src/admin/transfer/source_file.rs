@@ -11,6 +11,7 @@ use bytes::Bytes;
 use reqwest::Url;
 use rusqlite::types::FromSql;
 use rusqlite::{Connection, OpenFlags, ffi};
+use tenure_engine::{STORED_FORMS_FIELD, STORED_FORMS_STAMP, keeps_stored_forms};
 use tenure_protocol::page::PAGE_SIZE;
 
 use super::imported_schema::{Conversion, Scope};
@@ -40,6 +41,7 @@ pub struct PageReader {
     /// Set for an immutable connection, which takes no lock.
     unlocked_metadata: Option<Metadata>,
     pub page_count: u32,
+    has_only_stored_forms: bool,
 }
 
 impl SourceFile {
@@ -77,6 +79,7 @@ impl SourceFile {
         );
         let pages = PageReader {
             file: file.into(),
+            has_only_stored_forms: false,
             unlocked_metadata: is_immutable.then_some(metadata),
             page_count: read_pragma(&connection, "page_count")?,
         };
@@ -176,6 +179,11 @@ impl SourceFile {
         Ok(())
     }
 
+    /// Call this if every value has its stored form. Writers then need not scan the legacy columns.
+    pub fn record_complete_conversion(&mut self) {
+        self.pages.has_only_stored_forms = keeps_stored_forms(&self.connection);
+    }
+
     pub fn get_page_reader(&self) -> PageReader {
         self.pages.clone()
     }
@@ -194,6 +202,11 @@ impl PageReader {
             pages[FORMAT_VERSIONS].fill(1);
             pages[28..32].copy_from_slice(&self.page_count.to_be_bytes());
             pages.copy_within(24..28, 92);
+            pages[STORED_FORMS_FIELD].copy_from_slice(&if self.has_only_stored_forms {
+                STORED_FORMS_STAMP
+            } else {
+                [0; 4]
+            });
         }
         Ok(pages.into())
     }

@@ -44,6 +44,9 @@ impl SchemaSource for Connection {
     }
 
     fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+        if self.view.has_stored_forms_stamp()? {
+            return Ok(Vec::new());
+        }
         // The names may have changed. The caches of this connection are then private, and end with a rollback.
         if self.has_uncommitted_schema {
             return self.query_rows(sql, &[]);

@@ -10,6 +10,11 @@ pub const HEADER_PAGE: PageNumber = 1;
 /// range at the start of a transaction, and keeps its own page cache if it is unchanged.
 pub const COUNTERS: Range<usize> = 24..40;
 
+/// Reserved bytes, which SQLite ignores and `VACUUM` clears. An import puts [`STORED_FORMS_STAMP`] there if no
+/// legacy column has or can get a value in another form. This is a stored format.
+pub const STORED_FORMS_FIELD: Range<usize> = 88..92;
+pub const STORED_FORMS_STAMP: [u8; 4] = *b"TSF1";
+
 /// The change counter and its copy, which must be equal for SQLite to trust the page count.
 const CHANGE_COUNTERS: [Range<usize>; 2] = [24..28, 92..96];
 

@@ -18,7 +18,10 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 
 use super::cache::Version;
 use super::fetch::PageMiss;
-use super::header::{COUNTERS, HEADER_PAGE, is_equivalent, restore_change_counter};
+use super::header::{
+    COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, STORED_FORMS_STAMP, is_equivalent,
+    restore_change_counter,
+};
 use super::read_ahead::ReadAhead;
 use super::snapshot::{Snapshot, Staleness};
 use super::stamped_page::{StampedPage, copy_page};
@@ -123,6 +126,17 @@ impl PageView {
         &self.limits
     }
 
+    fn read_header_field(&self, offset: usize) -> Result<[u8; 4], SqlError> {
+        let mut field = [0; 4];
+        self.read_page(HEADER_PAGE, offset, &mut field, &BufferStamp::default())?;
+        Ok(field)
+    }
+
+    /// Runs on a coroutine.
+    pub fn has_stored_forms_stamp(&self) -> Result<bool, SqlError> {
+        Ok(self.read_header_field(STORED_FORMS_FIELD.start)? == STORED_FORMS_STAMP)
+    }
+
     /// Opens a second view, of the oldest committed state with this view's schema that a snapshot can
     /// read. The caller must close it. Runs on a coroutine.
     pub fn open_oldest_view(&self) -> Result<Self, SqlError> {
@@ -145,14 +159,9 @@ impl PageView {
         self.store.cache.borrow_mut().open_snapshot(lsn);
         view.access.set(Access::Read);
         if lsn < own.content_lsn {
-            let mut page_count = [0; 4];
-            view.read_page(
-                HEADER_PAGE,
-                COUNTERS.start + 4,
-                &mut page_count,
-                &BufferStamp::default(),
-            )
-            .inspect_err(|_| view.close())?;
+            let page_count = view
+                .read_header_field(COUNTERS.start + 4)
+                .inspect_err(|_| view.close())?;
             view.set_page_count(u32::from_be_bytes(page_count));
         }
         Ok(view)

@@ -6,9 +6,11 @@ use rusqlite::limits::Limit;
 use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
 use tenure_sql::portable::{apply_call_limits, find_module_name, list_called_functions};
+use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
 
 use super::authorizer::Authorizer;
-use super::handle::MAX_FUNCTION_ARGUMENT_COUNT;
+use super::handle::{MAX_FUNCTION_ARGUMENT_COUNT, convert_error};
+use super::read_rows;
 use crate::config::Limits;
 
 /// Returns the text to store for the definition `sql`, or the error that creating it would give.
@@ -59,4 +61,28 @@ fn reload_with_limits(connection: &Connection) -> rusqlite::Result<()> {
     connection
         .set_limit(Limit::SQLITE_LIMIT_LENGTH, previous_size)
         .map(drop)
+}
+
+/// A file whose values an import has converted to their stored form.
+struct ConvertedFile<'a>(&'a Connection);
+
+impl SchemaSource for ConvertedFile<'_> {
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        read_rows(self.0, sql, parameters).map_err(convert_error)
+    }
+
+    fn scan_table(&self, _: &str) -> Result<Vec<Row>, SqlError> {
+        Ok(Vec::new())
+    }
+
+    fn has_temp_database(&self) -> bool {
+        false
+    }
+}
+
+/// Returns true only if no default or trigger of `connection` can write another form than the stored one.
+pub fn keeps_stored_forms(connection: &Connection) -> bool {
+    let result =
+        Schema::new(&ConvertedFile(connection), &SchemaCache::default()).may_store_other_forms();
+    matches!(result, Ok(false))
 }

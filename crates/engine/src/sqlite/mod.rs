@@ -33,7 +33,7 @@ pub use authorizer::{Effects, TableUse};
 pub use environment::{LockKeyEnvironment, SystemEnvironment};
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
-pub use imported::{confine_definition, load_schema_with_limits};
+pub use imported::{confine_definition, keeps_stored_forms, load_schema_with_limits};
 pub use key_hook::{ChangedKeys, record_keys};
 pub use pragma::{
     PragmaAssignment, are_foreign_keys_enabled, check_pragma_change, format_pragma_changes,

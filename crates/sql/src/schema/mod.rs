@@ -43,7 +43,8 @@ pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
 
-    /// Runs a query over the rows of a table, in the earliest state that a user of the [`SchemaCache`] can see.
+    /// Runs a query for the forms of a column's values, in the earliest state that a user of the [`SchemaCache`]
+    /// can see. May return no row instead if all values are known to have their stored form.
     fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
         self.query_rows(sql, &[])
     }

@@ -9,9 +9,10 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use tenure_protocol::SqlError;
 
 use super::definition::{TriggerDefinition, ViewDefinition};
-use super::{Column, Generation, ObjectKind, Schema, StoredObject};
+use super::{Column, Generation, ObjectKind, Relation, Schema, StoredObject};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
+use crate::functions::Forms;
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
 
@@ -53,6 +54,39 @@ impl Schema<'_> {
             }
         }
         cache.valid_names.borrow_mut().insert(name.to_owned());
+        Ok(())
+    }
+
+    /// Fails if a check, generated column or unique index of `table` compares other forms without converting them.
+    pub(crate) fn check_table_expressions(&self, table: &Relation) -> Result<(), SqlError> {
+        for column in &table.columns {
+            let Some(origin) = &column.origin else {
+                continue;
+            };
+            let name = quote_name(&column.name);
+            // Only an operator has a space beside its operand and no comma. Tenure's functions read every form.
+            let is_operand = |sql: &str, offset: usize| {
+                let (before, after) = (&sql[..offset], &sql[offset + name.len()..]);
+                let is_null_test =
+                    after.starts_with(" IS NULL)") || after.starts_with(" IS NOT NULL)");
+                !is_null_test
+                    && (after.starts_with(' ') || before.ends_with(' ') && !before.ends_with(", "))
+            };
+            let is_compared = table.translated_expressions.iter().any(|sql| {
+                !sql.contains(&format!("typeof({name})"))
+                    && sql
+                        .match_indices(&name)
+                        .any(|(offset, _)| is_operand(sql, offset))
+            });
+            if is_compared && self.find_forms(origin)? != Forms::Stored {
+                return Err(create_unsupported_error(
+                    &format!(
+                        "writing to a table whose constraint on {name} an earlier version translated incorrectly"
+                    ),
+                    "Drop each check, generated column and unique index that compares the column, and create it again.",
+                ));
+            }
+        }
         Ok(())
     }
 

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use super::definition::{
-    Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename, TableDefinition,
+    ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, PROVISIONAL_KEY_NAME, Rename,
+    TableDefinition,
 };
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::identifier::{Identifier, LookupName};
@@ -24,6 +25,8 @@ pub struct Relation {
     pub unique_keys: Vec<UniqueKey>,
     /// The leading plain columns of each index that is not partial.
     pub indexes: Vec<Vec<IndexColumn>>,
+    /// If a column is legacy, the generated text of the checks, generated columns and unique indexes.
+    pub translated_expressions: Vec<String>,
     pub has_rowid: bool,
     pub has_triggers: bool,
 }
@@ -183,6 +186,7 @@ impl Relation {
             columns,
             unique_keys: Vec::new(),
             indexes: Vec::new(),
+            translated_expressions: Vec::new(),
             has_rowid: false,
             has_triggers: false,
         }
@@ -217,8 +221,26 @@ impl Relation {
         };
         let constraint_indexes = table.list_constraint_indexes();
         let indexes = constraint_indexes.iter().chain(indexes);
-        let mut columns = list_columns(table);
+        let (mut columns, mut translated_expressions) = (list_columns(table), Vec::new());
         if columns.iter().any(|it| it.is_legacy) {
+            let checks = table.constraints.iter().filter_map(|it| match &it.kind {
+                ConstraintKind::Check { condition, .. } => Some(condition),
+                _ => None,
+            });
+            let expressions = checks.chain(table.columns.iter().flat_map(|it| &it.generated));
+            translated_expressions.extend(
+                expressions
+                    .filter(|it| it.source.is_some())
+                    .map(|it| it.sql.clone()),
+            );
+            for mut index in indexes
+                .clone()
+                .filter(|it| it.is_unique && !it.is_legacy)
+                .cloned()
+            {
+                translated_expressions
+                    .extend(index.iter_expressions_mut().map(|it| it.sql.clone()));
+            }
             let indexed_names = list_readable_names(&String::from_iter(
                 indexes.clone().map(|it| it.render_target() + "\n"),
             ));
@@ -237,6 +259,7 @@ impl Relation {
                 .map(|index| index.keys.iter().map_while(find_column).collect())
                 .collect(),
             unique_keys: (indexes.filter(|index| index.is_unique).map(create_key)).collect(),
+            translated_expressions,
             has_rowid: table.has_rowid,
             ..Self::new(namespace, &table.name, RelationKind::Table, columns)
         }

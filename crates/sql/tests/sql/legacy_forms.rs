@@ -212,3 +212,36 @@ END"#;
         );
     }
 }
+
+#[test]
+fn an_earlier_releases_check_cannot_compare_other_forms() {
+    for (form, expected) in [("2024-05-06", "0A000"), ("2024-05-06 00:00:00", "23514")] {
+        let schema = format!(
+            r#"CREATE TABLE t (a timestamp, b timestamp, CONSTRAINT c CHECK (/*tenure {{"source":"a < b"}}*/ ("a" < "b")));
+            INSERT INTO t VALUES ('{form}', NULL)"#
+        );
+        check_steps(
+            &schema,
+            &[
+                ("UPDATE t SET b = '2024-05-06'", expected),
+                (
+                    "ALTER TABLE t DROP CONSTRAINT c; ALTER TABLE t ADD CHECK (a < b); UPDATE t SET b = '2024-05-07'",
+                    "",
+                ),
+                ("UPDATE t SET b = '2024-05-06'", "23514"),
+            ],
+        );
+    }
+}
+
+#[test]
+fn a_condition_in_a_legacy_view_needs_no_conversion() {
+    let database = create_legacy_database(
+        "CREATE TABLE t (n int); CREATE VIEW v AS SELECT n > 1 AND n < 5 AS fits FROM t",
+    );
+    let statements = database
+        .translate("SELECT 1 FROM v WHERE fits", &[])
+        .unwrap()
+        .statements;
+    assert!(!statements[0].contains("typeof"), "{statements:?}");
+}

@@ -71,6 +71,27 @@ impl Schema<'_> {
         Ok(forms)
     }
 
+    /// Returns whether a column of any table holds or can get another form.
+    pub fn may_store_other_forms(&self) -> Result<bool, SqlError> {
+        for object in self
+            .list_objects("type = 'table'", &[])?
+            .iter()
+            .filter(|it| it.is_legacy())
+        {
+            let table = self.find_sqlite_relation(&object.name)?;
+            for origin in table
+                .iter()
+                .flat_map(|it| &it.columns)
+                .filter_map(|it| it.origin.as_ref())
+            {
+                if self.find_forms(origin)? != Forms::Stored {
+                    return Ok(true);
+                }
+            }
+        }
+        Ok(false)
+    }
+
     /// Returns whether a column called `name`, of a relation that `object` names, can hold another form.
     pub(super) fn may_read_other_forms(
         &self,
@@ -120,8 +141,9 @@ impl Schema<'_> {
             column.namespace.get_sqlite_name(),
             quote_name(&column.relation_name)
         );
-        Ok(Forms::from_code(
-            self.source.scan_table(&sql)?[0][0].get_integer()?,
-        ))
+        match self.source.scan_table(&sql)?.first() {
+            Some(row) => row[0].get_integer().map(Forms::from_code),
+            None => Ok(Forms::Stored),
+        }
     }
 }

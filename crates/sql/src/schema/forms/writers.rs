@@ -398,6 +398,9 @@ impl Classifier<'_> {
 
     /// `sql` is an expression with an optional alias. Adds the operands that it may return to `branches`.
     fn classify_value<'s>(&mut self, sql: &'s str, branches: &mut Vec<&'s str>) -> Option<Forms> {
+        if is_condition(sql) {
+            return Some(Forms::Stored);
+        }
         let mut cursor = Cursor::for_stored(sql);
         let mut head = cursor.take_if(|it| it.text != "(").ok();
         while cursor.accept(".") {
@@ -501,6 +504,17 @@ impl Classifier<'_> {
             .extend(columns.into_iter().filter_map(|(_, column)| column));
         is_copy.then_some(Forms::Stored)
     }
+}
+
+/// Returns true only if the outermost operator of `sql` yields 0, 1 or NULL.
+fn is_condition(sql: &str) -> bool {
+    const TERMINATORS: [&str; 17] = [
+        "CASE", "AND", "OR", "NOT", "IS", "IN", "LIKE", "GLOB", "EXISTS", "=", "==", "<>", "!=",
+        "<", "<=", ">", ">=",
+    ];
+    let mut cursor = Cursor::for_stored(sql);
+    let _ = cursor.take_until(&TERMINATORS);
+    cursor.accept_any(&TERMINATORS[1..])
 }
 
 /// Consumes an item of a `SELECT` or `SET` list.
