@@ -8,8 +8,8 @@ full for the marker.
 
 **Cause.** Replay took any entry of the last segment that does not verify for a torn write. Nothing said how far the journal had been synced.
 
-**Fix.** The writer puts that position into `synced.end` after each sync and before the replies. Replay marks the directory if it
-ends earlier, or if a log lacks a record. On a full disk it waits until the marker is written.
+**Fix.** The writer puts that position and its first segment into `synced.end` after each sync and before the replies. Replay marks the directory if it
+starts later or ends earlier, or if a log lacks a record. On a full disk it waits until the marker is written.
 
 **Rejected.** A valid entry after the invalid one proves nothing, since a power loss can persist a batch's blocks in any order. A
 false alarm is not harmless either: after a power loss it could hit all three acceptors. A marker inside the segment shares the fate
@@ -17,10 +17,10 @@ of a truncated or zeroed tail.
 
 **Limit.** The file is synced in the background, so after a power loss it can be about 100 ms old. Damage to entries of that time leaves
 the same bytes as a power loss before their sync. Only a second sync before each reply could tell them apart, which would double the
-disk's share of every commit. To `trust-disk`, such a disk is an outdated one. So is one that has lost its first segment, for a log
-that had no entry in any other.
+disk's share of every commit. To `trust-disk`, such a disk is an outdated one.
 
-**Cost.** One buffered write of 16 bytes for each batch, and up to ten more syncs a second. Earlier releases ignore the file.
+**Cost.** One buffered write of 24 bytes for each batch. In the background, up to ten more syncs a second and one for each
+released segment. Earlier releases ignore the file.
 
 **Tests.** `corrupt_last_segment_marks_the_directory_incomplete` and the two after it in `crates/acceptor/src/journal/tests.rs`, and
 `crates/acceptor/tests/damaged_disks.rs`.

@@ -2,8 +2,8 @@
 
 **Found by** a developer (a model), from reading the code.
 
-**Symptom.** A leader whose followers were both dead served a database's verifier for up to 500 ms. Had they elected another leader
-and replaced the password, it would have served the old one. The same held for a suspension and a deletion.
+**Symptom.** The leader and a gateway were paused, with the leader's clock stopped as on a suspended machine. Another leader replaced
+the password and then died. When the two resumed, the old password opened a session. A suspension or deletion would be missed alike.
 
 **Cause.** The read relied on the age of the last acknowledged heartbeat. An election usually takes longer than that, but a transfer of
 leadership does not, and the clock of a suspended machine may stand still.
@@ -16,4 +16,4 @@ false, and an outdated oldest snapshot is only lower. The Admin API's reads and 
 **Cost.** Two round trips between controllers for each login, without a sync.
 
 **Test.** `leader_serves_no_credentials_that_a_majority_has_not_confirmed` in `tests/recovery/nodes.rs`. It shows the unconfirmed
-answer, and not a login with a replaced password.
+answer. The login, which needs a preloaded clock, ran once on the last release and once with the fix, where it got `57P03`.

@@ -44,6 +44,18 @@ impl Directory {
         self.path.join(SYNCED_END_NAME)
     }
 
+    /// On a full disk, the release that follows matters more than a false report after a power loss.
+    pub(super) fn sync_range_file(&self) -> Result<(), JournalError> {
+        let path = self.get_synced_end_path();
+        match File::open(&path)
+            .and_then(|file| file.sync_data())
+            .add_context("sync", &path)
+        {
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result,
+        }
+    }
+
     /// Returns the sequence numbers of the segment files in ascending order.
     pub(super) fn list_segments(&self) -> Result<Vec<u64>, JournalError> {
         let mut sequences = Vec::new();

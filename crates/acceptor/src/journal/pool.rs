@@ -129,6 +129,7 @@ impl Preparer {
             match commands.recv_timeout(timeout) {
                 Ok(Command::ReplaceSpare) => self.spare_count -= 1,
                 Ok(Command::ReleaseBefore(sequence)) => {
+                    self.directory.sync_range_file()?;
                     while self.existing.start < sequence {
                         self.release_oldest()?;
                     }

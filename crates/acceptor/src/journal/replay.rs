@@ -15,7 +15,7 @@ use std::ops::Range;
 use std::path::Path;
 
 use super::format::{self, FRAME_SIZE, HEADER_SIZE, SegmentEnd, SegmentHeader};
-use super::synced_end::read_synced_end;
+use super::synced_end::{SyncedRange, read_synced_range};
 use super::{Directory, IoContext, JournalError, Position};
 
 #[derive(Debug, Default)]
@@ -29,10 +29,13 @@ impl ReplayedSegments {
         self.first_sequence..self.first_sequence + self.ends.len() as u64
     }
 
-    fn get_end(&self) -> Position {
-        (self.ends.last()).map_or_else(Position::default, |end| Position {
-            segment: self.get_range().end - 1,
-            offset: end.length,
+    fn get_synced_range(&self) -> SyncedRange {
+        (self.ends.last()).map_or_else(SyncedRange::default, |end| SyncedRange {
+            first_segment: self.first_sequence,
+            end: Position {
+                segment: self.get_range().end - 1,
+                offset: end.length,
+            },
         })
     }
 
@@ -93,15 +96,13 @@ pub fn replay_segments(
             }
         }
     }
-    let (end, synced_end) = (
-        replayed.get_end(),
-        read_synced_end(&directory.get_synced_end_path())?,
-    );
-    if synced_end.is_none_or(|synced_end| end < synced_end) {
+    let actual = replayed.get_synced_range();
+    let expected = read_synced_range(&directory.get_synced_end_path())?;
+    if expected.is_none_or(|expected| !expected.is_covered_by(&actual)) {
         tracing::error!(
-            ?end,
-            ?synced_end,
-            "the journal is corrupt at its end; its logs will recover from the cluster"
+            ?actual,
+            ?expected,
+            "the journal lacks synced entries; its logs will recover from the cluster"
         );
         directory.mark_incomplete()?;
     }

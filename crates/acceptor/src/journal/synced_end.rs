@@ -1,4 +1,4 @@
-//! Records how far the journal is synced, which tells lost entries from a torn write.
+//! Records the journal's synced range, which tells lost entries from a torn write or a released segment.
 //!
 //! The file is written after each sync of the journal and before its acknowledgements, so it never
 //! exceeds the synced entries. A background thread syncs it, so only a power loss leaves it behind.
@@ -13,57 +13,85 @@ use std::time::Duration;
 
 use bytes::{Buf, BufMut};
 
-use super::{IoContext, JournalError, Position};
+use super::{Batch, IoContext, JournalError, Position};
 
-const FILE_SIZE: usize = 16;
+const FILE_SIZE: usize = 24;
 const MIN_SYNC_INTERVAL: Duration = Duration::from_millis(100);
 
-fn encode_position(position: Position) -> [u8; FILE_SIZE] {
+#[derive(Clone, Copy, Debug, Default)]
+pub struct SyncedRange {
+    /// It is durable before an earlier segment is released.
+    pub first_segment: u64,
+    pub end: Position,
+}
+
+impl SyncedRange {
+    pub fn is_covered_by(&self, replayed: &Self) -> bool {
+        // An earlier release may have written a later segment, and released others meanwhile.
+        self.end.segment < replayed.end.segment
+            || (self.end <= replayed.end && self.first_segment >= replayed.first_segment)
+    }
+}
+
+fn encode_range(range: SyncedRange) -> [u8; FILE_SIZE] {
     let mut bytes = [0; FILE_SIZE];
     let (fields, mut checksum) = bytes.split_at_mut(FILE_SIZE - 4);
     let mut target = &mut *fields;
-    target.put_u64_le(position.segment);
-    target.put_u32_le(position.offset);
+    target.put_u64_le(range.first_segment);
+    target.put_u64_le(range.end.segment);
+    target.put_u32_le(range.end.offset);
     checksum.put_u32_le(crc32fast::hash(fields));
     bytes
 }
 
 /// Returns `None` if the file is damaged. An earlier release did not write it, and a power loss can
-/// leave a new one without contents. Both give the default position.
-pub fn read_synced_end(path: &Path) -> Result<Option<Position>, JournalError> {
+/// leave a new one without contents. Both give the default range.
+pub fn read_synced_range(path: &Path) -> Result<Option<SyncedRange>, JournalError> {
     let bytes = match fs::read(path) {
         Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
         result => result.add_context("read", path)?,
     };
     if bytes.iter().all(|byte| *byte == 0) {
-        return Ok(Some(Position::default()));
+        return Ok(Some(SyncedRange::default()));
     }
     let mut fields = &bytes[..];
-    let position = Position {
+    let first_segment = fields.try_get_u64_le().unwrap_or_default();
+    let end = Position {
         segment: fields.try_get_u64_le().unwrap_or_default(),
         offset: fields.try_get_u32_le().unwrap_or_default(),
     };
-    Ok((bytes == encode_position(position)).then_some(position))
+    let range = SyncedRange { first_segment, end };
+    Ok((bytes == encode_range(range)).then_some(range))
 }
 
 #[derive(Debug)]
 pub struct SyncedEndWriter {
     path: PathBuf,
+    first_segment: u64,
     /// The file, and the requests to the thread that syncs it.
     opened: Option<(File, SyncSender<()>)>,
 }
 
 impl SyncedEndWriter {
-    pub fn new(path: PathBuf) -> Self {
-        Self { path, opened: None }
+    pub fn new(path: PathBuf, first_segment: u64) -> Self {
+        Self {
+            path,
+            first_segment,
+            opened: None,
+        }
     }
 
-    pub fn write_position(&mut self, position: Position) -> Result<(), JournalError> {
+    pub fn record_batch(&mut self, batch: &Batch) -> Result<(), JournalError> {
+        self.first_segment = batch.release_before.unwrap_or(self.first_segment);
+        let range = SyncedRange {
+            first_segment: self.first_segment,
+            end: batch.end,
+        };
         let (file, sync_requests) = match &mut self.opened {
             Some(opened) => opened,
             opened => opened.insert(open_file(&self.path).add_context("create", &self.path)?),
         };
-        (file.write_all_at(&encode_position(position), 0)).add_context("write", &self.path)?;
+        (file.write_all_at(&encode_range(range), 0)).add_context("write", &self.path)?;
         match sync_requests.try_send(()) {
             Err(mpsc::TrySendError::Disconnected(())) => Err(JournalError::ThreadStopped),
             _ => Ok(()),

@@ -352,9 +352,11 @@ fn corrupt_last_segment_marks_the_directory_incomplete() {
             .open(get_segment_path(path, 2));
         file.unwrap().set_len(position.offset.into()).unwrap();
     }));
-    assert!(!is_complete_after_damage(|path, _| {
-        fs::remove_file(get_segment_path(path, 2)).unwrap()
-    }));
+    for sequence in [1, 2] {
+        assert!(!is_complete_after_damage(|path, _| {
+            fs::remove_file(get_segment_path(path, sequence)).unwrap()
+        }));
+    }
     assert!(!is_complete_after_damage(|path, _| {
         fs::write(path.join("synced.end"), [7; 100]).unwrap()
     }));
@@ -370,8 +372,25 @@ fn torn_write_and_earlier_release_leave_the_directory_complete() {
         fs::remove_file(path.join("synced.end")).unwrap()
     }));
     assert!(is_complete_after_damage(|path, _| {
-        fs::write(path.join("synced.end"), [0; 16]).unwrap()
+        fs::write(path.join("synced.end"), [0; 24]).unwrap()
     }));
+}
+
+#[test]
+fn released_segment_leaves_the_directory_complete() {
+    for is_earlier_release in [false, true] {
+        assert!(is_complete_after_damage(|path, _| {
+            let bytes = fs::read(path.join("synced.end")).unwrap();
+            let mut journal = TestJournal::open(path).unwrap();
+            journal.appender.release_first_segment();
+            journal.write_entry(b"4").unwrap();
+            drop(journal);
+            assert!(!get_segment_path(path, 1).exists());
+            if is_earlier_release {
+                fs::write(path.join("synced.end"), bytes).unwrap();
+            }
+        }));
+    }
 }
 
 #[test]

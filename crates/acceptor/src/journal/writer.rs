@@ -62,7 +62,7 @@ impl Writer {
                 .sync_data()
                 .add_context("sync", &segment.path)?;
         }
-        (self.synced_end.write_position(batch.end)).map_err(convert_write_error)?;
+        (self.synced_end.record_batch(batch)).map_err(convert_write_error)?;
         if let Some(sequence) = batch.release_before {
             self.pool.release_before(sequence);
         }
