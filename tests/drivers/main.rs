@@ -9,6 +9,7 @@ mod cursors;
 mod errors;
 mod migrations;
 mod outcomes;
+mod partial_results;
 mod pgbench;
 mod psql;
 mod scripts;

@@ -35,6 +35,7 @@ mod quoting;
 mod resolve;
 pub mod routines;
 pub mod schema;
+mod session_state;
 mod set_value;
 mod split;
 mod table_scan;
@@ -71,6 +72,7 @@ pub use insert::{
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use parse::estimate_tree_size;
+pub use session_state::{SESSION_PRAGMAS, may_create_session_state};
 pub use split::split_statements;
 pub use table_scan::{
     CAN_LOCK_ROW_FUNCTION, Comparison, KeyCondition, LockingClause, Operand, RowAccess, TableScan,

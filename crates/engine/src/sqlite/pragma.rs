@@ -8,18 +8,8 @@ use std::fmt::Write;
 
 use tenure_protocol::statement::PragmaSet;
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::SESSION_PRAGMAS;
 
-/// The settings that travel with a session, and their defaults. The index is the bit in a
-/// [`PragmaSet`], which crosses the network, so add new ones at the end.
-const SESSION_PRAGMAS: [(&str, bool); 7] = [
-    ("foreign_keys", true),
-    ("recursive_triggers", false),
-    ("query_only", false),
-    ("case_sensitive_like", false),
-    ("legacy_alter_table", false),
-    ("automatic_index", true),
-    ("reverse_unordered_selects", false),
-];
 const FOREIGN_KEYS_INDEX: usize = 0;
 /// `tenure_session_like` reads this one. In SQLite it would change stored expressions too.
 const CASE_SENSITIVE_LIKE_INDEX: usize = 3;

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use tenure_protocol::messages::session::{GatewayMessage, SessionCommand};
+use tenure_protocol::statement::Step;
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use super::Router;
@@ -16,9 +17,7 @@ const UNCONFIRMED_LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 impl Session {
     /// Returns whether its request may take or release a session-level lock.
     pub(super) fn may_change_advisory_locks(&self) -> bool {
-        let message = self.command.as_ref().map(|command| &command.envelope.1);
-        matches!(message, Some(GatewayMessage::Session(_, SessionCommand::Execute { request, .. }))
-            if (request.steps.iter()).any(|it| it.contains_sql("advisory_lock") || it.contains_sql("advisory_unlock")))
+        (self.command.as_ref()).is_some_and(|it| it.get_steps().iter().any(is_advisory_lock_step))
     }
 
     pub(super) fn may_have_advisory_lock(&self) -> bool {
@@ -57,4 +56,8 @@ impl Router {
             self.send_message(recipient, GatewayMessage::Session(id, command));
         }
     }
+}
+
+pub(super) fn is_advisory_lock_step(step: &Step) -> bool {
+    step.contains_sql("advisory_lock") || step.contains_sql("advisory_unlock")
 }

@@ -11,6 +11,7 @@ use tenure_protocol::{SessionId, SqlError, SqlState, WriterId};
 
 use super::attachment::Phase;
 use super::interrupts::Interrupt;
+use super::partial_results::DeliveredSteps;
 use super::timeouts::{HOLD_TIMEOUT, RESEND_DELAY, STALL_TIMEOUT, SUPERSEDED_TIMEOUT};
 use super::{Action, Delivery, Envelope, Recipient, Router};
 
@@ -32,6 +33,7 @@ pub(super) struct Command {
     submission_index: u64,
     /// The result of the steps that ran before a handoff suspended the request.
     pub earlier_result: Option<Box<Reply>>,
+    pub delivered_steps: DeliveredSteps,
     /// The writer has handed off and will still answer, so the request is a late read.
     pub is_answer_promised: bool,
     sent_at: Duration,
@@ -220,6 +222,7 @@ impl Router {
             }
             SessionResponse::Partial(mut outputs) => {
                 if let Some(command) = &mut session.command {
+                    command.delivered_steps.record_outputs(&outputs);
                     command.prepend_earlier_outputs(&mut outputs);
                     command.since = now;
                     command.deadline = command.deadline.map(|_| now + SUPERSEDED_TIMEOUT);
@@ -307,6 +310,7 @@ impl Router {
             envelope: Arc::new((WriterId::ZERO, GatewayMessage::Session(id, command))),
             submission_index: self.submission_count,
             earlier_result: None,
+            delivered_steps: DeliveredSteps::default(),
             is_answer_promised: false,
             sent_at: now,
             may_commit: false,

@@ -20,6 +20,7 @@ mod attachment;
 mod commands;
 mod failures;
 mod interrupts;
+mod partial_results;
 mod resumption;
 mod termination;
 mod timeouts;

@@ -22,6 +22,7 @@ impl Command {
             resume_step,
             transaction_image,
         } = suspension;
+        self.delivered_steps = Default::default();
         let (request, image) = self.get_request_mut();
         shorten_statement_timeout(request, run_time);
         let step_count = request.steps.len();
@@ -78,6 +79,13 @@ impl Command {
                 ..earlier.state
             },
         })
+    }
+
+    pub(super) fn get_steps(&self) -> &[Step] {
+        match &self.envelope.1 {
+            GatewayMessage::Session(_, SessionCommand::Execute { request, .. }) => &request.steps,
+            _ => &[],
+        }
     }
 
     fn get_request_mut(&mut self) -> (&mut Request, &mut Option<Bytes>) {

@@ -57,14 +57,10 @@ impl Router {
         self.close_session(id, now);
     }
 
-    /// Returns the error of the termination that waits for the session's request.
+    /// Returns the error with which the session closes if its request fails.
     pub(super) fn find_termination(&self, id: SessionId) -> Option<SqlError> {
-        self.sessions
-            .get(&id)?
-            .command
-            .as_ref()?
-            .termination
-            .clone()
+        let command = self.sessions.get(&id)?.command.as_ref()?;
+        (command.termination.clone()).or_else(|| command.find_lost_state_error())
     }
 
     /// Takes a response to a request whose session then ends with `error`.

@@ -1,0 +1,44 @@
+//! Only a request's final reply has the session's state. A partial result can confirm a change of it earlier.
+
+use tenure_protocol::statement::{Output, Step};
+use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::may_create_session_state;
+
+use super::advisory_locks::is_advisory_lock_step;
+use super::commands::Command;
+
+/// The steps of a request's latest transmission whose output has been delivered.
+#[derive(Clone, Debug, Default)]
+pub(super) struct DeliveredSteps {
+    finished_count: usize,
+    started_count: usize,
+}
+
+impl DeliveredSteps {
+    pub fn record_outputs(&mut self, outputs: &[Output]) {
+        for output in outputs {
+            self.started_count = self.finished_count + 1;
+            self.finished_count +=
+                usize::from(matches!(output, Output::Done { .. } | Output::Suspended));
+        }
+    }
+}
+
+impl Command {
+    /// Returns the error that ends the session if the request gets no final reply.
+    pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
+        let may_change_state = |step: &Step| {
+            is_advisory_lock_step(step)
+                || matches!(step, Step::Execute(execution)
+                    if str::from_utf8(&execution.sql).is_ok_and(may_create_session_state))
+        };
+        let message = "the request ended without its result after it had changed the session's \
+                       temp objects, advisory locks or PRAGMAs";
+        (self
+            .get_steps()
+            .iter()
+            .take(self.delivered_steps.started_count))
+        .any(may_change_state)
+        .then(|| SqlError::new(SqlState::CRASH_SHUTDOWN, message))
+    }
+}

@@ -1,0 +1,11 @@
+# Session state that a partial result had confirmed was lost silently
+
+- **Found by:** an independent tester of the core (a model).
+- **Symptom:** One `Query` or pipeline took an advisory lock or committed a temp table, returned over 256 KiB and then lost its writer.
+  The session stayed open. Another session got the lock, and a `DELETE` emptied the permanent table of the same name.
+- **Cause:** Only a request's final reply has the session's state, so the gateway took the session for one without any.
+- **Fix:** The gateway counts the steps whose output it has delivered. If the text of one can create such state, a request without a final
+  reply ends its session with `57P02`.
+- **Not chosen:** Sending the state with each partial result would not protect sessions before `cluster upgrade`.
+- **Cost:** A session also ends if such a step set a PRAGMA, or only tried to take a lock.
+- **Test:** `tests/drivers/partial_results.rs`.
