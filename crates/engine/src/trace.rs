@@ -53,6 +53,9 @@ pub struct Inputs {
     /// The tables whose unreserved ids it may have shown.
     #[serde(with = "FieldSince::<4>")]
     pub shown_id_tables: Vec<TableKey>,
+    /// The size of its request's unsent outputs, which decides how many rows precede an error.
+    #[serde(with = "FieldSince::<4>")]
+    pub initial_output_size: usize,
 }
 
 impl Inputs {

@@ -166,4 +166,23 @@ mod tests {
         // Its row, its range, and one entry for each lock that it has waited for.
         assert_eq!(locks.count_locks_of(second), 3);
     }
+
+    #[tokio::test]
+    async fn interrupted_wait_keeps_no_row_inside_a_range() {
+        let (locks, table) = (LockTable::default(), TableKey::new(b"item"));
+        let [holder, waiter] = [1, 2].map(|sequence| SessionId {
+            gateway: Revision(1),
+            sequence,
+        });
+        let row = LockRequest::for_own_write(LockTarget::Row(RowKey { table, rowid: 1 }));
+        let range = LockRequest::for_own_write(LockTarget::Table(table)).with_unlisted_rows(true);
+        assert!(locks.try_acquire(holder, &row));
+        let mut wait = Box::pin(locks.wait_for_lock(waiter, &row, Ticket::default()));
+        assert!(futures::poll!(&mut wait).is_pending());
+        assert!(locks.try_acquire(holder, &range));
+        locks.release_lock(holder, &row.target, row.mode);
+        assert!(futures::poll!(&mut wait).is_pending());
+        drop(wait);
+        assert!(!locks.try_acquire(waiter, &row));
+    }
 }

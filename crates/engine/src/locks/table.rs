@@ -239,6 +239,26 @@ impl LockTable {
             }
         }
 
+        /// Releases a row that was granted inside another session's range. A later request would take it
+        /// for one that has waited for that range.
+        struct RowGuard<'a>(&'a LockTable, SessionId, Option<&'a LockRequest>);
+        impl Drop for RowGuard<'_> {
+            fn drop(&mut self) {
+                if let Self(table, session, Some(request)) = *self
+                    && (table
+                        .0
+                        .borrow()
+                        .find_overlapping_target(session, request, &[]))
+                    .is_some()
+                {
+                    table.release_lock(session, &request.target, request.mode);
+                }
+            }
+        }
+
+        let is_new_row =
+            !request.is_unlisted && !self.holds_lock(session, &request.target, request.mode);
+        let mut row = RowGuard(self, session, is_new_row.then_some(request));
         let range = RangeGuard(self, session, request);
         let acquisition = async {
             // Holding the row meanwhile would delay the commit of the range's holder.
@@ -251,6 +271,7 @@ impl LockTable {
             range.set_status(Some(RangeStatus::Pending));
             self.wait_for_overlaps(session, request, ticket).await?;
             range.set_status(Some(RangeStatus::Granted));
+            row.2.take();
             Ok(())
         };
         acquisition.await.err().unwrap_or(WaitOutcome::Granted)
@@ -465,6 +486,15 @@ impl LockTable {
                 is_predicted: holder.is_predicted,
                 is_unlisted: (state.unlisted_ranges).is_granted(session, target, holder.mode),
             }));
+            // An exclusive lock that is not unlisted may be the only entry for a shared one that is.
+            if (state.unlisted_ranges).is_granted(session, target, LockMode::Shared) {
+                held_locks.push(HeldLock {
+                    target: target.clone(),
+                    mode: LockMode::Shared,
+                    is_predicted: false,
+                    is_unlisted: true,
+                });
+            }
         }
         held_locks
     }

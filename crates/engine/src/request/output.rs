@@ -19,6 +19,18 @@ pub struct OutputBuffer {
 }
 
 impl OutputBuffer {
+    /// Returns an empty buffer that fills as if it had outputs of `size` bytes.
+    pub fn with_size(size: usize) -> Self {
+        Self {
+            size,
+            ..Self::default()
+        }
+    }
+
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
     pub fn push(&mut self, output: Output) {
         self.extend_digest(&output);
         self.size += output.get_size();

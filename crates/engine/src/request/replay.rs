@@ -14,6 +14,7 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 pub(super) use tenure_sql::is_transient;
 
 use super::RunningRequest;
+use super::output::OutputBuffer;
 use super::transaction::create_conflict_error;
 use crate::OutputSink;
 use crate::pages::Snapshot;
@@ -264,7 +265,10 @@ impl RunningRequest<'_> {
         options: TraceOptions,
     ) -> (Result<(), SqlError>, Box<Footprint>) {
         let has_sent_partial = self.task.progress.has_sent_partial.get();
-        let outputs = std::mem::take(&mut self.outputs);
+        let outputs = std::mem::replace(
+            &mut self.outputs,
+            OutputBuffer::with_size(inputs.initial_output_size),
+        );
         let early_lock = std::mem::take(&mut self.early_lock);
         let options = TraceOptions {
             is_replay: true,

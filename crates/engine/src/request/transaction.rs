@@ -236,6 +236,7 @@ impl RunningRequest<'_> {
             time_zone: Some(self.task.time_zone),
             interval_style: Some(self.task.interval_style),
             locked_rows: admission.clause_inputs.locked_rows.take(),
+            initial_output_size: self.outputs.get_size(),
             ..admission.clause_inputs.clone()
         };
         let options = TraceOptions {

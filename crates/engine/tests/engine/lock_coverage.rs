@@ -561,3 +561,19 @@ async fn known_issue_large_locking_clauses_on_different_rows_do_not_deadlock() {
         "clauses without a common row deadlock"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn shared_range_after_a_failed_exclusive_one_excludes_its_rows_through_a_handoff() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 3).await;
+    let [mut holder, mut other] = fixture.connect();
+    (holder.timeouts.lock_ms, other.timeouts.lock_ms) = (1000, 1000);
+    other.query(&format_row_lock(1)).await;
+    holder.query("BEGIN;; SAVEPOINT s").await;
+    holder.expect_error(LOCK_VIEW, UNAVAILABLE).await;
+    other.query("ROLLBACK").await;
+    holder
+        .query("ROLLBACK TO s;; SELECT id FROM open_job FOR SHARE")
+        .await;
+    hand_off(&fixture, [&mut holder, &mut other]);
+    other.expect_error(&format_row_lock(2), UNAVAILABLE).await;
+}

@@ -249,3 +249,17 @@ async fn cursor_of_a_reader_outlasts_its_log() {
     fill_log(&mut client).await;
     assert_eq!(fetch_row(&mut client).await, ["20"]);
 }
+
+#[tokio::test]
+async fn query_that_fails_behind_another_result_can_be_replayed() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client] = fixture.connect();
+    client
+        .query("BEGIN;; DELETE FROM account WHERE id = 1;; SAVEPOINT s")
+        .await;
+    let sql = "SELECT zeroblob(100000);; SELECT hex(zeroblob(100))::text, 1 / (i - 1000) FROM generate_series(1, 1000) i";
+    client.expect_error(sql, SqlState::DIVISION_BY_ZERO).await;
+    client.query("ROLLBACK TO s").await;
+    hand_off(&fixture, [&mut client]);
+    client.query("COMMIT").await;
+}
