@@ -151,8 +151,18 @@ impl Router {
         }
     }
 
-    pub fn continue_request(&mut self, id: SessionId) {
+    pub fn continue_request(&mut self, id: SessionId, now: Duration) {
         self.send_to_recipient(id, SessionCommand::Continue);
+        if let Some(command) = self
+            .sessions
+            .get_mut(&id)
+            .and_then(|it| it.command.as_mut())
+        {
+            command.delivered_steps.record_consumption(now);
+            if let Some(deadline) = command.get_interrupt_deadline() {
+                self.schedule_timeout(deadline);
+            }
+        }
     }
 
     /// Records whether the session has a named statement, after a change without a request.

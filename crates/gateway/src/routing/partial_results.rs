@@ -1,30 +1,54 @@
 //! Only a request's final reply has the session's state. A partial result can confirm a change of it earlier.
 
+use std::time::Duration;
+
 use tenure_protocol::statement::{Output, Step};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::may_create_session_state;
 
 use super::advisory_locks::is_advisory_lock_step;
-use super::commands::Command;
+use super::commands::{Command, Stage};
 
 /// The steps of a request's latest transmission whose output has been delivered.
 #[derive(Clone, Debug, Default)]
 pub(super) struct DeliveredSteps {
     finished_count: usize,
     started_count: usize,
+    /// The partial results that the client has not consumed yet.
+    unconsumed_count: usize,
+    consumed_at: Duration,
 }
 
 impl DeliveredSteps {
     pub fn record_outputs(&mut self, outputs: &[Output]) {
+        self.unconsumed_count += 1;
         for output in outputs {
             self.started_count = self.finished_count + 1;
             self.finished_count +=
                 usize::from(matches!(output, Output::Done { .. } | Output::Suspended));
         }
     }
+
+    pub fn record_consumption(&mut self, now: Duration) {
+        self.unconsumed_count = self.unconsumed_count.saturating_sub(1);
+        self.consumed_at = now;
+    }
 }
 
 impl Command {
+    /// Returns since when the writer has been able to report an interrupt of `interrupted_at`. It waits for a
+    /// slow client, which must not cost that client its session.
+    pub(super) fn find_unblocked_time(&self, interrupted_at: Duration) -> Option<Duration> {
+        if !matches!(self.stage, Stage::Sent(_))
+            || self.termination.is_some()
+            || self.find_lost_state_error().is_none()
+        {
+            return Some(interrupted_at);
+        }
+        let steps = &self.delivered_steps;
+        (steps.unconsumed_count == 0).then(|| interrupted_at.max(steps.consumed_at))
+    }
+
     /// Returns the error that ends the session if the request gets no final reply.
     pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
         let may_change_state = |step: &Step| {

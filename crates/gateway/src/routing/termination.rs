@@ -72,7 +72,7 @@ impl Router {
         now: Duration,
     ) {
         match response {
-            SessionResponse::Partial(_) => self.continue_request(id),
+            SessionResponse::Partial(_) => self.continue_request(id, now),
             _ => self.terminate_session(id, error, now),
         }
     }

@@ -290,7 +290,9 @@ impl SessionHandle {
     }
 
     pub fn continue_request(&self) {
-        (self.shard).update_router(self.database, |router, _| router.continue_request(self.id));
+        (self.shard).update_router(self.database, |router, now| {
+            router.continue_request(self.id, now)
+        });
     }
 
     pub fn abandon_transaction(&self) {

@@ -4,6 +4,7 @@ mod advisory_locks;
 mod random;
 mod resumption;
 mod script;
+mod statement_timeouts;
 
 use script::{Script, create_failover_route, create_location, create_route};
 use tenure_protocol::messages::controller::ControllerError;

@@ -158,7 +158,7 @@ impl Session {
             match self.handle.wait_for_delivery().await {
                 Delivery::Partial(outputs) => {
                     add_rows(outputs);
-                    (self.handle).update_router(|it, _| it.continue_request(self.handle.id));
+                    (self.handle).update_router(|it, now| it.continue_request(self.handle.id, now));
                 }
                 Delivery::Reply(reply) => {
                     self.state = reply.state;

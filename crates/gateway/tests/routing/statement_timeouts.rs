@@ -1,0 +1,63 @@
+//! The router ends a request at its `statement_timeout` only if the writer should have answered by then.
+
+use tenure_protocol::WriterId;
+use tenure_protocol::messages::session::SessionResponse;
+use tenure_protocol::statement::{
+    Execution, Output, Request, SessionState, StateId, Step, Timeouts,
+};
+
+use crate::script::{Script, create_session_id};
+
+fn submit_with_timeout(script: &mut Script, sql: &'static str, transaction_writer: Option<u64>) {
+    let transaction = transaction_writer.map(|writer| StateId {
+        writer: WriterId(writer),
+        sequence: 1,
+    });
+    let request = Request {
+        state: SessionState {
+            transaction,
+            ..SessionState::default()
+        },
+        timeouts: Timeouts {
+            statement_ms: 200,
+            ..Timeouts::default()
+        },
+        steps: vec![Step::Execute(Execution::new(sql.into()))],
+    };
+    (script.router).submit_request(create_session_id(1), request, false, false, script.now);
+}
+
+fn assert_fails_after(script: &mut Script, delay_ms: u64, sqlstate: &str) {
+    let actions = script.advance_ms(delay_ms - 1);
+    assert!(!actions.contains(sqlstate), "{actions}");
+    let actions = script.advance_ms(1);
+    assert!(actions.contains(sqlstate), "{actions}");
+}
+
+#[test]
+fn moved_transaction_has_time_for_its_rebuild() {
+    for (transaction_writer, delay_ms) in [(2, 1200), (1, 10_200)] {
+        let mut script = Script::with_sessions(1);
+        script.serve_term(2, 2);
+        submit_with_timeout(&mut script, "SELECT 1", Some(transaction_writer));
+        assert_fails_after(&mut script, delay_ms, "57014");
+    }
+}
+
+#[test]
+fn slow_reader_keeps_the_lock_that_a_partial_result_confirmed() {
+    let mut script = Script::with_sessions(1);
+    submit_with_timeout(&mut script, "SELECT pg_advisory_lock(1)", None);
+    script.advance_ms(0);
+    script.send_response(
+        1,
+        1,
+        SessionResponse::Partial(vec![Output::Done { row_count: 1 }]),
+    );
+    let actions = script.advance_ms(30_000);
+    assert!(!actions.contains("57P02"), "{actions}");
+    script
+        .router
+        .continue_request(create_session_id(1), script.now);
+    assert_fails_after(&mut script, 1000, "57P02");
+}
