@@ -8,7 +8,7 @@ use tenure_protocol::statement::{Column, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 
 use crate::advisory::AdvisoryCall;
-use crate::catalog::adapt_client_query;
+use crate::catalog::{adapt_client_query, check_settings_query};
 use crate::copy::{CopyTarget, build_statement};
 use crate::cursor::Cursor;
 use crate::datetime::ClockLiteral;
@@ -231,6 +231,14 @@ pub(crate) fn translate_data_statement(
             })?);
     }
     let statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
+    if resolver
+        .sources
+        .iter()
+        .any(|it| it.relation.name == "pg_settings")
+        && schema.find_relation(None, "pg_settings")?.is_none()
+    {
+        check_settings_query(sql)?;
+    }
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;
     resolver.parameter_casts.sort_by_key(|cast| cast.index);
     let columns = match statement {

@@ -33,3 +33,31 @@ CREATE TABLE t (a int PRIMARY KEY);
 SELECT pg_get_indexdef('t_pkey'::regclass, 0, true);
 -- refused
 SELECT pg_get_indexdef('t_pkey'::regclass, 1, true);
+
+-- Only a table in pg_temp is temporary.
+CREATE SCHEMA catalog_app;
+CREATE TABLE catalog_app.orders (id serial PRIMARY KEY);
+CREATE TEMP TABLE drafts (id int);
+SELECT relname, relpersistence FROM pg_class WHERE relname IN ('orders', 'orders_pkey', 'orders_id_seq', 'drafts');
+SELECT table_name::text, table_type::text FROM information_schema.tables WHERE table_name IN ('orders', 'drafts');
+DROP SCHEMA catalog_app CASCADE;
+
+-- Constant defaults and checks have PostgreSQL's spelling.
+CREATE TABLE t (id serial PRIMARY KEY, a float8 DEFAULT 1.0e-05, b numeric DEFAULT .5, c int DEFAULT -1, d bigint DEFAULT 3000000000,
+    e interval DEFAULT '1 hour', f date DEFAULT 'epoch', g boolean DEFAULT 'no'::boolean, h timestamptz DEFAULT '2024-05-06',
+    i jsonb DEFAULT '{"a":1}', j time DEFAULT '7:08', k bytea DEFAULT 'ab', l varchar(9) DEFAULT 'x'::varchar, m numeric(5, 2) DEFAULT -1.5,
+    n char(3) DEFAULT 'a', CONSTRAINT positive CHECK (id > 0));
+ALTER TABLE t ADD CONSTRAINT bounded CHECK ((c > 5) OR (c < 100)) NOT VALID;
+SELECT column_name::text, column_default::text, datetime_precision::int FROM information_schema.columns WHERE table_name = 't';
+SET IntervalStyle = iso_8601;
+SET TIME ZONE 'Asia/Tokyo';
+SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 't'::regclass;
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 't'::regclass;
+SELECT pg_get_constraintdef(oid, true) FROM pg_constraint WHERE conname = 'positive';
+SELECT typcategory FROM pg_type WHERE typname = 'interval';
+ALTER TABLE t_id_seq RENAME TO u_id_seq;
+SELECT pg_get_serial_sequence('t', 'id');
+SELECT 'missing'::regclass;
+SELECT setting FROM pg_settings WHERE name = 'max_index_keys';
+-- refused
+SELECT setting FROM pg_settings WHERE name = 'TimeZone';

@@ -108,3 +108,9 @@ SELECT '6' = j [n] FROM t;
 SELECT (ARRAY[7, 8]) [ n + 1 ] FROM t;
 -- may be refused
 UPDATE t SET n = 0 RETURNING t.j [n];
+
+-- A subquery can start with a term in parentheses, and an interval literal can have a precision.
+SELECT ((SELECT 2) UNION (SELECT 1) ORDER BY 1 LIMIT 1), ((SELECT 1) + (SELECT 2)), (((SELECT 3)) EXCEPT SELECT 4);
+SELECT 2 = ANY ((SELECT 1) UNION (SELECT 2)), 2 <> ALL ((SELECT 1) UNION (SELECT 2));
+-- refused
+SELECT interval(0) '1.6 seconds';

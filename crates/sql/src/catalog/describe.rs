@@ -5,13 +5,13 @@ use std::borrow::Cow;
 use serde_json::{Value as Json, json};
 use tenure_protocol::SqlError;
 
-use crate::codec::format_value;
+use crate::codec::{format_text, format_value};
 use crate::cursor::Cursor;
-use crate::environment::Environment;
+use crate::environment::{Environment, NoEnvironment};
 use crate::functions::FunctionResult;
-use crate::lexer::{Kind, Lexer};
-use crate::quoting::{decode_string, quote_string};
-use crate::routines::{CastContext, convert_literal};
+use crate::lexer::{Kind, Lexer, Token};
+use crate::quoting::{decode_string, quote_string, unquote_text};
+use crate::routines::{CastContext, convert_literal, parse_number_literal};
 use crate::schema::definition::{
     ColumnDefinition, ConstraintKind, Identity, IndexDefinition, IndexKey, KeyKind, KeyOperand,
     PROVISIONAL_KEY_NAME, TableDefinition, ViewDefinition, format_name, join_items,
@@ -64,6 +64,7 @@ pub(crate) fn describe_relation(
             "modifier": column.data_type.get_modifier(),
             "is_not_null": column.not_null.is_some() || rowid_index == Some(index),
             "default": describe_default(&table, column),
+            "default_value": find_session_dependent_default(column),
             "identity": match column.identity {
                 Some(Identity::Always) => "a",
                 Some(Identity::ByDefault | Identity::Rowid) => "d",
@@ -104,37 +105,69 @@ fn describe_default(table: &TableDefinition, column: &ColumnDefinition) -> Optio
         .or(column.generated.as_ref())?
         .get_display_text();
     // ORMs parse a constant, and expect PostgreSQL's spelling.
-    let tokens = Vec::from_iter(Lexer::new(text).filter(|token| !token.is_any(&["(", ")"])));
-    let value = match tokens[..] {
-        [token] if token.matches_text("NULL") && column.default.is_some() => return None,
-        [token] if token.is_any(&["TRUE", "FALSE"]) || token.kind == Kind::Number => {
+    let mut tokens = Lexer::new(text).filter(|token| !token.is_any(&["(", ")"]));
+    if column.default.is_some() && tokens.all(|token| token.matches_text("NULL")) {
+        return None;
+    }
+    Some(
+        format_constant(text, column.data_type.without_modifier())
+            .unwrap_or_else(|| text.to_owned()),
+    )
+}
+
+/// Returns PostgreSQL's spelling of `source` if that is a constant for a column of `column_type`.
+fn format_constant(source: &str, column_type: Type) -> Option<String> {
+    let tokens = Vec::from_iter(Lexer::new(source).filter(|token| !token.is_any(&["(", ")"])));
+    let has_column_type = |cast: &Token<'_>| {
+        let mut cursor = Cursor::new(&source[cast.start..]);
+        cursor.accept("::")
+            && cursor
+                .take_type()
+                .is_ok_and(|it| it == column_type.get_oid())
+            && cursor.peek().is_none()
+    };
+    let (data_type, value) = match &tokens[..] {
+        [token] if token.is_any(&["TRUE", "FALSE"]) => {
             return Some(token.text.to_ascii_lowercase());
         }
-        [token]
-            if token.is_string()
-                && let Ok(value) = decode_string(&token) =>
-        {
-            value
+        [number] if number.kind == Kind::Number => parse_number_literal(number.text).ok()?,
+        [sign, number] if sign.text == "-" && number.kind == Kind::Number => {
+            parse_number_literal(&format!("-{}", number.text)).ok()?
         }
-        _ => return Some(text.to_owned()),
+        [string, rest @ ..] if string.is_string() && rest.first().is_none_or(has_column_type) => {
+            let text = decode_string(string).ok()?;
+            match convert_literal(&text, column_type, CastContext::Implicit) {
+                Ok(Some(value)) => (column_type, value),
+                _ => return Some(format!("{}::{column_type}", quote_string(&text))),
+            }
+        }
+        _ => return None,
     };
     // PostgreSQL omits the quotes and the cast if the constant has its type without them.
-    let data_type = column.data_type.without_modifier();
-    Some(
-        match (
-            data_type,
-            convert_literal(&value, data_type, CastContext::Implicit),
-        ) {
-            (Type::Bool, Ok(Some(Value::Integer(flag)))) => (flag != 0).to_string(),
-            (Type::Int4, Ok(Some(Value::Integer(number @ 0..)))) => number.to_string(),
-            (Type::NUMERIC, Ok(Some(Value::Text(number))))
-                if number.contains('.') && !number.starts_with('-') =>
-            {
-                number.into()
-            }
-            _ => format!("{}::{data_type}", quote_string(&value)),
-        },
-    )
+    Some(match (data_type, value) {
+        (Type::Bool, Value::Integer(flag)) => (flag != 0).to_string(),
+        (Type::Char(_), Value::Text(text)) => format!("{}::bpchar", quote_string(&text)),
+        (Type::Int4, Value::Integer(number @ 0..)) => number.to_string(),
+        (Type::NUMERIC, Value::Text(number))
+            if number.contains('.') && !number.starts_with('-') =>
+        {
+            number.into()
+        }
+        (_, value) => format!(
+            "{}::{data_type}",
+            quote_string(&format_text(&value, data_type, &NoEnvironment).ok()?)
+        ),
+    })
+}
+
+/// Returns the stored form of a constant default whose text depends on `TimeZone` or `IntervalStyle`.
+fn find_session_dependent_default(column: &ColumnDefinition) -> Option<String> {
+    let mut cursor = Cursor::for_stored(&column.default.as_ref()?.sql);
+    let literal = cursor.take_if(|it| it.kind == Kind::String).ok()?;
+    (cursor.peek().is_none()
+        && !column.is_legacy
+        && matches!(column.data_type, Type::Interval | Type::Timestamptz(_)))
+    .then(|| unquote_text(literal.text).into_owned())
 }
 
 /// Describes the checks and the foreign keys of a table.

@@ -18,6 +18,7 @@ pub(crate) use self::describe::{
     describe_constraints, describe_indexes, describe_relation, fold_name,
 };
 pub(crate) use self::description_cache::describe_once;
+use crate::errors::create_unsupported_error;
 use crate::lexer::Lexer;
 use crate::schema::definition::{Parser, join_items, join_names};
 use crate::schema::{Column, Namespace, Relation, RelationKind};
@@ -31,7 +32,8 @@ pub(crate) const OWNER_NAME: &str = "tenure";
 /// The functions that read the catalog, each with its result type, its relation and its key. The relation
 /// has the columns `tenure_key` and `tenure_value`, which cannot hide a column of the calling query.
 #[rustfmt::skip]
-const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 9] = [
+const LOOKUP_FUNCTIONS: [(&str, Type, &str, &str); 10] = [
+    ("tenure_verbose_constraintdef", Type::Text, "tenure_verbose_definitions", "$1"),
     ("pg_get_constraintdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_indexdef", Type::Text, "tenure_definitions", "$1"),
     ("pg_get_triggerdef", Type::Text, "tenure_definitions", "$1"),
@@ -176,4 +178,20 @@ pub(crate) fn find_function(name: &str) -> Option<CatalogFunction> {
         _ => sql,
     };
     Some(CatalogFunction { result_type, sql })
+}
+
+/// Fails unless `sql`, which reads `pg_settings`, asks for one of its rows. The gateway holds the other parameters.
+pub(crate) fn check_settings_query(sql: &str) -> Result<(), SqlError> {
+    let tokens = Vec::from_iter(Lexer::new(sql));
+    let is_known = tokens.array_windows().any(|[operator, name]| {
+        operator.text == "="
+            && name.is_any(&["'max_index_keys'", "'default_transaction_isolation'"])
+    });
+    match is_known {
+        true => Ok(()),
+        false => Err(create_unsupported_error(
+            "this query on pg_settings",
+            "Use SHOW.",
+        )),
+    }
 }

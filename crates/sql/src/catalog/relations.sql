@@ -37,7 +37,9 @@ tenure_descriptions AS (
 tenure_columns AS (
   SELECT t.oid AS table_oid, t.name AS table_name, t.namespace, c.key + 1 AS number,
     c.value ->> 'name' AS name, c.value ->> 'type' AS type_oid, c.value ->> 'modifier' AS modifier,
-    c.value ->> 'is_not_null' IS 1 AS is_not_null, c.value ->> 'default' AS default_sql,
+    c.value ->> 'is_not_null' IS 1 AS is_not_null,
+    iif(c.value ->> 'default_value' IS NULL, c.value ->> 'default',
+      quote(pg_cast_local(c.value ->> 'default_value', c.value ->> 'type', 25, -1, 1)) || '::' || format_type(c.value ->> 'type')) AS default_sql,
     ifnull(c.value ->> 'identity', '') AS identity, c.value ->> 'is_generated' IS 1 AS is_generated
   FROM tenure_descriptions t, json_each(t.columns) c
   UNION ALL
@@ -141,6 +143,14 @@ tenure_definitions AS (
   FROM tenure_constraints c
 );
 
+-- Without its argument `pretty`, pg_get_constraintdef puts a check's operator in parentheses.
+tenure_verbose_definitions AS (
+  SELECT tenure_key, iif(tenure_value GLOB 'CHECK (*[ <>=~]*)*',
+    'CHECK (' || substr(rtrim(tenure_value, ' NOTVALID'), 7) || ')' || iif(tenure_value GLOB '*D', ' NOT VALID', ''),
+    tenure_value) AS tenure_value
+  FROM tenure_definitions
+);
+
 pg_am(oid oid, amname name) AS (VALUES (2, 'heap'), (403, 'btree'));
 
 pg_class(
@@ -151,7 +161,7 @@ pg_class(
   reloptions text[], relacl aclitem[]
 ) AS (
   SELECT r.oid, r.name, r.namespace, r.kind, 10, CASE r.kind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END,
-    iif(r.namespace = 2200, 'p', 't'), ifnull(c.check_count, 0),
+    iif(r.namespace = 2201, 't', 'p'), ifnull(c.check_count, 0),
     r.oid IN (SELECT table_oid FROM tenure_indexes),
     -- psql lists foreign keys only for a table with triggers, which implement them in PostgreSQL.
     r.kind IN ('r', 'v'),
@@ -174,6 +184,7 @@ pg_type(
     SELECT oid, name, size, CASE
         WHEN name = 'bool' THEN 'B'
         WHEN name = 'int2vector' THEN 'A'
+        WHEN name = 'interval' THEN 'T'
         WHEN name IN ('char', 'pg_node_tree') THEN 'Z'
         WHEN name IN ('text', 'name', 'bpchar', 'varchar') THEN 'S'
         WHEN name = 'date' OR name GLOB 'time*' THEN 'D'
@@ -269,7 +280,7 @@ pg_opclass(oid oid, opcname name, opcdefault bool) AS (SELECT 0, '', true WHERE 
 
 pg_enum(oid oid, enumtypid oid, enumsortorder float4, enumlabel name) AS (SELECT 0, 0, 0.0, '' WHERE false);
 
-pg_settings(name text, setting text) AS (VALUES ('max_index_keys', '32'));
+pg_settings(name text, setting text) AS (VALUES ('max_index_keys', '32'), ('default_transaction_isolation', 'serializable'));
 
 pg_description(objoid oid, classoid oid, objsubid int4, description text) AS (
   SELECT 0, 0, 0, '' WHERE false
@@ -318,7 +329,7 @@ information_schema_key_column_usage(
 
 information_schema_tables(table_catalog name, table_schema name, table_name name, table_type varchar) AS (
   SELECT current_database(), n.nspname, o.name,
-    CASE WHEN o.type = 'view' THEN 'VIEW' WHEN o.namespace = 2200 THEN 'BASE TABLE' ELSE 'LOCAL TEMPORARY' END
+    CASE WHEN o.type = 'view' THEN 'VIEW' WHEN o.namespace <> 2201 THEN 'BASE TABLE' ELSE 'LOCAL TEMPORARY' END
   FROM tenure_objects o JOIN pg_namespace n ON n.oid = o.namespace WHERE o.type IN ('table', 'view')
 );
 
@@ -334,7 +345,7 @@ information_schema_columns(
     CASE WHEN t.name GLOB 'int?' THEN 8 * t.size WHEN t.name GLOB 'float?' THEN iif(t.size = 4, 24, 53)
       WHEN t.name = 'numeric' AND modifier >= 0 THEN modifier >> 16 END,
     CASE WHEN t.name GLOB 'int?' THEN 0 WHEN t.name = 'numeric' AND modifier >= 0 THEN (modifier - 4) & 65535 END,
-    CASE WHEN t.name = 'date' THEN 0 WHEN t.name GLOB 'time*' THEN iif(modifier < 0, 6, modifier) END,
+    CASE WHEN t.name = 'date' THEN 0 WHEN t.name GLOB 'time*' OR t.name = 'interval' THEN iif(modifier < 0, 6, modifier) END,
     iif(c.identity = '', 'NO', 'YES'), iif(c.is_generated, 'ALWAYS', 'NEVER')
   FROM tenure_columns c JOIN pg_namespace n ON n.oid = c.namespace
     LEFT JOIN tenure_types t ON t.oid = c.type_oid

@@ -12,7 +12,7 @@ use super::table::TableEditor;
 use super::take_change;
 use crate::errors::create_unsupported_error;
 use crate::schema::definition::{Parser, Placeholder, QualifiedName, SequenceOptions};
-use crate::schema::{Namespace, StoredSequence, split_stored_name};
+use crate::schema::{Namespace, StoredObject, StoredSequence, split_stored_name};
 
 const OTHER_CHANGE: &str = "this form of ALTER SEQUENCE";
 
@@ -63,9 +63,7 @@ pub(super) fn alter_sequence(
     match (change?, column) {
         (SequenceChange::Owner, _) => Ok(()),
         (SequenceChange::Name(new_name), Some(column)) => {
-            let mut editor = TableEditor::open(script, &object)?;
-            editor.set_sequence_name(editor.get_column_index(&column.name)?, new_name)?;
-            editor.finish()
+            rename_sequence(script, &object, &column.name, new_name)
         }
         (SequenceChange::Options(options), Some(column)) => {
             let mut editor = TableEditor::open(script, &object)?;
@@ -78,6 +76,17 @@ pub(super) fn alter_sequence(
         }
         _ => Err(create_sequence_error(OTHER_CHANGE)),
     }
+}
+
+pub(super) fn rename_sequence(
+    script: &mut Script<'_>,
+    table: &StoredObject,
+    column_name: &str,
+    new_name: String,
+) -> Result<(), SqlError> {
+    let mut editor = TableEditor::open(script, table)?;
+    editor.set_sequence_name(editor.get_column_index(column_name)?, new_name)?;
+    editor.finish()
 }
 
 fn take_sequence_change(

@@ -169,6 +169,9 @@ impl Dialect for UnionDialect {
             (Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_), _) => {
                 return Some(parser.parse_value().map(Expr::Value));
             }
+            (Token::LParen, _) if starts_set_operation(parser) => {
+                return Some(parser.parse_query().map(Expr::Subquery));
+            }
             (Token::Word(word), Token::LParen) if word.keyword == Keyword::VALUES => {
                 return Some(parser.parse_query().map(Expr::Subquery));
             }
@@ -242,6 +245,27 @@ impl Dialect for UnionDialect {
             Ok(DataType::Varchar(parser.parse_optional_character_length()?))
         })
     }
+}
+
+/// Returns whether `parser` is at the second parenthesis of `((query) UNION`, which `sqlparser` takes for an operand.
+fn starts_set_operation(parser: &Parser<'_>) -> bool {
+    if parser.get_current_token().token != Token::LParen {
+        return false;
+    }
+    let (mut index, mut depth) = (parser.index() + 1, 1);
+    while depth > 0 {
+        match parser.token_at(index).token {
+            Token::LParen => depth += 1,
+            Token::RParen => depth -= 1,
+            Token::EOF => return false,
+            _ => {}
+        }
+        index += 1;
+    }
+    matches!(
+        super::gaps::get_keyword(parser.token_at(index)),
+        Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT
+    )
 }
 
 /// Returns whether both dialects reserve `keyword`, which `sqlparser` would accept as a column.

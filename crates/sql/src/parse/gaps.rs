@@ -18,6 +18,19 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
     let end = tokens.len();
     match (&tokens[end - 1].token, get_last_keywords(tokens)) {
         (Token::Comma, _) => join_locked_tables(tokens),
+        // `sqlparser` discards the precision in `interval(0) '1.6'`, but not in a cast.
+        (Token::SingleQuotedString(_), _)
+            if end >= 5
+                && get_keyword(&tokens[end - 5]) == Keyword::INTERVAL
+                && tokens[end - 4].token == Token::LParen
+                && tokens[end - 2].token == Token::RParen =>
+        {
+            tokens[end - 5..].rotate_right(1);
+            tokens.insert(
+                end - 4,
+                TokenWithSpan::new(Token::DoubleColon, tokens[end - 5].span),
+            );
+        }
         (Token::RParen, _) => move_frame_exclusion(tokens),
         (_, [_, _, ROW | ROWS, ONLY]) => replace_fetch_clause(tokens),
         (_, [FOR, NO, KEY, UPDATE]) => drop(tokens.drain(end - 3..end - 1)),

@@ -144,7 +144,18 @@ impl Resolver<'_> {
             let feature = "a catalog function or regclass under an empty search_path";
             return refuse(feature, "Run RESET search_path first.");
         }
-        if let Some(function) = catalog::find_function(name).filter(|_| !arguments.is_empty()) {
+        let is_verbose = name == "pg_get_constraintdef"
+            && arguments
+                .get(1)
+                .is_none_or(|it| it.as_constant() == Some(&Value::Integer(0)));
+        let lookup_name = if is_verbose {
+            "tenure_verbose_constraintdef"
+        } else {
+            name
+        };
+        if let Some(mut function) =
+            catalog::find_function(lookup_name).filter(|_| !arguments.is_empty())
+        {
             let key = arguments.remove(0);
             let key = match name {
                 "pg_get_serial_sequence" if let Some(column) = arguments.pop() => {
@@ -163,6 +174,13 @@ impl Resolver<'_> {
                 "regclass" | "to_regclass" => self.apply_default_type(key)?,
                 _ => self.coerce_expression(key, Type::Oid)?,
             };
+            if name == "regclass" {
+                // Clients also name catalogs that Tenure lacks.
+                function.sql = format!(
+                    "ifnull({}, iif($1 NOT GLOB '*pg_*', pg_raise('42P01', 'relation \"' || $1 || '\" does not exist'), NULL))",
+                    function.sql
+                );
+            }
             self.charge_work(function.sql.len())?;
             return Ok(Expression::new(
                 ExpressionKind::Stored(function.sql.into()),

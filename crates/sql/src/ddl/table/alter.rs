@@ -12,6 +12,7 @@ use crate::ddl::dependencies::describe_constraint;
 use crate::ddl::drop::accept_cascade;
 use crate::ddl::names::{find_object, skip_owner};
 use crate::ddl::script::Script;
+use crate::ddl::sequence::rename_sequence;
 use crate::ddl::take_change;
 use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
@@ -100,6 +101,18 @@ pub(in crate::ddl) fn alter_table(
             || script.schema.find_sequence(&name)?.is_some())
     {
         return Ok(());
+    }
+    // ActiveRecord renames a sequence with this statement.
+    if let Ok(TableChange::Name(new_name)) = &change
+        && let Some(sequence) = script.schema.find_sequence(&name)?
+        && let Some(column) = &sequence.column
+    {
+        return rename_sequence(
+            script,
+            &sequence.object,
+            &column.name,
+            new_name.text.clone(),
+        );
     }
     let Some(table) = find_object(script.schema, ObjectKind::Table, &name, is_optional)? else {
         return Ok(());
