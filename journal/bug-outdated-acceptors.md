@@ -9,7 +9,7 @@ commits that only those had, and reports nothing.
 
 **Fix.** After a failover, the writer also asks each of its page servers how much of the log it has, and waits with a notice while one has more.
 
-**Cost.** A failover makes the second page server load the database, and waits up to 500 ms for one that has just become silent.
+**Cost.** A failover makes the second page server load the database, and waits up to 1 s for a silent one.
 
 **Why the rest has no fix.** Let A and B acknowledge record 2 while C has only record 1. Then the writer dies, and A and B return to
 their state before record 2. Every surviving node and disk is now as it would be if record 2 had never been sent and all had lost

@@ -28,7 +28,9 @@ const MIN_HEDGE_DELAY: Duration = Duration::from_millis(20);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(1);
 const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a failover waits for a page server to say how much of the log it has.
-const LOG_END_TIMEOUT: Duration = Duration::from_millis(500);
+const LOG_END_TIMEOUT: Duration = Duration::from_secs(1);
+/// It does not ask one that has ignored pings for this long, as when it shared the lost writer's host.
+const MAX_PEER_SILENCE: Duration = Duration::from_millis(500);
 /// A read is repeated for this long before its statement fails.
 const READ_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -142,7 +144,7 @@ impl PageClient {
         };
         let peers = writer.get_page_servers().into_iter();
         let reachable_peers =
-            peers.filter(|peer| self.links.get_silence(&peer.id) < LOG_END_TIMEOUT);
+            peers.filter(|peer| self.links.get_silence(&peer.id) < MAX_PEER_SILENCE);
         try_join_all(reachable_peers.map(&check_peer))
             .await
             .map(drop)
