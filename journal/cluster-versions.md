@@ -21,8 +21,7 @@ Only the chosen options were built.
 | A node that is down | It counts with its last build | Ignoring it would lock out an acceptor that a recovery needs |
 
 The check of the nodes' builds is inside `apply`, so Raft orders it with registrations. A gateway that replaces its
-process does not register, and probes report its build instead. A rollback of that kind can still race with a raise.
-The gateway then keeps the older version on its connections, and has to be replaced again.
+process does not register, and probes report its build instead. So the leader [keeps it apart from a raise](bug-gateway-rollback-races-upgrade.md).
 
 ## The old build in tests
 

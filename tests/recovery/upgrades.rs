@@ -262,3 +262,22 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     while rows.next().await.unwrap().is_ok() {}
     wait_for_build(cluster, "gateway-1", NEW_BUILD).await;
 }
+
+#[tokio::test]
+async fn a_gateways_rollback_and_an_upgrade_do_not_both_succeed() {
+    let cluster = &start_old_cluster(&["--compute", "small=2"]).await;
+    for node in &cluster.manifest.nodes {
+        switch_build(cluster, &node.id, NEW_BUILD).await;
+    }
+    install_build(cluster, OLD_BUILD);
+    let send_request = |path| cluster.post(path, serde_json::json!({}));
+    let (rollback, upgrade) = tokio::join!(
+        send_request("/v1/nodes/gateway-1/replace"),
+        send_request("/v1/cluster/upgrade")
+    );
+    assert_ne!([rollback.status, upgrade.status], [200, 200]);
+    Ledger::create(cluster, "tenant")
+        .await
+        .assert_complete(cluster)
+        .await;
+}

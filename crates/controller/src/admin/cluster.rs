@@ -52,6 +52,7 @@ pub(super) async fn upgrade_cluster(
     State(controller): State<Arc<Controller>>,
     JsonBody(body): JsonBody<UpgradeBody>,
 ) -> ApiResult<Json<ClusterView>> {
+    let _guard = controller.build_lock.write().await;
     controller.confirm_leadership().await?;
     let newest = controller.read_catalog(|catalog| iter_newest_versions(catalog).max());
     let version = body.version.or(newest);

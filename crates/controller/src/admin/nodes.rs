@@ -87,6 +87,7 @@ pub(super) async fn replace_process(
     State(controller): State<Arc<Controller>>,
     Path(id): Path<NodeId>,
 ) -> ApiResult<Json<Value>> {
+    let _guard = controller.build_lock.read().await;
     controller.confirm_leadership().await?;
     controller.admit_call()?;
     let node = find_node(&controller, &id)?;

@@ -58,6 +58,8 @@ pub(crate) struct Controller {
     pub refusals: refusals::Refusals,
     /// Held by the restore that is running.
     pub restore_lock: tokio::sync::Mutex<()>,
+    /// Shared by gateway replacements, which change a build without a registration. An upgrade excludes them.
+    pub build_lock: tokio::sync::RwLock<()>,
     /// The most recent first.
     validated_ids: Mutex<Vec<DatabaseId>>,
     process_nonce: u64,
@@ -89,6 +91,7 @@ impl Controller {
             acceptors_per_database: options.acceptors_per_database.into(),
             refusals: refusals::Refusals::default(),
             restore_lock: tokio::sync::Mutex::default(),
+            build_lock: tokio::sync::RwLock::default(),
             validated_ids: Mutex::default(),
             process_nonce: rand::random(),
             started_at: Instant::now(),
