@@ -21,9 +21,28 @@ pub const PATCHES: &[(&str, &str)] = &[
     ("u32 combinedFlags;", "$0 recordUninterruptibleWork(16);"),
     (
         "if( pExpr->y.pWin==pWin ){",
-        "recordUninterruptibleWork(16); $0",
+        "recordUninterruptibleWork(16); if( pParse->nErr || pExpr->y.pWin==pWin ){",
     ),
-    // So do the passes over a parse tree, and freeing it during a compilation or a statement.
+    // The searches of window calls, aggregates and `WHERE` terms end once the compilation has failed.
+    (
+        "static int selectWindowRewriteExprCb(Walker *pWalker, Expr *pExpr){",
+        "$0 sqlite3ProgressCheck(pWalker->pParse);",
+    ),
+    (
+        "for(i=0; i<p->pSub->nExpr; i++){",
+        "for(i=0; pParse->nErr==0 && i<p->pSub->nExpr; i++){",
+    ),
+    ("pArgs = pWin->pOwner->x.pList;", "if( pParse->nErr ) break; $0"),
+    (
+        "if( NEVER(pItem->pFExpr==pExpr) ) break;",
+        "$0 sqlite3ProgressCheck(pParse); if( pParse->nErr ) break;",
+    ),
+    (
+        "assert( (pTerm->eOperator & (WO_OR|WO_AND))==0 || pTerm->leftCursor<0 );",
+        "$0 if( k%64==63 ) recordUninterruptibleWork(1024);",
+    ),
+    ("if( pNew->u.btree.nEq>3 ){", "{"),
+    // The passes over a parse tree yield, and so does freeing it during a compilation or a statement.
     (
         "rc = pWalker->xExprCallback(pWalker, pExpr);",
         "recordUninterruptibleWork(64); $0",
@@ -199,6 +218,47 @@ pub const PATCHES: &[(&str, &str)] = &[
     (
         "Fts5LookaheadReader *pPos = &a[i].reader;",
         "$0 if( (rc = recordWork(16))!=SQLITE_OK ) goto ismatch_out;",
+    ),
+    // Its table of pending terms holds all those of one document. Clearing it may be part of a rollback,
+    // so only sorting and growing it yield.
+    (
+        "char *zKey1 = fts5EntryKey(p1);",
+        "$0 recordUninterruptibleWork(64);",
+    ),
+    (
+        "apOld[i] = p->pHashNext;",
+        "$0 recordUninterruptibleWork(64);",
+    ),
+    // `secure-delete` looks for the index entry of a leaf by a term of that leaf, and scans only if that fails.
+    (
+        "static void fts5SecureDeleteIdxEntry(",
+        "#define MATCH_LEAF(segment, page, key) \\\n\
+         \" WHERE segid=\" segment \" AND term=coalesce(\
+         (SELECT CASE pgno/2 WHEN \" page \" THEN term END FROM '%q'.'%q_idx' \
+         WHERE segid=\" segment \" AND term<=\" key \" ORDER BY term DESC LIMIT 1), \
+         (SELECT term FROM '%q'.'%q_idx' WHERE segid=\" segment \" AND pgno/2=\" page \"))\", \
+         p->pConfig->zDb, p->pConfig->zName, p->pConfig->zDb, p->pConfig->zName\n\
+         $0 const Fts5Buffer *term,",
+    ),
+    (
+        "_idx' WHERE (segid, (pgno/2)) = (?1, ?2)\"",
+        "_idx'\" MATCH_LEAF(\"?1\", \"?2\", \"?3\")",
+    ),
+    (
+        "\"WHERE (segid, (pgno/2)) = (?2, ?3)\"",
+        "MATCH_LEAF(\"?2\", \"?3\", \"?1\")",
+    ),
+    (
+        "sqlite3_step(p->pDeleteFromIdx);",
+        "sqlite3_bind_blob(p->pDeleteFromIdx, 3, term->p, term->n, SQLITE_TRANSIENT); $0",
+    ),
+    (
+        "fts5SecureDeleteIdxEntry(p, iSegid, pSeg->iTermLeafPgno);",
+        "fts5SecureDeleteIdxEntry(&pSeg->term, p, iSegid, pSeg->iTermLeafPgno);",
+    ),
+    (
+        "fts5SecureDeleteIdxEntry(p, iSegid, pSeg->iLeafPgno);",
+        "fts5SecureDeleteIdxEntry(&pSeg->term, p, iSegid, pSeg->iLeafPgno);",
     ),
     // The characters of `tokenchars` and `separators` are sorted once, instead of by insertion.
     (

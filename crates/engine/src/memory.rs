@@ -3,7 +3,8 @@
 //! There are two budgets. Page caches share one and shrink to stay within it. Everything else that
 //! grows with a client's statements shares the other, and a statement that would exceed it fails.
 //! The last quarter of that budget is kept for databases that use little, so the refusal hits the
-//! databases that caused it.
+//! databases that caused it. Plans have an allowance beyond that budget, because an allocation cannot
+//! evict those of its own connection or of another thread.
 
 use std::rc::Rc;
 use std::sync::Arc;
@@ -20,11 +21,15 @@ const UNIT_SIZE: usize = 64 << 10;
 /// Buffers of a request or a result that are smaller are not worth a [`Reservation`].
 pub(crate) const MIN_RESERVED_SIZE: usize = 64 << 10;
 const MAX_LIGHT_USE_BYTES: usize = 4 << 20;
+/// Plans may take this fraction of a limit without counting against it.
+const PROGRAM_ALLOWANCE_DIVISOR: usize = 8;
 
 #[derive(Debug)]
 pub struct NodeMemory {
     max_working_bytes: usize,
     working_bytes: AtomicUsize,
+    /// The part of `working_bytes` that plans hold.
+    programs: ProgramBudget,
     max_cached_page_count: usize,
     cached_page_count: AtomicUsize,
     cache_count: AtomicUsize,
@@ -35,6 +40,7 @@ impl NodeMemory {
         Self {
             max_working_bytes,
             working_bytes: AtomicUsize::new(0),
+            programs: ProgramBudget::new(max_working_bytes),
             max_cached_page_count: max_cache_bytes / PAGE_SIZE,
             cached_page_count: AtomicUsize::new(0),
             cache_count: AtomicUsize::new(0),
@@ -102,6 +108,8 @@ pub(crate) struct MemoryAccount {
     sqlite_bytes: AtomicUsize,
     /// The sum of the [`Reservation`]s.
     reserved_bytes: AtomicUsize,
+    /// The part of `sqlite_bytes` that plans hold.
+    programs: ProgramBudget,
 }
 
 impl MemoryAccount {
@@ -111,6 +119,7 @@ impl MemoryAccount {
             max_sqlite_bytes,
             sqlite_bytes: AtomicUsize::new(0),
             reserved_bytes: AtomicUsize::new(0),
+            programs: ProgramBudget::new(max_sqlite_bytes),
         }
     }
 
@@ -132,7 +141,8 @@ impl MemoryAccount {
         if own_bytes > MAX_LIGHT_USE_BYTES {
             limit -= limit / 4;
         }
-        (self.node.get_working_bytes() + size > limit).then_some(limit)
+        (self.node.get_working_bytes() + size > self.node.programs.extend_limit(limit))
+            .then_some(limit)
     }
 
     /// Fails if the node has no room for `size` more bytes of this database.
@@ -187,7 +197,66 @@ impl SqliteAccount {
     }
 
     fn is_within_limit(&self, size: usize) -> bool {
-        self.0.get_sqlite_bytes() + size <= self.0.max_sqlite_bytes
+        self.0.get_sqlite_bytes() + size <= self.0.programs.extend_limit(self.0.max_sqlite_bytes)
+    }
+}
+
+#[derive(Debug)]
+struct ProgramBudget {
+    allowance_bytes: usize,
+    used_bytes: AtomicUsize,
+}
+
+impl ProgramBudget {
+    const fn new(limit_bytes: usize) -> Self {
+        Self {
+            allowance_bytes: limit_bytes / PROGRAM_ALLOWANCE_DIVISOR,
+            used_bytes: AtomicUsize::new(0),
+        }
+    }
+
+    #[inline]
+    fn extend_limit(&self, limit_bytes: usize) -> usize {
+        limit_bytes.saturating_add(self.used_bytes.load(Relaxed).min(self.allowance_bytes))
+    }
+
+    fn is_exceeded(&self) -> bool {
+        self.used_bytes.load(Relaxed) > self.allowance_bytes
+    }
+}
+
+/// Counts a plan's program against the allowances of its database and node, until it is dropped.
+pub(crate) struct ProgramCharge {
+    account: Arc<MemoryAccount>,
+    pub size: usize,
+}
+
+impl ProgramCharge {
+    pub fn new(account: &Arc<MemoryAccount>, size: usize) -> Self {
+        let account = Arc::clone(account);
+        let charge = Self { account, size };
+        for budget in charge.get_budgets() {
+            budget.used_bytes.fetch_add(size, Relaxed);
+        }
+        charge
+    }
+
+    pub fn is_allowance_exceeded(&self) -> bool {
+        self.get_budgets()
+            .into_iter()
+            .any(ProgramBudget::is_exceeded)
+    }
+
+    fn get_budgets(&self) -> [&ProgramBudget; 2] {
+        [&self.account.programs, &self.account.node.programs]
+    }
+}
+
+impl Drop for ProgramCharge {
+    fn drop(&mut self) {
+        for budget in self.get_budgets() {
+            budget.used_bytes.fetch_sub(self.size, Relaxed);
+        }
     }
 }
 

@@ -16,8 +16,10 @@ use tenure_sql::{Insert, ParameterSource, Translation, oid};
 use super::Connection;
 use super::foreign_keys::KeyEnforcement;
 use super::row_access::RowAccess;
+use crate::coroutine::with_current_task;
 use crate::id_floors::SEQUENCE_TABLE;
 use crate::locks::TableKey;
+use crate::memory::ProgramCharge;
 use crate::sqlite::{Effects, Statement, TableUse};
 
 /// A statement that is described without parameter types takes two entries.
@@ -25,7 +27,7 @@ const MAX_CACHED_PLAN_COUNT: usize = 4096;
 const MAX_CACHED_SQL_SIZE: usize = 1 << 20;
 /// A short query of a large view compiles to hundreds of kilobytes, so the limits above do not bound this.
 const MAX_CACHED_PROGRAM_SIZE: usize = 64 << 20;
-/// The same while the database or the node has no spare memory.
+/// The same while the database or the node has no spare memory, or its plans exceed their allowance.
 const LOW_MEMORY_PROGRAM_SIZE: usize = 1 << 20;
 pub(super) const PLANS_PER_DROP: usize = 32;
 
@@ -41,7 +43,7 @@ pub struct Plan {
     /// `None` if there is nothing to run, or a script whose statements are compiled one at a time.
     pub(super) statement: Option<RefCell<Statement>>,
     /// The bytes of `statement` after its compilation.
-    program_size: usize,
+    program_charge: Option<ProgramCharge>,
     /// A column of unknown type is described as text, which can represent any value.
     pub columns: Rc<[Column]>,
     pub(super) untyped_column_indexes: Vec<usize>,
@@ -101,7 +103,10 @@ impl Plan {
             needs_write_lock: translation.needs_write_lock
                 || (!is_read_only && effects.writes_main_database),
             translation,
-            program_size: statement.as_ref().map_or(0, Statement::measure_memory),
+            program_charge: statement.as_ref().and_then(|statement| {
+                let size = statement.measure_memory();
+                with_current_task(|task| ProgramCharge::new(&task.context.memory_account, size))
+            }),
             statement: statement.map(RefCell::new),
             name_checksum: checksum_names(&columns),
             columns: columns.into(),
@@ -169,19 +174,23 @@ impl Plan {
 }
 
 pub(super) trait ProgramSize {
-    /// Returns the bytes of the SQLite program that this value keeps alive. The result must not change.
-    fn get_program_size(&self) -> usize;
+    /// Returns the charge of the SQLite program that this value keeps alive. The result must not change.
+    fn get_program_charge(&self) -> Option<&ProgramCharge>;
+
+    fn get_program_size(&self) -> usize {
+        self.get_program_charge().map_or(0, |charge| charge.size)
+    }
 }
 
 impl ProgramSize for Rc<Plan> {
-    fn get_program_size(&self) -> usize {
-        self.program_size
+    fn get_program_charge(&self) -> Option<&ProgramCharge> {
+        self.program_charge.as_ref()
     }
 }
 
 impl ProgramSize for Rc<Translation> {
-    fn get_program_size(&self) -> usize {
-        0
+    fn get_program_charge(&self) -> Option<&ProgramCharge> {
+        None
     }
 }
 
@@ -241,7 +250,12 @@ impl<T: ProgramSize> StatementCache<T> {
     /// Removes up to `PLANS_PER_DROP` statements while the programs exceed their size limit. The most
     /// recently used statement stays. Returns whether it removed any.
     pub fn evict_excess_programs(&mut self, has_spare_memory: bool) -> bool {
-        let max_size = match has_spare_memory {
+        if self.program_size <= LOW_MEMORY_PROGRAM_SIZE {
+            return false;
+        }
+        let charge = self.entries.values().find_map(T::get_program_charge);
+        let is_allowance_exceeded = charge.is_some_and(ProgramCharge::is_allowance_exceeded);
+        let max_size = match has_spare_memory && !is_allowance_exceeded {
             true => MAX_CACHED_PROGRAM_SIZE,
             false => LOW_MEMORY_PROGRAM_SIZE,
         };

@@ -162,12 +162,10 @@ impl ConnectionPool {
             connection,
             returned_at: now,
         });
-        if !has_spare_memory {
-            // One connection for each call bounds the time without a yield.
-            for idle in connections.iter_mut() {
-                if idle.connection.evict_excess_plans(has_spare_memory) {
-                    break;
-                }
+        // One connection for each call bounds the time without a yield.
+        for idle in connections.iter_mut() {
+            if idle.connection.evict_excess_plans(has_spare_memory) {
+                break;
             }
         }
     }

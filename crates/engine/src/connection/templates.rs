@@ -15,6 +15,7 @@ use tenure_sql::schema::Schema;
 
 use super::plan::{ProgramSize, StatementCache};
 use super::{Connection, Plan};
+use crate::memory::ProgramCharge;
 use crate::task::Task;
 
 pub(super) enum TemplateState {
@@ -24,10 +25,10 @@ pub(super) enum TemplateState {
 }
 
 impl ProgramSize for TemplateState {
-    fn get_program_size(&self) -> usize {
+    fn get_program_charge(&self) -> Option<&ProgramCharge> {
         match self {
-            Self::Compiled(plan) => plan.get_program_size(),
-            Self::SeenOnce | Self::Refused => 0,
+            Self::Compiled(plan) => plan.get_program_charge(),
+            Self::SeenOnce | Self::Refused => None,
         }
     }
 }

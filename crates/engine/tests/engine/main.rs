@@ -23,6 +23,7 @@ mod literals;
 mod lock_coverage;
 mod lock_queues;
 mod locks;
+mod long_loops;
 mod many_statements;
 mod memory_limits;
 mod moves;

@@ -42,10 +42,7 @@ async fn statement_stops_at_its_first_refused_allocation() {
 #[tokio::test]
 async fn cached_plans_do_not_exhaust_working_memory() {
     static MEMORY: NodeMemory = NodeMemory::new(32 << 20, usize::MAX);
-    let columns = Vec::from_iter((0..20).map(|index| format!("c{index} integer"))).join(", ");
-    let branches = ["SELECT * FROM t"; 60].join(" UNION ALL ");
-    let setup = format!("CREATE TABLE t({columns});; CREATE VIEW v AS {branches}");
-    let fixture = create_fixture(&MEMORY, &setup).await;
+    let fixture = create_fixture(&MEMORY, &format_view_setup()).await;
     let neighbor_fixture = create_fixture(&MEMORY, "CREATE TABLE t(x)").await;
     let ([mut client], [mut neighbor]) = (fixture.connect(), neighbor_fixture.connect());
     // A write transaction and a temp table each keep the connection out of the pool.
@@ -58,11 +55,36 @@ async fn cached_plans_do_not_exhaust_working_memory() {
             client.query(sql).await;
         }
         for index in 0..200 {
-            let (filter_index, order_index) = (index / 20, index % 20);
-            let sql = format!("SELECT * FROM v WHERE c{filter_index} = 1 ORDER BY c{order_index}");
-            assert!(client.query(&sql).await.is_empty());
+            assert!(client.query(&format_view_query(index)).await.is_empty());
         }
         let sql = "SELECT length(hex(zeroblob(1500000)))";
         assert_eq!(neighbor.query(sql).await, ["3000000"]);
     }
+}
+
+/// The plans would take under half of the node's limit, and the statement needs over half.
+#[tokio::test]
+async fn cached_plans_take_no_memory_from_a_large_statement() {
+    static MEMORY: NodeMemory = NodeMemory::new(32 << 20, usize::MAX);
+    let fixture = create_fixture(&MEMORY, &format_view_setup()).await;
+    let neighbor_fixture = create_fixture(&MEMORY, "CREATE TABLE t(x)").await;
+    let ([mut client], [mut neighbor]) = (fixture.connect(), neighbor_fixture.connect());
+    for index in 0..60 {
+        for session in [&mut neighbor, &mut client] {
+            let sql = "SELECT length(hex(zeroblob(7000000)))";
+            assert_eq!(session.query(sql).await, ["14000000"]);
+        }
+        assert!(client.query(&format_view_query(index)).await.is_empty());
+    }
+}
+
+fn format_view_setup() -> String {
+    let columns = Vec::from_iter((0..20).map(|index| format!("c{index} integer"))).join(", ");
+    let branches = ["SELECT * FROM t"; 60].join(" UNION ALL ");
+    format!("CREATE TABLE t({columns});; CREATE VIEW v AS {branches}")
+}
+
+fn format_view_query(index: usize) -> String {
+    let (filter_index, order_index) = (index / 20, index % 20);
+    format!("SELECT * FROM v WHERE c{filter_index} = 1 ORDER BY c{order_index}")
 }
