@@ -24,6 +24,7 @@ that is at least as new.
 Adopting an existing index with the same bytes was considered and dropped. Two processes of one generation can write equal
 indexes, and one would then delete the other's unpublished merge as an orphan. So a store that
 keeps every index but reports every write as failed still gains one small index for every two attempts, until one succeeds.
+That was [fixed later](bug-misreported-index-writes.md).
 
 ## A missing index
 

@@ -32,7 +32,10 @@ pub const PATCHES: &[(&str, &str)] = &[
         "for(i=0; i<p->pSub->nExpr; i++){",
         "for(i=0; pParse->nErr==0 && i<p->pSub->nExpr; i++){",
     ),
-    ("pArgs = pWin->pOwner->x.pList;", "if( pParse->nErr ) break; $0"),
+    (
+        "pArgs = pWin->pOwner->x.pList;",
+        "if( pParse->nErr ) break; $0",
+    ),
     (
         "if( NEVER(pItem->pFExpr==pExpr) ) break;",
         "$0 sqlite3ProgressCheck(pParse); if( pParse->nErr ) break;",

@@ -1,0 +1,22 @@
+# Suspected bugs that did not show
+
+Independent testers (models) left these leads, mostly from reading. A developer (a model) followed them up, on clusters of
+separate processes on one machine. Those that showed have their own `bug-` entries.
+
+| Lead | What was tried | Result |
+| --- | --- | --- |
+| A deposed leader serves a replaced password, since `get_credentials` has no read barrier | 24 pending logins with the old password, across 8 pauses of the leader and the gateway | All got `28P01`. A leader answers nodes only within 500 ms of a majority's confirmation, and an election takes at least 700 ms |
+| The [stop that hung](peak.md) for 13 minutes; an outdated index after a late write | 3,266 wakes, large writes and stops of 8 databases, with uploads every 30 ms, a retention period of 1 s, and 53 pauses or kills of page servers and an acceptor | The slowest stop took 2.1 s, and each wake had the last commit. The store was a directory, and the load of many machines was not repeated |
+| The [protocol differences](assumptions-audit.md) lose or hide a write | Eight message sequences, each followed by a read of the table | A row was stored exactly if its reply had no error. Two differences are fixed, and docs/sql.md lists those of messages |
+| Idle connections to the monitoring port end an acceptor | 300 of them at a limit of 256 descriptors, during 20 MB of commits | It kept running for those few seconds, but accepted no connection. These listeners have no limit of their own; the unit allows a million descriptors |
+| `--max-connections` is not enforced | A limit of 20 | The 21st login was refused, and the first session went on |
+| Cache misses under the write lock, and a cold `integrity_check` | 2,000 updates under `BEGIN IMMEDIATE`, and the check, on a cold 40 MB database | 1.3 s and 1.6 s on loopback, without an error. The time [grows with the round trip](write-misses.md) |
+
+These were only read:
+
+| Lead | Conclusion |
+| --- | --- |
+| One stale catalog read | It fits a [forwarded call that ran after its 503](bug-late-admin-call.md). The run did not record enough to confirm that |
+| A paged listing; writes that are reported as failed | [Both](bug-paged-index-listing.md) were [fixed](bug-misreported-index-writes.md) |
+| One gateway's cut link fails over a pinned writer | [By design](../docs/failures.md#links). A pin postpones handoffs, not failovers, and that gateway's clients would otherwise have no database. A session that loses state gets `57P02` |
+| A link passes pings but lacks bandwidth | No writer moves, which is a [documented limit](../docs/failures.md#limits). Replies still wait for a majority, so it costs only time |
