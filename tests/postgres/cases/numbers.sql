@@ -64,3 +64,10 @@ SELECT mod(extract(hour FROM $1::date), 'a'::char(12)::numeric);
 SELECT CASE WHEN false THEN 'a'::text::int ELSE 1 END;
 
 SELECT power(0.0001, -1.25), power(100, 1.5), power(10000, 0.5), power(0.01, 2.5), power(100, 3.5), power(100, -0.5);
+
+-- The cotangent, and the trigonometric functions in degrees.
+SELECT sind(x), cosd(x), tand(x), cotd(x), cot(x) FROM (SELECT (n * 7.5)::float8 AS x FROM generate_series(-100, 100) n) s;
+SELECT asind(x), acosd(x), atand(x), atan2d(x, 0.5) FROM (SELECT (n / 20.0)::float8 AS x FROM generate_series(-20, 20) n) s;
+SELECT asind(2);
+SELECT cosd('infinity');
+SELECT cot('infinity');

@@ -111,6 +111,8 @@ pub(super) fn apply_float_function(arguments: &[Value<'_>], _: &dyn Environment)
         "tan" => operand.tan(),
         "asin" => operand.asin(),
         "acos" => operand.acos(),
+        "cot" => 1.0 / operand.tan(),
+        name if let Some(result) = super::degrees::apply_degree_function(name, operand) => result,
         _ => return Err(create_argument_error("unknown function")),
     };
     match result.is_nan() {

@@ -8,6 +8,7 @@ mod arithmetic;
 mod casts;
 mod clauses;
 mod datetime;
+mod degrees;
 mod hash;
 mod interval;
 mod json;

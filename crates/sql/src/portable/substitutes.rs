@@ -164,6 +164,15 @@ fn find_template(name: &str, arguments: &[&str]) -> Option<String> {
                 &find_operator_template(&get_text(1)?)?,
             ));
         }
+        // SQLite has neither `cot` nor the functions in degrees.
+        "pg_float_math"
+            if [
+                "cot", "sind", "cosd", "tand", "cotd", "asind", "acosd", "atand",
+            ]
+            .contains(&&*get_text(0)?) =>
+        {
+            return None;
+        }
         "pg_float_math" => return Some(format!("{}($1)", get_text(0)?)),
         "pg_numeric_math" => {
             return Some(format_number("%.15g", &format!("{}($1 + 0)", get_text(0)?)));

@@ -41,6 +41,8 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define("mod", &[Dynamic, Dynamic], ANY, "pg_modulo({0} + 0, {1} + 0)"),
     define("degrees", &[FLOAT8], FLOAT8, "pg_float({0}, '/', pi() / 180)"),
     define("radians", &[FLOAT8], FLOAT8, "pg_float({0}, '*', pi() / 180)"),
+    define("cot sind cosd tand cotd asind acosd atand", &[FLOAT8], FLOAT8, "pg_float_math('{name}', {0})"),
+    define("atan2d", &[FLOAT8, FLOAT8], FLOAT8, "(atan2({0}, {1}) / atan(1.0) * 45.0)"),
     define_native("atan2", &[FLOAT8, FLOAT8], FLOAT8),
     define_native("pi", &[], FLOAT8),
     // 53 random bits.

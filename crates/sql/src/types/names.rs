@@ -25,6 +25,8 @@ const UNSUPPORTED_TYPES: &[(&[&str], &str)] = &[
         ],
         "Use char or varchar.",
     ),
+    (&["citext"], "Use text with an index on lower(column)."),
+    (&["hstore", "ltree"], "Use jsonb or text."),
     (&["money"], "Use numeric."),
     (&["bit", "varbit", "bit varying"], "Use bigint or bytea."),
     (&["tsvector", "tsquery"], "Use an FTS5 virtual table."),

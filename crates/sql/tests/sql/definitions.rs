@@ -464,3 +464,18 @@ fn a_stored_query_sorts_by_an_index_until_not_null_is_dropped() {
     ];
     check_cases(&steps, |sql| get_outcome(&database, sql));
 }
+
+#[test]
+fn the_type_of_an_extension_is_refused() {
+    check_steps(
+        "CREATE TABLE earlier (name citext)",
+        &[
+            ("CREATE TABLE t (name citext UNIQUE)", "0A000"),
+            ("ALTER TABLE earlier ADD tags hstore", "0A000"),
+            (
+                "ALTER TABLE earlier ADD n int; INSERT INTO earlier VALUES ('a', 1) RETURNING name",
+                "a",
+            ),
+        ],
+    );
+}
