@@ -7,16 +7,15 @@
 - **Fix:** `DECLARE` fixes the snapshot.
 - **Second cause:** A write or a lock moves the transaction, and with it the unread rows of its cursors, to a newer snapshot.
 - **Second fix:** `DECLARE` also opens and closes the query, which puts it in the log. Before the snapshot moves, a replay hashes its
-  result in parts, and each later replay compares them. A fetch that reaches a changed part gets `40001`.
+  result in parts, and each later replay compares them. A fetch that reaches a changed part gets `40001`. Under `SKIP LOCKED`, the
+  first fetch uses the rows that `DECLARE` has locked.
 - **Not chosen:** Returning the older rows would show the transaction two states. One digest of the whole result would fail a
   client that never reaches the changed row. Keeping the query open would fix its formats before the first fetch chooses them.
 - **Cost:** Two more steps for each `DECLARE`. If others have committed, the first write replays the transaction, and each replay
   runs the whole query of each open cursor once more. Some serializable transactions that used to commit must now retry.
   A cursor takes its locks at `DECLARE`, where PostgreSQL takes them as it fetches.
-- **Open:** A cursor with `SKIP LOCKED` starts at its first fetch, since two executions would lock different rows. The first fetch
-  could be restricted to the rows that `DECLARE` has locked. That was not attempted.
-- **Test:** `cursor_sees_no_commit_after_its_declaration` and the last three tests in `crates/engine/tests/engine/private_pages.rs`.
-  `write_or_lock_does_not_show_a_cursor_later_commits` and `known_issue_skip_locked_cursor_sees_no_insert_after_its_declaration` in
+- **Test:** `cursor_sees_no_commit_after_its_declaration` and the last four tests in `crates/engine/tests/engine/private_pages.rs`.
+  `write_or_lock_does_not_show_a_cursor_later_commits` and `skip_locked_cursor_sees_no_insert_after_its_declaration` in
   `tests/drivers/cursors.rs`.
 
 **The first fix did not hold on a running cluster.** It only marked an existing snapshot as read. The engine's test had one, since it sent

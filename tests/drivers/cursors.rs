@@ -172,8 +172,7 @@ async fn locking_cursor_excludes_inserts_from_its_declaration() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "FETCH ALL FROM c")]
-async fn known_issue_skip_locked_cursor_sees_no_insert_after_its_declaration() {
+async fn skip_locked_cursor_sees_no_insert_after_its_declaration() {
     let (cluster, database) = start_shop().await;
     let client = cluster.connect(&database).await;
     let other = cluster.connect(&database).await;

@@ -48,8 +48,18 @@ impl Transaction {
         }
     }
 
+    /// Returns the inputs of the declaration whose first fetch is `execution`, if that had `SKIP LOCKED`.
+    pub(super) fn find_declared_rows(&self, execution: &Execution) -> Option<Inputs> {
+        if self.cursor_checks.is_empty() {
+            return None;
+        }
+        let (index, _) = self.find_cursor_check(&Step::Execute(execution.clone()))?;
+        let inputs = &self.log.as_ref()?.steps[self.cursor_checks[index].step_index].inputs;
+        inputs.locked_rows.is_some().then(|| inputs.clone())
+    }
+
     /// Precedes the logging of `step`, which has succeeded.
-    pub(super) fn update_cursor_checks(&mut self, step: &Step) {
+    pub(super) fn update_cursor_checks(&mut self, step: &Step, inputs: &Inputs) {
         let cursors = &self.workspace.cursors;
         if let Some((index, limit)) = self.find_cursor_check(step) {
             let check = &mut self.cursor_checks[index];
@@ -61,8 +71,10 @@ impl Transaction {
         }) = step
         {
             (self.cursor_checks).retain(|check| check.cursor != Some(limit.cursor));
-            // Otherwise its snapshot never moves, or its rows are locked.
-            if (self.phase == Phase::Reading
+            let declares_locked_rows = *limit == DECLARATION_LIMIT && inputs.locked_rows.is_some();
+            // Otherwise its snapshot never moves, or its key range is locked.
+            if (declares_locked_rows
+                || self.phase == Phase::Reading
                 || self.phase == Phase::Locking && !self.locks_key_ranges())
                 && let Some(log) = &self.log
                 && matches!(cursors.last(), Some((id, Cursor::Streaming(_))) if *id == limit.cursor)

@@ -258,6 +258,10 @@ impl RunningRequest<'_> {
         let clauses = &plan.translation.row_access.locking_clauses;
         let mut locked_rows = Some(Vec::<RowKey>::new());
         admission.has_locks = true;
+        if let Some(inputs) = self.get_transaction()?.find_declared_rows(execution) {
+            admission.clause_inputs = inputs;
+            return Ok(Readiness::Ready);
+        }
         let workspace = self.get_workspace()?;
         workspace.start_step();
         let skips_rows = (clauses.iter()).any(|it| it.wait_policy == WaitPolicy::SkipLocked);

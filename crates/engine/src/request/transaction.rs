@@ -340,7 +340,7 @@ impl RunningRequest<'_> {
         (transaction.workspace.write_set).mark_ids_shown(&attempt.footprint.inputs.shown_id_tables);
         publish_ids(self.shared, transaction);
         if attempt.result.is_ok() {
-            transaction.update_cursor_checks(step);
+            transaction.update_cursor_checks(step, &attempt.footprint.inputs);
         }
         transaction.log.take_if(|log| !log.has_space_for(step));
         let Some(log) = &mut transaction.log else {

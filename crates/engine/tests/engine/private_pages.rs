@@ -368,3 +368,18 @@ async fn declaration_after_a_write_locks_its_rows() {
         .expect_error(INCREMENT, SqlState::LOCK_NOT_AVAILABLE)
         .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn skip_locked_cursor_returns_the_rows_that_its_declaration_has_locked() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut client, mut other] = fixture.connect();
+    let sql = "SELECT value FROM account ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+    declare_cursor(&mut client, sql).await;
+    other.query("INSERT INTO account VALUES (0, 5)").await;
+    hand_off(&fixture, [&mut client, &mut other]);
+    assert_eq!(open_cursor(&mut client, sql).await, ["10"]);
+    assert_eq!(other.query(&format!("BEGIN;; {sql}")).await, ["5"]);
+    client
+        .query("DELETE FROM account WHERE id = 1;; COMMIT")
+        .await;
+}

@@ -257,7 +257,8 @@ async fn query_that_fails_behind_another_result_can_be_replayed() {
     client
         .query("BEGIN;; DELETE FROM account WHERE id = 1;; SAVEPOINT s")
         .await;
-    let sql = "SELECT zeroblob(100000);; SELECT hex(zeroblob(100))::text, 1 / (i - 1000) FROM generate_series(1, 1000) i";
+    let sql = "SELECT zeroblob(100000);; SELECT hex(zeroblob(100))::text, 1 / (i - 1000) \
+               FROM generate_series(1, 1000) i, account WHERE id = 2";
     client.expect_error(sql, SqlState::DIVISION_BY_ZERO).await;
     client.query("ROLLBACK TO s").await;
     hand_off(&fixture, [&mut client]);

@@ -199,8 +199,7 @@ impl Session {
             ..(portal.arguments.clone()).bind_to(statement, self.get_literal_context())
         });
         // A second execution of these would have an effect of its own.
-        let skips_rows = step.contains_sql("skip") && step.contains_sql("locked");
-        if !skips_rows && !step.contains_sql("_advisory_") && !step.contains_sql("setval") {
+        if !step.contains_sql("_advisory_") && !step.contains_sql("setval") {
             self.push_transactional_step(step, StepOutput::Discard, false);
         }
         self.push_empty_step();
