@@ -6,13 +6,16 @@ use serde_json::json;
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
 use tenure_protocol::ClusterVersion;
 
+use crate::disasters::{ACCEPTORS, create_backup, restore_backup};
 use crate::ledger::Ledger;
-use crate::operator::expect_success;
-use crate::support::{TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load};
+use crate::operator::{expect_success, wait_for_log};
+use crate::support::{
+    TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load, wait_until,
+};
 use crate::upgrades::replace_process;
 
 /// `scripts/build-last-release` writes this.
-const RELEASED_TENURE: &str = concat!(
+pub const RELEASED_TENURE: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/target/test-clients/tenure-deaca46"
 );
@@ -53,6 +56,10 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     expect_success(&cluster, &["cluster", "upgrade"]).await;
     let status = cluster.get("/v1/cluster").await.expect_status(200);
     assert_eq!(status["version"], ClusterVersion::NEWEST.0);
+    for id in cluster.list_node_ids("acceptor") {
+        let path = cluster.get_node(&id).data_dir.unwrap().join("node.id");
+        wait_until("the directory names its node", async || path.exists()).await;
+    }
     for id in &ids {
         replace_process(&cluster, id, None).await;
         load.wait_for_commits(25).await.unwrap();
@@ -60,6 +67,50 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
     stop_error_free_load(load).await;
     stopped.assert_complete(&cluster).await;
     running.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    let ids = cluster.list_node_ids("controller");
+    let paths = Vec::from_iter(ids.iter().map(|id| cluster.get_node(id).data_dir.unwrap()));
+    for (id, path) in ids.iter().zip(&paths) {
+        cluster.kill_node(id).await;
+        std::fs::rename(path, path.with_extension("outdated")).unwrap();
+    }
+    ids.iter().for_each(|id| cluster.start_node(id));
+    cluster.get("/v1/nodes").await.expect_status(200);
+    restore_backup(&cluster, ACCEPTORS).await;
+    let mut created = Ledger::create(&cluster, "created").await;
+
+    // The peers first have not applied their logs, and then are running.
+    cluster.install_executable(TENURE);
+    for (index, restarted_ids) in [(0, &ids[..]), (1, &ids[1..2])] {
+        for id in restarted_ids {
+            cluster.kill_node(id).await;
+        }
+        if restarted_ids.len() == 1 {
+            cluster.wait_for_node_state(&ids[index], "down").await;
+        }
+        cluster.wipe_node(&ids[index]);
+        std::fs::rename(paths[index].with_extension("outdated"), &paths[index]).unwrap();
+        restarted_ids.iter().for_each(|id| cluster.start_node(id));
+        wait_for_log(
+            &cluster,
+            &ids[index],
+            "moved a catalog from before a restore",
+        )
+        .await;
+        cluster.wait_for_node_state(&ids[index], "up").await;
+    }
+    assert!(!paths[2].join("raft.replaced-1").exists());
+    cluster.kill_node(&ids[2]).await;
+    ledger.assert_complete(&cluster).await;
+    created.assert_complete(&cluster).await;
 }
 
 /// After `setup_sql`, runs `begin_sql` and an insert on a writer of the last release, and commits on one
