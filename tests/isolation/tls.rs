@@ -50,6 +50,21 @@ async fn gateway_beyond_loopback_serves_only_tls() {
 }
 
 #[tokio::test]
+async fn libpq_logs_in_with_a_certificate_that_has_no_channel_binding() {
+    let cluster = start_cluster().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
+    let certificate = TestCertificate::create_with_key(&cluster, "gateway", key);
+    restart_with_flags(&cluster, "gateway-1", &certificate.get_flags()).await;
+    wait_for_listener(&cluster.manifest.gateways[0]).await;
+
+    let mut psql = Command::new("psql");
+    (psql.args(["-XAtc", "SELECT 6 * 7", &database.uri])).env("PGSSLMODE", "require");
+    let output = psql.output().await.expect("psql is installed");
+    assert_eq!(output.stdout, b"42\n", "{}", get_stderr(&output));
+}
+
+#[tokio::test]
 async fn plaintext_listener_beyond_loopback_needs_a_flag() {
     let cluster = start_cluster().await;
     let database = cluster.create_database("shop", json!({})).await;

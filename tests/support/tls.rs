@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use rcgen::{CertifiedKey, KeyPair};
+use rcgen::{CertificateParams, CertifiedKey, KeyPair};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::{Client, NoTls};
@@ -22,7 +22,13 @@ pub struct TestCertificate {
 
 impl TestCertificate {
     pub fn create(cluster: &TestCluster, name: &str) -> Self {
-        let certified = rcgen::generate_simple_self_signed(["127.0.0.1".to_owned()]).unwrap();
+        Self::create_with_key(cluster, name, KeyPair::generate().unwrap())
+    }
+
+    pub fn create_with_key(cluster: &TestCluster, name: &str, signing_key: KeyPair) -> Self {
+        let parameters = CertificateParams::new(["127.0.0.1".to_owned()]).unwrap();
+        let cert = parameters.self_signed(&signing_key).unwrap();
+        let certified = CertifiedKey { cert, signing_key };
         let write_file = |extension: &str, pem: String| {
             let path = cluster.get_data_path().join(format!("{name}.{extension}"));
             // As an editor on Windows saves it.

@@ -9,14 +9,19 @@ use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::runtime::{Builder, Runtime};
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
+use tokio_rustls::rustls::pki_types::CertificateDer;
+use tokio_rustls::rustls::pki_types::pem::PemObject;
 use tokio_rustls::server::TlsStream;
+use x509_cert::Certificate;
+use x509_cert::der::Decode;
+use x509_cert::der::oid::db::rfc5912;
 
 use crate::{Error, Options};
 
 pub(crate) struct Tls {
     acceptor: TlsAcceptor,
     /// Binds a SCRAM exchange to the certificate, for `SCRAM-SHA-256-PLUS`.
-    pub scram: ScramServerAuth,
+    pub scram: Option<ScramServerAuth>,
     /// A handshake takes as much CPU as 50 requests, so on a shard a burst of connections would
     /// delay every session. `None` only during the drop.
     handshake_runtime: Option<Runtime>,
@@ -42,7 +47,7 @@ impl Tls {
             .map_err(NodeError::Runtime)?;
         Ok(Some(Self {
             acceptor: Arc::new(config).into(),
-            scram,
+            scram: supports_channel_binding(&pem).then_some(scram),
             handshake_runtime: Some(handshake_runtime),
         }))
     }
@@ -68,5 +73,28 @@ impl Drop for Tls {
         if let Some(runtime) = self.handshake_runtime.take() {
             runtime.shutdown_background();
         }
+    }
+}
+
+/// A client binds to the hash that the certificate's signature uses. pgwire chooses the same one only for these algorithms.
+fn supports_channel_binding(pem: &str) -> bool {
+    let der = CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+    let Some(certificate) = der.and_then(|der| Certificate::from_der(&der).ok()) else {
+        return false;
+    };
+    let algorithm = certificate.signature_algorithm();
+    match algorithm.oid {
+        rfc5912::SHA_1_WITH_RSA_ENCRYPTION
+        | rfc5912::SHA_256_WITH_RSA_ENCRYPTION
+        | rfc5912::SHA_384_WITH_RSA_ENCRYPTION
+        | rfc5912::SHA_512_WITH_RSA_ENCRYPTION
+        | rfc5912::ECDSA_WITH_SHA_256
+        | rfc5912::ECDSA_WITH_SHA_384
+        | rfc5912::ECDSA_WITH_SHA_512 => true,
+        // The hash is the first parameter, behind three DER headers of two bytes.
+        rfc5912::ID_RSASSA_PSS => (algorithm.parameters.as_ref())
+            .and_then(|parameters| parameters.value().get(6..))
+            .is_some_and(|hash| hash.starts_with(rfc5912::ID_SHA_256.as_bytes())),
+        _ => false,
     }
 }

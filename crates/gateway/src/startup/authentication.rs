@@ -28,8 +28,9 @@ pub(crate) async fn authenticate_client(
     startup: &StartupRequest,
     credentials: Option<Credentials>,
 ) -> Outcome<(Credentials, String)> {
-    let (scram, mechanisms) = match config.tls.as_ref().filter(|_| startup.is_encrypted) {
-        Some(tls) => (&tls.scram, &[CHANNEL_BINDING_MECHANISM, MECHANISM][..]),
+    let tls = config.tls.as_ref().filter(|_| startup.is_encrypted);
+    let (scram, mechanisms) = match tls.and_then(|tls| tls.scram.as_ref()) {
+        Some(scram) => (scram, &[CHANNEL_BINDING_MECHANISM, MECHANISM][..]),
         None => (&ScramServerAuth::new(), &[MECHANISM][..]),
     };
     let offer = mechanisms.join("\0") + "\0\0";
