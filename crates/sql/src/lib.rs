@@ -48,7 +48,7 @@ mod value;
 pub use advisory::{AdvisoryAction, AdvisoryCall};
 pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
-    is_schema_statement,
+    is_schema_statement, truncate_savepoint_name,
 };
 pub use codec::{RowWriter, decode_parameter};
 pub use copy::{

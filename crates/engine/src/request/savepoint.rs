@@ -1,6 +1,7 @@
 //! Savepoints: positions in the undo log of the private pages, or SQLite's own while it is attached.
 
 use tenure_protocol::{SqlError, SqlState};
+use tenure_sql::truncate_savepoint_name;
 
 use super::RunningRequest;
 use super::replay::is_transient;
@@ -67,10 +68,13 @@ impl RunningRequest<'_> {
         Ok(())
     }
 
+    /// The last release's gateway truncates no name, and can exchange a session with one that does.
     fn find_savepoint(&mut self, name: &str) -> Result<usize, SqlError> {
         let mut savepoints = self.get_workspace()?.savepoints.iter();
         savepoints
-            .rposition(|other| other.name == name)
+            .rposition(|other| {
+                truncate_savepoint_name(&other.name) == truncate_savepoint_name(name)
+            })
             .ok_or_else(|| {
                 SqlError::new(
                     SqlState::INVALID_SAVEPOINT_SPECIFICATION,

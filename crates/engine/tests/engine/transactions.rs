@@ -228,6 +228,18 @@ async fn select_for_update_takes_the_write_lock_in_lock_mode() {
 }
 
 #[tokio::test]
+async fn savepoint_is_found_by_its_truncated_name() {
+    let fixture = Fixture::create(TWO_TABLES).await;
+    let [mut client] = fixture.connect();
+    let (name, truncated_name) = ("s".repeat(70), "s".repeat(63));
+    let script = format!(
+        "BEGIN;; UPDATE b SET value = 1;; SAVEPOINT {name};; UPDATE b SET value = 2;; \
+         ROLLBACK TO {truncated_name};; SELECT max(value) FROM b"
+    );
+    assert_eq!(client.query(&script).await, ["1"]);
+}
+
+#[tokio::test]
 async fn error_rolls_back_unless_there_is_a_savepoint() {
     let fixture = Fixture::create(TWO_TABLES).await;
     let [mut client] = fixture.connect();

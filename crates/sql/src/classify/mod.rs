@@ -13,6 +13,7 @@ use std::num::NonZeroU32;
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{TransactionMode, TypeOid};
 
+pub use self::session::truncate_savepoint_name;
 use crate::copy::{CopyDirection, CopyOptions, CopyStatement};
 use crate::cursor::Cursor;
 use crate::lexer::check_token_count;

@@ -136,8 +136,11 @@ fn parse_savepoint_name(cursor: &mut Cursor<'_>) -> Result<String, SqlError> {
 
 /// Truncates the name, as PostgreSQL does.
 fn take_savepoint_name(cursor: &mut Cursor<'_>) -> Result<String, SqlError> {
-    let name = cursor.take_name()?;
-    Ok(name[..name.floor_char_boundary(crate::schema::MAX_NAME_LENGTH)].to_owned())
+    Ok(truncate_savepoint_name(&cursor.take_name()?).to_owned())
+}
+
+pub fn truncate_savepoint_name(name: &str) -> &str {
+    &name[..name.floor_char_boundary(crate::schema::MAX_NAME_LENGTH)]
 }
 
 fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
