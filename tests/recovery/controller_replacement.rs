@@ -7,8 +7,10 @@ use serde_json::json;
 
 use crate::ledger::Ledger;
 use crate::operator::*;
+use crate::released_upgrade::RELEASED_TENURE;
 use crate::start_cluster;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TENURE, TestCluster, wait_until};
+use crate::upgrades::replace_process;
 
 /// Offsets from the base port that a cluster with three controllers leaves unused.
 const SPARE_PORT_OFFSETS: [u16; 4] = [25, 26, 27, 28];
@@ -120,4 +122,34 @@ async fn replacement_is_refused_while_its_predecessor_runs() {
     cluster.wait_for_node_state(id, "up").await;
     wait_for_node_list(&cluster, &address).await;
     replacement.kill().await.unwrap();
+}
+
+#[tokio::test]
+async fn controllers_on_empty_directories_do_not_commit_a_rolling_upgrade() {
+    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    cluster.install_executable(TENURE);
+    let ids = cluster.list_node_ids("controller");
+    let get_path = |id| cluster.get_node(id).data_dir.unwrap();
+    for id in &ids {
+        cluster.kill_node(id).await;
+        std::fs::rename(get_path(id), get_path(id).with_extension("unmounted")).unwrap();
+    }
+    ids.iter().for_each(|id| cluster.start_node(id));
+    cluster.restart_node("acceptor-1").await;
+    wait_for_node_list(&cluster, "belong to another catalog").await;
+    for id in &ids {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+        std::fs::rename(get_path(id).with_extension("unmounted"), get_path(id)).unwrap();
+    }
+    ids.iter().for_each(|id| cluster.start_node(id));
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+
+    cluster.install_executable(RELEASED_TENURE);
+    replace_process(&cluster, "acceptor-1", None).await;
+    ledger.stop(&cluster).await;
+    ledger.assert_complete(&cluster).await;
 }

@@ -169,12 +169,12 @@ impl Node {
     }
 
     pub fn import_state(&self, state: NodeState) -> Result<(), UnsupportedVersion> {
+        if let Some(catalog_id) = state.catalog_id {
+            self.shared.secret.set_cluster_id(catalog_id.cluster_id);
+        }
         if let Some(version) = state.cluster_version {
             get_build().versions.check_version(version)?;
             self.shared.secret.raise_cluster_version(version);
-        }
-        if let Some(catalog_id) = state.catalog_id {
-            self.shared.secret.set_cluster_id(catalog_id.cluster_id);
         }
         *self.shared.catalog_id.lock() = state.catalog_id;
         let is_older = |build: &Build| build.versions.newest < get_build().versions.newest;

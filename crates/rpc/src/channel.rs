@@ -2,7 +2,8 @@
 //!
 //! A frame is a little-endian `u32` length and a `postcard` message. An empty frame is a keepalive.
 //! A version marker precedes the first frame of each newer cluster version. A node learns of a commit
-//! from such a marker, so it never answers in an older version than it was asked in.
+//! from such a marker, so it never answers in an older version than it was asked in. From version 4 on,
+//! a marker is followed by the id of the cluster that has committed the version.
 //!
 //! The connection closes when its [`Receiver`] is dropped, on [`Sender::close`], when the peer is
 //! silent for five seconds, or when the peer leaves too much unread.
@@ -24,6 +25,7 @@ use tokio::task::yield_now;
 use tokio::time::MissedTickBehavior;
 
 use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
+use crate::known_versions::{CommittedVersion, is_scoped};
 use crate::socket::{ReadHalf, Socket, WriteHalf};
 use crate::{ClusterSecret, RpcError};
 
@@ -43,8 +45,11 @@ const MAX_SILENT_INTERVAL_COUNT: u32 = 5;
 #[derive(Debug)]
 struct Outbox {
     frames: Frames,
-    /// The version of the latest frame.
-    version: ClusterVersion,
+    /// The latest marker in each direction.
+    sent_marker: CommittedVersion,
+    received_marker: CommittedVersion,
+    /// The update count of the known versions for which `sent_marker` is current.
+    checked_update_count: Option<u64>,
     /// The size of the batch that the socket has not fully accepted yet.
     writing_size: usize,
     is_closed: bool,
@@ -71,7 +76,9 @@ impl Shared {
             versions,
             outbox: Mutex::new(Outbox {
                 frames: Frames::default(),
-                version: versions.oldest,
+                sent_marker: CommittedVersion::new(versions.oldest, 0),
+                received_marker: CommittedVersion::new(versions.oldest, 0),
+                checked_update_count: None,
                 writing_size: 0,
                 is_closed: false,
             }),
@@ -91,18 +98,28 @@ impl Shared {
         self.frames_written.notify_waiters();
     }
 
+    #[cold]
+    fn update_marker(&self, outbox: &mut Outbox) {
+        let own = self.secret.known_versions.get_current();
+        let own = CommittedVersion::new(own.version.min(self.versions.newest), own.cluster_id);
+        let marker = std::cmp::max_by_key(outbox.received_marker, own, |it| it.version);
+        if marker != outbox.sent_marker && marker.version >= outbox.sent_marker.version {
+            outbox.sent_marker = marker;
+            outbox.frames.push_version(marker);
+        }
+    }
+
     fn queue_frame(&self, message: &impl Serialize, payloads: &[Bytes]) {
         let mut outbox = self.outbox.lock();
         if outbox.is_closed {
             return;
         }
         let queued_size = outbox.frames.get_size();
-        let version = self.secret.get_cluster_version().min(self.versions.newest);
-        if version > outbox.version {
-            outbox.version = version;
-            outbox.frames.push_version(version);
+        let update_count = self.secret.known_versions.get_update_count();
+        if outbox.checked_update_count.replace(update_count) != Some(update_count) {
+            self.update_marker(&mut outbox);
         }
-        let length = with_message_version(outbox.version, || {
+        let length = with_message_version(outbox.sent_marker.version, || {
             outbox.frames.push_message(message, payloads)
         });
         if length.is_none_or(|length| length > MAX_MESSAGE_SIZE)
@@ -113,7 +130,7 @@ impl Shared {
                     tracing::warn!(length, queued_size, "closing an overfull connection")
                 }
                 None => {
-                    tracing::error!(version = %outbox.version, "closing a connection whose version cannot encode a message")
+                    tracing::error!(version = %outbox.sent_marker.version, "closing a connection whose version cannot encode a message")
                 }
             }
             outbox.frames = Frames::default();
@@ -335,8 +352,9 @@ impl<M: DeserializeOwned> Receiver<M> {
     /// message less often than doubling does.
     pub fn get_missing_size(&self) -> usize {
         let first_frame = self.buffer.split_first_chunk::<LENGTH_SIZE>();
-        first_frame.map_or(0, |(length, rest)| {
-            u32::from_le_bytes(*length) as usize - rest.len()
+        first_frame.map_or(0, |(length, rest)| match u32::from_le_bytes(*length) {
+            VERSION_FLAG.. => 0,
+            length => length as usize - rest.len(),
         })
     }
 
@@ -345,7 +363,9 @@ impl<M: DeserializeOwned> Receiver<M> {
         while let Some((length, rest)) = self.buffer.split_first_chunk::<LENGTH_SIZE>() {
             let length = u32::from_le_bytes(*length);
             if let Ok(version) = u16::try_from(length ^ VERSION_FLAG) {
-                self.switch_version(ClusterVersion(version))?;
+                if !self.switch_version(ClusterVersion(version))? {
+                    break;
+                }
                 continue;
             }
             let length = length as usize;
@@ -369,19 +389,29 @@ impl<M: DeserializeOwned> Receiver<M> {
         Ok(None)
     }
 
-    /// Consumes the marker of `version` at the start of the buffer.
+    /// Consumes the marker of `version` at the start of the buffer. Returns false if it is incomplete.
     #[cold]
-    fn switch_version(&mut self, version: ClusterVersion) -> Result<(), RpcError> {
+    fn switch_version(&mut self, version: ClusterVersion) -> Result<bool, RpcError> {
         let versions = self.shared.versions;
         if !versions.contains(version) {
             return Err(RpcError::Malformed(format!(
                 "a frame has version {version}, and the connection has {versions}"
             )));
         }
-        self.shared.secret.raise_cluster_version(version);
+        let mut rest = &self.buffer[LENGTH_SIZE..];
+        let Ok(cluster_id) = is_scoped(version)
+            .then(|| rest.try_get_u64_le())
+            .transpose()
+        else {
+            return Ok(false);
+        };
+        self.buffer.advance(self.buffer.len() - rest.len());
         self.version = version;
-        self.buffer.advance(LENGTH_SIZE);
-        Ok(())
+        let marker = CommittedVersion::new(version, cluster_id.unwrap_or(0));
+        self.shared.secret.known_versions.record_commit(marker);
+        let mut outbox = self.shared.outbox.lock();
+        (outbox.received_marker, outbox.checked_update_count) = (marker, None);
+        Ok(true)
     }
 }
 

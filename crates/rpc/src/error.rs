@@ -27,6 +27,8 @@ pub enum RpcError {
     OtherNode,
     #[error("its address leads to a process that has been superseded")]
     SupersededProcess,
+    #[error("its build does not support the cluster's version {0}; upgrade it")]
+    OutdatedBuild(tenure_protocol::ClusterVersion),
     #[error("malformed message: {0}")]
     Malformed(String),
     #[error(transparent)]

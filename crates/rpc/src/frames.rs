@@ -8,7 +8,8 @@ use std::convert::Infallible;
 use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
-use tenure_protocol::ClusterVersion;
+
+use crate::known_versions::{CommittedVersion, is_scoped};
 
 pub const LENGTH_SIZE: usize = size_of::<u32>();
 /// Set in a length that is instead the version of the following frames.
@@ -28,9 +29,13 @@ impl Frames {
         self.buffer.len() + self.shared_size
     }
 
-    pub fn push_version(&mut self, version: ClusterVersion) {
-        let marker = VERSION_FLAG | u32::from(version.0);
+    pub fn push_version(&mut self, committed: CommittedVersion) {
+        let marker = VERSION_FLAG | u32::from(committed.version.0);
         self.buffer.extend_from_slice(&marker.to_le_bytes());
+        if is_scoped(committed.version) {
+            self.buffer
+                .extend_from_slice(&committed.cluster_id.to_le_bytes());
+        }
     }
 
     /// Appends a frame and returns its length, or leaves a partial frame if `message` has no encoding.

@@ -211,7 +211,7 @@ pub(crate) async fn connect_socket(
             Some(server) => endpoint.check_server(server, service, preamble.cluster_id)?,
             // Every current process supports the committed version.
             None if endpoint.node.is_some() && secret.get_cluster_version() >= IDENTITY_VERSION => {
-                return Err(RpcError::SupersededProcess);
+                return Err(RpcError::OutdatedBuild(secret.get_cluster_version()));
             }
             None => {}
         }

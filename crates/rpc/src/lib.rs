@@ -17,6 +17,7 @@ mod error;
 mod fair_sender;
 mod frames;
 mod handshake;
+mod known_versions;
 mod listener;
 mod pool;
 mod relay;

@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::Sha256;
 use tenure_protocol::{ClusterVersion, Revision, VersionRange};
 
+use crate::known_versions::{CommittedVersion, KnownVersions};
 use crate::tls::TlsIdentity;
 use crate::{CallerId, ProcessIdentity};
 
@@ -28,25 +29,22 @@ pub struct ClusterSecret {
     pub(crate) tls_identity: TlsIdentity,
     tls_policy: TlsPolicy,
     pub(crate) caller: CallerId,
-    /// Clones share these two. They are 0 until the node has registered.
-    cluster_id: Arc<AtomicU64>,
+    /// It is 0 until the node has registered. Clones share it.
     incarnation: Arc<AtomicU64>,
     /// A connection closes once this has changed. Clones share it.
     connection_generation: Arc<AtomicU64>,
     pub(crate) versions: VersionRange,
-    /// The newest version that is known to be committed. Clones share it.
-    cluster_version: Arc<AtomicU16>,
+    pub(crate) known_versions: Arc<KnownVersions>,
 }
 
 impl ClusterSecret {
     pub fn new(secret: impl AsRef<[u8]>) -> Self {
         let seed = start_mac(secret.as_ref(), "tls key").finalize();
         Self {
-            cluster_id: Arc::default(),
             incarnation: Arc::default(),
             connection_generation: Arc::default(),
             versions: VersionRange::SUPPORTED,
-            cluster_version: Arc::new(ClusterVersion::FIRST_NEGOTIATED.0.into()),
+            known_versions: Arc::new(KnownVersions::new()),
             key: secret.as_ref().into(),
             tls_identity: TlsIdentity::derive(&seed.into_bytes().into()),
             tls_policy: TlsPolicy::default(),
@@ -77,11 +75,11 @@ impl ClusterSecret {
     /// Sets the cluster that later connections name. A cluster that is created anew may have the
     /// same key as its predecessor.
     pub fn set_cluster_id(&self, cluster_id: u64) {
-        self.cluster_id.store(cluster_id, Ordering::Relaxed);
+        self.known_versions.set_cluster_id(cluster_id);
     }
 
     pub(crate) fn get_cluster_id(&self) -> u64 {
-        self.cluster_id.load(Ordering::Relaxed)
+        self.known_versions.get_cluster_id()
     }
 
     /// Sets the incarnation that later callers see.
@@ -108,13 +106,16 @@ impl ClusterSecret {
 
     /// Makes every connection, also an open one, use the committed `version` if its peer can.
     pub fn raise_cluster_version(&self, version: ClusterVersion) {
-        if self.cluster_version.fetch_max(version.0, Ordering::Relaxed) < version.0 {
-            tracing::info!("using cluster version {version}");
-        }
+        self.record_cluster_version(self.get_cluster_id(), version);
+    }
+
+    /// Like [`Self::raise_cluster_version`], for a cluster that this node is about to join.
+    pub fn record_cluster_version(&self, cluster_id: u64, version: ClusterVersion) {
+        (self.known_versions).record_commit(CommittedVersion::new(version, cluster_id));
     }
 
     pub fn get_cluster_version(&self) -> ClusterVersion {
-        ClusterVersion(self.cluster_version.load(Ordering::Relaxed))
+        self.known_versions.get_version()
     }
 
     pub(crate) fn compute_mac(&self, purpose: &str, message: &[u8]) -> Hmac<Sha256> {

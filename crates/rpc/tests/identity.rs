@@ -84,7 +84,7 @@ async fn build_without_an_identity_is_called_only_until_version_4_is_committed()
     secret.raise_cluster_version(ClusterVersion(4));
     let result = send_ping(&Pool::new(&secret), &endpoint, None).await;
     assert!(
-        matches!(result, Err(RpcError::SupersededProcess)),
+        matches!(result, Err(RpcError::OutdatedBuild(ClusterVersion(4)))),
         "{result:?}"
     );
 }

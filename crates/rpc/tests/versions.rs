@@ -60,6 +60,30 @@ async fn an_open_connection_switches_once_either_end_knows_of_the_commit() {
 }
 
 #[tokio::test]
+async fn version_of_another_cluster_applies_only_to_its_connection() {
+    for (cluster_id, expected_version) in [(0, 4), (1, 2), (2, 4)] {
+        let (caller, server) = (create_secret(2, 4), create_secret(2, 4));
+        server.set_cluster_id(cluster_id);
+        caller.set_cluster_id(2);
+        caller.raise_cluster_version(ClusterVersion(4));
+        let client = Client::new(start_node(&server).await, caller.clone());
+        assert_eq!(echo_pair(&client).await.unwrap(), Message::Pair(1, 2));
+        assert_eq!(
+            server.get_cluster_version(),
+            ClusterVersion(expected_version)
+        );
+        server.set_cluster_id(1);
+        assert_eq!(server.get_cluster_version(), ClusterVersion(2));
+
+        // A restore gives the caller the server's cluster.
+        caller.record_cluster_version(1, ClusterVersion(4));
+        caller.set_cluster_id(1);
+        echo_pair(&client).await.unwrap();
+        assert_eq!(server.get_cluster_version(), ClusterVersion(4));
+    }
+}
+
+#[tokio::test]
 async fn a_peer_gets_no_version_that_it_lacks_even_through_a_newer_relay() {
     for relay in [None, Some(start_node(&create_secret(2, 3)).await.address)] {
         let caller = create_secret(2, 3);

@@ -103,6 +103,7 @@ impl Controller {
                     result.map(|()| status).map_err(|error| error.to_string())
                 }
                 Ok(Err(error)) => Err(error.to_string()),
+                Err(error @ tenure_rpc::RpcError::OutdatedBuild(_)) => Err(error.to_string()),
                 _ => return None,
             };
             Some((peer, result))

@@ -24,9 +24,9 @@ impl Controller {
             {
                 return error;
             }
-            self.node.get_secret().raise_cluster_version(version);
             // A leader calls nodes before it has registered.
             if let Some(cluster_id) = self.read_catalog(Catalog::get_cluster_id) {
+                (self.node.get_secret()).record_cluster_version(cluster_id, version);
                 self.node.get_secret().set_cluster_id(cluster_id);
             }
             // The wait fails only without a sender, which the replica holds.

@@ -16,6 +16,7 @@ use crate::{NodeError, get_build};
 const REFUSAL_REPORT_INTERVAL: Duration = Duration::from_millis(250);
 /// A process that gets no probe for this long asks the leader whether it is still current.
 const PROBE_TIMEOUT: Duration = Duration::from_secs(2);
+const ADDRESS_CHECK_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Node {
     /// Returns this node's registration with a fresh nonce, for the role to complete.
@@ -176,10 +177,17 @@ impl Node {
         }
     }
 
-    /// Returns whether the catalog has this node's id at another address. It needs cluster version 4.
+    /// Returns whether the catalog may have this node's id at another address. It needs cluster version 4.
     pub async fn has_other_registered_address(&self) -> bool {
-        matches!(self.fetch_incarnation_status(Revision::ZERO).await,
-            Some(IncarnationStatus::Superseded { address }) if address != self.shared.peer.address)
+        // The version may be another cluster's, and the leader may be unable to receive the request.
+        let status = tokio::time::timeout(
+            ADDRESS_CHECK_TIMEOUT,
+            self.fetch_incarnation_status(Revision::ZERO),
+        )
+        .await;
+        status.map_or(true, |status| {
+            matches!(status, Some(IncarnationStatus::Superseded { address }) if address != self.shared.peer.address)
+        })
     }
 
     pub(super) fn has_successor(&self) -> bool {

@@ -1,0 +1,111 @@
+//! The cluster versions that this process has learned of, and the one that it uses.
+//!
+//! Controllers on empty directories start a new cluster at their build's newest version. That
+//! version must not spread in a cluster that is still being upgraded.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use tenure_protocol::ClusterVersion;
+
+/// From this version on, a version marker names the cluster that has committed it.
+const FIRST_SCOPED_VERSION: ClusterVersion = ClusterVersion(4);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct CommittedVersion {
+    pub version: ClusterVersion,
+    /// 0 stands for every cluster.
+    pub cluster_id: u64,
+}
+
+impl CommittedVersion {
+    pub fn new(version: ClusterVersion, cluster_id: u64) -> Self {
+        let cluster_id = if is_scoped(version) { cluster_id } else { 0 };
+        Self {
+            version,
+            cluster_id,
+        }
+    }
+}
+
+pub(crate) fn is_scoped(version: ClusterVersion) -> bool {
+    version >= FIRST_SCOPED_VERSION
+}
+
+#[derive(Default)]
+struct State {
+    /// 0 until the node has registered. It uses the newest version of any cluster meanwhile.
+    cluster_id: u64,
+    versions_by_cluster: BTreeMap<u64, ClusterVersion>,
+}
+
+impl State {
+    fn find_current(&self) -> CommittedVersion {
+        let applies = |id: u64| self.cluster_id == 0 || id == 0 || id == self.cluster_id;
+        (self.versions_by_cluster.iter())
+            .filter(|(id, _)| applies(**id))
+            .map(|(id, version)| CommittedVersion::new(*version, *id))
+            .max_by_key(|committed| committed.version)
+            .unwrap_or(CommittedVersion::new(ClusterVersion::FIRST_NEGOTIATED, 0))
+    }
+}
+
+pub(crate) struct KnownVersions {
+    state: Mutex<State>,
+    /// These two let each message avoid the lock.
+    version: AtomicU16,
+    update_count: AtomicU64,
+}
+
+impl KnownVersions {
+    pub fn new() -> Self {
+        Self {
+            state: Mutex::default(),
+            version: ClusterVersion::FIRST_NEGOTIATED.0.into(),
+            update_count: AtomicU64::default(),
+        }
+    }
+
+    pub fn get_version(&self) -> ClusterVersion {
+        ClusterVersion(self.version.load(Ordering::Acquire))
+    }
+
+    pub fn get_update_count(&self) -> u64 {
+        self.update_count.load(Ordering::Relaxed)
+    }
+
+    pub fn get_current(&self) -> CommittedVersion {
+        self.state.lock().find_current()
+    }
+
+    pub fn get_cluster_id(&self) -> u64 {
+        self.state.lock().cluster_id
+    }
+
+    pub fn set_cluster_id(&self, cluster_id: u64) {
+        self.update_state(|state| state.cluster_id = cluster_id);
+    }
+
+    pub fn record_commit(&self, committed: CommittedVersion) {
+        self.update_state(|state| {
+            let version = (state.versions_by_cluster.entry(committed.cluster_id))
+                .or_insert(ClusterVersion::FIRST_NEGOTIATED);
+            *version = committed.version.max(*version);
+        });
+    }
+
+    fn update_state(&self, update: impl FnOnce(&mut State)) {
+        let mut state = self.state.lock();
+        let previous = state.find_current();
+        update(&mut state);
+        let current = state.find_current();
+        if current != previous {
+            self.update_count.fetch_add(1, Ordering::Relaxed);
+            self.version.store(current.version.0, Ordering::Release);
+        }
+        if current.version != previous.version {
+            tracing::info!("using cluster version {}", current.version);
+        }
+    }
+}
