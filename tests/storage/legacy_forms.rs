@@ -112,3 +112,23 @@ async fn an_import_stamps_only_a_file_that_keeps_stored_forms() {
         assert_eq!(query_rows(&client, SEARCH).await, "1", "{name}");
     }
 }
+
+#[tokio::test]
+async fn a_moved_snapshot_finds_a_deleted_row() {
+    let cluster = TestCluster::start(&["--compute", "small=2"]).await;
+    let [writer, reader] = create_database(&cluster).await;
+    assert_eq!(query_rows(&reader, &format!("BEGIN; {SEARCH}")).await, "1");
+    query_rows(&writer, "DELETE FROM t WHERE id = 1").await;
+    assert_eq!(query_rows(&writer, SEARCH).await, "0");
+    assert!(
+        cluster
+            .run_cli(&["db", "move", "shop"])
+            .await
+            .status
+            .success()
+    );
+    for _ in 0..2 {
+        assert_eq!(query_rows(&reader, SEARCH).await, "1");
+        assert_eq!(query_rows(&writer, SEARCH).await, "0");
+    }
+}

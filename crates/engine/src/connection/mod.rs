@@ -61,6 +61,8 @@ pub struct Connection {
     shared_relations: Rc<SharedRelationCache>,
     /// The schema version that the caches above belong to, if it is known.
     schema_lsn: Option<Lsn>,
+    /// [`Self::find_private_scan_lsn`] when those caches were chosen.
+    private_scan_lsn: Option<Lsn>,
     has_initial_pragmas: bool,
     /// SQLite's copy of the schema may have changes that no commit has confirmed.
     has_uncommitted_schema: bool,
@@ -92,6 +94,7 @@ impl Connection {
             relations: Rc::default(),
             shared_relations,
             schema_lsn: None,
+            private_scan_lsn: None,
             has_initial_pragmas: false,
             has_uncommitted_schema: false,
             has_invalid_schema: false,
@@ -175,7 +178,10 @@ impl Connection {
         sql: &[u8],
         parameter_types: &[TypeOid],
     ) -> Option<Rc<Plan>> {
-        if self.schema_lsn != Some(self.view.get_schema_lsn()) || self.pragmas != pragmas {
+        if self.schema_lsn != Some(self.view.get_schema_lsn())
+            || self.pragmas != pragmas
+            || self.private_scan_lsn != self.find_private_scan_lsn()
+        {
             return None;
         }
         match self.plans.get(sql, parameter_types) {
@@ -228,8 +234,13 @@ impl Connection {
     /// Catches up with the snapshot's schema and with `pragmas`.
     pub fn synchronize(&mut self, pragmas: PragmaSet) -> Result<(), SqlError> {
         let schema_lsn = Some(self.view.get_schema_lsn());
-        if self.schema_lsn != schema_lsn || self.has_invalid_schema {
+        let private_scan_lsn = self.find_private_scan_lsn();
+        if self.schema_lsn != schema_lsn
+            || self.has_invalid_schema
+            || self.private_scan_lsn != private_scan_lsn
+        {
             self.clear_plans();
+            self.private_scan_lsn = private_scan_lsn;
             let schema_load = self.pool_slot.as_ref().map(PoolSlot::start_schema_load);
             self.schema_lsn = None;
             if !self.has_initial_pragmas {
@@ -248,6 +259,7 @@ impl Connection {
             }
             (self.schema_lsn, self.has_invalid_schema) = (schema_lsn, false);
             if self.is_shareable
+                && private_scan_lsn.is_none()
                 && self.pragmas == PragmaSet::default()
                 && self.handle.get_temp_version().is_none()
                 && !self.has_uncommitted_writes()

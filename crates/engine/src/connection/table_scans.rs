@@ -3,7 +3,7 @@
 //! All transactions at one schema share translations. So a scan must see no uncommitted change, and must see
 //! the rows that only an older snapshot still has. It has its own connection, which adds to no read set.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 use std::rc::Rc;
 use std::sync::Arc;
@@ -19,18 +19,30 @@ use crate::sqlite::Handle;
 /// The result of one scan. The request that runs the scan holds the lock.
 type ScanResult = Arc<Mutex<Option<Vec<Row>>>>;
 
-/// By the LSN of the schema and the text of the query.
+/// The LSN of the schema, [`Connection::find_private_scan_lsn`], and the text of the query.
+type ScanKey = (Lsn, Option<Lsn>, String);
+
 #[derive(Default)]
-pub(super) struct ScanCache(RefCell<HashMap<(Lsn, String), ScanResult>>);
+pub(super) struct ScanCache {
+    results: RefCell<HashMap<ScanKey, ScanResult>>,
+    /// The LSN of the newest state that a scan has read.
+    newest_scan_lsn: Cell<Lsn>,
+}
 
 impl ScanCache {
-    fn get_entry(&self, schema_lsn: Lsn, sql: &str) -> ScanResult {
-        let mut results = self.0.borrow_mut();
-        results.retain(|(lsn, _), _| *lsn >= schema_lsn);
-        results
-            .entry((schema_lsn, sql.to_owned()))
-            .or_default()
-            .clone()
+    fn get_entry(&self, key: ScanKey) -> ScanResult {
+        let mut results = self.results.borrow_mut();
+        results.retain(|(schema_lsn, ..), _| *schema_lsn >= key.0);
+        results.entry(key).or_default().clone()
+    }
+}
+
+impl Connection {
+    /// Returns the LSN of the snapshot if it is older than a shared scan, as it can be after a handoff. It then
+    /// needs its own scans and translations.
+    pub(super) fn find_private_scan_lsn(&self) -> Option<Lsn> {
+        Some(self.view.get_lsn())
+            .filter(|lsn| *lsn < self.shared_relations.scans.newest_scan_lsn.get())
     }
 }
 
@@ -51,7 +63,8 @@ impl SchemaSource for Connection {
         if self.has_uncommitted_schema {
             return self.query_rows(sql, &[]);
         }
-        let entry = (self.shared_relations.scans).get_entry(self.view.get_schema_lsn(), sql);
+        let (scans, schema_lsn) = (&self.shared_relations.scans, self.view.get_schema_lsn());
+        let entry = scans.get_entry((schema_lsn, self.find_private_scan_lsn(), sql.to_owned()));
         let mut result = match entry.clone().try_lock_owned() {
             Ok(result) => result,
             Err(_) => suspend_until(entry.lock_owned())?,
@@ -60,6 +73,7 @@ impl SchemaSource for Connection {
             return Ok(rows.clone());
         }
         let view = Rc::new(self.view.open_oldest_view()?);
+        scans.newest_scan_lsn.update(|lsn| lsn.max(view.get_lsn()));
         let rows = Handle::open(view.clone(), view.get_limits()).and_then(|handle| {
             handle.execute_trusted(INITIAL_PRAGMAS)?;
             handle.query_rows(sql, &[])

@@ -61,7 +61,7 @@ impl Generator<'_> {
     }
 
     /// Renders a value whose consumer accepts every form.
-    pub(super) fn render_unconverted(&self, value: &Expression) -> String {
+    pub fn render_unconverted(&self, value: &Expression) -> String {
         match value.as_column() {
             Some(reference) => self.charge_text(self.render_reference(reference)),
             None => self.render_expression(value),
@@ -235,7 +235,7 @@ impl Generator<'_> {
 }
 
 /// The previous release and an export can run the result, so a stored definition may contain it.
-pub(super) fn render_stored_form(sql: &str, data_type: Type) -> String {
+pub(crate) fn render_stored_form(sql: &str, data_type: Type) -> String {
     let conversion = render_conversion(sql, data_type.without_modifier());
     match data_type {
         Type::Bytea => format!("iif(typeof({sql}) = 'text', CAST({sql} AS BLOB), {sql})"),

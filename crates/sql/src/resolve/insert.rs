@@ -7,6 +7,7 @@ use sqlparser::ast::{self, Expr, SetExpr};
 use tenure_protocol::SqlState;
 
 use super::assignments::{check_value_count, create_default, is_default};
+use super::names::strip_parentheses;
 use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
@@ -226,6 +227,41 @@ impl Resolver<'_> {
         })
     }
 
+    /// SQLite finds an index by its text, and another release may have translated `source` to other text than `value`.
+    fn adopt_index_text(
+        &self,
+        table: SourceId,
+        source: &Expr,
+        value: Expression,
+    ) -> Result<Expression> {
+        let sql = self.generate_sql(|it| it.render_unconverted(&value))?;
+        let mut translations = self.sources[table]
+            .relation
+            .unique_keys
+            .iter()
+            .flat_map(|it| &it.translations);
+        if self.has_local_time_literal
+            || translations
+                .clone()
+                .any(|(_, stored_sql)| *stored_sql == sql)
+        {
+            return Ok(value);
+        }
+        let has_same_source = |text: &str| {
+            parse::parse_expression(text)
+                .is_ok_and(|it| strip_parentheses(&it) == strip_parentheses(source))
+        };
+        Ok(match translations.find(|(text, _)| has_same_source(text)) {
+            // Two operands are not rendered. They tell which columns the text reads.
+            Some((_, sql)) => Expression {
+                kind: ExpressionKind::Stored(sql.as_str().into()),
+                data_type: value.data_type,
+                operands: vec![value; 2],
+            },
+            None => value,
+        })
+    }
+
     fn resolve_conflict_target(
         &mut self,
         source: &ConflictTarget,
@@ -249,13 +285,19 @@ impl Resolver<'_> {
                     predicate.as_deref().map(copy_text),
                 ))
             }
-            ConflictTarget::Index { keys, predicate } => Ok((
-                self.resolve_each(keys.iter().map(|key| &key.expr))?,
-                predicate
-                    .as_ref()
-                    .map(|it| self.resolve_condition(it, "WHERE"))
-                    .transpose()?,
-            )),
+            ConflictTarget::Index { keys, predicate } => {
+                let values = self.resolve_each(keys.iter().map(|key| &key.expr))?;
+                let values = keys
+                    .iter()
+                    .zip(values)
+                    .map(|(key, value)| self.adopt_index_text(table, &key.expr, value))
+                    .collect::<Result<_>>()?;
+                let condition = predicate.as_ref().map(|source| {
+                    let value = self.resolve_condition(source, "WHERE")?;
+                    self.adopt_index_text(table, source, value)
+                });
+                Ok((values, condition.transpose()?))
+            }
             ConflictTarget::Constraint(name) => {
                 let (name, relation) = (fold_identifier(name), &self.sources[table].relation);
                 let key = relation.unique_keys.iter().find(|key| {

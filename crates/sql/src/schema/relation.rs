@@ -95,6 +95,8 @@ pub struct UniqueKey {
     pub plain_column_indexes: Vec<usize>,
     /// The condition of a partial index, in SQLite's dialect.
     pub predicate_sql: Option<String>,
+    /// The source and the generated text of each expression and of the condition.
+    pub translations: Vec<(String, String)>,
     /// What follows `ON CONFLICT` to name this key in SQLite.
     pub target_sql: String,
 }
@@ -209,6 +211,11 @@ impl Relation {
             )
             .unwrap_or_default(),
             predicate_sql: index.predicate.as_ref().map(|it| it.sql.clone()),
+            translations: index
+                .clone()
+                .iter_expressions_mut()
+                .filter_map(|it| Some((it.source.take()?, std::mem::take(&mut it.sql))))
+                .collect(),
             target_sql: index.render_target(),
         };
         let find_column = |key: &IndexKey| {

@@ -479,3 +479,22 @@ fn the_type_of_an_extension_is_refused() {
         ],
     );
 }
+
+#[test]
+fn a_conflict_target_finds_an_index_that_another_release_translated() {
+    let schema = r#"CREATE TABLE t (s text, n int); INSERT INTO t VALUES ('a', 1);
+        CREATE UNIQUE INDEX "i" /*tenure {}*/ ON "t" (/*tenure {"source":"lower(s COLLATE \"C\")"}*/ pg_lower("s"))"#;
+    check_steps(
+        schema,
+        &[
+            (
+                r#"INSERT INTO t VALUES ('A', 2), ('b', 3) ON CONFLICT (lower(s COLLATE "C")) DO UPDATE SET n = excluded.n; TABLE t"#,
+                "a|2; b|3",
+            ),
+            (
+                r#"INSERT INTO t VALUES ('A', 2) ON CONFLICT (upper(s COLLATE "C")) DO NOTHING"#,
+                "42P10",
+            ),
+        ],
+    );
+}

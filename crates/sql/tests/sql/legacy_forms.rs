@@ -245,3 +245,21 @@ fn a_condition_in_a_legacy_view_needs_no_conversion() {
         .statements;
     assert!(!statements[0].contains("typeof"), "{statements:?}");
 }
+
+#[test]
+fn a_new_unique_key_refuses_one_value_in_two_forms() {
+    let schema = "CREATE TABLE t (n int, m int, at timestamp); INSERT INTO t VALUES (1, NULL, '2024-05-06'), (2, NULL, '2024-05-06 00:00:00')";
+    check_steps(
+        schema,
+        &[
+            ("CREATE UNIQUE INDEX ON t (at)", "23505"),
+            ("CREATE UNIQUE INDEX ON t (at, (n / 10))", "23505"),
+            ("ALTER TABLE t ADD UNIQUE (at)", "23505"),
+            ("ALTER TABLE t ADD PRIMARY KEY (at)", "23505"),
+            (
+                "CREATE UNIQUE INDEX ON t (at) WHERE n > 1; ALTER TABLE t ADD UNIQUE (n, at), ADD UNIQUE (m, at)",
+                "",
+            ),
+        ],
+    );
+}

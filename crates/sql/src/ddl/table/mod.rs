@@ -12,6 +12,7 @@ mod dependent_queries;
 mod drop_column;
 mod foreign_keys;
 mod identity;
+mod legacy_keys;
 mod rebuild;
 mod rename;
 mod retype;
@@ -173,6 +174,7 @@ impl<'a, 'schema> TableEditor<'a, 'schema> {
         if old.is_none_or(|old| old.columns != new.columns || old.unique_keys != new.unique_keys) {
             refresh_triggers(self.script, &self.object, old, &new)?;
         }
+        self.validate_legacy_keys(&new)?;
         (self.validations.into_iter()).try_for_each(|query| self.script.add_statement(query))
     }
 
