@@ -49,7 +49,8 @@ pub(crate) const CLASSIFY_FORM_FUNCTION: &str = "pg_classify_form";
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Forms {
     Stored,
-    /// `bytea` as text. A timestamp as a date, or with 3 or 6 fractional digits, a `T`, or a `T` and a `Z`.
+    /// `bytea` as text. A `uuid` as bytes, or in one letter case with or without hyphens.
+    /// A timestamp as a date, or with 3 or 6 fractional digits, a `T`, or a `T` and a `Z`.
     Listed,
     Arbitrary,
 }
@@ -77,6 +78,15 @@ pub(crate) fn classify_form(value: &Value<'_>, data_type: Type) -> Forms {
         (_, Err(_)) if format_text(value, data_type, &NoEnvironment).is_err() => Forms::Stored,
         (_, Ok(stored)) if stored == *value => Forms::Stored,
         _ if data_type == Type::Bytea => Forms::Listed,
+        (Value::Blob(_), Ok(_)) if data_type == Type::Uuid => Forms::Listed,
+        (Value::Text(text), Ok(Value::Text(stored)))
+            if data_type == Type::Uuid
+                && [stored.to_string(), stored.replace('-', "")]
+                    .iter()
+                    .any(|it| it == text || it.to_ascii_uppercase() == *text) =>
+        {
+            Forms::Listed
+        }
         (Value::Text(text), Ok(Value::Text(stored)))
             if is_canonical(&Value::Text(stored.clone()), Type::TIMESTAMP)
                 && is_listed_timestamp(text, &stored) =>

@@ -121,10 +121,36 @@ impl Generator<'_> {
         upserts: &[Upsert],
     ) -> String {
         if column_indexes.is_empty() {
-            return " DEFAULT VALUES".to_owned();
+            let checks = self.render_legacy_key_checks(source, &[]);
+            let mut columns = self.sources[source]
+                .relation
+                .columns
+                .iter()
+                .filter(|_| !checks.is_empty());
+            return match columns
+                .find_map(|it| Some((it.get_stored_name(), it.default_sql.as_ref()?)))
+            {
+                Some((name, default)) => format!(
+                    " ({}) SELECT ({default}) WHERE {}",
+                    quote_name(name),
+                    checks.join(" AND ")
+                ),
+                None => " DEFAULT VALUES".to_owned(),
+            };
         }
         let names = self.render_column_names(source, column_indexes);
-        let query = self.render_query(rows, Naming::Unnamed);
+        let (mut query, mut has_parent_form) = (self.render_query(rows, Naming::Unnamed), false);
+        let values = join_list(column_indexes, |&index| {
+            let name = self.render_column_names(source, &[index]);
+            self.render_parent_form(source, index, &name)
+                .inspect(|_| has_parent_form = true)
+                .unwrap_or(name)
+        });
+        if has_parent_form {
+            query = format!(
+                "WITH tenure_input({names}) AS MATERIALIZED ({query}) SELECT {values} FROM tenure_input WHERE 1"
+            );
+        }
         let mut checks =
             Vec::from_iter(self.render_id_check(source, column_indexes, rows, upserts));
         if let [upsert] = upserts
@@ -234,7 +260,7 @@ impl Generator<'_> {
         let key_assignment = self.render_legacy_key_assignment(source, &mut assignments);
         let others = assignments.iter().map(|assignment| {
             let names = self.render_column_names(source, &assignment.column_indexes);
-            let value = self.render_expression(&assignment.value);
+            let value = self.render_assigned_value(source, assignment);
             match assignment.column_indexes.len() {
                 1 => format!("{names} = {value}"),
                 _ => format!("({names}) = {value}"),

@@ -6,7 +6,7 @@
 
 use super::{Generator, Naming, join_list};
 use crate::ddl::render_conversion;
-use crate::functions::{Forms, LEGACY_TIMESTAMP_COLLATION};
+use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms, LEGACY_TIMESTAMP_COLLATION};
 use crate::schema::{Column, RelationKind};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
 use crate::types::Type;
@@ -51,7 +51,20 @@ impl Generator<'_> {
             || may_join && column.data_type != Type::Bool;
         match needs_scan && self.find_forms(column) == Forms::Stored {
             true => sql,
-            false => render_stored_form(&sql, column.data_type),
+            false => self.render_converted_value(&sql, column.data_type),
+        }
+    }
+
+    /// Leaves a value that contradicts `data_type` as it is, except in a stored definition, which the previous release must run.
+    pub(super) fn render_converted_value(&self, sql: &str, data_type: Type) -> String {
+        let data_type = data_type.without_modifier();
+        match self.stored_in.is_some() || data_type == Type::Bytea {
+            true => render_stored_form(sql, data_type),
+            false => format!(
+                "iif({CLASSIFY_FORM_FUNCTION}({sql}, {}), {}, {sql})",
+                data_type.get_code(),
+                render_conversion(sql, data_type)
+            ),
         }
     }
 
@@ -125,7 +138,7 @@ impl Generator<'_> {
                     );
                     terms.push(match *operator {
                         "=" => search(column, &format!("(SELECT {value})")),
-                        _ if column.data_type == Type::Bytea => continue,
+                        _ if !column.data_type.is_temporal() => continue,
                         // Each listed form starts with its date.
                         _ if operator.starts_with(lower_operator) => {
                             format!("{name} >= substr({value}, 1, 10)")
@@ -136,7 +149,7 @@ impl Generator<'_> {
                 terms.first()?;
                 // SQLite builds a temporary index only for `=` on a column. The previous release lacks the collation.
                 if is_join
-                    && left.data_type != Type::Bytea
+                    && left.data_type.is_temporal()
                     && self.stored_in.is_none()
                     && [left, right]
                         .iter()
@@ -248,6 +261,16 @@ pub(crate) fn render_stored_form(sql: &str, data_type: Type) -> String {
 fn list_forms(value: &str, data_type: Type) -> Vec<String> {
     if data_type == Type::Bytea {
         return vec![value.to_owned(), format!("CAST({value} AS TEXT)")];
+    }
+    if data_type == Type::Uuid {
+        let digits = format!("replace({value}, '-', '')");
+        return vec![
+            value.to_owned(),
+            format!("upper({value})"),
+            format!("upper({digits})"),
+            format!("unhex({digits})"),
+            digits,
+        ];
     }
     let [milliseconds, microseconds] = [23, 26].map(|length| {
         format!("iif(length({value}) BETWEEN 19 AND {length}, {value} || substr('.000000', length({value}) - 18, {length} - length({value})), {value})")

@@ -1,15 +1,16 @@
-//! Checks the unique keys whose index takes two forms of a legacy value for two values.
+//! Writes to unique and foreign keys, which SQLite enforces on the form of a legacy value.
 
 use tenure_protocol::SqlState;
 
 use super::Generator;
-use super::legacy_forms::{render_form_search, render_stored_form};
+use super::legacy_forms::render_form_search;
 use crate::ddl::render_error;
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
 use crate::quoting::quote_name;
 use crate::schema::{Generation, UniqueKey};
 use crate::tree::{Assignment, ColumnReference, SourceId};
+use crate::types::Type;
 
 const CONVERSION_HINT: &str = "Convert the column with ALTER COLUMN ... TYPE.";
 
@@ -76,7 +77,7 @@ impl Generator<'_> {
             let name = self.render_column_names(target, &assignment.column_indexes);
             fields.push(format!(
                 "{} AS {name}",
-                self.render_expression(&assignment.value)
+                self.render_assigned_value(target, assignment)
             ));
             indexes.extend(&assignment.column_indexes);
         }
@@ -92,11 +93,101 @@ impl Generator<'_> {
                 .map(|key| self.render_key_check(target, key, &render_value, true)),
         );
         let names = self.render_column_names(target, &indexes);
+        // A key whose value stays must keep its form, or SQLite would run the actions of its foreign keys.
+        let outputs = super::join_list(&indexes, |&index| {
+            let (column, value) = (
+                &self.sources[target].relation.columns[index],
+                render_value(index),
+            );
+            let old = self.render_reference(ColumnReference {
+                source: target,
+                index,
+            });
+            match self.find_forms(column) {
+                Forms::Stored => value,
+                _ => format!(
+                    "iif({} = {value}, {old}, {value})",
+                    self.render_converted_value(&old, column.data_type)
+                ),
+            }
+        });
         // With `OFFSET`, SQLite evaluates each field only once.
         Some(format!(
-            "({names}) = (SELECT {names} FROM (SELECT {} LIMIT -1 OFFSET 0) AS tenure_rows WHERE {})",
+            "({names}) = (SELECT {outputs} FROM (SELECT {} LIMIT -1 OFFSET 0) AS tenure_rows WHERE {})",
             fields.join(", "),
             checks.join(" AND ")
+        ))
+    }
+
+    /// Returns the condition that `column`, which has `forms`, equals `value`.
+    fn render_value_search(
+        &self,
+        column: &str,
+        value: &str,
+        data_type: Type,
+        forms: Forms,
+    ) -> String {
+        match forms {
+            Forms::Stored => format!("{column} = {value}"),
+            Forms::Listed => render_form_search(column, &format!("(SELECT {value})"), data_type),
+            Forms::Arbitrary => [column, value]
+                .map(|it| self.render_converted_value(it, data_type))
+                .join(" = "),
+        }
+    }
+
+    pub(super) fn render_assigned_value(
+        &self,
+        target: SourceId,
+        assignment: &Assignment,
+    ) -> String {
+        let value = self.render_expression(&assignment.value);
+        match assignment.column_indexes[..] {
+            [index] => self
+                .render_parent_form(target, index, &value)
+                .unwrap_or(value),
+            _ => value,
+        }
+    }
+
+    /// Gives `value` the form that it has in the parent of the column at `index`. Returns `None` if that is always its stored form.
+    pub(super) fn render_parent_form(
+        &self,
+        target: SourceId,
+        index: usize,
+        value: &str,
+    ) -> Option<String> {
+        // A stored definition would outlast the key.
+        let origin = self.sources[target]
+            .relation
+            .columns
+            .get(index)?
+            .origin
+            .as_ref()
+            .filter(|_| self.stored_in.is_none())?;
+        let record_error = |error| self.error.get_or_init(|| error);
+        let parent = self
+            .schema
+            .find_legacy_parent(origin)
+            .map_err(record_error)
+            .ok()??;
+        let forms = self
+            .schema
+            .find_forms(&parent)
+            .map_err(record_error)
+            .ok()
+            .filter(|it| *it != Forms::Stored)?;
+        let name = format!("tenure_parent.{}", quote_name(&parent.name));
+        let [exact, other] = [Forms::Stored, forms].map(|forms| {
+            format!(
+                "(SELECT {name} FROM {}.{} AS tenure_parent WHERE {})",
+                parent.namespace.get_sqlite_name(),
+                quote_name(&parent.relation_name),
+                self.render_value_search(&name, "tenure_value", parent.data_type, forms)
+            )
+        });
+        Some(format!(
+            "(SELECT coalesce({exact}, {other}, tenure_value) FROM (SELECT {value} AS tenure_value LIMIT -1 OFFSET 0) WHERE tenure_value IS NOT NULL)"
         ))
     }
 
@@ -119,15 +210,12 @@ impl Generator<'_> {
                 return "1".to_owned();
             }
             let name = format!("tenure_stored.{}", quote_name(column.get_stored_name()));
-            searches.push(match self.find_forms(column) {
-                Forms::Stored => format!("{name} = {value}"),
-                Forms::Listed => {
-                    render_form_search(&name, &format!("(SELECT {value})"), column.data_type)
-                }
-                Forms::Arbitrary => [&name, &value]
-                    .map(|it| render_stored_form(it, column.data_type))
-                    .join(" = "),
-            });
+            searches.push(self.render_value_search(
+                &name,
+                &value,
+                column.data_type,
+                self.find_forms(column),
+            ));
             equalities.push(format!("{name} = {value}"));
             identities.push(format!(
                 "{name} IS {}",

@@ -33,6 +33,7 @@ pub(crate) use self::stored_name::{
     format_stored_name, join_stored_name, join_table_schema, split_stored_name,
 };
 use crate::identifier::{Identifier, LookupName};
+use crate::lexer::{Kind, Lexer};
 use crate::value::Value;
 
 /// PostgreSQL truncates a longer identifier.
@@ -156,6 +157,9 @@ impl StoredObject {
         self.sql.starts_with("CREATE TRIGGER \"")
             && self.sql.contains(" BEGIN\n  ")
             && self.sql.ends_with(";\nEND")
+// It quotes every name.
+&& !Vec::from_iter(Lexer::for_stored(&self.sql)).array_windows().any(|[first, second]| {
+first.is_any(&["new", "old"]) || first.is_any(&["INTO", "SET"]) && second.kind == Kind::Word })
     }
 
     fn find_marker(&self) -> Option<Marker> {

@@ -118,28 +118,35 @@ impl Schema<'_> {
         }
         let tokens = Vec::from_iter(Lexer::for_stored(&object.sql));
         let may_compare_outputs = tokens.array_windows().any(|[first, second]| {
-            first.is_any(&[
-                "DISTINCT",
-                "INTERSECT",
-                "EXCEPT",
-                "BY",
-                "min",
-                "max",
-                "nullif",
-            ]) || first.matches_text("UNION") && !second.matches_text("ALL")
+            first.is_any(&["DISTINCT", "INTERSECT", "EXCEPT", "min", "max", "nullif"])
+                || first.matches_text("BY") && object.kind == ObjectKind::Trigger
+                || first.matches_text("UNION") && !second.matches_text("ALL")
                 || first.text == "(" && second.is_any(&["SELECT", "VALUES"])
         });
         // Every generated operator has parentheses, so a reference outside them, or directly in a row, is a copy.
         let (mut names, mut are_rows) = (BTreeSet::new(), Vec::new());
-        let mut is_in_values = false;
+        let (mut is_in_values, mut is_in_keys, mut output_number) = (false, false, 0);
+        let key_tokens = tokens.iter().skip_while(|it| it.text != "BY");
+        let key_numbers =
+            BTreeSet::from_iter(key_tokens.filter_map(|it| it.text.parse::<usize>().ok()));
         for [previous, token] in tokens.array_windows() {
             match token.text {
                 "VALUES" => is_in_values = true,
                 ";" | "ON" => is_in_values = false,
-                "(" => are_rows.push(is_in_values && are_rows.is_empty()),
+                "BY" => is_in_keys = true,
+                "SELECT" => output_number = 1,
+                "," if are_rows.is_empty() => output_number += 1,
+                // A cast reads every form.
+                "(" => are_rows.push(
+                    is_in_values && are_rows.is_empty()
+                        || previous.is_any(&["pg_cast", "pg_cast_local"]),
+                ),
                 ")" => drop(are_rows.pop()),
                 _ if previous.text == "."
-                    && (may_compare_outputs || are_rows.last() == Some(&false)) =>
+                    && (may_compare_outputs
+                        || is_in_keys
+                        || key_numbers.contains(&output_number)
+                        || are_rows.last() == Some(&false)) =>
                 {
                     let rest = &object.sql[token.get_end_offset()..];
                     if !rest.starts_with(" IS NULL)") && !rest.starts_with(" IS NOT NULL)") {

@@ -7,7 +7,8 @@ use crate::definitions::{check_steps, get_outcome};
 
 /// A type, three forms of one value of which the last is the stored form, and another value.
 #[rustfmt::skip]
-const VALUES: [(&str, [&str; 3], &str); 10] = [
+const VALUES: [(&str, [&str; 3], &str); 11] = [
+    ("uuid", ["'a0eebc999c0b4ef8bb6d6bb9bd380a11'", "'{A0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11}'", "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'"], "'a0000000-0000-0000-0000-000000000000'"),
     ("timestamp", ["'2024-05-06'", "'2024-05-06T00:00:00.000Z'", "'2024-05-06 00:00:00'"], "'2024-05-06 01:00:00'"),
     ("timestamp", ["'2024-05-06 07:08'", "'2024-05-06 07:08:00.0'", "'2024-05-06 07:08:00'"], "'infinity'"),
     ("timestamptz", ["'2024-05-06T07:08:09.500000Z'", "'2024-05-06 07:08:09.500'", "'2024-05-06 07:08:09.5'"], "'2024-05-06 08:00:00'"),
@@ -135,6 +136,8 @@ fn a_translation_finds_the_forms_that_a_trigger_writes_later() {
         "INSERT INTO t VALUES (1, date(new.at))",
         "REPLACE INTO t (at) VALUES (strftime('%Y-%m-%dT%H:%M:%fZ', new.at))",
         "INSERT INTO t (at) SELECT note FROM notes",
+        "INSERT INTO t (at) VALUES ((SELECT max(day) FROM notes WHERE new.id = 1))",
+        r#"INSERT INTO "t" ("at") VALUES (date("new"."at"))"#,
         "INSERT INTO t (at) SELECT at FROM (SELECT note AS at FROM notes)",
         "INSERT INTO t (at) SELECT NULL UNION SELECT day FROM notes",
         "INSERT INTO t (id) VALUES (1); UPDATE OR FAIL \"T\" SET id = 2, at = CASE WHEN 0 THEN new.at ELSE '2024-05-06' END",
@@ -143,7 +146,7 @@ fn a_translation_finds_the_forms_that_a_trigger_writes_later() {
         "UPDATE e SET at = date(at); INSERT INTO t SELECT * FROM e",
     ] {
         let database = create_legacy_database(&format!(
-            "{TABLES}; CREATE TRIGGER g AFTER INSERT ON e BEGIN {statement}; END"
+            "{TABLES}; CREATE TRIGGER \"g\" AFTER INSERT ON \"e\" BEGIN\n  {statement};\nEND"
         ));
         let translation = database
             .translate("SELECT count(*) FROM t WHERE at = '2024-05-06'", &[])
@@ -183,7 +186,9 @@ fn triggers_and_views_that_keep_the_stored_form_keep_the_index() {
 fn an_earlier_releases_definition_cannot_compare_other_forms() {
     let definitions = r#"
         CREATE VIEW "copies" /*tenure {"source":"SELECT at FROM t","types":["timestamp without time zone"]}*/ ("at")
-            AS SELECT "t"."at" AS "at" FROM "t" AS "t";
+            AS SELECT "t"."at" AS "at" FROM "t" AS "t" ORDER BY "t"."id" ASC;
+        CREATE VIEW "sorted" /*tenure {"types":["timestamp without time zone"]}*/ ("at")
+            AS SELECT "t"."at" AS "at" FROM "t" AS "t" ORDER BY 1 ASC;
         CREATE VIEW "groups" /*tenure {"source":"SELECT DISTINCT at FROM t","types":["timestamp without time zone"]}*/ ("at")
             AS SELECT DISTINCT "t"."at" AS "at" FROM "t" AS "t";
         CREATE TRIGGER "archive" AFTER DELETE ON "t" BEGIN
@@ -197,12 +202,15 @@ END"#;
             "{TABLES}; INSERT INTO t VALUES (1, '{form}'); {definitions}"
         ));
         let cache = SchemaCache::default();
-        let are_usable = ["copies", "archive", "groups", "purge"].map(|name| {
+        let are_usable = ["copies", "archive", "groups", "purge", "sorted"].map(|name| {
             Schema::new(&database, &cache)
                 .check_stored_query(name)
                 .is_ok()
         });
-        assert_eq!(are_usable, [true, true, is_stored_form, is_stored_form]);
+        assert_eq!(
+            are_usable,
+            [true, true, is_stored_form, is_stored_form, is_stored_form]
+        );
         assert_eq!(
             get_outcome(
                 &database,
@@ -243,7 +251,7 @@ fn a_condition_in_a_legacy_view_needs_no_conversion() {
         .translate("SELECT 1 FROM v WHERE fits", &[])
         .unwrap()
         .statements;
-    assert!(!statements[0].contains("typeof"), "{statements:?}");
+    assert!(!statements[0].contains("pg_cast"), "{statements:?}");
 }
 
 #[test]
@@ -261,5 +269,70 @@ fn a_new_unique_key_refuses_one_value_in_two_forms() {
                 "",
             ),
         ],
+    );
+}
+
+#[test]
+fn a_qualifier_decides_which_column_a_definition_copies() {
+    let database = create_legacy_database("CREATE TABLE users (id uuid PRIMARY KEY); CREATE TABLE profiles (id int, user_id uuid UNIQUE);
+        CREATE TRIGGER g AFTER INSERT ON users BEGIN INSERT INTO profiles (user_id) VALUES (NEW.id); END;
+        CREATE VIEW v AS SELECT u.id FROM users u JOIN profiles AS p ON user_id = u.id");
+    let statements = database
+        .translate("SELECT 1 FROM v JOIN profiles ON user_id = v.id", &[])
+        .unwrap()
+        .statements;
+    assert!(!statements[0].contains("pg_cast"), "{statements:?}");
+}
+
+#[test]
+fn a_child_takes_the_form_of_its_parent() {
+    let id = "'a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'";
+    for form in [id.replace('-', ""), id.replace("a0", "A0")] {
+        let schema = format!("PRAGMA foreign_keys = ON; CREATE TABLE p (id uuid PRIMARY KEY DEFAULT (lower(hex(randomblob(16)))));
+            CREATE TABLE c (p uuid REFERENCES p ON UPDATE SET NULL ON DELETE CASCADE); INSERT INTO p VALUES ({form})");
+        check_steps(
+            &schema,
+            &[
+                (
+                    &format!(
+                        "INSERT INTO c SELECT id FROM p; INSERT INTO c VALUES ({id}), (NULL); UPDATE c SET p = {id}"
+                    ),
+                    "",
+                ),
+                (
+                    &format!(
+                        "UPDATE p SET id = id; UPDATE p SET id = {id}; SELECT count(*) FROM c WHERE p = {id}"
+                    ),
+                    "3",
+                ),
+                ("INSERT INTO c VALUES (gen_random_uuid())", "23503"),
+                (
+                    &format!("DELETE FROM p WHERE id = {id}; SELECT count(*) FROM c"),
+                    "0",
+                ),
+            ],
+        );
+    }
+}
+
+#[test]
+fn default_values_do_not_duplicate_a_key() {
+    check_steps(
+        "CREATE TABLE t (at timestamp UNIQUE DEFAULT (date('2024-05-06'))); INSERT INTO t VALUES ('2024-05-06 00:00:00')",
+        &[
+            ("INSERT INTO t DEFAULT VALUES", "23505"),
+            (
+                "DELETE FROM t; INSERT INTO t DEFAULT VALUES RETURNING at",
+                "2024-05-06 00:00:00",
+            ),
+        ],
+    );
+}
+
+#[test]
+fn a_value_that_contradicts_its_column_equals_no_other() {
+    check_steps(
+        "CREATE TABLE t (at timestamp); INSERT INTO t VALUES (''), ('2024-05-06')",
+        &[("SELECT count(*) FROM t WHERE at = '2024-05-06'", "1")],
     );
 }

@@ -108,6 +108,14 @@ impl Schema<'_> {
         Ok(false)
     }
 
+    /// Returns the parent column whose form a statement writes into `column`.
+    pub(crate) fn find_legacy_parent(
+        &self,
+        column: &StoredColumn,
+    ) -> Result<Option<StoredColumn>, SqlError> {
+        Ok(self.get_definitions()?.find_legacy_parent(column))
+    }
+
     pub(super) fn has_legacy_relation(&self) -> Result<bool, SqlError> {
         Ok(!self.get_definitions()?.is_empty())
     }

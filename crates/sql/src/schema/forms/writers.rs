@@ -12,7 +12,7 @@ use crate::lexer::{Kind, Lexer};
 use crate::portable::list_readable_names;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{
-    ConstraintKind, TableDefinition, TriggerDefinition, ViewDefinition,
+    ConstraintKind, ForeignKey, TableDefinition, TriggerDefinition, ViewDefinition,
 };
 use crate::schema::{Namespace, ObjectKind, Relation, StoredObject};
 use crate::types::Type;
@@ -97,6 +97,49 @@ impl Definitions {
             .is_some_and(|(_, table)| table.is_some())
     }
 
+    /// Returns each foreign key that has `column`, with the table and the column that it references.
+    fn list_parents(&self, column: &StoredColumn) -> Vec<(&ForeignKey, &StoredObject, &str)> {
+        let table = self
+            .find_relation(column.namespace, &column.relation_name)
+            .and_then(|(_, table)| table);
+        Vec::from_iter(
+            table
+                .into_iter()
+                .flat_map(|it| &it.constraints)
+                .filter_map(|constraint| {
+                    let ConstraintKind::Foreign(key) = &constraint.kind else {
+                        return None;
+                    };
+                    let index = key
+                        .columns
+                        .iter()
+                        .position(|it| it.eq_ignore_ascii_case(&column.name))?;
+                    let (parent, definition) = self.find_relation(column.namespace, &key.parent)?;
+                    let name = match key.parent_columns.get(index) {
+                        Some(name) => name,
+                        None => definition?
+                            .get_primary_key()?
+                            .columns
+                            .get(index)?
+                            .get_column_name()?,
+                    };
+                    Some((key, parent, &**name))
+                }),
+        )
+    }
+
+    /// Returns the legacy column that `column` references through a key that was never validated, as a legacy key is.
+    pub fn find_legacy_parent(&self, column: &StoredColumn) -> Option<StoredColumn> {
+        self.list_parents(column)
+            .into_iter()
+            .find_map(|(key, parent, name)| {
+                let (_, source) = self
+                    .list_qualified_columns(parent, Some(&parent.name), name)
+                    .pop()?;
+                source.filter(|it| key.is_validated.is_none() && it.data_type == column.data_type)
+            })
+    }
+
     /// Returns the other relations whose names occur in `object`.
     fn list_relations(
         &self,
@@ -119,7 +162,21 @@ impl Definitions {
         object: &StoredObject,
         name: &str,
     ) -> Vec<(Type, Option<StoredColumn>)> {
-        let relations = self.list_relations(object).into_iter();
+        self.list_qualified_columns(object, None, name)
+    }
+
+    fn list_qualified_columns(
+        &self,
+        object: &StoredObject,
+        qualifier: Option<&str>,
+        name: &str,
+    ) -> Vec<(Type, Option<StoredColumn>)> {
+        let relations = self
+            .list_relations(object)
+            .into_iter()
+            .filter(|(relation, _)| {
+                qualifier.is_none_or(|it| may_denote(object, it, &relation.name))
+            });
         Vec::from_iter(relations.filter_map(|(relation, table)| {
             let mut legacy_views = self.legacy_views.iter();
             let (data_type, is_legacy) = if let Some(table) = table {
@@ -189,29 +246,14 @@ impl Classifier<'_> {
                 .filter(|it| it.source.is_none())
                 .map(|it| &*it.sql),
         )?;
-        for constraint in &table.constraints {
-            if let ConstraintKind::Foreign(key) = &constraint.kind
-                && key.on_update == "CASCADE"
-                && let Some(index) = key
-                    .columns
-                    .iter()
-                    .position(|it| it.eq_ignore_ascii_case(&column.name))
-                && let Some((parent, Some(definition))) = self
-                    .definitions
-                    .find_relation(self.target.namespace, &key.parent)
-            {
-                let name = match key.parent_columns.get(index) {
-                    Some(name) => name,
-                    None => definition
-                        .get_primary_key()?
-                        .columns
-                        .get(index)?
-                        .get_column_name()?,
-                };
+        for (key, parent, name) in self.definitions.list_parents(self.target) {
+            if key.on_update == "CASCADE" {
                 self.object = parent;
-                forms = forms.max(self.classify_reference(name)?);
+                forms = forms.max(self.classify_reference(Some(&parent.name), name)?);
             }
         }
+        self.sources
+            .extend(self.definitions.find_legacy_parent(self.target));
         for trigger in &self.definitions.triggers {
             self.object = trigger;
             forms = forms.max(self.classify_trigger(table)?);
@@ -235,14 +277,17 @@ impl Classifier<'_> {
             }
             if TriggerDefinition::parse_stored(&self.object.sql).is_some() {
                 return Some(Forms::Stored);
-            } else if self.object.is_generated_trigger() {
-                return Some(self.add_copied_columns());
             }
             let values = match token.matches_text("SET") {
-                true => self.list_assigned_values(&mut rest)?,
-                false => self.list_inserted_values(&mut rest, table)?,
+                true => self.list_assigned_values(&mut rest),
+                false => self.list_inserted_values(&mut rest, table),
             };
-            forms = forms.max(self.classify_each(values.iter().map(String::as_str))?);
+            forms = forms.max(
+                match values.and_then(|it| self.classify_each(it.iter().map(String::as_str))) {
+                    None if self.object.is_generated_trigger() => self.add_copied_columns(),
+                    result => result?,
+                },
+            );
         }
         Some(forms)
     }
@@ -389,9 +434,18 @@ impl Classifier<'_> {
     }
 
     fn classify_each<'s>(&mut self, values: impl IntoIterator<Item = &'s str>) -> Option<Forms> {
-        let (mut pending, mut forms) = (Vec::from_iter(values), Forms::Stored);
+        let (mut pending, mut forms) = (
+            Vec::from_iter(values.into_iter().map(str::to_owned)),
+            Forms::Stored,
+        );
         while let Some(sql) = pending.pop() {
-            forms = forms.max(self.classify_value(sql, &mut pending)?);
+            let (mut cursor, mut branches) = (Cursor::for_stored(&sql), Vec::new());
+            if cursor.peek()?.is_any(&["SELECT", "VALUES", "WITH"]) {
+                pending.extend(self.take_output_lists(&mut cursor)?.concat());
+            } else {
+                forms = forms.max(self.classify_value(&sql, &mut branches)?);
+                pending.extend(branches.into_iter().map(str::to_owned));
+            }
         }
         Some(forms)
     }
@@ -403,7 +457,9 @@ impl Classifier<'_> {
         }
         let mut cursor = Cursor::for_stored(sql);
         let mut head = cursor.take_if(|it| it.text != "(").ok();
+        let mut qualifier = None;
         while cursor.accept(".") {
+            qualifier = head.map(|it| unquote_text(it.text));
             head = cursor.advance();
         }
         if head.is_some_and(|it| it.matches_text("CASE")) {
@@ -420,8 +476,10 @@ impl Classifier<'_> {
             head = None;
         }
         let is_call = cursor.is_at("(");
+        // A subquery may have commas.
+        let terminators: &[&str] = if head.is_some() { &[",", ")"] } else { &[")"] };
         let arguments = cursor
-            .take_optional_list(|it| it.take_until(&[",", ")"]))
+            .take_optional_list(|it| it.take_until(terminators))
             .ok()?;
         cursor.accept("AS");
         let _ = cursor.take_if(|it| it.is_name());
@@ -445,6 +503,15 @@ impl Classifier<'_> {
                     &crate::Value::Text(unquote_text(head.text)),
                     data_type,
                 ));
+            }
+            (_, "lower" | "hex" | "randomblob", true) if data_type == Type::Uuid => {
+                let call = String::from_iter(Lexer::for_stored(sql).map(|it| it.text))
+                    .to_ascii_lowercase();
+                return matches!(
+                    &*call,
+                    "randomblob(16)" | "hex(randomblob(16))" | "lower(hex(randomblob(16)))"
+                )
+                .then_some(Forms::Listed);
             }
             (Kind::Blob, ..) | (_, "randomblob" | "zeroblob" | "unhex", true) => {
                 return (data_type == Type::Bytea).then_some(Forms::Stored);
@@ -475,7 +542,7 @@ impl Classifier<'_> {
                 unquote_text(format.text).into_owned()
             }
             (Kind::Word | Kind::QuotedName, _, false) => {
-                return self.classify_reference(&unquote_text(head.text));
+                return self.classify_reference(qualifier.as_deref(), &unquote_text(head.text));
             }
             _ => return None,
         };
@@ -486,7 +553,7 @@ impl Classifier<'_> {
     }
 
     /// Covers every column that `name` may denote.
-    fn classify_reference(&mut self, name: &str) -> Option<Forms> {
+    fn classify_reference(&mut self, qualifier: Option<&str>, name: &str) -> Option<Forms> {
         let tokens = Vec::from_iter(Lexer::for_stored(&self.object.sql));
         let has_derived_table = tokens.array_windows().any(|[first, second, third]| {
             first.is_any(&["FROM", "JOIN", ",", "AS", "MATERIALIZED"])
@@ -494,8 +561,11 @@ impl Classifier<'_> {
                 && third.is_any(&["SELECT", "VALUES", "WITH", "("])
                 || first.is_any(&["json_each", "json_tree"])
         });
-        let columns = self.definitions.list_named_columns(self.object, name);
-        let is_copy = !has_derived_table
+        let columns = self
+            .definitions
+            .list_qualified_columns(self.object, qualifier, name);
+        let is_copy = (!has_derived_table
+            || qualifier.is_some_and(|it| is_trigger_row(self.object, it)))
             && !columns.is_empty()
             && columns
                 .iter()
@@ -515,6 +585,21 @@ fn is_condition(sql: &str) -> bool {
     let mut cursor = Cursor::for_stored(sql);
     let _ = cursor.take_until(&TERMINATORS);
     cursor.accept_any(&TERMINATORS[1..])
+}
+
+/// Returns whether `qualifier` may denote the relation `name` in `object`.
+fn may_denote(object: &StoredObject, qualifier: &str, name: &str) -> bool {
+    let tokens = Lexer::for_stored(&object.sql).filter(|it| !it.is_any(&["AS", ")"]));
+    let names = Vec::from_iter(tokens.map(|it| unquote_text(it.text)));
+    qualifier.eq_ignore_ascii_case(name)
+        || is_trigger_row(object, qualifier) && object.table_name.eq_ignore_ascii_case(name)
+        || names.array_windows().any(|[relation, alias]| {
+            relation.eq_ignore_ascii_case(name) && alias.eq_ignore_ascii_case(qualifier)
+        })
+}
+
+fn is_trigger_row(object: &StoredObject, qualifier: &str) -> bool {
+    object.kind == ObjectKind::Trigger && matches!(&*qualifier.to_ascii_lowercase(), "new" | "old")
 }
 
 /// Consumes an item of a `SELECT` or `SET` list.
