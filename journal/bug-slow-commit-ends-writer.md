@@ -11,7 +11,10 @@ large record for a lagging acceptor had the same limit.
 **Fix.** Each connection reports the progress of a large message to all writers that share it. Their timeouts restart while a majority
 either makes such progress or has answered everything. Progress on one link alone does not keep a writer without a majority.
 
+**Regression.** An independent tester of this fix (a model) found that a commit never timed out if two acceptors lacked the space for
+it, since each refused retransmission counted as progress. An acceptor's transfers now count only until its connection closes.
+
 **Cost.** One timer a second for each connection to an acceptor. The other databases of the shard still wait for the transfer.
 
-**Tests.** `slow_transfer_to_a_majority_is_no_stall` in `crates/consensus/tests/writer_protocol`, and
+**Tests.** `slow_transfer_to_a_majority_is_no_stall` and the test after it in `crates/consensus/tests/writer_protocol`, and
 `peer_that_slowly_reads_a_large_message_keeps_its_connection` in `tenure-rpc`.

@@ -21,6 +21,10 @@ the writer's. The writer now skips a term that it has never sent to the candidat
 that it has not won, which needs cluster version 4. The candidate itself must not count the recovering vote: the writer may have thawed and
 committed on the other two acceptors. If the candidate dies with the final LSN, it may have committed too, and the wait is necessary.
 
+An independent tester of that fix (a model) found that it missed an acceptor that was still away at the renewal, in a handoff or a
+replacement. Its vote was too new to count, and the writer waited for the third. It now asks for one more term
+(`renewal_is_repeated_for_an_acceptor_that_restarts_after_its_term_was_issued`).
+
 **Second reading.** Another developer (a model) checked the renewal rule against later terms, joint memberships, seals and restores,
 and found no fault. A voter that may have forgotten a later term has restarted after this one was issued, so its vote does not count.
 

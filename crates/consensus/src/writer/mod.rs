@@ -202,6 +202,9 @@ impl Writer {
         if let Some(proposer) = &mut self.proposer {
             proposer.handle_disconnected(acceptor);
         }
+        if let Some(stall) = &mut self.stall {
+            stall.record_disconnection(acceptor);
+        }
     }
 
     /// Returns false if the sender is a superseded process, whose connection the host must close.

@@ -22,9 +22,16 @@ pub(super) struct Stall {
     check_count: u32,
     /// The acceptors whose connections have moved part of a large message in this stall.
     transferring_acceptors: BTreeSet<NodeId>,
+    /// Their transfers have started over, and may do so without end.
+    disconnected_acceptors: BTreeSet<NodeId>,
 }
 
 impl Stall {
+    pub fn record_disconnection(&mut self, acceptor: &NodeId) {
+        self.transferring_acceptors.remove(acceptor);
+        self.disconnected_acceptors.insert(acceptor.clone());
+    }
+
     pub fn get_deadline(&self) -> Timestamp {
         self.check_at
     }
@@ -37,7 +44,9 @@ impl Writer {
             return;
         };
         proposer.handle_transfer(acceptor);
-        if let Some(stall) = &mut self.stall {
+        if let Some(stall) = &mut self.stall
+            && !stall.disconnected_acceptors.contains(acceptor)
+        {
             stall.transferring_acceptors.insert(acceptor.clone());
             if proposer.has_progressing_majority(&stall.transferring_acceptors) {
                 stall.transferring_acceptors.clear();
@@ -57,6 +66,7 @@ impl Writer {
             check_at: now + CHECK_INTERVAL,
             check_count: 0,
             transferring_acceptors: BTreeSet::new(),
+            disconnected_acceptors: BTreeSet::new(),
         });
         if now < stall.check_at {
             return;

@@ -6,7 +6,7 @@ use tenure_protocol::{Lsn, Term};
 
 use crate::acceptor_node::DiskState::{Backup, Corrupt, Current, Empty};
 use crate::cluster::Action::*;
-use crate::cluster::{A, B, C, Cluster};
+use crate::cluster::{A, B, C, Cluster, D};
 use crate::election::build_elected;
 
 pub fn is_recovering(cluster: &Cluster, acceptor: usize) -> bool {
@@ -353,4 +353,26 @@ fn handoff_survives_a_restart_with_another_acceptor_down() {
     cluster.run_actions([AbortCandidate(1)]);
     cluster.replicate_records(0, 1, &[A, B]);
     assert_eq!(cluster.committed.len(), 3);
+}
+
+#[test]
+fn renewal_is_repeated_for_an_acceptor_that_restarts_after_its_term_was_issued() {
+    for renewal in [
+        Reelect(0),
+        BeginReplacement {
+            writer: 0,
+            old: C,
+            new: D,
+        },
+    ] {
+        let mut cluster = Cluster::start();
+        let acceptors = [A, B, D];
+        cluster.replicate_records(0, 2, &[A, B, C]);
+        cluster.run_actions([renewal, Restart(A, Current), Reconnect(0, A)]);
+        cluster.advance_ticks(0, 10, &acceptors);
+        assert_eq!(cluster.get_last_event(0), Some(Refused { term: Term(2) }));
+        cluster.run_actions([Reelect(0)]);
+        cluster.replicate_records(0, 1, &acceptors);
+        assert_eq!(cluster.committed.len(), 3);
+    }
 }

@@ -53,3 +53,21 @@ fn slow_transfer_to_a_majority_is_no_stall() {
         assert!(cluster.hosts[OLD].has_exited);
     }
 }
+
+/// An acceptor that lacks the space for a record closes the connection after receiving it.
+#[test]
+fn transfer_that_is_repeated_on_a_new_connection_is_no_progress() {
+    let mut cluster = Cluster::start();
+    cluster.hosts[OLD].is_partitioned = true;
+    assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
+    for _ in 0..11 {
+        for id in ["a", "b"].map(Into::into) {
+            cluster.hosts[OLD].writer.handle_acceptor_disconnected(&id);
+            cluster.hosts[OLD].writer.handle_acceptor_connected(&id);
+            cluster.run_until_idle();
+            cluster.hosts[OLD].writer.handle_acceptor_transfer(&id);
+        }
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    assert!(cluster.hosts[OLD].has_exited);
+}

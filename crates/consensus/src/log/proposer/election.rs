@@ -78,12 +78,14 @@ impl Proposer {
             {
                 self.start_term(donor.log.clone(), donor.stored_size);
             }
-        } else if !self.has_election_quorum(|link| {
-            matches!(
-                link.state,
-                LinkState::VoteRequestDue | LinkState::AwaitingVote
-            )
-        }) {
+        } else if self.needs_later_renewal()
+            || !self.has_election_quorum(|link| {
+                matches!(
+                    link.state,
+                    LinkState::VoteRequestDue | LinkState::AwaitingVote
+                )
+            })
+        {
             self.report_refusal();
         }
     }
@@ -143,6 +145,15 @@ impl Proposer {
                 .as_ref()
                 .zip(self.find_donor())
                 .is_some_and(has_commits)
+    }
+
+    /// Returns whether a sole writer's majority includes an acceptor that restarted after the term was
+    /// issued. Its vote counts in the next term, whereas the missing acceptor may never answer.
+    fn needs_later_renewal(&self) -> bool {
+        let has_voted = |link: &Link| matches!(link.state, LinkState::Voted(..));
+        self.exclusive_terms.is_sole_writer_through(self.grant.term)
+            && iter_sets(&self.links).all(|set| has_majority(set, has_voted))
+            && (self.links.iter()).any(|link| has_voted(link) && self.get_vote(link).is_none())
     }
 
     fn find_donor(&self) -> Option<&Vote> {
