@@ -9,7 +9,7 @@ of the replacement, and lost a commit whose other copy was gone.
 
 **Fix.** A superseded acceptor ignores probes of another epoch. The replacement registers after its next incarnation check.
 
-**Left.** A process that never learned of its successor, as during a long pause, still competes with it. That follows from reading, and has no test.
+A process that never learned of its successor [fails the restore](bug-restore-counts-restarted-replaced-acceptor.md).
 
 **Cost.** If only the superseded process survives, a restore counts it only after its restart.
 

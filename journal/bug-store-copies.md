@@ -12,16 +12,16 @@ guessed.
 
 **Fix:** Every request but a read waits for the `Verifier`. It belongs to one `owner` file, by inode and modification
 time, so a swapped store gets a new handler. A failed check fails. The evidence now has recent branches and tombstones,
-and the marker `created/<id>` replaces the threshold.
+and the marker `created/<id>` replaces the threshold. A new leader does not know which awake database was trimmed last, so from
+cluster version 4 a joining page server checks all of them, 128 at a time.
 
 **Rejected:** Refusing any store that lacks a whole database: one damaged database would then keep out the page server
 that its deletion needs. A watermark in both the store and the catalog is exact, but adds a PUT and a Raft commit to
 every trim. The first version wrote the marker at every retry of the first index, which a test of write counts caught.
 
-**Cost and limits:** One HEAD and one PUT in a database's life. A page server does not join while one that is up does
-not answer it, or while no acceptor of a recently woken database answers or has expired. Still undetected: a block-level
-snapshot swapped in under a running page server; a copy that every page server uses and that lacks only trims of
-databases other than the 16 that woke last,
-if the leader has changed since; and a current copy beside a paused page server, until that one answers.
+**Cost and limits:** One HEAD and one PUT in a database's life. A join takes a LIST, a GET and a call to each acceptor for every awake
+database. A page server does not join while one that is up does
+not answer it, or while no acceptor of an awake database answers or has expired. Still undetected: a block-level
+snapshot swapped in under a running page server; and a current copy beside a paused page server, until that one answers.
 
 **Tests:** `tests/recovery/store_copies.rs` and `crates/page-server/tests/page_server/verification.rs`.

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
@@ -90,22 +90,30 @@ async fn deleted_database_is_recovered_with_a_backup_from_after_the_deletion() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the earlier database has the reused name")]
-async fn known_issue_name_reused_before_version_4_goes_to_its_last_database() {
+async fn name_reused_before_version_4_goes_to_its_last_database() {
     let mut live = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
     install_build(&live, ("old", 3, 3));
     live.start_again().await;
-    Ledger::create(&live, "shop").await;
-    create_backup(&live).await;
-    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
-    Ledger::create(&live, "shop").await;
-    let expected = live.get_database("shop").await;
-    expect_success(&live, &["db", "delete", "shop", "--yes"]).await;
+    let expected = delete_name_twice(&live).await;
+    assert_last_database_has_name(&live, &expected).await;
+}
 
-    let rehearsal = rehearse_without_tombstones(&live).await;
+/// Returns the id of the second database, which is newer than the backup.
+pub async fn delete_name_twice(live: &TestCluster) -> Value {
+    Ledger::create(live, "shop").await;
+    create_backup(live).await;
+    expect_success(live, &["db", "delete", "shop", "--yes"]).await;
+    Ledger::create(live, "shop").await;
+    let id = live.get_database("shop").await["id"].clone();
+    expect_success(live, &["db", "delete", "shop", "--yes"]).await;
+    id
+}
+
+pub async fn assert_last_database_has_name(live: &TestCluster, expected_id: &Value) {
+    let rehearsal = rehearse_without_tombstones(live).await;
     let actual = rehearsal.get_database("shop").await;
     assert_eq!(
-        actual["id"], expected["id"],
+        actual["id"], *expected_id,
         "the earlier database has the reused name"
     );
 }

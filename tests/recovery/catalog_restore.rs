@@ -159,6 +159,11 @@ async fn restore_finds_a_log_that_has_left_every_acceptor_in_the_backup() {
 
     cluster.start_node(&members[2]);
     cluster.kill_node(&former_members[0]).await;
+    // It was running during the failed attempt.
+    cluster
+        .wait_for_node_state(&former_members[0], "down")
+        .await;
+    expect_success(&cluster, &["node", "remove", &former_members[0]]).await;
     restore_backup(&cluster, &remaining).await;
     ledger.assert_complete(&cluster).await;
 }

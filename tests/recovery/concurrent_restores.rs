@@ -1,6 +1,7 @@
 //! A restore that is overtaken by another changes nothing afterwards.
 
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
@@ -75,7 +76,40 @@ async fn late_write_of_an_abandoned_restore_does_not_keep_the_store() {
     );
     restore_backup(&cluster, ACCEPTORS).await;
     drop(failpoint);
+    let path = get_store_path(&cluster).join("owner");
+    let inode = path.metadata().unwrap().ino();
+    // The link keeps the inode from being reused.
+    fs::hard_link(&path, cluster.get_data_path().join("owner")).unwrap();
+    let count_registrations = || {
+        let log = cluster.read_log("page-server-2");
+        log.matches("registered incarnation").count()
+    };
+    let registration_count = count_registrations();
     cluster.resume_node("page-server-2");
+    wait_until("page-server-2 has registered again", async || {
+        count_registrations() > registration_count
+    })
+    .await;
+    assert_eq!(
+        path.metadata().unwrap().ino(),
+        inode,
+        "the late write took effect"
+    );
+    assert_store_is_usable(&cluster, ledger, 2).await;
+}
+
+/// An S3 server without `If-Match` executes such a write.
+#[tokio::test]
+async fn page_servers_undo_a_late_write_of_the_owner() {
+    let (cluster, ledger) = start_cluster_with_lost_catalog().await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    let path = get_store_path(&cluster).join("owner");
+    let saved_path = cluster.get_data_path().join("owner");
+    fs::copy(&path, &saved_path).unwrap();
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    fs::rename(saved_path, path).unwrap();
+    cluster.restart_node("page-server-2").await;
     wait_until("a page server has undone the write", async || {
         let ids = cluster.list_node_ids("page-server");
         ids.iter()

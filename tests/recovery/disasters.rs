@@ -32,8 +32,12 @@ pub async fn restore_with_flags(cluster: &TestCluster, flags: &[&str]) -> Value 
 }
 
 pub async fn expect_restore_failure(cluster: &TestCluster, expected: &str) {
+    expect_restore_failure_with(cluster, ACCEPTORS, expected).await;
+}
+
+pub async fn expect_restore_failure_with(cluster: &TestCluster, acceptors: &str, expected: &str) {
     let path = get_backup_path(cluster);
-    let command = ["catalog", "restore", &path, "--acceptors", ACCEPTORS];
+    let command = ["catalog", "restore", &path, "--acceptors", acceptors];
     expect_failure(cluster, &command, expected).await;
 }
 

@@ -176,6 +176,23 @@ async fn writer_of_a_lost_cluster_creates_no_log_on_the_acceptors_of_another() {
 
 #[tokio::test]
 async fn restore_ignores_the_discarded_records_of_the_only_surviving_acceptor() {
+    assert_discarded_records_are_ignored(true, true).await;
+}
+
+#[tokio::test]
+async fn restore_ignores_discarded_records_after_a_term_without_a_transaction() {
+    assert_discarded_records_are_ignored(false, true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "left: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 10")]
+async fn known_issue_restore_ignores_discarded_records_before_the_next_upload() {
+    assert_discarded_records_are_ignored(false, false).await;
+}
+
+/// Only acceptor-1 has four records, which the next term discards. Then only acceptor-1 survives.
+/// The parameters describe that next term.
+async fn assert_discarded_records_are_ignored(has_transaction: bool, is_uploaded: bool) {
     let cluster = start_cluster(&[]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
@@ -207,8 +224,18 @@ async fn restore_ignores_the_discarded_records_of_the_only_surviving_acceptor() 
         })
         .await;
     }
-    ledger.assert_complete(&cluster).await;
-    ledger.stop(&cluster).await;
+    match has_transaction {
+        true => ledger.assert_complete(&cluster).await,
+        false => drop(ledger.connect(&cluster).await),
+    }
+    let path = get_store_path(&cluster).join(format!("terms/{id}"));
+    wait_until("the term is recorded", async || {
+        has_transaction || path.exists()
+    })
+    .await;
+    if is_uploaded {
+        ledger.stop(&cluster).await;
+    }
 
     cluster.kill_node("compute-small-1").await;
     wipe_nodes(&cluster, "controller").await;

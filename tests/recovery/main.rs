@@ -13,6 +13,7 @@ mod deletions;
 mod disasters;
 mod empty_acceptors;
 mod epochs;
+mod failed_restores;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod late_calls;
@@ -21,7 +22,9 @@ mod node_identity;
 mod nodes;
 mod operator;
 mod rehearsal;
+mod released_stores;
 mod released_upgrade;
+mod replaced_acceptors;
 mod skipped_branches;
 mod store_copies;
 mod store_ownership;

@@ -393,52 +393,6 @@ async fn earlier_releases_directory_is_not_labeled_with_a_peers_id() {
     ledger.assert_complete(&cluster).await;
 }
 
-/// Rows 11 and 12 are only on the replacement and on the lost acceptor.
-#[tokio::test]
-#[should_panic(expected = "left: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10}")]
-async fn known_issue_restore_ignores_a_replaced_acceptor_that_has_restarted() {
-    let cluster = start_cluster(&[]).await;
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
-    create_backup(&cluster).await;
-    cluster.kill_node("acceptor-1").await;
-    let node = cluster.get_node("acceptor-1");
-    let path = node.data_dir.unwrap().with_extension("replacement");
-    cluster.start_node_with("acceptor-1", |argv| {
-        set_flag(argv, "--data-dir", path.to_str().unwrap());
-        set_flag(argv, "--listen", "127.0.0.1:0");
-        set_flag(argv, "--monitoring-listen", "127.0.0.1:0");
-    });
-    wait_until("the replacement has recovered", async || {
-        cluster
-            .read_log("acceptor-1")
-            .split("replayed the journal")
-            .nth(2)
-            .is_some_and(|log| log.contains("every log counts"))
-    })
-    .await;
-    let session = ledger.connect(&cluster).await;
-    cluster.kill_node("acceptor-3").await;
-    ledger.insert_rows(&session, 2).await;
-    for id in ["acceptor-2", "compute-small-1"] {
-        cluster.kill_node(id).await;
-    }
-    wipe_nodes(&cluster, "controller").await;
-    cluster.start_duplicate("acceptor-1", "previous", |argv| *argv = node.argv);
-    for id in ["acceptor-3", "compute-small-1"] {
-        cluster.start_node(id);
-    }
-    wait_for_log(&cluster, "previous", "belong to another catalog").await;
-    cluster.wait_for_node_state("compute-small-1", "up").await;
-    // The pause fixes the usual order: the restore ends before the next incarnation check, every 2 s.
-    cluster.pause_node("acceptor-1");
-    restore_backup(&cluster, "acceptor-1,acceptor-3").await;
-    cluster.resume_node("acceptor-1");
-
-    cluster.wipe_node("acceptor-2");
-    cluster.start_node("acceptor-2");
-    ledger.assert_complete(&cluster).await;
-}
-
 #[tokio::test]
 async fn acceptor_that_restarts_in_a_handoff_recovers_while_another_is_down() {
     for step in ["after-handoff-term", "after-final-lsn"] {

@@ -75,8 +75,7 @@ async fn skipped_branch_keeps_the_layers_of_its_ancestor() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the skipped branch's layers were deleted")]
-async fn known_issue_branch_without_index_or_backup_entry_keeps_the_layers_of_its_ancestor() {
+async fn branch_without_index_or_backup_entry_keeps_the_layers_of_its_ancestor() {
     assert_branch_is_restorable(skip_branch(false).await).await;
 }
 

@@ -196,7 +196,6 @@ async fn copy_that_lacks_one_trim_among_many_awake_databases_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outdated copy was accepted")]
-async fn known_issue_new_leader_accepts_a_copy_that_lacks_one_trim() {
+async fn new_leader_refuses_a_copy_that_lacks_one_trim() {
     assert_copy_without_one_trim_is_refused(true).await;
 }

@@ -99,6 +99,13 @@ impl TestCluster {
             .insert(name.into(), child);
     }
 
+    /// Kills the process that [`Self::start_duplicate`] started as `name`.
+    pub fn kill_duplicate(&self, name: &str) {
+        let mut child = self.restarted_nodes.lock().unwrap().remove(name).unwrap();
+        child.kill().unwrap();
+        child.wait().unwrap();
+    }
+
     /// Kills the node and starts it again at once. It does not wait for the node.
     pub async fn restart_node(&self, id: &str) {
         self.kill_node(id).await;

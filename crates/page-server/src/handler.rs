@@ -244,7 +244,7 @@ impl Handler {
                 let id = BundleId::parse(&name).ok_or_else(|| {
                     PageServerError::InvalidRequest(format!("{name:?} is not the name of a bundle"))
                 })?;
-                bundles::recover_bundle(storage, id).await?;
+                bundles::recover_bundle(&storage.with_reserve(), id).await?;
             }
             PageServerRequest::ListStoredDatabases => {
                 return Ok(PageServerResponse::StoredIds(
@@ -272,20 +272,51 @@ impl Handler {
                 ));
             }
             PageServerRequest::ReadAccessRecord(id) => {
-                let record = storage.read_access_record(id).await?;
-                return Ok(PageServerResponse::AccessRecord(record.map(Box::new)));
+                return Ok(match storage.read_access_record(id).await? {
+                    Ok(record) => PageServerResponse::AccessRecord(record.map(Box::new)),
+                    Err(revision) => PageServerResponse::CorruptAccessRecord(revision),
+                });
+            }
+            PageServerRequest::WriteAcceptorAddresses((id, addresses)) => {
+                storage.write_acceptor_addresses(&id, &addresses).await?
+            }
+            PageServerRequest::ReadAcceptorAddresses(id) => {
+                let addresses = storage.read_acceptor_addresses(&id).await?;
+                return Ok(PageServerResponse::AcceptorAddresses(addresses));
+            }
+            PageServerRequest::WriteTermRecord((id, position)) => {
+                storage.write_term_record(id, position).await?
+            }
+            PageServerRequest::ReadTermRecord(id) => {
+                let position = storage.read_term_record(id).await?;
+                return Ok(PageServerResponse::TermRecord(position));
+            }
+            PageServerRequest::ListBranchRecords(()) => {
+                let ids = storage.list_branch_records().await?;
+                return Ok(PageServerResponse::StoredIds(Vec::from_iter(ids)));
+            }
+            PageServerRequest::ReadBranchRecord(id) => {
+                let objects = storage.read_branch_record(id).await?;
+                return Ok(PageServerResponse::Branched(objects));
+            }
+            PageServerRequest::ListUndeletedNames(()) => {
+                let names = storage.list_undeleted_names().await?;
+                return Ok(PageServerResponse::UndeletedNames(names));
             }
             PageServerRequest::WriteTombstone {
                 database,
                 name,
                 access_record,
             } => {
-                if let Some(record) = access_record
+                if let Some(record) = &access_record
                     && !storage.has_tombstone(database).await?
                 {
-                    storage.write_access_record(&record).await?;
+                    storage.write_access_record(record).await?;
                 }
                 storage.ensure_tombstone(database, &name).await?;
+                if access_record.is_none() {
+                    storage.write_name_record(database, &name).await?;
+                }
             }
             PageServerRequest::Delete {
                 database,

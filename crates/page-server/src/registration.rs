@@ -17,6 +17,7 @@ use crate::verifier::request_acceptance;
 
 /// Describing a store without an owner takes many listings. A new owner or catalog ends the delay.
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_secs(30));
+const BACKFILL_BACKOFF: Backoff = Backoff::new(Duration::from_secs(1), Duration::from_mins(10));
 const CHANGE_POLL_BACKOFF: Backoff =
     Backoff::new(Duration::from_millis(10), Duration::from_millis(500));
 
@@ -33,6 +34,7 @@ impl PageServer {
             tokio::select! {
                 () = self.node.wait_until_superseded(incarnation) => {}
                 _ = wait_for_new_handler => {}
+                never = backfill_records(&context) => match never {},
                 never = context.storage.probe_writes() => match never {},
                 () = context.verifier.wait_for_other_copy() => self.discard_handler(),
             }
@@ -120,4 +122,13 @@ impl PageServer {
             false => Err(OwnershipError::UnconditionalWrites),
         }
     }
+}
+
+async fn backfill_records(context: &Context) -> Infallible {
+    let mut backoff = BACKFILL_BACKOFF;
+    while let Err(error) = context.storage.backfill_records().await {
+        tracing::warn!(%error, "cannot add the records that an earlier release did not write");
+        backoff.wait().await;
+    }
+    std::future::pending().await
 }

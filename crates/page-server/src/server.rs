@@ -119,7 +119,9 @@ impl PageServer {
                 if owner.is_some_and(|owner| Some(owner.catalog) != caller) {
                     self.storage.wait_for_objections().await?;
                 }
-                let owner = self.storage.replace_owner(owner, above).await?;
+                let owner = (self.storage.replace_owner(owner, above).await).inspect_err(
+                    |error| tracing::warn!(%error, "cannot take the object store over"),
+                )?;
                 self.refresh_owner().await?;
                 Ok(PageServerResponse::Owner(owner))
             }

@@ -42,15 +42,23 @@ pub async fn check_recent_changes(
     storage: &Storage,
     evidence: &StoreEvidence,
 ) -> Result<(), OwnershipError> {
-    let uploads = evidence.recent_uploads.iter();
-    let checks = Vec::from_iter(uploads.map(|&(id, lsn)| check_upload(storage, id, lsn)));
-    try_join_all(checks).await?;
+    check_uploads(storage, &evidence.recent_uploads).await?;
     for &database in &evidence.recent_deletions {
         if !storage.has_tombstone(database).await? {
             return Err(OwnershipError::MissingTombstone(database));
         }
     }
     Ok(())
+}
+
+/// Fails unless the store has each database of `uploads` through its LSN.
+pub async fn check_uploads(
+    storage: &Storage,
+    uploads: &[(DatabaseId, Lsn)],
+) -> Result<(), OwnershipError> {
+    let uploads = uploads.iter().filter(|(_, lsn)| *lsn > Lsn::ZERO);
+    let checks = Vec::from_iter(uploads.map(|&(id, lsn)| check_upload(storage, id, lsn)));
+    try_join_all(checks).await.map(drop)
 }
 
 /// A database that the store once had is damaged, which must not keep every page server out.

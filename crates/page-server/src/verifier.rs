@@ -9,14 +9,14 @@ use std::time::Duration;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, Peer, StoreOwner};
+use tenure_protocol::{CatalogId, ClusterVersion, Peer, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::OwnershipError;
 use crate::storage::Storage;
 use crate::store_copies::{
-    PeerFilter, check_recent_changes, check_store_is_shared, wait_for_any_peer,
+    PeerFilter, check_recent_changes, check_store_is_shared, check_uploads, wait_for_any_peer,
 };
 
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
@@ -106,10 +106,31 @@ impl Verifier {
         }
     }
 
+    async fn check_awake_databases(&self) -> Result<(), OwnershipError> {
+        let controller = self.controller.clone().with_catalog(self.owner.catalog);
+        let mut after = None;
+        loop {
+            let request = ControllerRequest::ListReleasedLsns(after);
+            let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
+            let Some(ControllerResponse::ReleasedLsns(uploads)) = response.ok().transpose()? else {
+                return Err(OwnershipError::Undecided);
+            };
+            check_uploads(&self.storage, &uploads).await?;
+            match uploads.last() {
+                Some(&(id, _)) => after = Some(id),
+                None => return Ok(()),
+            }
+        }
+    }
+
     async fn run_checks(&self) -> Result<(), OwnershipError> {
         let status = StoreStatus::Owned(self.owner);
         let (_, evidence) = request_acceptance(&self.controller, status).await?;
         check_recent_changes(&self.storage, &evidence).await?;
+        if !self.is_verified() && self.node.get_secret().get_cluster_version() >= ClusterVersion(4)
+        {
+            self.check_awake_databases().await?;
+        }
         self.storage.sync_store().await?;
         let _guard = self.probe_lock.lock().await;
         let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);

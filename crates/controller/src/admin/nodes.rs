@@ -21,10 +21,12 @@ use tokio::time::{sleep, timeout};
 
 use super::status::STATUS_TIMEOUT;
 use super::{ApiError, ApiResult, JsonBody};
-use crate::catalog::{CatalogError, Command, NodeEntry};
+use crate::catalog::{Catalog, CatalogError, Command, NodeEntry};
 use crate::driver::Controller;
 use crate::planner::PROBE_INTERVAL;
 
+const RESTORE_NOTICE: &str = "waiting for the catalog's restore to finish; if it has failed, repeat \
+    `tenure catalog restore` or `tenure up --restore`";
 const BUILD_RECORD_TIMEOUT: Duration = Duration::from_secs(5);
 const REPLACEMENT_TIMEOUT: Duration = Duration::from_secs(35);
 
@@ -40,6 +42,15 @@ pub(super) async fn list_nodes(
     controller.confirm_leadership().await?;
     let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
     let mut nodes = join_all(nodes.iter().map(|node| describe_node(&controller, node))).await;
+    let is_restoring = controller.read_catalog(Catalog::is_restoring);
+    for node in &mut nodes {
+        if is_restoring
+            && node["role"] == json!(Role::Acceptor)
+            && let Some(notices) = node["notices"].as_array_mut()
+        {
+            notices.insert(0, RESTORE_NOTICE.into());
+        }
+    }
     for Refusal { peer, role, reason } in controller.refusals.list_refusals() {
         let index = nodes.iter().position(|node| node["id"] == peer.id.as_str());
         let index = index.unwrap_or_else(|| {
@@ -79,7 +90,9 @@ pub(super) async fn remove_node(
     State(controller): State<Arc<Controller>>,
     Path(id): Path<NodeId>,
 ) -> ApiResult<StatusCode> {
-    controller.propose_command(Command::RemoveNode(id)).await?;
+    (controller.propose_command(Command::RemoveNode(id.clone()))).await?;
+    // A report outlasts its process, and would make the next restore require the node again.
+    controller.refusals.remove_refusals(|peer| peer.id == id);
     Ok(StatusCode::NO_CONTENT)
 }
 

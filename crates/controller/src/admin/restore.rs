@@ -9,6 +9,7 @@ use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_protocol::messages::controller::Registration;
 use tenure_protocol::{Build, ClusterVersion, NodeId, Peer, Revision, Role, VersionRange};
+use tokio::time::Instant;
 
 use super::backup::{Backup, require_leadership};
 use super::databases::{RETENTION_RANGE_MS, build_new_database};
@@ -42,9 +43,14 @@ pub(super) async fn restore_backup(
     let Ok(_guard) = controller.restore_lock.try_lock() else {
         return Err(ApiError::unavailable("another restore is running"));
     };
-    controller
-        .run_in_term(run_restore(&controller, body))
-        .await?
+    let restore = async {
+        let result = run_restore(&controller, body).await;
+        if controller.read_catalog(Catalog::is_restoring) {
+            controller.require_running_acceptors().await?;
+        }
+        result
+    };
+    controller.run_in_term(restore).await?
 }
 
 async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResult<Json<Value>> {
@@ -77,9 +83,14 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         .filter(|_| !body.ignore_backup_nodes);
     let backup_nodes = Vec::from_iter(backup_nodes.cloned());
     let cluster_id = backup_id.cluster_id;
+    let started_at = Instant::now();
     let mut waiting_acceptors = controller.refusals.list_peers(Role::Acceptor);
+    controller.require_running_acceptors().await?;
     let takeover = controller.take_over_store(&backup, backup_id, &backup_nodes, &acceptors);
-    let (page_server, owner) = takeover.await?;
+    let takeover = takeover.await;
+    controller.wait_for_refusals(started_at).await;
+    controller.require_running_acceptors().await?;
+    let (page_server, owner) = takeover?;
     let store = StoreEndpoint {
         page_server,
         catalog: Some(owner.catalog),
@@ -87,7 +98,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     // These stop refusing at the first step, and are then unknown until they have registered.
     waiting_acceptors.extend(controller.refusals.list_peers(Role::Acceptor));
     acceptors.extend(waiting_acceptors.iter().map(|peer| peer.id.clone()));
-    acceptors.extend(controller.read_catalog(|catalog| list_added_acceptors(catalog, &backup)));
+    acceptors.extend(controller.read_catalog(|catalog| list_required_acceptors(catalog, &backup)));
     acceptors.sort();
     acceptors.dedup();
     let (epoch, store_id) = (owner.catalog.epoch, Some(owner.store_id));
@@ -121,6 +132,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
 
     let inventory = controller.collect_inventory(epoch, &acceptors, &store);
     let (inventory, fenced_acceptors) = inventory.await?;
+    (controller.restore_acceptor_addresses(epoch, &store, &inventory)).await?;
     // Nobody learns this password. The retention is the longest, since the real one is unknown.
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
@@ -170,12 +182,14 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     })))
 }
 
-/// Returns the acceptors that a failed restore has left in `catalog`, and that `backup` lacks.
-fn list_added_acceptors(catalog: &Catalog, backup: &Catalog) -> Vec<NodeId> {
+/// Returns the acceptors that a failed restore saw running, or left in `catalog` although `backup`
+/// lacks them.
+fn list_required_acceptors(catalog: &Catalog, backup: &Catalog) -> Vec<NodeId> {
     let acceptors = catalog.get_nodes().iter_role(Role::Acceptor);
     acceptors
         .map(|node| node.get_id().clone())
         .filter(|id| catalog.is_restoring() && backup.get_nodes().get(id).is_none())
+        .chain(catalog.get_acceptor_records().required_ids.iter().cloned())
         .collect()
 }
 

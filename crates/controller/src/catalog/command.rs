@@ -31,6 +31,8 @@ pub enum Command {
     /// Requires the node to be down, with no database placed on it.
     RemoveNode(NodeId),
     Restore(Epoch, RestoreStep),
+    /// A restore has seen these acceptors running, so its repetition must wait for them.
+    RequireAcceptors(Vec<NodeId>),
     /// Replaces the pins of a branch that a restore has skipped, and that therefore has no entry.
     SetSkippedPins {
         database: DatabaseId,

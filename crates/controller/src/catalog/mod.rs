@@ -7,6 +7,7 @@
 //!
 //! A command's revision supplies the incarnation, generation or id that it creates.
 
+mod acceptor_records;
 mod access;
 mod clock_steps;
 mod command;
@@ -35,6 +36,7 @@ use tenure_protocol::{
     ClusterVersion, DatabaseId, NodeId, Revision, Role, SessionStatePolicy, StoreOwner,
 };
 
+pub use acceptor_records::AcceptorRecords;
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
     SettingsPatch,
@@ -74,6 +76,7 @@ pub struct Catalog {
     creations: BTreeMap<DatabaseId, Creation>,
     pin_counts: history::PinCounts,
     skipped_pins: history::SkippedPins,
+    acceptor_records: AcceptorRecords,
     /// Set during a restore.
     restored_databases: Option<Vec<RestoredDatabase>>,
 }
@@ -106,6 +109,10 @@ impl Catalog {
                 .set_draining(&node, is_draining, policy)
                 .map(|()| Effect::Done),
             Command::Restore(epoch, step) => self.apply_restore_step(epoch, step),
+            Command::RequireAcceptors(ids) => {
+                self.acceptor_records.required_ids.extend(ids);
+                Ok(Effect::Done)
+            }
             Command::SetSkippedPins {
                 database,
                 borrowed_objects,
@@ -261,7 +268,11 @@ impl Catalog {
     /// Also drops the cleanups that wait for the node. Should it return, it finds out by itself
     /// which logs and writers it no longer has.
     fn remove_node(&mut self, node: &NodeId) -> Outcome {
-        self.nodes.remove(node)?;
+        // A restore that failed early requires acceptors that have no entry.
+        if self.nodes.get(node).is_some() || !self.acceptor_records.required_ids.contains(node) {
+            self.nodes.remove(node)?;
+        }
+        self.acceptor_records.required_ids.remove(node);
         let page_servers = self.nodes.iter_role(Role::PageServer);
         let substitute = page_servers.min_by_key(|page_server| page_server.health);
         self.databases.retain(|_, database| {

@@ -5,6 +5,7 @@
 //! can have issued. The databases stay aside until the last command, so that nothing is started or
 //! deleted on the strength of half a catalog. See `journal/catalog-restore.md`.
 
+use smol_str::SmolStr;
 use tenure_protocol::messages::controller::{ControllerRequest, Registration};
 use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
@@ -29,6 +30,8 @@ pub enum RestoreStep {
         is_draining: bool,
     },
     AddDatabases(Vec<RestoredDatabase>),
+    /// The addresses that the object store has for an acceptor.
+    SetAcceptorAddresses(NodeId, Vec<SmolStr>),
     /// Every acceptor other than these counts as gone.
     Finish {
         fenced_acceptors: Vec<NodeId>,
@@ -146,6 +149,9 @@ impl Catalog {
             (RestoreStep::AddDatabases(databases), Some(restored)) if is_current => {
                 restored.extend(databases);
             }
+            (RestoreStep::SetAcceptorAddresses(id, addresses), Some(_)) if is_current => {
+                self.restore_addresses(id, addresses);
+            }
             (RestoreStep::Finish { fenced_acceptors }, Some(_)) if is_current => {
                 let mut restored = self.clone();
                 restored.finish_restoration(&fenced_acceptors)?;
@@ -185,6 +191,7 @@ impl Catalog {
             },
         });
         self.nodes.set_health(changes.collect());
+        self.acceptor_records.required_ids.clear();
         for restored in self.restored_databases.take().unwrap_or_default() {
             let mut database = self.build_restored_entry(restored)?;
             if database.lifecycle != Lifecycle::Deleted {

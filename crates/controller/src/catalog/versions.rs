@@ -32,7 +32,11 @@ impl Catalog {
             versions.check_version(version)?;
         }
         self.cluster_id.get_or_insert(registration.nonce);
+        let previous = (self.nodes.0.get(&registration.peer.id)).map(NodeEntry::get_peer);
         let effect = self.nodes.register(self.revision, registration)?;
+        if let Some(previous) = previous {
+            self.record_address(&previous.id, previous.address);
+        }
         if versions.newest >= ClusterVersion::FIRST_NEGOTIATED {
             self.version.get_or_insert(versions.newest);
         }

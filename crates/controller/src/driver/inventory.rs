@@ -1,20 +1,24 @@
 //! The calls to other nodes that a catalog restore needs.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
+use rand::seq::IteratorRandom;
+use smol_str::SmolStr;
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, FencedLog};
 use tenure_protocol::messages::page_server::{AccessRecord, PageServerRequest, PageServerResponse};
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
 use tenure_protocol::{
-    CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Peer, Role, StoreOwner,
+    CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, StoreOwner,
 };
 use tokio::time::{Instant, sleep};
 
 use super::Controller;
-use crate::catalog::{Catalog, NodeEntry, RestoredDatabase};
+use super::refusals::REPORT_LIFETIME;
+use crate::catalog::{Catalog, Command, NodeEntry, RestoredDatabase};
 use crate::planner::Inventory;
 use crate::requests::RequestError;
 
@@ -25,7 +29,7 @@ const STORE_CALL_TIMEOUT: Duration = Duration::from_mins(10);
 /// How long a required node may take to start, or to notice the restore and register.
 pub(super) const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY_DELAY: Duration = Duration::from_millis(50);
-const MAX_CONCURRENT_CALL_COUNT: usize = 128;
+pub(super) const MAX_CONCURRENT_CALL_COUNT: usize = 128;
 
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum InventoryError {
@@ -50,9 +54,21 @@ pub(crate) enum InventoryError {
     ObjectStore { node: NodeId, reason: String },
     #[error(
         "acceptor {0} does not answer. Start it with these controllers, or if it is gone for good, \
-         leave it out of --acceptors, and run `tenure node remove {0}` if it was added after the backup"
+         leave it out of --acceptors, and run `tenure node remove {0}`"
     )]
     SilentAcceptor(NodeId),
+    #[error(
+        "processes at {address} and {1} both run as {id}. Stop the one that was replaced, and repeat the restore",
+        address = .0.address, id = .0.id
+    )]
+    DuplicateAcceptor(Peer, SmolStr),
+    #[error(
+        "{id} at {address} was replaced by a process at {1}, and may lack commits. Stop it, start the \
+         replacement, and repeat the restore. Only if it has the newest disk that is left, remove the \
+         store's object `acceptors/{id}` instead",
+        address = .0.address, id = .0.id
+    )]
+    ReplacedAcceptor(Peer, SmolStr),
     #[error("{0} runs but does not register; restart it with these controllers, or stop it")]
     Unregistered(NodeId),
     #[error("acceptor {0} started during the restore, and may hold commits; repeat the restore")]
@@ -71,6 +87,18 @@ pub(crate) struct StoreEndpoint {
 }
 
 impl Controller {
+    /// Returns any page server that is up, except during a restore.
+    pub(super) fn choose_store_endpoint(&self) -> Option<StoreEndpoint> {
+        self.read_catalog(|catalog| {
+            let nodes = catalog.get_nodes().iter_role(Role::PageServer);
+            let node = nodes.filter(|node| node.is_up()).choose(&mut rand::rng())?;
+            (!catalog.is_restoring()).then(|| StoreEndpoint {
+                page_server: node.get_peer(),
+                catalog: catalog.get_id(),
+            })
+        })
+    }
+
     /// A node that has registered has accepted the restored catalog as its own.
     pub async fn wait_for_registration(&self, node: &NodeId) -> Result<(), InventoryError> {
         let deadline = Instant::now() + NODE_TIMEOUT;
@@ -90,27 +118,54 @@ impl Controller {
         peers
     }
 
-    /// Fails if an acceptor that is not among `fenced_acceptors` has turned up. The restored catalog
-    /// would make it drop its logs.
+    /// Returns the acceptors that refuse this catalog, or have joined its unfinished restore.
+    fn list_running_acceptors(&self) -> Vec<Peer> {
+        let mut peers = self.refusals.list_peers(Role::Acceptor);
+        self.read_catalog(|catalog| {
+            let has_joined =
+                |peer: &Peer| catalog.is_restoring() && catalog.has_registered_in_epoch(&peer.id);
+            peers.extend(iter_peers(catalog.get_nodes().iter(), Role::Acceptor).filter(has_joined));
+        });
+        peers
+    }
+
+    /// Makes every later attempt at the restore wait for the acceptors that are running now.
+    pub async fn require_running_acceptors(self: &Arc<Self>) -> Result<(), RequestError> {
+        let peers = self.list_running_acceptors();
+        (self.require_acceptors(Vec::from_iter(peers.into_iter().map(|peer| peer.id)))).await
+    }
+
+    async fn require_acceptors(self: &Arc<Self>, ids: Vec<NodeId>) -> Result<(), RequestError> {
+        if !ids.is_empty() && self.read_catalog(Catalog::has_acceptor_records) {
+            self.propose_command(Command::RequireAcceptors(ids)).await?;
+        }
+        Ok(())
+    }
+
+    /// Fails if a process other than the `fenced_acceptors` has turned up. The restored catalog
+    /// would make it drop its logs, or let it take the id of a fenced one.
     pub fn check_no_late_acceptor(
         &self,
         fenced_acceptors: &[NodeId],
     ) -> Result<(), InventoryError> {
-        let mut peers = self.refusals.list_peers(Role::Acceptor);
-        self.read_catalog(|catalog| {
-            let listed = iter_peers(catalog.get_nodes().iter(), Role::Acceptor);
-            peers.extend(listed.filter(|peer| catalog.has_registered_in_epoch(&peer.id)));
-        });
-        let late = peers
-            .into_iter()
-            .find(|peer| !fenced_acceptors.contains(&peer.id));
-        late.map_or(Ok(()), |peer| Err(InventoryError::LateAcceptor(peer.id)))
+        for peer in self.list_running_acceptors() {
+            if !fenced_acceptors.contains(&peer.id) {
+                return Err(InventoryError::LateAcceptor(peer.id));
+            }
+            self.check_no_duplicate(&peer)?;
+        }
+        Ok(())
+    }
+
+    /// Returns once the refusals are those of the processes that were running at `time` or later.
+    pub async fn wait_for_refusals(&self, time: Instant) {
+        tokio::time::sleep_until(time + REPORT_LIFETIME).await;
     }
 
     /// Fences every acceptor that runs, which must include `required_acceptors`, and then reads
     /// the object store. Returns the fenced acceptors too.
     pub async fn collect_inventory(
-        &self,
+        self: &Arc<Self>,
         epoch: Epoch,
         required_acceptors: &[NodeId],
         store: &StoreEndpoint,
@@ -135,6 +190,7 @@ impl Controller {
         let find_running = async |peer: Peer| self.send_probe(&peer).await.map(|_| peer.id);
         let probes = Vec::from_iter(other_acceptors.into_iter().map(find_running));
         let running_ids = BTreeSet::from_iter(join_all(probes).await.into_iter().flatten());
+        (self.require_acceptors(Vec::from_iter(running_ids.clone()))).await?;
         for id in &running_ids {
             self.wait_for_registration(id).await?;
         }
@@ -159,6 +215,7 @@ impl Controller {
         self.recover_bundles(store).await?;
         self.read_object_store(store, &mut inventory).await?;
         if self.read_catalog(Catalog::get_version) >= ClusterVersion(4) {
+            self.read_restore_records(store, &mut inventory).await?;
             self.describe_uploaded_records(&mut inventory).await?;
         }
         Ok((inventory, fenced_acceptors))
@@ -242,45 +299,40 @@ impl Controller {
         inventory: &mut Inventory,
     ) -> Result<(), InventoryError> {
         let list_ids = |request| self.list_stored_ids(store, request);
-        let describe_database = |id: DatabaseId| {
-            let request = PageServerRequest::DescribeStoredDatabase(id);
-            self.query_store(store, request, move |response| match response {
-                PageServerResponse::Stored(stored) => Some((id, stored)),
-                _ => None,
-            })
+        let extract_database = |response| match response {
+            PageServerResponse::Stored(stored) => Some(stored),
+            _ => None,
         };
+        let ids = list_ids(PageServerRequest::ListStoredDatabases).await?;
+        let build_request = PageServerRequest::DescribeStoredDatabase;
         inventory.stored_databases =
-            stream::iter(list_ids(PageServerRequest::ListStoredDatabases).await?)
-                .map(describe_database)
-                .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
-                .try_collect()
-                .await?;
+            (self.query_databases(store, ids, build_request, extract_database)).await?;
         if self.read_catalog(Catalog::has_access_records) {
-            let records: Vec<_> =
-                stream::iter(list_ids(PageServerRequest::ListAccessRecords(())).await?)
-                    .map(|id| self.read_access_record(store, id))
-                    .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
-                    .try_collect()
-                    .await?;
-            let records = records.into_iter().flatten();
-            inventory.access_records = records.map(|it| (it.database, *it)).collect();
+            let ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
+            let build_request = PageServerRequest::ReadAccessRecord;
+            let records =
+                (self.query_databases(store, ids, build_request, extract_access_record)).await?;
+            for (id, record) in records {
+                match record {
+                    Ok(record) => inventory.access_records.extend(record.map(|it| (id, *it))),
+                    Err(revision) => _ = inventory.corrupt_access_records.insert(id, revision),
+                }
+            }
         }
         // Listed last, since a tombstone precedes the deletion of objects.
         (inventory.tombstones).extend(list_ids(PageServerRequest::ListTombstones).await?);
         Ok(())
     }
 
+    /// The inner error is the revision of a corrupt record.
     pub(super) async fn read_access_record(
         &self,
         store: &StoreEndpoint,
         id: DatabaseId,
-    ) -> Result<Option<Box<AccessRecord>>, InventoryError> {
-        let extract_record = |response| match response {
-            PageServerResponse::AccessRecord(record) => Some(record),
-            _ => None,
-        };
+    ) -> Result<Result<Option<Box<AccessRecord>>, Revision>, InventoryError> {
         let request = PageServerRequest::ReadAccessRecord(id);
-        self.query_store(store, request, extract_record).await
+        self.query_store(store, request, extract_access_record)
+            .await
     }
 
     pub(super) async fn list_stored_ids(
@@ -339,6 +391,16 @@ impl Controller {
         };
         let node = peer.id.clone();
         Err(InventoryError::ObjectStore { node, reason })
+    }
+}
+
+fn extract_access_record(
+    response: PageServerResponse,
+) -> Option<Result<Option<Box<AccessRecord>>, Revision>> {
+    match response {
+        PageServerResponse::AccessRecord(record) => Some(Ok(record)),
+        PageServerResponse::CorruptAccessRecord(revision) => Some(Err(revision)),
+        _ => None,
     }
 }
 

@@ -3,6 +3,7 @@
 //! Every command is proposed by the leader, so [`Controller::propose_command`] knows which entries
 //! change and schedules exactly those for planning. Nothing polls the catalog.
 
+mod acceptor_identity;
 mod call_deadline;
 mod clients;
 mod collector;
@@ -13,9 +14,11 @@ mod orphans;
 mod reconciler;
 mod refusals;
 mod requests;
+mod restore_records;
 mod scaling;
 mod state_machine;
 mod store_takeover;
+mod term_records;
 mod usage;
 mod versions;
 mod wakes;
@@ -62,6 +65,8 @@ pub(crate) struct Controller {
     pub build_lock: tokio::sync::RwLock<()>,
     /// The most recent first.
     validated_ids: Mutex<Vec<DatabaseId>>,
+    /// The databases whose latest election may need a [record](term_records).
+    reelected_ids: Mutex<FxHashSet<DatabaseId>>,
     process_nonce: u64,
     started_at: Instant,
     deletion_grace_period: Duration,
@@ -93,6 +98,7 @@ impl Controller {
             restore_lock: tokio::sync::Mutex::default(),
             build_lock: tokio::sync::RwLock::default(),
             validated_ids: Mutex::default(),
+            reelected_ids: Mutex::default(),
             process_nonce: rand::random(),
             started_at: Instant::now(),
             deletion_grace_period: Duration::from_secs(options.deletion_grace_seconds.into()),
@@ -138,6 +144,8 @@ impl Controller {
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
                 tasks.spawn(collector::run_collections(Arc::clone(self)));
                 tasks.spawn(orphans::run_sweeps(Arc::clone(self)));
+                tasks.spawn(acceptor_identity::record_addresses(Arc::clone(self)));
+                tasks.spawn(term_records::record_terms(Arc::clone(self)));
                 tasks.spawn(gauges::update_gauges(Arc::clone(self)));
                 tasks.spawn(wakes::admit_wakes(Arc::clone(self)));
                 tasks.spawn(scaling::scale_databases(Arc::clone(self)));
@@ -255,6 +263,9 @@ impl Controller {
     }
 
     fn schedule_consequences(&self, revision: Revision, command: &Command) {
+        if let Command::Database(id, command) = command {
+            self.schedule_term_record(*id, command);
+        }
         match command {
             Command::Database(id, _) | Command::History(id, _) => self.schedule_database(*id),
             Command::BeginCreation { .. } => self.schedule_collection(DatabaseId(revision.0)),
@@ -278,6 +289,7 @@ impl Controller {
             | Command::RecordUsage(_)
             | Command::BindObjectStore(_)
             | Command::SetSkippedPins { .. }
+            | Command::RequireAcceptors(_)
             | Command::SetBuild { .. } => {}
         }
     }

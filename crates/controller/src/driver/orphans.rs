@@ -6,12 +6,10 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use rand::seq::IteratorRandom;
-use tenure_protocol::Role;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_rpc::Backoff;
 
-use super::{Controller, InventoryError, StoreEndpoint};
+use super::{Controller, InventoryError};
 use crate::catalog::{Catalog, Command};
 
 const SWEEP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_hours(1));
@@ -28,14 +26,7 @@ pub(super) async fn run_sweeps(controller: Arc<Controller>) -> Infallible {
 
 impl Controller {
     async fn delete_orphans(self: &Arc<Self>) -> Result<(), InventoryError> {
-        let store = self.read_catalog(|catalog| {
-            let nodes = catalog.get_nodes().iter_role(Role::PageServer);
-            let node = nodes.filter(|node| node.is_up()).choose(&mut rand::rng())?;
-            (!catalog.is_restoring()).then(|| StoreEndpoint {
-                page_server: node.get_peer(),
-                catalog: catalog.get_id(),
-            })
-        });
+        let store = self.choose_store_endpoint();
         let store = &store.ok_or(InventoryError::NoPageServer)?;
         let list_ids = |request| self.list_stored_ids(store, request);
         let tombstones = BTreeSet::from_iter(list_ids(PageServerRequest::ListTombstones).await?);
@@ -55,7 +46,7 @@ impl Controller {
         for database in ids {
             // A deletion ends by removing this record, so another cluster has begun this one.
             if self.read_catalog(Catalog::has_access_records)
-                && let Some(record) = self.read_access_record(store, database).await?
+                && let Ok(Some(record)) = self.read_access_record(store, database).await?
                 && record.is_deleted
             {
                 continue;

@@ -6,17 +6,17 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
-use tenure_protocol::{NodeId, Peer, Role};
+use tenure_protocol::{Peer, Role};
 
 /// A node repeats its report much more often than this.
-const REPORT_LIFETIME: Duration = Duration::from_secs(2);
+pub(super) const REPORT_LIFETIME: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
-pub(crate) struct Refusals(Mutex<BTreeMap<NodeId, (Instant, Refusal)>>);
+pub(crate) struct Refusals(Mutex<BTreeMap<Peer, (Instant, Refusal)>>);
 
 impl Refusals {
     pub fn record_refusal(&self, refusal: Refusal) {
-        (self.0.lock()).insert(refusal.peer.id.clone(), (Instant::now(), refusal));
+        (self.0.lock()).insert(refusal.peer.clone(), (Instant::now(), refusal));
     }
 
     /// `request` is from a node of another catalog. A restore must find it if it is an acceptor
@@ -37,8 +37,8 @@ impl Refusals {
         });
     }
 
-    pub fn remove_refusal(&self, node: &NodeId) {
-        self.0.lock().remove(node);
+    pub fn remove_refusals(&self, is_match: impl Fn(&Peer) -> bool) {
+        self.0.lock().retain(|peer, _| !is_match(peer));
     }
 
     pub fn list_peers(&self, role: Role) -> Vec<Peer> {

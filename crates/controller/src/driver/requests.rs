@@ -37,8 +37,14 @@ impl Controller {
             // A leader that is cut off would otherwise keep its callers from its successor.
             Some(_) if !self.has_quorum() => None,
             Some(_) => {
+                self.check_sole_process(&request)?;
                 if let ControllerRequest::Register(registration) = &request {
-                    self.refusals.remove_refusal(&registration.peer.id);
+                    // A restore must see a second process with the same id.
+                    let is_restoring = self.read_catalog(Catalog::is_restoring);
+                    self.refusals.remove_refusals(|peer| match is_restoring {
+                        true => *peer == registration.peer,
+                        false => peer.id == registration.peer.id,
+                    });
                     self.check_build(registration)?;
                 } else if let ControllerRequest::ReportRefusal(refusal) = request {
                     self.refusals.record_refusal(refusal);

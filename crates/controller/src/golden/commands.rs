@@ -190,6 +190,10 @@ impl CommandGenerator {
                 borrowed_objects: Vec::new(),
                 is_suspended: self.version >= ClusterVersion(3) && self.draw_bool(),
             }]),
+            6 if self.version >= ClusterVersion(4) => {
+                let id = self.generate_registration().peer.id;
+                RestoreStep::SetAcceptorAddresses(id, vec!["former:1".into()])
+            }
             4..7 => RestoreStep::AddNode {
                 registration: self.generate_registration(),
                 is_draining: self.draw_bool(),
@@ -206,6 +210,9 @@ impl CommandGenerator {
         let database = self.choose_item(catalog.iter_entries());
         let creation = self.choose_item(catalog.iter_creations());
         Some(match self.draw_below(23) {
+            1 if self.version >= ClusterVersion(4) && self.draw_below(4) == 0 => {
+                Command::RequireAcceptors(vec![node])
+            }
             0..2 => Command::Register(self.generate_registration()),
             2..6 => {
                 let health = self

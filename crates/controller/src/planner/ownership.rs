@@ -88,6 +88,18 @@ pub fn check_commit_times(
 ) -> Result<(), StoreMismatch> {
     let find_command =
         |revision: Revision| find_command(revision).filter(|_| revision.get_epoch() == id.epoch);
+    // A snapshot purges a prefix of the log. Any later command's time is an upper bound too.
+    let find_command_from = |revision: Revision| {
+        let (mut low, mut high) = (revision.0, catalog.get_revision().0);
+        while low < high {
+            let middle = low.midpoint(high);
+            match find_command(Revision(middle)) {
+                Some(_) => high = middle,
+                None => low = middle + 1,
+            }
+        }
+        find_command(revision).or_else(|| find_command(Revision(high)))
+    };
     let compare_time = |(id, stored): &(DatabaseId, StoredDatabase)| {
         let StoredDatabase::Indexed(index) = stored else {
             return None;
@@ -99,7 +111,7 @@ pub fn check_commit_times(
                 && created_us.saturating_sub(commit_us) > MAX_CLOCK_SKEW_US
         });
         let sealed_at = database.get_seal().and(database.history.changed_at);
-        let is_late = (sealed_at.and_then(find_command))
+        let is_late = (sealed_at.and_then(find_command_from))
             .is_some_and(|(_, sealed_us)| commit_us.saturating_sub(sealed_us) > MAX_CLOCK_SKEW_US);
         Some((*id, !is_early && !is_late))
     };

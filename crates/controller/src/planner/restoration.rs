@@ -15,7 +15,7 @@ use tenure_protocol::messages::page_server::{
     AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::messages::usage::DataSize;
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Seal, Term};
 
 use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
 
@@ -27,6 +27,14 @@ pub struct Inventory {
     pub stored_databases: BTreeMap<DatabaseId, StoredDatabase>,
     pub tombstones: BTreeSet<DatabaseId>,
     pub access_records: BTreeMap<DatabaseId, AccessRecord>,
+    /// The revision of each database's newest access record, if that is corrupt.
+    pub corrupt_access_records: BTreeMap<DatabaseId, Revision>,
+    /// What each branch with neither a readable index nor a tombstone borrowed at its creation.
+    pub unindexed_branches: BTreeMap<DatabaseId, Vec<BorrowedObject>>,
+    /// The databases that were deleted before cluster version 4, and whose tombstones are removed.
+    pub undeleted_names: BTreeMap<DatabaseId, String>,
+    /// A position of each log that passes its index. No record of an earlier term follows it.
+    pub term_records: BTreeMap<DatabaseId, LogPosition>,
     /// What each most advanced log has at the end LSN of the index, if it still has that record.
     pub records_at_index_end: BTreeMap<DatabaseId, RecordStatus>,
 }
@@ -44,6 +52,16 @@ impl Inventory {
     fn find_conflicting_record(&self, id: DatabaseId) -> Option<&RecordStatus> {
         let expected = self.get_index(id)?.end_timestamp_us?;
         (self.records_at_index_end.get(&id)).filter(|record| record.timestamp_us != expected)
+    }
+
+    /// Until the store has its LSN, a log of an earlier term may have the only copy of commits.
+    fn find_uploaded_term(&self, id: DatabaseId) -> Option<Seal> {
+        let LogPosition { term, lsn } = *self.term_records.get(&id)?;
+        (self.get_uploaded_lsn(id) >= lsn).then_some(Seal { term, lsn })
+    }
+
+    pub fn get_uploaded_lsn(&self, id: DatabaseId) -> Lsn {
+        self.get_index(id).map_or(Lsn::ZERO, |index| index.end_lsn)
     }
 
     /// Returns whether the operator has removed the tombstone of `id`.
@@ -102,6 +120,11 @@ pub enum Damage {
     #[error("{0}")]
     UnreadableIndex(String),
     #[error(
+        "`access/{0}/{1}` is corrupt, and is newer than the backup. Remove `access/{0}/` to restore \
+         the database without that change of its password or suspension"
+    )]
+    CorruptAccessRecord(DatabaseId, Revision),
+    #[error(
         "it has two histories: the acceptors have commits of epoch {log_epoch}, and a cluster that \
          was restored without those wrote its objects in epoch {stored_epoch}. To keep the latter, \
          restore with empty acceptors"
@@ -143,7 +166,8 @@ pub fn plan_restoration(
         }
         let mut logs = inventory.list_logs(id);
         // These records were discarded by a later term, whose acceptors may all be lost.
-        if let Some(seal) = entry.and_then(Database::get_last_seal) {
+        let seal = entry.and_then(Database::get_last_seal);
+        for seal in seal.into_iter().chain(inventory.find_uploaded_term(id)) {
             let is_discarded = |log: &FencedLog| {
                 log.position.term < seal.term
                     && log.position.lsn > seal.lsn
@@ -160,12 +184,24 @@ pub fn plan_restoration(
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
             Some(log) => Ok(log),
             None => {
+                if let Some(&revision) = inventory.corrupt_access_records.get(&id)
+                    && revision > backup.get_revision()
+                {
+                    return Err(Damage::CorruptAccessRecord(id, revision));
+                }
                 let log = match newest_log.and(inventory.find_conflicting_record(id)) {
                     Some(record) if record.is_committed => return Err(Damage::ConflictingCommit),
                     Some(_) => None,
                     None => newest_log,
                 };
-                evaluate_log(entry, log, inventory.stored_databases.get(&id))
+                match inventory.stored_databases.get(&id) {
+                    None | Some(StoredDatabase::NoIndex)
+                        if entry.is_none() && inventory.unindexed_branches.contains_key(&id) =>
+                    {
+                        Err(Damage::MissingIndex)
+                    }
+                    stored => evaluate_log(entry, log, stored),
+                }
             }
         });
         let mut usage = (entry.map(|entry| backup.get_usage(entry))).unwrap_or_default();
@@ -198,7 +234,7 @@ pub fn plan_restoration(
     restoration
 }
 
-/// A damaged index may be outdated or absent, so the pins in `backup` count too.
+/// A damaged index may be outdated or absent, so the pins in `backup` and in the branch's record count too.
 fn collect_skipped_pins(
     restoration: &Restoration,
     backup: &Catalog,
@@ -207,9 +243,10 @@ fn collect_skipped_pins(
     let mut pins = backup.get_skipped_pins().clone();
     for &DamagedDatabase { id, .. } in &restoration.damaged_databases {
         let in_index = inventory.get_index(id).map(|it| &it.borrowed_objects);
+        let in_store = in_index.or(inventory.unindexed_branches.get(&id));
         let in_backup = backup.get_entry(id).map(|it| &it.history.borrowed_objects);
         let objects = pins.entry(id).or_default();
-        objects.extend(in_index.into_iter().chain(in_backup).flatten().cloned());
+        objects.extend(in_store.into_iter().chain(in_backup).flatten().cloned());
         objects.sort_by_key(|object| (object.owner, object.nonce));
         objects.dedup();
     }
@@ -226,16 +263,18 @@ fn name_undeleted_databases(
     inventory: &Inventory,
     template: &NewDatabase,
 ) {
-    for record in inventory.iter_undeleted() {
+    let mut names = inventory.undeleted_names.clone();
+    names.extend((inventory.iter_undeleted()).map(|it| (it.database, it.name.clone())));
+    for (id, name) in names {
         let databases = restoration.databases.iter_mut();
         let mut databases = Vec::from_iter(databases.filter(|it| !it.log.is_deleted()));
-        databases.retain(|it| it.id == record.database || it.definition.name == record.name);
-        if !databases.iter().any(|it| it.id == record.database) {
+        databases.retain(|it| it.id == id || it.definition.name == name);
+        if !databases.iter().any(|it| it.id == id) {
             continue;
         }
         for database in databases {
-            database.definition.name = match database.id == record.database {
-                true => record.name.clone(),
+            database.definition.name = match database.id == id {
+                true => name.clone(),
                 false => build_definition(database.id, None, template).name,
             };
         }
@@ -262,6 +301,7 @@ fn list_databases(backup: &Catalog, inventory: &Inventory) -> BTreeSet<DatabaseI
     (inventory.logs.keys().filter(has_records))
         .chain(inventory.stored_databases.keys().filter(is_database))
         .chain(inventory.iter_undeleted().map(|record| &record.database))
+        .chain(inventory.unindexed_branches.keys())
         .filter(is_unknown_to_backup)
         .chain(backup.iter_entries().map(|entry| &entry.id))
         .copied()

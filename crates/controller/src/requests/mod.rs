@@ -111,6 +111,9 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
         ControllerRequest::CheckObjectStore(status) => {
             object_store::check_object_store(leader, &status).await
         }
+        ControllerRequest::ListReleasedLsns(after) => {
+            object_store::list_released_lsns(leader, after).await
+        }
         // During a restore, this makes a node that the backup lacks register.
         ControllerRequest::CheckIncarnation(check) => {
             leader.confirm_leadership().await?;

@@ -15,6 +15,7 @@ use crate::planner::{Call, Reply, check_commit_times, check_store};
 
 const MAX_CHECKED_LOG_COUNT: usize = 32;
 const RECENT_DATABASE_COUNT: usize = 16;
+const RELEASED_LSNS_PER_RESPONSE: usize = 128;
 const ACCEPTOR_TIMEOUT: Duration = Duration::from_millis(500);
 
 pub(super) async fn read_catalog_id(leader: &impl Leader) -> Decision<CatalogId> {
@@ -91,6 +92,31 @@ async fn list_recent_uploads(leader: &impl Leader) -> Decision<Vec<(DatabaseId, 
         ]
     });
     let ids = BTreeSet::from_iter(ids.into_iter().flatten().chain(leader.list_validated_ids()));
+    let mut uploads = fetch_released_lsns(leader, ids).await?;
+    uploads.retain(|(_, lsn)| *lsn > Lsn::ZERO);
+    Ok(uploads)
+}
+
+/// A trim changes no catalog entry, so a new leader cannot tell which awake database had the last.
+pub(super) async fn list_released_lsns(
+    leader: &impl Leader,
+    after: Option<DatabaseId>,
+) -> Decision {
+    let ids = leader.read_catalog(|catalog| {
+        let databases = catalog.iter_entries_after(after);
+        let awake = databases.filter(|database| database.get_assignment().is_some());
+        awake
+            .map(|it| it.id)
+            .take(RELEASED_LSNS_PER_RESPONSE)
+            .collect()
+    });
+    (fetch_released_lsns(leader, ids).await).map(ControllerResponse::ReleasedLsns)
+}
+
+async fn fetch_released_lsns(
+    leader: &impl Leader,
+    ids: BTreeSet<DatabaseId>,
+) -> Decision<Vec<(DatabaseId, Lsn)>> {
     let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
     let mut uploads = Vec::new();
     for (id, result) in ids.into_iter().zip(join_all(fetches).await) {
@@ -103,7 +129,7 @@ async fn list_recent_uploads(leader: &impl Leader) -> Decision<Vec<(DatabaseId, 
             });
             fallback.unwrap_or(Some(Lsn::ZERO)).ok_or(error)
         })?;
-        uploads.extend((lsn > Lsn::ZERO).then_some((id, lsn)));
+        uploads.push((id, lsn));
     }
     Ok(uploads)
 }

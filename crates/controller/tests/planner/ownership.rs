@@ -140,16 +140,23 @@ fn bound_catalog_accepts_only_its_store_in_its_epoch() {
 
 #[test]
 fn store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits() {
-    assert_commit_times_are_checked(false);
+    assert_commit_times_are_checked(false, &[(9, false), (10, true), (20, true), (21, false)]);
+}
+
+#[test]
+fn store_with_commits_after_the_oldest_retained_command_is_refused() {
+    assert_commit_times_are_checked(true, &[(10, true), (20, true), (21, false)]);
 }
 
 #[test]
 #[should_panic(expected = "the commit at second 9")]
 fn known_issue_store_of_an_identical_cluster_is_adopted_after_a_raft_snapshot() {
-    assert_commit_times_are_checked(true);
+    assert_commit_times_are_checked(true, &[(9, false), (10, true), (20, true), (21, false)]);
 }
 
-fn assert_commit_times_are_checked(is_log_purged: bool) {
+/// `cases` has the second of the last commit, and whether the store is accepted. A purged log keeps
+/// only its last command.
+fn assert_commit_times_are_checked(is_log_purged: bool, cases: &[(u64, bool)]) {
     const SECOND_US: u64 = 1_000_000;
     let mut script = Script::create_running();
     script.stop_writer(Lsn(7));
@@ -159,7 +166,7 @@ fn assert_commit_times_are_checked(is_log_purged: bool) {
         true => Some((build_create_command("main"), 10 * SECOND_US)),
         false => Some((Command::SetHealth(Vec::new()), 20 * SECOND_US)),
     };
-    for (commit_seconds, expected) in [(9, false), (10, true), (20, true), (21, false)] {
+    for &(commit_seconds, expected) in cases {
         let index = StoredIndex {
             end_timestamp_us: Some(commit_seconds * SECOND_US),
             ..StoredIndex::default()
@@ -170,7 +177,7 @@ fn assert_commit_times_are_checked(is_log_purged: bool) {
         });
         let catalog_id = catalog.get_id().unwrap();
         let result = check_commit_times(catalog, catalog_id, &status, |it| {
-            find_command(it).filter(|_| !is_log_purged)
+            find_command(it).filter(|_| !is_log_purged || it == catalog.get_revision())
         });
         assert_eq!(
             result.is_ok(),

@@ -41,8 +41,12 @@ pub async fn create_branch(
         }
         result => result?,
     }
+    let objects = index.layers.list_borrowed_objects(database);
+    if !objects.is_empty() {
+        (context.storage.write_branch_record(database, &objects)).await?;
+    }
     context.storage.check_owner().await?;
-    Ok(index.layers.list_borrowed_objects(database))
+    Ok(objects)
 }
 
 /// A loaded index would not do. Only one that is listed while the branch is pending is sure to

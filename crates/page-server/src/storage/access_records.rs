@@ -38,17 +38,21 @@ impl Storage {
         self.list_database_prefixes(PREFIX).await
     }
 
+    /// The inner error is the revision of a corrupt record.
     pub async fn read_access_record(
         &self,
         id: DatabaseId,
-    ) -> Result<Option<AccessRecord>, StorageError> {
+    ) -> Result<Result<Option<AccessRecord>, Revision>, StorageError> {
         let Some(revision) = self.list_access_revisions(id).await?.into_iter().max() else {
-            return Ok(None);
+            return Ok(Ok(None));
         };
         let path = get_path(id, revision);
         let bytes = self.read_object(&path).await?;
-        let envelope = Envelope::parse(&path, &bytes, MAGIC, FORMAT_VERSION)?;
-        envelope.decode_body().map(Some)
+        let envelope = Envelope::parse(&path, &bytes, MAGIC, FORMAT_VERSION);
+        match envelope.and_then(|envelope| envelope.decode_body()) {
+            Err(StorageError::Corrupt(_)) => Ok(Err(revision)),
+            result => Ok(Ok(Some(result?))),
+        }
     }
 
     pub(super) async fn delete_access_records(

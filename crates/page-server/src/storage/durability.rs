@@ -29,16 +29,25 @@ impl Storage {
     }
 
     /// Deletes `paths` so that a power loss cannot return one with other contents.
-    ///
-    /// A file system may free a file's blocks before its unlink is durable. A second link, named like
-    /// a staged file, keeps them until then.
     pub(super) async fn delete_atomically(
         &self,
         paths: Vec<ObjectPath>,
     ) -> Result<(), StorageError> {
+        (self.run_with_links(&paths, self.delete_paths(paths.clone()))).await
+    }
+
+    /// Runs `unlink`, which durably deletes or replaces `paths`.
+    ///
+    /// A file system may free a file's blocks before its unlink is durable. A second link, named like
+    /// a staged file, keeps them until then.
+    pub(super) async fn run_with_links(
+        &self,
+        paths: &[ObjectPath],
+        unlink: impl Future<Output = Result<(), StorageError>>,
+    ) -> Result<(), StorageError> {
         let mut links = Vec::new();
         if let Some(root) = &self.object_directory {
-            for path in &paths {
+            for path in paths {
                 let link = root.join(format!("{path}#0"));
                 // It fails if another process is deleting the object, or the store is full.
                 if tokio::fs::hard_link(root.join(path.as_ref()), &link)
@@ -49,7 +58,7 @@ impl Storage {
                 }
             }
         }
-        self.delete_paths(paths).await?;
+        unlink.await?;
         for link in links {
             ignore_not_found(tokio::fs::remove_file(link).await)?;
         }

@@ -6,6 +6,7 @@
 //! The empty *creation marker* `created/<database id>` precedes a database's first index. It tells a
 //! store that has lost the database's objects from a copy that is older than the database.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -23,6 +24,7 @@ use crate::index::{Index, IndexVersion};
 
 const SAMPLE_SIZE: usize = 32;
 const TOMBSTONE_PREFIX: &str = "deleted";
+pub(super) const CREATION_MARKER_PREFIX: &str = "created";
 
 impl Storage {
     pub async fn describe_store(
@@ -122,7 +124,7 @@ impl Storage {
             None => Index::default(),
         };
         index.version.generation = epoch.build_revision(0);
-        self.ensure_index(id, &index).await
+        self.with_reserve().ensure_index(id, &index).await
     }
 
     /// The S3 client repeats a write whose response was lost, and then finds its own object.
@@ -156,6 +158,14 @@ impl Storage {
             || self.has_tombstone(id).await?)
     }
 
+    /// Returns the ids that name an object under `prefix`.
+    pub(super) async fn list_ids(
+        &self,
+        prefix: &str,
+    ) -> Result<BTreeSet<DatabaseId>, StorageError> {
+        (self.list_names(prefix.into(), parse_id).await).map(BTreeSet::from_iter)
+    }
+
     pub async fn list_tombstones(&self) -> Result<Vec<DatabaseId>, StorageError> {
         self.list_names(TOMBSTONE_PREFIX.into(), parse_id).await
     }
@@ -183,10 +193,10 @@ impl Storage {
 }
 
 pub(super) fn get_creation_marker_path(id: DatabaseId) -> Path {
-    format!("created/{id}").into()
+    format!("{CREATION_MARKER_PREFIX}/{id}").into()
 }
 
-fn get_tombstone_path(id: DatabaseId) -> Path {
+pub(super) fn get_tombstone_path(id: DatabaseId) -> Path {
     format!("{TOMBSTONE_PREFIX}/{id}").into()
 }
 

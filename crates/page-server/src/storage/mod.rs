@@ -4,6 +4,7 @@
 //! carry a checksum. So the caches need no invalidation, and a bad copy counts as a miss.
 
 mod access_records;
+mod backfill;
 mod bundles;
 mod directory;
 mod disk_cache;
@@ -12,8 +13,10 @@ mod envelope;
 mod inventory;
 mod location;
 mod objects;
+mod owner_swap;
 mod ownership;
 mod reserve;
+mod restore_records;
 #[cfg(test)]
 mod tests;
 mod upload_window;

@@ -21,6 +21,7 @@ use super::Storage;
 use super::directory::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
 use super::envelope::{Envelope, encode_envelope};
 use super::inventory::get_creation_marker_path;
+use super::restore_records::list_record_paths;
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
 
@@ -316,6 +317,7 @@ impl Storage {
         parts.retain(|part| pinned_nonces.binary_search(&part.object.nonce).is_err());
         let mut paths = list_paths(database, &indexes, &parts);
         paths.push(get_creation_marker_path(database));
+        paths.extend(list_record_paths(database));
         self.delete_paths(paths).await?;
         self.delete_access_records(database, Revision(u64::MAX))
             .await?;

@@ -2,8 +2,8 @@
 //!
 //! A restore replaces the owner with one of a new epoch, which it first claims by creating the
 //! object `epochs/<number>`. So restoring one backup twice never yields the same epoch. Of
-//! two concurrent restores, the later claim wins. Only the claim is conditional, since a directory
-//! cannot replace a file conditionally, so the winner's page servers undo a late write of the loser.
+//! two concurrent restores, the later claim wins. A late write of the loser [fails](super::owner_swap),
+//! except on an S3 server without `If-Match`. There the winner's page servers undo it.
 //!
 //! Two clusters may share nothing but the store. So a restore announces itself there, and the page
 //! servers of a cluster that is still running *object* by deleting the announcement.
@@ -12,7 +12,6 @@ use std::time::Duration;
 
 use object_store::path::Path;
 use object_store::{ObjectMeta, ObjectStoreExt, PutMode, PutPayload};
-use tenure_node::wait_at_failpoint;
 use tenure_protocol::{CatalogId, Epoch, StoreOwner};
 
 use super::Storage;
@@ -20,13 +19,14 @@ use crate::StorageError;
 
 pub const RESTORE_POLL_INTERVAL: Duration = Duration::from_secs(1);
 const OBJECTION_POLL_COUNT: usize = 5;
+pub(super) const CLAIM_PREFIX: &str = "epochs";
 const RESTORE_REQUEST_NAME: &str = "restore-request";
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct OwnerObject {
     pub owner: StoreOwner,
     /// A copy of the store has the same `owner`, but another inode or modification time.
-    metadata: ObjectMeta,
+    pub(super) metadata: ObjectMeta,
 }
 
 impl Storage {
@@ -66,7 +66,10 @@ impl Storage {
         compare_owners(actual, Some(expected.owner)).and(Err(StorageError::Replaced))
     }
 
-    async fn require_owner(&self, expected: Option<StoreOwner>) -> Result<(), StorageError> {
+    pub(super) async fn require_owner(
+        &self,
+        expected: Option<StoreOwner>,
+    ) -> Result<(), StorageError> {
         compare_owners(self.read_owner_object().await?, expected)
     }
 
@@ -89,21 +92,23 @@ impl Storage {
         let epoch = epoch.max(previous_epoch).max(above.epoch).next();
         self.require_owner(previous).await?;
         self.claim_epoch(epoch).await?;
-        // A concurrent restore has either replaced the owner by now, or will see this claim.
-        self.require_owner(previous).await?;
         let owner = StoreOwner {
             catalog: CatalogId { epoch, ..above },
             // Concurrent restores of a store without an owner must agree on its id.
             store_id: previous.map_or(above.cluster_id, |owner| owner.store_id),
         };
-        wait_at_failpoint("restore-claimed").await;
-        self.write_owner(owner, PutMode::Overwrite).await?;
+        let result = self.swap_owner(previous, owner).await;
+        self.require_newest_claim(epoch).await?;
+        result.map(|()| owner)
+    }
+
+    pub(super) async fn require_newest_claim(&self, epoch: Epoch) -> Result<(), StorageError> {
         match self.find_newest_claim().await? {
             newest if newest > epoch => {
                 self.owner_mismatch.notify_one();
                 Err(StorageError::LaterClaim(newest))
             }
-            _ => Ok(owner),
+            _ => Ok(()),
         }
     }
 
@@ -125,19 +130,22 @@ impl Storage {
     }
 
     async fn find_newest_claim(&self) -> Result<Epoch, StorageError> {
-        let epochs = self.list_names("epochs".into(), |name| name.parse().ok().map(Epoch));
+        let epochs = self.list_names(CLAIM_PREFIX.into(), |name| name.parse().ok().map(Epoch));
         Ok(epochs.await?.into_iter().max().unwrap_or_default())
     }
 
     /// The S3 client repeats a write whose response was lost, and then finds its own object.
     async fn claim_epoch(&self, epoch: Epoch) -> Result<(), StorageError> {
         let (path, nonce) = (get_claim_path(epoch), rand::random::<u64>().to_string());
-        match self.create_object(&path, nonce.clone().into()).await {
-            Err(object_store::Error::AlreadyExists { .. }) => {
+        match self
+            .put_with_reserve(&path, nonce.clone(), PutMode::Create)
+            .await
+        {
+            Err(StorageError::ObjectStore(object_store::Error::AlreadyExists { .. })) => {
                 let is_own = self.read_object(&path).await? == nonce;
                 is_own.then_some(()).ok_or(StorageError::LaterClaim(epoch))
             }
-            result => Ok(result?),
+            result => result,
         }
     }
 
@@ -163,7 +171,11 @@ impl Storage {
         }
     }
 
-    async fn write_owner(&self, owner: StoreOwner, mode: PutMode) -> object_store::Result<()> {
+    pub(super) async fn write_owner(
+        &self,
+        owner: StoreOwner,
+        mode: PutMode,
+    ) -> object_store::Result<()> {
         let (path, contents) = (StoreOwner::OBJECT_NAME.into(), format!("{owner}\n"));
         let write = (self.object_store).put_opts(&path, contents.into(), mode.into());
         write.await.map(drop)
@@ -176,7 +188,7 @@ impl Storage {
             RESTORE_REQUEST_NAME.into(),
             rand::random::<u64>().to_string(),
         );
-        self.object_store.put(&path, nonce.clone().into()).await?;
+        (self.put_with_reserve(&path, nonce.clone(), PutMode::Overwrite)).await?;
         for _ in 0..OBJECTION_POLL_COUNT {
             tokio::time::sleep(RESTORE_POLL_INTERVAL).await;
             match self.read_object(&path).await {
@@ -221,7 +233,7 @@ impl Storage {
     }
 }
 
-fn compare_owners(
+pub(super) fn compare_owners(
     actual: Option<OwnerObject>,
     expected: Option<StoreOwner>,
 ) -> Result<(), StorageError> {
@@ -233,7 +245,7 @@ fn compare_owners(
 }
 
 fn get_claim_path(epoch: Epoch) -> Path {
-    format!("epochs/{epoch}").into()
+    format!("{CLAIM_PREFIX}/{epoch}").into()
 }
 
 fn get_probe_path(nonce: u64) -> Path {

@@ -9,6 +9,8 @@ use std::io::{self, ErrorKind};
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
+use object_store::PutMode;
+use object_store::path::Path;
 use rand::Rng;
 
 use super::Storage;
@@ -26,6 +28,21 @@ impl Storage {
             can_use_reserve: true,
             ..self.clone()
         })
+    }
+
+    /// Writes an object of a restore, without which nothing can free a full store.
+    pub(super) async fn put_with_reserve(
+        &self,
+        path: &Path,
+        contents: String,
+        mode: PutMode,
+    ) -> Result<(), StorageError> {
+        let put = || async {
+            let put =
+                (self.object_store).put_opts(path, contents.clone().into(), mode.clone().into());
+            Ok(put.await.map(drop)?)
+        };
+        (self.with_reserve().run_with_reserve(contents.len(), put)).await
     }
 
     /// Runs `put`, which writes `size` bytes.

@@ -311,3 +311,28 @@ async fn only_the_writes_that_free_space_go_ahead_of_the_reserve() {
         .await
         .unwrap();
 }
+
+#[tokio::test]
+#[cfg(target_os = "linux")]
+async fn the_fence_of_a_restore_goes_ahead_of_the_reserve() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    std::os::unix::fs::symlink("/dev/full", root.path().join("objects/reserve")).unwrap();
+    (storage.fence_database(DATABASE, None, Epoch(1)).await).unwrap();
+}
+
+#[tokio::test]
+async fn the_previous_owner_keeps_a_link_until_its_replacement_is_durable() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    let get_path = |name| root.path().join("objects").join(name);
+    fs::write(get_path("owner"), "previous").unwrap();
+    fs::write(get_path("staged"), "next").unwrap();
+    let rename = async {
+        fs::rename(get_path("staged"), get_path("owner"))?;
+        assert_eq!(fs::read(get_path("owner#0"))?, b"previous");
+        Ok(())
+    };
+    (storage.run_with_links(&["owner".into()], rename).await).unwrap();
+    assert!(!get_path("owner#0").exists());
+}

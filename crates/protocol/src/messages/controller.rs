@@ -128,6 +128,9 @@ pub enum ControllerRequest {
     FindObsoleteLogs(Vec<(DatabaseId, Term)>),
     #[serde(with = "VariantSince::<4>")]
     GetLeaderTime(()),
+    /// Pages through the awake databases that follow this id, for a check of the object store.
+    #[serde(with = "VariantSince::<4>")]
+    ListReleasedLsns(Option<DatabaseId>),
 }
 
 /// A reading of the monotonic clock of one controller process, while it leads in the Raft `term`.
@@ -261,6 +264,9 @@ pub enum ControllerResponse {
     ObsoleteLogs(Vec<DatabaseId>),
     #[serde(with = "VariantSince::<4>")]
     LeaderTime(LeaderTime),
+    /// In id order, the LSN through which each log was sealed or trimmed. Empty after the last page.
+    #[serde(with = "VariantSince::<4>")]
+    ReleasedLsns(Vec<(DatabaseId, Lsn)>),
 }
 
 /// What tells the catalog's object store from a copy of it.

@@ -2,12 +2,14 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use smol_str::SmolStr;
 
+use super::append::LogPosition;
 use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
-use crate::{CatalogId, DatabaseId, Epoch, Lsn, Peer, Revision, StoreOwner};
+use crate::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, StoreOwner};
 
 define_service! {
     /// A request comes with the caller's catalog, which must own the page server's object store.
@@ -169,6 +171,24 @@ pub enum PageServerRequest {
     ListAccessRecords(()),
     #[serde(with = "VariantSince::<4>")]
     ReadAccessRecord(DatabaseId),
+    /// Records the addresses that an acceptor has had, the current one last.
+    #[serde(with = "VariantSince::<4>")]
+    WriteAcceptorAddresses((NodeId, Vec<SmolStr>)),
+    #[serde(with = "VariantSince::<4>")]
+    ReadAcceptorAddresses(NodeId),
+    #[serde(with = "VariantSince::<4>")]
+    ListBranchRecords(()),
+    /// Returns what `CreateBranch` returned, even if the branch has lost its index.
+    #[serde(with = "VariantSince::<4>")]
+    ReadBranchRecord(DatabaseId),
+    /// Names the databases that were deleted without an access record, and now have no tombstone.
+    #[serde(with = "VariantSince::<4>")]
+    ListUndeletedNames(()),
+    /// Records that the log has no record of an earlier term after this LSN.
+    #[serde(with = "VariantSince::<4>")]
+    WriteTermRecord((DatabaseId, LogPosition)),
+    #[serde(with = "VariantSince::<4>")]
+    ReadTermRecord(DatabaseId),
 }
 
 /// Who may log in to a database as of `revision`. The object store has it in this encoding.
@@ -301,6 +321,14 @@ pub enum PageServerResponse {
     Done,
     #[serde(with = "VariantSince::<4>")]
     AccessRecord(Option<Box<AccessRecord>>),
+    #[serde(with = "VariantSince::<4>")]
+    CorruptAccessRecord(Revision),
+    #[serde(with = "VariantSince::<4>")]
+    AcceptorAddresses(Vec<SmolStr>),
+    #[serde(with = "VariantSince::<4>")]
+    UndeletedNames(Vec<(DatabaseId, String)>),
+    #[serde(with = "VariantSince::<4>")]
+    TermRecord(LogPosition),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

@@ -34,6 +34,7 @@ store_enums! {
         24 => RecordUsage(reports),
         30 since 4 => SetDiskFull { node, is_full },
         31 since 4 => SetSkippedPins { database, borrowed_objects },
+        40 since 4 => RequireAcceptors(ids),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -79,6 +80,7 @@ store_enums! {
         1 => AddNode { registration, is_draining },
         2 => AddDatabases(databases),
         3 => Finish { fenced_acceptors },
+        4 since 4 => SetAcceptorAddresses(id, addresses),
     }
     RestoredLog { 0 => Uploaded(lsn), 1 => Open, 2 => Deleted, 3 => MarkedDeleted }
 
@@ -110,7 +112,9 @@ store_structs! {
         restored_databases, default_session_state since 2, store_id since 2, version since 2,
         usage_clock since 2, skipped_pins since 4,
         clock_steps since 4,
+        acceptor_records since 4,
     }
+    AcceptorRecords { required_ids, addresses }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }
 

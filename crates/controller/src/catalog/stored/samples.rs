@@ -28,6 +28,8 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_health", Command::SetHealth(list_health_changes())),
         ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
         ("set_skipped_pins", Command::SetSkippedPins { database: DatabaseId(113), borrowed_objects: vec![BORROWED_OBJECT] }),
+        ("require_acceptors", Command::RequireAcceptors(vec!["a1".into()])),
+        ("restore_acceptor_addresses", Command::Restore(Epoch(1), RestoreStep::SetAcceptorAddresses("a1".into(), vec!["host:1".into()]))),
         ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
@@ -132,6 +134,16 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
             "catalog_with_skipped_pins",
             Catalog {
                 skipped_pins: [(DatabaseId(113), vec![BORROWED_OBJECT])].into(),
+                ..Catalog::default()
+            },
+        ),
+        (
+            "catalog_with_acceptor_records",
+            Catalog {
+                acceptor_records: AcceptorRecords {
+                    required_ids: ["a1".into()].into(),
+                    addresses: [("a2".into(), vec!["host:1".into(), "host:2".into()])].into(),
+                },
                 ..Catalog::default()
             },
         ),
@@ -259,6 +271,7 @@ fn build_catalog() -> Catalog {
         usage_clock: None,
         clock_steps: Vec::new(),
         skipped_pins: BTreeMap::new(),
+        acceptor_records: AcceptorRecords::default(),
         store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),

@@ -84,6 +84,7 @@ fn answer_request(
             catalog: super::OWNER.catalog,
             evidence: state.evidence.clone(),
         }),
+        ControllerRequest::ListReleasedLsns(_) => Ok(ControllerResponse::ReleasedLsns(Vec::new())),
         request => panic!("a page server sent {request:?}"),
     }
 }

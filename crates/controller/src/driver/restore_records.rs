@@ -1,0 +1,71 @@
+//! Reads what the object store has recorded about branches, terms and deleted names for a restore.
+
+use std::collections::BTreeMap;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use tenure_protocol::DatabaseId;
+use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
+
+use super::inventory::MAX_CONCURRENT_CALL_COUNT;
+use super::{Controller, InventoryError, StoreEndpoint};
+use crate::planner::Inventory;
+
+impl Controller {
+    /// `inventory` must have its logs, indexes and tombstones.
+    pub(super) async fn read_restore_records(
+        &self,
+        store: &StoreEndpoint,
+        inventory: &mut Inventory,
+    ) -> Result<(), InventoryError> {
+        let request = PageServerRequest::ListBranchRecords(());
+        let mut ids = self.list_stored_ids(store, request).await?;
+        ids.retain(|id| inventory.get_index(*id).is_none() && !inventory.tombstones.contains(id));
+        let extract_objects = |response| match response {
+            PageServerResponse::Branched(objects) => Some(objects),
+            _ => None,
+        };
+        let build_request = PageServerRequest::ReadBranchRecord;
+        inventory.unindexed_branches =
+            (self.query_databases(store, ids, build_request, extract_objects)).await?;
+
+        let mut ids = Vec::from_iter(inventory.logs.keys().copied());
+        ids.retain(|id| {
+            let mut logs = inventory.logs[id].iter();
+            logs.any(|(_, log)| log.position.lsn > inventory.get_uploaded_lsn(*id))
+        });
+        let extract_position = |response| match response {
+            PageServerResponse::TermRecord(position) => Some(position),
+            _ => None,
+        };
+        let build_request = PageServerRequest::ReadTermRecord;
+        inventory.term_records =
+            (self.query_databases(store, ids, build_request, extract_position)).await?;
+
+        let extract_names = |response| match response {
+            PageServerResponse::UndeletedNames(names) => Some(names),
+            _ => None,
+        };
+        let request = PageServerRequest::ListUndeletedNames(());
+        (inventory.undeleted_names).extend(self.query_store(store, request, extract_names).await?);
+        Ok(())
+    }
+
+    /// Sends one request for each of `ids`.
+    pub(super) async fn query_databases<T>(
+        &self,
+        store: &StoreEndpoint,
+        ids: Vec<DatabaseId>,
+        build_request: fn(DatabaseId) -> PageServerRequest,
+        extract_result: fn(PageServerResponse) -> Option<T>,
+    ) -> Result<BTreeMap<DatabaseId, T>, InventoryError> {
+        let query_database = |id: DatabaseId| {
+            let extract_entry = move |response| Some((id, extract_result(response)?));
+            self.query_store(store, build_request(id), extract_entry)
+        };
+        stream::iter(ids)
+            .map(query_database)
+            .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)
+            .try_collect()
+            .await
+    }
+}

@@ -1,0 +1,89 @@
+//! Replaces the object `owner` so that a write that arrives after a later restore's has no effect.
+
+use std::path::Path as FilePath;
+
+use object_store::path::Path;
+use object_store::{PutMode, UpdateVersion};
+use tenure_node::wait_at_failpoint;
+use tenure_protocol::{Epoch, StoreOwner};
+
+use super::Storage;
+use super::ownership::{CLAIM_PREFIX, compare_owners};
+use crate::StorageError;
+
+const STAGED_SUFFIX: &str = ".owner";
+
+impl Storage {
+    /// The caller has claimed the epoch of `owner`.
+    pub(super) async fn swap_owner(
+        &self,
+        previous: Option<StoreOwner>,
+        owner: StoreOwner,
+    ) -> Result<(), StorageError> {
+        match &self.object_directory {
+            Some(root) => self.rename_staged_owner(root, previous, owner).await,
+            None => self.put_owner_conditionally(previous, owner).await,
+        }
+    }
+
+    /// A later restore deletes the staged file, and the rename then fails.
+    async fn rename_staged_owner(
+        &self,
+        root: &FilePath,
+        previous: Option<StoreOwner>,
+        owner: StoreOwner,
+    ) -> Result<(), StorageError> {
+        let epoch = owner.catalog.epoch;
+        let (staged_path, path) = (get_staged_path(epoch), Path::from(StoreOwner::OBJECT_NAME));
+        (self.put_with_reserve(&staged_path, format!("{owner}\n"), PutMode::Overwrite)).await?;
+        let parse_epoch = |name: &str| name.strip_suffix(STAGED_SUFFIX)?.parse().ok().map(Epoch);
+        let epochs = self.list_names(CLAIM_PREFIX.into(), parse_epoch).await?;
+        let earlier_epochs = epochs.into_iter().filter(|it| *it < epoch);
+        let earlier_paths = earlier_epochs.map(get_staged_path).collect();
+        self.delete_paths(earlier_paths).await?;
+        // A restore that claims its epoch after this check finds the staged file.
+        self.require_newest_claim(epoch).await?;
+        self.require_owner(previous).await?;
+        wait_at_failpoint("restore-claimed").await;
+        let rename = async {
+            tokio::fs::rename(root.join(staged_path.as_ref()), root.join(path.as_ref())).await?;
+            self.sync_name(&path).await?;
+            self.sync_name(&staged_path).await
+        };
+        self.run_with_links(std::slice::from_ref(&path), rename)
+            .await
+    }
+
+    async fn put_owner_conditionally(
+        &self,
+        previous: Option<StoreOwner>,
+        owner: StoreOwner,
+    ) -> Result<(), StorageError> {
+        let object = self.read_owner_object().await?;
+        let mode = object.as_ref().map_or(PutMode::Create, |object| {
+            let e_tag = object.metadata.e_tag.clone();
+            PutMode::Update(UpdateVersion {
+                e_tag,
+                version: None,
+            })
+        });
+        compare_owners(object, previous)?;
+        wait_at_failpoint("restore-claimed").await;
+        if self.write_owner(owner, mode).await.is_ok() {
+            return Ok(());
+        }
+        match self.read_owner_object().await? {
+            // The S3 client has repeated a write whose response was lost.
+            Some(object) if object.owner == owner => Ok(()),
+            object => {
+                compare_owners(object, previous)?;
+                // The owner is unchanged, so the server does not support `If-Match`.
+                Ok(self.write_owner(owner, PutMode::Overwrite).await?)
+            }
+        }
+    }
+}
+
+fn get_staged_path(epoch: Epoch) -> Path {
+    format!("{CLAIM_PREFIX}/{epoch}{STAGED_SUFFIX}").into()
+}

@@ -1,0 +1,152 @@
+//! Small objects that only a restore reads. Each repeats a fact that its backup may be too old for.
+//!
+//! ```text
+//! acceptors/<node id>       the acceptor's addresses, the current one last
+//! branches/<database id>    the ancestors' objects that the branch's first index refers to
+//! names/<database id>       the name of a deleted database, which outlasts the removal of its tombstone
+//! terms/<database id>       a term that an acceptor missed, and an LSN at or after its start
+//! ```
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::PutMode;
+use object_store::path::Path;
+use serde::de::DeserializeOwned;
+use smol_str::SmolStr;
+use tenure_protocol::messages::append::LogPosition;
+use tenure_protocol::messages::page_server::BorrowedObject;
+use tenure_protocol::{DatabaseId, NodeId};
+
+use super::Storage;
+use super::envelope::{Envelope, encode_envelope};
+use crate::StorageError;
+
+const BRANCH_PREFIX: &str = "branches";
+const NAME_PREFIX: &str = "names";
+const MAGIC: &[u8; 4] = b"TNRR";
+const FORMAT_VERSION: u16 = 1;
+const MAX_CONCURRENT_READ_COUNT: usize = 32;
+
+impl Storage {
+    pub async fn write_acceptor_addresses(
+        &self,
+        id: &NodeId,
+        addresses: &[SmolStr],
+    ) -> Result<(), StorageError> {
+        self.check_owner().await?;
+        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &addresses).into();
+        (self.with_reserve())
+            .write_object(&get_acceptor_path(id), contents, PutMode::Overwrite)
+            .await
+    }
+
+    pub async fn read_acceptor_addresses(&self, id: &NodeId) -> Result<Vec<SmolStr>, StorageError> {
+        self.read_record(&get_acceptor_path(id)).await
+    }
+
+    pub async fn write_branch_record(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        objects: &[BorrowedObject],
+    ) -> Result<(), StorageError> {
+        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &objects).into();
+        (self.start_write(id, get_branch_path(id), contents, PutMode::Overwrite)?).await?
+    }
+
+    pub async fn list_branch_records(&self) -> Result<BTreeSet<DatabaseId>, StorageError> {
+        self.list_ids(BRANCH_PREFIX).await
+    }
+
+    pub async fn read_branch_record(
+        &self,
+        id: DatabaseId,
+    ) -> Result<Vec<BorrowedObject>, StorageError> {
+        self.read_record(&get_branch_path(id)).await
+    }
+
+    pub async fn write_term_record(
+        self: &Arc<Self>,
+        id: DatabaseId,
+        LogPosition { term, lsn }: LogPosition,
+    ) -> Result<(), StorageError> {
+        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &(term, lsn)).into();
+        (self.start_write(id, get_term_path(id), contents, PutMode::Overwrite)?).await?
+    }
+
+    pub async fn read_term_record(&self, id: DatabaseId) -> Result<LogPosition, StorageError> {
+        let (term, lsn) = self.read_record(&get_term_path(id)).await?;
+        Ok(LogPosition { term, lsn })
+    }
+
+    /// The tombstone of `id` must exist. Does nothing once the deletion of the objects has begun.
+    pub async fn write_name_record(&self, id: DatabaseId, name: &str) -> Result<(), StorageError> {
+        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &name).into();
+        match (self.with_reserve()).start_write(id, get_name_path(id), contents, PutMode::Overwrite)
+        {
+            Err(StorageError::Deleted(_)) => Ok(()),
+            write => write?.await?,
+        }
+    }
+
+    pub(super) async fn list_name_records(&self) -> Result<BTreeSet<DatabaseId>, StorageError> {
+        self.list_ids(NAME_PREFIX).await
+    }
+
+    /// Returns the recorded names of the databases whose tombstones the operator has removed.
+    pub async fn list_undeleted_names(&self) -> Result<Vec<(DatabaseId, String)>, StorageError> {
+        let mut ids = self.list_name_records().await?;
+        for id in self.list_tombstones().await? {
+            ids.remove(&id);
+        }
+        let read_name = |id| async move {
+            let name: String = self.read_record(&get_name_path(id)).await?;
+            Ok::<_, StorageError>((id, name))
+        };
+        let reads = stream::iter(ids).map(read_name);
+        let mut names: Vec<_> = reads
+            .buffered(MAX_CONCURRENT_READ_COUNT)
+            .try_collect()
+            .await?;
+        names.retain(|(_, name)| !name.is_empty());
+        Ok(names)
+    }
+
+    /// Returns the default for a missing or corrupt object, since an earlier release wrote none either.
+    async fn read_record<T: DeserializeOwned + Default>(
+        &self,
+        path: &Path,
+    ) -> Result<T, StorageError> {
+        let result = (self.read_object(path).await)
+            .and_then(|bytes| Envelope::parse(path, &bytes, MAGIC, FORMAT_VERSION)?.decode_body());
+        match result {
+            Err(error) if error.is_not_found() => Ok(T::default()),
+            Err(error @ StorageError::Corrupt(_)) => {
+                tracing::error!(%error, "restoring without this object");
+                Ok(T::default())
+            }
+            result => result,
+        }
+    }
+}
+
+fn get_acceptor_path(id: &NodeId) -> Path {
+    Path::from_iter(["acceptors", id.as_str()])
+}
+
+fn get_branch_path(id: DatabaseId) -> Path {
+    format!("{BRANCH_PREFIX}/{id}").into()
+}
+
+fn get_name_path(id: DatabaseId) -> Path {
+    format!("{NAME_PREFIX}/{id}").into()
+}
+
+fn get_term_path(id: DatabaseId) -> Path {
+    format!("terms/{id}").into()
+}
+
+pub(super) fn list_record_paths(id: DatabaseId) -> [Path; 3] {
+    [get_branch_path(id), get_name_path(id), get_term_path(id)]
+}

@@ -1,0 +1,85 @@
+//! What makes a restore fail, and what its repetition remembers.
+
+use std::fs;
+
+use serde_json::json;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::support::{TestCluster, wait_until};
+
+/// acceptor-3 runs during an attempt that fails with `expected`, since the store lacks `object`.
+async fn assert_omitted_acceptor_is_remembered(
+    cluster: &TestCluster,
+    object: &std::path::Path,
+    expected: &str,
+) {
+    const NAMED_ACCEPTORS: &str = "acceptor-1,acceptor-2";
+    create_backup(cluster).await;
+    wipe_nodes(cluster, "controller").await;
+    wait_for_node_list(cluster, "acceptor-3").await;
+    let saved_path = cluster.get_data_path().join("saved");
+    fs::rename(object, &saved_path).unwrap();
+    expect_restore_failure_with(cluster, NAMED_ACCEPTORS, expected).await;
+    fs::rename(&saved_path, object).unwrap();
+    cluster.kill_node("acceptor-3").await;
+    for id in cluster.list_node_ids("controller") {
+        cluster.restart_node(&id).await;
+    }
+    cluster.wait_for_node_state("controller-1", "up").await;
+    expect_restore_failure_with(cluster, NAMED_ACCEPTORS, "acceptor-3 does not answer").await;
+    wait_for_node_list(cluster, "repeat `tenure catalog restore`").await;
+
+    cluster.wait_for_node_state("acceptor-3", "down").await;
+    expect_success(cluster, &["node", "remove", "acceptor-3"]).await;
+    restore_backup(cluster, NAMED_ACCEPTORS).await;
+    cluster.start_node("acceptor-3");
+}
+
+#[tokio::test]
+async fn repeated_restore_requires_an_omitted_acceptor_of_the_backup() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    let directory = get_object_directory(&cluster, "ledger").await;
+    assert_omitted_acceptor_is_remembered(&cluster, &directory, "damaged").await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn repeated_restore_requires_the_acceptors_of_an_attempt_without_the_store() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let path = get_store_path(&cluster).join("owner");
+    assert_omitted_acceptor_is_remembered(&cluster, &path, "no page server has").await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn corrupt_access_record_damages_only_a_database_that_needs_it() {
+    let cluster = start_cluster(&[]).await;
+    let mut earlier = Ledger::create(&cluster, "earlier").await;
+    Ledger::create(&cluster, "later").await;
+    expect_success(&cluster, &["db", "suspend", "earlier"]).await;
+    create_backup(&cluster).await;
+    expect_success(&cluster, &["db", "suspend", "later"]).await;
+    let directory = get_store_path(&cluster).join("access");
+    let list_records = || {
+        let entries = fs::read_dir(&directory).into_iter().flatten();
+        let records = entries.flat_map(|entry| fs::read_dir(entry.unwrap().path()).unwrap());
+        let paths = records.map(|entry| entry.unwrap().path());
+        Vec::from_iter(paths.filter(|path| !path.to_str().unwrap().contains('#')))
+    };
+    wait_until("both are recorded", async || list_records().len() == 2).await;
+    wipe_nodes(&cluster, "controller").await;
+    for path in list_records() {
+        fs::write(path, "corrupt").unwrap();
+    }
+    expect_restore_failure(&cluster, "is newer than the backup").await;
+    let report = restore_with_flags(&cluster, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
+    assert_eq!(report["skipped_databases"], json!(["later"]));
+    expect_success(&cluster, &["db", "resume", "earlier"]).await;
+    earlier.assert_complete(&cluster).await;
+}

@@ -1,0 +1,58 @@
+//! This build adds the records that the last release did not write to its object store.
+
+use std::fs;
+
+use crate::access_records::{assert_last_database_has_name, delete_name_twice};
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::released_upgrade::RELEASED_TENURE;
+use crate::support::{TENURE, TestCluster, wait_until};
+use crate::upgrades::replace_process;
+
+async fn start_released_cluster() -> TestCluster {
+    let arguments = [
+        "--no-restart",
+        "--compute",
+        "small=1",
+        "--page-servers",
+        "1",
+    ];
+    let mut cluster = TestCluster::new(&arguments, &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    cluster
+}
+
+/// Upgrades the page server, and waits until the store has `object_count` objects under `prefix`.
+async fn upgrade_page_server(cluster: &mut TestCluster, prefix: &str, object_count: usize) {
+    cluster.install_executable(TENURE);
+    replace_process(cluster, "page-server-1", None).await;
+    let directory = get_store_path(cluster).join(prefix);
+    wait_until("the records are added", async || {
+        directory.exists() && list_stored_ids(&directory).len() == object_count
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn name_reused_under_the_last_release_goes_to_its_last_database() {
+    let mut live = start_released_cluster().await;
+    let expected = delete_name_twice(&live).await;
+    upgrade_page_server(&mut live, "names", 2).await;
+    assert_last_database_has_name(&live, &expected).await;
+}
+
+#[tokio::test]
+async fn lost_database_of_the_last_release_keeps_no_page_server_out() {
+    let mut cluster = start_released_cluster().await;
+    Ledger::create(&cluster, "ledger")
+        .await
+        .stop(&cluster)
+        .await;
+    let directory = get_object_directory(&cluster, "ledger").await;
+    upgrade_page_server(&mut cluster, "created", 1).await;
+    fs::remove_dir_all(directory).unwrap();
+    replace_process(&cluster, "page-server-1", None).await;
+    expect_success(&cluster, &["db", "delete", "ledger", "--yes"]).await;
+}
