@@ -17,7 +17,6 @@
 - **Cost:** A callback for each generated id, not measured. One more commit and controller call at a stop after a rollback; if that
   commit fails, the database stops with a warning, as if it had crashed. Transfers have new fields, so there are no floors before
   cluster version 4.
-- **Gaps that PostgreSQL would not leave:** A rollback undoes a `setval` that lowers the sequence. It does not free an id that was
-  generated after a rolled-back `RESTART` or explicit id.
+- **A gap that PostgreSQL would not leave:** A rollback undoes a `setval` that lowers the sequence.
 - **Test:** `crates/engine/tests/engine/id_floors.rs`, whose random test passed 1,500 seeds, and
   `sequences_do_not_move_back_in_a_handoff_or_a_stop` in `tests/main_job/lifecycle.rs`.

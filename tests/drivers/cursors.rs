@@ -183,6 +183,77 @@ async fn skip_locked_cursor_sees_no_insert_after_its_declaration() {
 }
 
 #[tokio::test]
+async fn portal_of_a_table_creation_runs_only_at_its_execution() {
+    let (cluster, database) = start_shop().await;
+    let mut client = cluster.connect(&database).await;
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction
+        .bind("CREATE TABLE copy AS SELECT n FROM items", &[])
+        .await
+        .unwrap();
+    transaction
+        .batch_execute("DELETE FROM items; CREATE TABLE copy (n int); DROP TABLE copy")
+        .await
+        .unwrap();
+    transaction.query_portal(&portal, 0).await.unwrap();
+    transaction
+        .batch_execute("SELECT n FROM copy")
+        .await
+        .unwrap();
+}
+
+#[tokio::test]
+async fn changed_rows_fail_only_the_cursor_that_was_declared_before_them() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    assert_outcomes(&client, &[("CREATE TABLE log (n int)", "")]).await;
+    let query = "SELECT count(*) AS security_advisory_setval FROM items";
+    let declaration = format!("DECLARE c CURSOR FOR {query}");
+    for (sql, row_count, expected) in [
+        ("RELEASE s", "1", "40001"),
+        ("CLOSE c", "2", "2"),
+        ("ROLLBACK TO s", "3", "3"),
+    ] {
+        assert_outcomes(
+            &client,
+            &[("BEGIN; SAVEPOINT s", ""), (&declaration, ""), (sql, "")],
+        )
+        .await;
+        assert_outcomes(&other, &[("INSERT INTO items DEFAULT VALUES", "")]).await;
+        assert_outcomes(
+            &client,
+            &[("SELECT n FROM log FOR UPDATE", ""), (query, row_count)],
+        )
+        .await;
+        if expected == row_count {
+            assert_outcomes(&client, &[(&declaration, "")]).await;
+        }
+        assert_outcomes(&client, &[("FETCH ALL FROM c", expected), ("ROLLBACK", "")]).await;
+    }
+}
+
+#[tokio::test]
+async fn cursor_in_random_order_notices_any_new_row() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let other = cluster.connect(&database).await;
+    let script = [
+        (
+            "CREATE TABLE log (n int); INSERT INTO items (n) SELECT * FROM generate_series(1, 500)",
+            "",
+        ),
+        (
+            "BEGIN; DECLARE c CURSOR FOR SELECT id FROM items ORDER BY random() LIMIT 1",
+            "",
+        ),
+    ];
+    assert_outcomes(&client, &script).await;
+    assert_outcomes(&other, &[("INSERT INTO items DEFAULT VALUES", "")]).await;
+    assert_outcomes(&client, &[("DELETE FROM log", ""), ("FETCH c", "40001")]).await;
+}
+
+#[tokio::test]
 async fn portal_sees_no_commit_after_its_bind() {
     let (cluster, database) = start_shop().await;
     let mut client = cluster.connect(&database).await;

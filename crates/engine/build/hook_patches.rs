@@ -33,7 +33,7 @@ pub const PATCHES: &[(&str, &str)] = &[
     ),
     (
         "if( pIn1->u.i<pIn2->u.i){",
-        "int tenure_record_reserved_id(const char*, i64); \
-         if( (!pOp->p5 || tenure_record_reserved_id(pIn1[-1].z, pIn2->u.i)) && pIn1->u.i<pIn2->u.i ){",
+        "int tenure_record_reserved_id(const char*, i64, i64); \
+         if( (!pOp->p5 || tenure_record_reserved_id(pIn1[-1].z, pIn2->u.i, pIn1->u.i)) && pIn1->u.i<pIn2->u.i ){",
     ),
 ];

@@ -19,6 +19,9 @@ use crate::task::Task;
 pub const ID_FLOOR_VERSION: ClusterVersion = ClusterVersion(4);
 pub const SEQUENCE_TABLE: &[u8] = b"sqlite_sequence";
 
+/// See [`GeneratedIds::has_jump`].
+const MAX_JUMP_SIZE: i64 = 10_000;
+
 pub type FloorMap = BTreeMap<TableKey, i64>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -34,6 +37,8 @@ struct StoredFloors {
     /// How many of the transaction's savepoints precede that write.
     savepoint_count: usize,
     floors: FloorMap,
+    /// The schema change has given these names other sequences, whose floors must end with it.
+    redefined_tables: Vec<TableKey>,
 }
 
 /// The ids that a step or a transaction has generated for one table.
@@ -44,6 +49,9 @@ pub struct GeneratedIds {
     pub last: i64,
     /// A client may have seen them. In a step's footprint: `last` was assigned.
     pub is_shown: bool,
+    /// An explicit id is far above the sequence. The ids after it are left out, since their floor could
+    /// exhaust the sequence.
+    pub has_jump: bool,
 }
 
 impl IdFloors {
@@ -76,6 +84,7 @@ impl IdFloors {
     pub fn mark_stored(&mut self, session: SessionId, savepoint_count: usize) {
         let floors = std::mem::take(&mut self.active);
         self.stored.push(StoredFloors {
+            redefined_tables: Vec::new(),
             session,
             savepoint_count,
             floors,
@@ -87,6 +96,9 @@ impl IdFloors {
         let is_undone =
             |it: &mut StoredFloors| it.session == session && it.savepoint_count >= savepoint_count;
         while let Some(stored) = self.stored.pop_if(is_undone) {
+            for table in stored.redefined_tables {
+                self.active.remove(&table);
+            }
             for (table, id) in stored.floors {
                 self.raise_floor(table, id);
             }
@@ -100,13 +112,40 @@ impl IdFloors {
         }
     }
 
+    pub fn has_schema_change(&self, session: SessionId) -> bool {
+        self.stored.iter().any(|it| it.session == session)
+    }
+
+    /// Takes the contents of `sqlite_sequence` before and after the change that followed [`Self::mark_stored`].
+    pub fn record_redefinitions(&mut self, old_values: &FloorMap, new_values: &FloorMap) {
+        if let Some(stored) = self.stored.last_mut() {
+            let changes = new_values
+                .iter()
+                .filter(|(table, id)| old_values.get(table) != Some(id));
+            stored
+                .redefined_tables
+                .extend(changes.map(|(table, _)| *table));
+        }
+    }
+
     pub fn confirm_stored(&mut self, session: SessionId) {
         self.stored.retain(|it| it.session != session);
     }
 }
 
 impl GeneratedIds {
+    const NONE: Self = Self {
+        first: i64::MAX,
+        last: 0,
+        is_shown: false,
+        has_jump: false,
+    };
+
     pub fn append(&mut self, later: Self) {
+        if self.has_jump && !later.is_shown {
+            return;
+        }
+        self.has_jump = later.has_jump;
         self.first = self.first.min(later.first);
         self.last = if later.is_shown {
             later.last
@@ -133,9 +172,23 @@ impl Task {
             GeneratedIds {
                 first: id,
                 last: id,
-                is_shown: false,
+                ..GeneratedIds::NONE
             },
         );
+    }
+
+    /// `last_id` is the value of the table's sequence.
+    pub fn record_explicit_id(&self, table: TableKey, id: i64, last_id: i64) {
+        let last_id = last_id.max(self.context.id_floors.borrow().get_floor(table));
+        if id > last_id.saturating_add(MAX_JUMP_SIZE) {
+            self.trace.record_ids(
+                table,
+                GeneratedIds {
+                    has_jump: true,
+                    ..GeneratedIds::NONE
+                },
+            );
+        }
     }
 
     /// Follows a statement's own write to the row of `table` in `sqlite_sequence`.
@@ -146,9 +199,9 @@ impl Task {
         self.trace.record_ids(
             table,
             GeneratedIds {
-                first: i64::MAX,
                 last: id,
                 is_shown: true,
+                ..GeneratedIds::NONE
             },
         );
     }

@@ -12,6 +12,7 @@ use tenure_protocol::statement::StateId;
 use crate::connection::Connection;
 use crate::database::Shared;
 use crate::locks::{AdvisoryLocks, LockScope, WriteGuard};
+use crate::request::are_floors_enabled;
 use crate::task::Task;
 use crate::transaction::{Transaction, Workspace};
 
@@ -66,6 +67,14 @@ impl Session {
 
     /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
     pub fn end_transaction(&mut self, shared: &Shared, id: SessionId) {
+        // A trigger or `last_insert_rowid()` can show even the ids that no step has published.
+        let writes = self.transaction.iter().map(|it| &it.workspace.write_set);
+        for (table, ids) in writes
+            .flat_map(|it| it.get_generated_ids())
+            .filter(|_| are_floors_enabled(shared))
+        {
+            (shared.task_context.id_floors.borrow_mut()).raise_floor(*table, ids.last);
+        }
         self.roll_back(shared);
         (shared.task_context.id_floors.borrow_mut()).restore_floors(id, 0);
         if !self.advisory_locks.is_empty() {

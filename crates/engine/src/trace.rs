@@ -56,6 +56,9 @@ pub struct Inputs {
     /// The size of its request's unsent outputs, which decides how many rows precede an error.
     #[serde(with = "FieldSince::<4>")]
     pub initial_output_size: usize,
+    /// The value in `sqlite_sequence` that its `setval` replaced.
+    #[serde(with = "FieldSince::<4>")]
+    pub replaced_id: Option<i64>,
 }
 
 impl Inputs {
@@ -199,7 +202,10 @@ impl Trace {
     pub fn exchange_id_floor(&self, table: TableKey, current_floor: Option<i64>) -> Option<i64> {
         let exchange = |footprint: &mut Footprint| {
             let floors = &mut footprint.inputs.id_floors;
-            if !footprint.options.is_replay && !footprint.generated_ids.contains_key(&table) {
+            if !footprint.options.is_replay
+                && (footprint.generated_ids.get(&table)).is_none_or(|ids| ids.last == 0)
+                && !floors.contains_key(&table)
+            {
                 floors.extend(Some(table).zip(current_floor));
             }
             floors.get(&table).copied()
@@ -217,6 +223,12 @@ impl Trace {
         };
         self.update(exchange)
             .unwrap_or_else(|| current_floors.clone())
+    }
+
+    /// Returns the recorded [`Inputs::replaced_id`], or else records and returns `id`.
+    pub fn exchange_replaced_id(&self, id: i64) -> i64 {
+        self.update(|footprint| *footprint.inputs.replaced_id.get_or_insert(id))
+            .unwrap_or(id)
     }
 
     pub fn record_ids(&self, table: TableKey, ids: GeneratedIds) {

@@ -1,5 +1,24 @@
 //! The advisory lock functions. The engine performs them, after SQLite has computed the key.
 
+use crate::cursor::Cursor;
+use crate::quoting::unquote_text;
+use crate::set_value::SET_VALUE_FUNCTION;
+
+/// Returns whether the query `sql` calls one of these functions or `setval`.
+pub fn has_call_with_effect(sql: &str) -> bool {
+    let mut cursor = Cursor::new(sql);
+    while let Some(token) = cursor.advance() {
+        if token.is_name()
+            && cursor.is_at("(")
+            && let name = unquote_text(token.text).to_ascii_lowercase()
+            && (name == SET_VALUE_FUNCTION || AdvisoryCall::from_name(&name, 1).is_some())
+        {
+            return true;
+        }
+    }
+    false
+}
+
 /// The whole select list of a statement. SQLite's statement returns the key as one integer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct AdvisoryCall {

@@ -3,100 +3,93 @@
 //! A write or a lock moves a transaction, and so its cursors, to a newer snapshot. A cursor cannot keep
 //! the older rows, since a transaction must see one state. So its whole result is hashed in parts at both
 //! snapshots, and a fetch fails with `40001` if it reaches a part that differs.
+//!
+//! A gateway declares a cursor by opening it for no rows and closing it in the next step. The first fetch
+//! opens it again under the same id.
 
 use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
 
 use super::RunningRequest;
 use super::replay::is_transient;
+use crate::pages::Snapshot;
 use crate::trace::{Inputs, TraceOptions};
 use crate::transaction::{Cursor, CursorCheck, LoggedStep, Phase, Transaction};
 
-/// A gateway declares a cursor by opening its query under this limit. The first fetch runs it again.
-const DECLARATION_LIMIT: RowLimit = RowLimit {
-    cursor: CursorId::UNUSED,
-    row_count: 0,
-};
-/// A session has at most this many portals, but reports no close of one that it never fetched from.
-const MAX_CHECK_COUNT: usize = 256;
 /// Ends the hashing of an endless query. The buffer of a cursor holds fewer rows.
 const MAX_UNREAD_ROW_COUNT: u64 = 8 << 20;
 
 impl Transaction {
     /// Returns the index of the check of the cursor that `step` reads, and how many rows it requests.
     fn find_cursor_check(&self, step: &Step) -> Option<(usize, RowLimit)> {
-        let mut checks = self.cursor_checks.iter();
-        match step {
-            Step::Fetch(limit) => Some((
-                checks.position(|it| it.cursor == Some(limit.cursor))?,
-                *limit,
-            )),
-            Step::Execute(execution) if execution.row_limit != Some(DECLARATION_LIMIT) => {
-                let steps = &self.log.as_ref()?.steps;
-                let index = checks.position(|check| {
-                    check.cursor.is_none()
-                        && matches!(&steps[check.step_index].step, Step::Execute(query)
-                            if query.sql == execution.sql && query.parameters == execution.parameters)
-                })?;
-                let no_limit = RowLimit {
-                    row_count: RowLimit::UNLIMITED,
-                    ..DECLARATION_LIMIT
-                };
-                Some((index, execution.row_limit.unwrap_or(no_limit)))
-            }
-            _ => None,
-        }
+        let (limit, is_declared) = match step {
+            Step::Fetch(limit) => (*limit, false),
+            Step::Execute(execution) => (execution.row_limit?, true),
+            _ => return None,
+        };
+        let is_match =
+            |it: &CursorCheck| (it.cursor, it.is_declared) == (limit.cursor, is_declared);
+        Some((self.cursor_checks.iter().position(is_match)?, limit))
     }
 
     /// Returns the inputs of the declaration whose first fetch is `execution`, if that had `SKIP LOCKED`.
     pub(super) fn find_declared_rows(&self, execution: &Execution) -> Option<Inputs> {
-        if self.cursor_checks.is_empty() {
-            return None;
-        }
-        let (index, _) = self.find_cursor_check(&Step::Execute(execution.clone()))?;
-        let inputs = &self.log.as_ref()?.steps[self.cursor_checks[index].step_index].inputs;
+        let cursor = execution.row_limit?.cursor;
+        let check = self
+            .cursor_checks
+            .iter()
+            .find(|it| it.cursor == cursor && it.is_declared)?;
+        let inputs = &self.log.as_ref()?.steps[check.step_index].inputs;
         inputs.locked_rows.is_some().then(|| inputs.clone())
     }
 
     /// Precedes the logging of `step`, which has succeeded.
     pub(super) fn update_cursor_checks(&mut self, step: &Step, inputs: &Inputs) {
-        let cursors = &self.workspace.cursors;
+        let (cursors, step_index) = (
+            &self.workspace.cursors,
+            self.log.as_ref().map(|log| log.steps.len()),
+        );
         if let Some((index, limit)) = self.find_cursor_check(step) {
             let check = &mut self.cursor_checks[index];
-            check.cursor = Some(limit.cursor);
+            check.is_declared = false;
             check.fetched_row_count += u64::from(limit.row_count);
+        } else if let Step::CloseCursor(cursor) = step {
+            for check in self
+                .cursor_checks
+                .iter_mut()
+                .filter(|it| it.cursor == *cursor)
+            {
+                check.is_declared =
+                    check.fetched_row_count == 0 && Some(check.step_index + 1) == step_index;
+            }
         } else if let Step::Execute(Execution {
             row_limit: Some(limit),
             ..
         }) = step
         {
-            (self.cursor_checks).retain(|check| check.cursor != Some(limit.cursor));
-            let declares_locked_rows = *limit == DECLARATION_LIMIT && inputs.locked_rows.is_some();
+            (self.cursor_checks).retain(|check| check.cursor != limit.cursor);
+            let declares_locked_rows = limit.row_count == 0 && inputs.locked_rows.is_some();
             // Otherwise its snapshot never moves, or its key range is locked.
             if (declares_locked_rows
                 || self.phase == Phase::Reading
                 || self.phase == Phase::Locking && !self.locks_key_ranges())
-                && let Some(log) = &self.log
+                && let Some(step_index) = step_index
                 && matches!(cursors.last(), Some((id, Cursor::Streaming(_))) if *id == limit.cursor)
             {
                 self.cursor_checks.push(CursorCheck {
-                    cursor: (*limit != DECLARATION_LIMIT).then_some(limit.cursor),
-                    step_index: log.steps.len(),
-                    ..CursorCheck::default()
+                    cursor: limit.cursor,
+                    is_declared: false,
+                    step_index,
+                    fetched_row_count: limit.row_count.into(),
+                    is_active: false,
+                    digests: Vec::new(),
+                    random_query_pages: None,
+                    unchanged_row_count: None,
                 });
             }
         }
-        let checks = &mut self.cursor_checks;
-        checks.retain(|check| {
-            check
-                .cursor
-                .is_none_or(|cursor| cursors.iter().any(|(id, _)| *id == cursor))
-        });
-        if checks.len() > MAX_CHECK_COUNT
-            && let Some(index) = checks.iter().position(|it| it.cursor.is_none())
-        {
-            checks.remove(index);
-        }
+        (self.cursor_checks)
+            .retain(|check| check.is_declared || cursors.iter().any(|(id, _)| *id == check.cursor));
     }
 }
 
@@ -152,7 +145,11 @@ impl RunningRequest<'_> {
             check.fetched_row_count + MAX_UNREAD_ROW_COUNT,
             |(start, _)| *start,
         );
-        let digests = Box::pin(self.hash_query_parts(logged, last_part_start)).await?;
+        self.commit_privately().await?;
+        let snapshot = self.get_workspace()?.snapshot.clone();
+        let snapshot = snapshot.unwrap_or_else(|| Snapshot::open_at_head(&self.shared.store));
+        snapshot.start_step();
+        let (digests, is_random) = Box::pin(self.hash_query_parts(logged, last_part_start)).await?;
         let check = &mut self.get_transaction()?.cursor_checks[index];
         let difference = check
             .digests
@@ -162,27 +159,32 @@ impl RunningRequest<'_> {
         check.unchanged_row_count = difference.map(|((start, _), _)| *start);
         if check.digests.is_empty() {
             check.digests = digests;
+            check.random_query_pages = is_random.then(|| snapshot.take_step_pages()).flatten();
+        } else if (check.random_query_pages.as_ref()).is_some_and(|it| !snapshot.has_same_pages(it))
+        {
+            check.unchanged_row_count = Some(0);
         }
         Ok(())
     }
 
-    /// Returns [`CursorCheck::digests`]. Each part has an eighth as many rows as all before it.
+    /// Returns [`CursorCheck::digests`], and whether the query draws random values.
+    /// Each part has an eighth as many rows as all before it.
     async fn hash_query_parts(
         &mut self,
         logged: &LoggedStep,
         last_part_start: u64,
-    ) -> Result<Vec<(u64, u64)>, SqlError> {
+    ) -> Result<(Vec<(u64, u64)>, bool), SqlError> {
         let inputs = Inputs {
             time_us: self.task.state.get().transaction_time_us,
             random_seed: Some([0; 32]),
             ..logged.inputs.clone()
         };
-        let (mut digests, mut start) = (Vec::new(), 0);
+        let (mut digests, mut start, mut is_random) = (Vec::new(), 0, false);
         while start <= last_part_start {
             let row_count = (start / 8).clamp(1, MAX_UNREAD_ROW_COUNT);
             let limit = RowLimit {
                 row_count: row_count as u32,
-                ..DECLARATION_LIMIT
+                cursor: CursorId::UNUSED,
             };
             let step = match &logged.step {
                 Step::Execute(query) if start == 0 => Step::Execute(Execution {
@@ -196,13 +198,14 @@ impl RunningRequest<'_> {
             if let Some(error) = result.err().filter(is_transient) {
                 return Err(error);
             }
-            digests.push((start, footprint.digest));
+            digests.push((start, footprint.digest ^ footprint.random_size as u64));
+            is_random |= footprint.random_size > 0;
             start += row_count;
             if !(self.get_workspace()?.cursors.iter()).any(|(id, _)| *id == limit.cursor) {
                 break;
             }
         }
         self.remove_cursor(CursorId::UNUSED);
-        Ok(digests)
+        Ok((digests, is_random))
     }
 }

@@ -42,7 +42,7 @@ pub async fn commit_all_floors(shared: &Shared) -> Result<(), SqlError> {
     request.commit_transaction().await
 }
 
-fn are_floors_enabled(shared: &Shared) -> bool {
+pub fn are_floors_enabled(shared: &Shared) -> bool {
     shared.store.storage.get_cluster_version() >= ID_FLOOR_VERSION
 }
 
@@ -91,11 +91,11 @@ impl<'a> RunningRequest<'a> {
         }
     }
 
-    /// The replay of an exclusive transaction repeats its changes to the floors, since a schema change
-    /// in it deactivates them. Any other replay would overwrite those of other sessions.
+    /// A replay repeats the changes to the floors that follow a schema change, since that deactivates
+    /// them. Repeating earlier ones could overwrite those of other sessions.
     pub(super) fn repeat_assignments(&self, step_writes: &WriteSet) {
         for (table, ids) in step_writes.get_generated_ids() {
-            if ids.is_shown && self.get_phase() == Some(Phase::Exclusive) {
+            if ids.is_shown && self.get_id_floors().has_schema_change(self.id) {
                 self.get_id_floors().set_floor(*table, ids.last);
             }
         }
@@ -105,14 +105,14 @@ impl<'a> RunningRequest<'a> {
     pub(super) fn repeat_publication(&mut self, inputs: &Inputs) {
         if let Some(transaction) = &mut self.session.transaction {
             (transaction.workspace.write_set).mark_ids_shown(&inputs.shown_id_tables);
-            if transaction.phase == Phase::Exclusive {
+            if (self.shared.task_context.id_floors.borrow()).has_schema_change(self.id) {
                 publish_ids(self.shared, transaction);
             }
         }
     }
 
     /// Drops the floors that the commit has made needless.
-    pub(super) fn commit_id_floors(&self) {
+    pub(super) fn commit_id_floors(&mut self) {
         let mut floors = self.get_id_floors();
         floors.confirm_stored(self.id);
         let writes = (self.session.transaction.iter()).map(|it| &it.workspace.write_set);
@@ -123,6 +123,11 @@ impl<'a> RunningRequest<'a> {
             if floors.get_floor(*table) <= ids.last {
                 floors.set_floor(*table, 0);
             }
+        }
+        if let Some(transaction) = &mut self.session.transaction
+            && !transaction.workspace.write_set.has_rollback()
+        {
+            transaction.workspace.write_set.clear_generated_ids();
         }
     }
 
@@ -157,15 +162,54 @@ impl<'a> RunningRequest<'a> {
         }
     }
 
-    pub(super) async fn store_id_floors(&mut self) -> Result<(), SqlError> {
-        let floors = self.list_floors_to_store();
-        if !floors.is_empty() {
-            let savepoint_count = self.get_workspace()?.savepoints.len();
-            self.get_id_floors().mark_stored(self.id, savepoint_count);
-            let store =
-                |connection: &mut Connection, _: &Task| raise_sequences(connection, &floors);
-            self.run_in_transaction(Effect::Write, store).await?;
+    /// Returns whether a schema change must call [`Self::store_id_floors`].
+    pub(super) fn can_affect_floors(&self) -> bool {
+        self.session.write_guard.is_some()
+            && self.session.transaction.is_some()
+            && are_floors_enabled(self.shared)
+            || !self.list_floors_to_store().is_empty()
+    }
+
+    /// Returns the contents of `sqlite_sequence` afterwards.
+    pub(super) async fn store_id_floors(&mut self) -> Result<FloorMap, SqlError> {
+        // No step may have been kept since the transaction became exclusive.
+        if !self.task.trace.is_replay() {
+            publish_ids(self.shared, self.get_transaction()?);
         }
+        let (floors, savepoint_count) = (
+            self.list_floors_to_store(),
+            self.get_workspace()?.savepoints.len(),
+        );
+        self.get_id_floors().mark_stored(self.id, savepoint_count);
+        self.raise_stored_sequences(&floors).await?;
+        self.read_stored_sequences().await
+    }
+
+    async fn raise_stored_sequences(&mut self, floors: &FloorMap) -> Result<(), SqlError> {
+        if floors.is_empty() {
+            return Ok(());
+        }
+        let raise = |connection: &mut Connection, _: &Task| raise_sequences(connection, floors);
+        self.run_in_transaction(Effect::Write, raise).await
+    }
+
+    pub(super) async fn read_stored_sequences(&mut self) -> Result<FloorMap, SqlError> {
+        let read = |connection: &mut Connection, _: &Task| read_sequences(connection);
+        self.run_in_transaction(Effect::Read, read).await
+    }
+
+    /// Follows a transaction's `setval`, before which `sqlite_sequence` had `old_values`. In a replay, it
+    /// keeps the value of any session that has committed further ids since the first execution.
+    pub(super) async fn keep_later_ids(&mut self, old_values: &FloorMap) -> Result<(), SqlError> {
+        let writes = self.task.sequence_writes.take();
+        if let Some(&table) = writes.keys().next() {
+            let old_id = old_values.get(&table).copied().unwrap_or(0);
+            if old_id > self.task.trace.exchange_replaced_id(old_id) {
+                self.raise_stored_sequences(&FloorMap::from([(table, old_id)]))
+                    .await?;
+            }
+        }
+        self.task.sequence_writes.replace(writes);
         Ok(())
     }
 
@@ -201,5 +245,21 @@ fn raise_sequences(connection: &Connection, floors: &FloorMap) -> Result<(), Sql
             }
         }
         Ok(())
+    })
+}
+
+/// Runs on a coroutine.
+fn read_sequences(connection: &Connection) -> Result<FloorMap, SqlError> {
+    const SQL: &str = "SELECT CAST(name AS BLOB), CAST(seq AS INTEGER) FROM main.sqlite_sequence WHERE name || seq NOT NULL";
+    connection.handle.run_trusted(|connection| {
+        if !connection.table_exists(Some("main"), "sqlite_sequence")? {
+            return Ok(FloorMap::new());
+        }
+        let mut statement = connection.prepare(SQL)?;
+        statement
+            .query_map([], |row| {
+                Ok((TableKey::new(&row.get::<_, Vec<u8>>(0)?), row.get(1)?))
+            })?
+            .collect()
     })
 }

@@ -30,13 +30,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
+use tenure_protocol::statement::{
+    Output, PragmaSet, Reply, Request, RowLimit, SchemaId, SessionState, Step,
+};
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
 use self::admission::Lookahead;
 pub use self::batch::execute_batch;
 use self::early_lock::EarlyLock;
-pub use self::id_floors::commit_all_floors;
+pub use self::id_floors::{are_floors_enabled, commit_all_floors};
 use self::output::OutputBuffer;
 pub use self::transaction::create_conflict_error;
 use crate::connection::Plan;
@@ -90,6 +92,10 @@ fn measure_step(step: &Step) -> usize {
         Step::Describe { sql, .. } => sql.len(),
         _ => 0,
     }
+}
+
+fn can_open_cursor(step: &Step) -> bool {
+    matches!(step, Step::Execute(it) if it.row_limit.is_some_and(|limit| limit.row_count != RowLimit::UNLIMITED))
 }
 
 fn can_observe_data(step: &Step) -> bool {
@@ -268,7 +274,7 @@ impl<'a> RunningRequest<'a> {
         timeout_ms: u32,
         sink: &mut impl OutputSink,
     ) -> Result<StepOutcome, SqlError> {
-        let opens_cursor = matches!(step, Step::Execute(it) if it.row_limit.is_some());
+        let opens_cursor = can_open_cursor(step);
         let was_in_transaction = self.session.transaction.is_some();
         let mobility = (self.session.get_mobility(self.shared, true))
             .with_cursor(opens_cursor && was_in_transaction);

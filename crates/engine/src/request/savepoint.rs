@@ -54,6 +54,11 @@ impl RunningRequest<'_> {
             connection.discard_uncommitted_schema();
         }
         self.control_savepoint("ROLLBACK TO", index).await?;
+
+        // The ids are all published then, and may belong to a sequence that is being undone.
+        if self.get_id_floors().has_schema_change(self.id) {
+            self.clear_generated_ids();
+        }
         self.get_id_floors().restore_floors(self.id, index + 1);
         if let Some(connection) = &mut self.session.connection {
             connection.pending_violations.roll_back_to(index);

@@ -16,6 +16,8 @@ use super::reservation::choose_plan;
 use crate::OutputSink;
 use crate::connection::{Connection, InsertForm, Plan, Progress, RunningPlan};
 use crate::coroutine::report_failure;
+use crate::id_floors::SEQUENCE_TABLE;
+use crate::locks::TableKey;
 use crate::pages::Snapshot;
 use crate::sqlite::PragmaAssignment;
 use crate::task::Task;
@@ -79,8 +81,7 @@ impl RunningRequest<'_> {
                     Box::pin(self.assign_pragma(assignment)).await?,
                     Rc::default(),
                 ))
-            } else if plan.is_script()
-                || plan.translation.is_definition && !self.list_floors_to_store().is_empty()
+            } else if plan.is_script() || plan.translation.is_definition && self.can_affect_floors()
             {
                 Some((
                     Box::pin(self.run_script(&plan, execution)).await?,
@@ -225,6 +226,12 @@ impl RunningRequest<'_> {
             return Ok(Some((Cursor::Streaming(running_plan), columns)));
         }
         self.buffer_cursors().await?;
+        let is_setval = !plan.columns.is_empty()
+            && plan.table_use.written_tables == [TableKey::new(SEQUENCE_TABLE)];
+        let old_sequences = match is_setval && self.session.transaction.is_some() {
+            true => Some(Box::pin(self.read_stored_sequences()).await?),
+            false => None,
+        };
         let max_size = self.get_free_buffer_size();
         let (mut rows, limits) = (Vec::new(), &self.shared.config.limits);
         let mut columns = plan.columns.clone();
@@ -263,6 +270,9 @@ impl RunningRequest<'_> {
         if result? == Progress::NeedsWriteLock {
             return Ok(None);
         }
+        if let Some(old_sequences) = old_sequences {
+            Box::pin(self.keep_later_ids(&old_sequences)).await?;
+        }
         self.apply_sequence_writes(&plan, &rows);
         let change_count = plan
             .is_row_change()
@@ -286,7 +296,7 @@ impl RunningRequest<'_> {
         self.buffer_cursors().await?;
         let is_autocommit = self.session.transaction.is_none();
         self.begin_transaction(TransactionMode::Deferred).await?;
-        self.store_id_floors().await?;
+        let old_sequences = self.store_id_floors().await?;
         let mut cursor = Cursor::create_empty();
         for index in 0..script.translation.statements.len() {
             let compile = |connection: &mut Connection, _: &Task| {
@@ -313,6 +323,10 @@ impl RunningRequest<'_> {
         self.clear_generated_ids();
         if is_autocommit {
             self.commit_transaction().await?;
+        } else {
+            let new_sequences = self.read_stored_sequences().await?;
+            self.get_id_floors()
+                .record_redefinitions(&old_sequences, &new_sequences);
         }
         Ok(cursor)
     }

@@ -9,11 +9,11 @@ use std::time::Duration;
 use tenure_protocol::statement::{CursorId, Output, RowLimit, SessionState, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 
-use super::RunningRequest;
 use super::admission::{Admission, Lookahead, is_replayable};
 use super::id_floors::publish_ids;
 use super::output::compute_digest;
 use super::verdict::Verdict;
+use super::{RunningRequest, can_open_cursor};
 use crate::OutputSink;
 use crate::connection::{Connection, InsertForm};
 use crate::trace::{Footprint, Inputs, TraceOptions, is_stop_error};
@@ -348,9 +348,7 @@ impl RunningRequest<'_> {
             return attempt.result;
         };
         let is_query = match step {
-            Step::Execute(execution) => {
-                !self.task.progress.is_writing.get() && execution.row_limit.is_none()
-            }
+            Step::Execute(_) => !self.task.progress.is_writing.get() && !can_open_cursor(step),
             step => matches!(step, Step::Describe { .. }),
         };
         let is_expensive_query = is_query

@@ -32,11 +32,18 @@ unsafe extern "C" fn tenure_generate_id(table: *const c_char, next_id: i64) -> i
 ///
 /// `table` must be a C string.
 #[unsafe(no_mangle)]
-unsafe extern "C" fn tenure_record_reserved_id(table: *const c_char, id: i64) -> c_int {
+unsafe extern "C" fn tenure_record_reserved_id(
+    table: *const c_char,
+    id: i64,
+    last_id: i64,
+) -> c_int {
     let table = TableKey::new(unsafe { CStr::from_ptr(table) }.to_bytes());
     let record_id = |task: &Task| {
         let is_reserved = (task.rowid_source.borrow().as_ref())
             .is_some_and(|source| source.table == table && source.last_generated_rowid >= Some(id));
+        if !is_reserved && id > last_id {
+            task.record_explicit_id(table, id, last_id);
+        }
         is_reserved.then(|| task.record_generated_id(table, id))
     };
     with_current_task(record_id).flatten().is_some().into()

@@ -20,6 +20,7 @@ pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
 pub use self::write_set::{GeneratedRowids, WriteSet, WriteSummary};
 use crate::connection::InsertForm;
 use crate::locks::{Fingerprint, LockTarget};
+use crate::pages::QueryPages;
 
 /// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,10 +44,11 @@ pub struct ObservedRead {
 }
 
 /// What is known of a cursor whose rows a move to a newer snapshot can change.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct CursorCheck {
-    /// `None` until its first fetch.
-    pub cursor: Option<CursorId>,
+    pub cursor: CursorId,
+    /// It is closed until its first fetch.
+    pub is_declared: bool,
     /// The step in the log that declared or opened it.
     pub step_index: usize,
     pub fetched_row_count: u64,
@@ -54,6 +56,8 @@ pub struct CursorCheck {
     pub is_active: bool,
     /// For each part of its result at the declaration, the index of the first row and a digest.
     pub digests: Vec<(u64, u64)>,
+    /// A fetch draws other random values than the hashing, so any change to these pages may show.
+    pub random_query_pages: Option<QueryPages>,
     /// Present if the result at the current snapshot differs after this many rows.
     pub unchanged_row_count: Option<u64>,
 }

@@ -201,6 +201,10 @@ impl<'a> TransactionImage<'a> {
             observed_reads: self.observed_reads,
             has_expired_prediction: self.has_expired_prediction,
         };
+        for check in &mut transaction.cursor_checks {
+            (check.random_query_pages.iter_mut())
+                .for_each(|pages| convert_version(&mut pages.version));
+        }
         match self.workspace {
             Some(image) => {
                 staged_workspace.install_image(image, &mut transaction.workspace, account)?

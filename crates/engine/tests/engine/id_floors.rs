@@ -21,6 +21,30 @@ const MODES: [ConcurrencyControl; 3] = [
 
 /// Each is a script, in which `NEXT` is [`INSERT`], and all its rows.
 const CASES: &[(&str, &str)] = &[
+    (
+        "BEGIN; ALTER SEQUENCE t_id_seq RESTART WITH 50; NEXT; ROLLBACK; NEXT",
+        "50 1",
+    ),
+    (
+        "BEGIN; NEXT; SAVEPOINT s; ALTER SEQUENCE t_id_seq RESTART WITH 50; NEXT; CREATE TABLE u(x int); NEXT; ROLLBACK TO s; NEXT",
+        "1 50 51 2",
+    ),
+    (
+        "CREATE TABLE u(id bigserial PRIMARY KEY); INSERT INTO u VALUES (3000000000); BEGIN; ALTER TABLE t RENAME TO v; ALTER TABLE u RENAME TO t; NEXT; ROLLBACK; NEXT",
+        "3000000001 1",
+    ),
+    (
+        "BEGIN; CREATE INDEX i ON t(tag); NEXT; ROLLBACK; NEXT",
+        "1 2",
+    ),
+    (
+        "BEGIN; NEXT; INSERT INTO t VALUES (2147483646); INSERT INTO t DEFAULT VALUES; ROLLBACK; NEXT",
+        "1 2",
+    ),
+    (
+        "BEGIN; INSERT INTO t DEFAULT VALUES;;SELECT seq FROM sqlite_sequence;;ROLLBACK; NEXT",
+        "1 2",
+    ),
     ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
     (
         "BEGIN; NEXT; ROLLBACK; BEGIN; NEXT; NEXT; COMMIT; SELECT id FROM t",
@@ -114,7 +138,11 @@ async fn sequences_give_the_values_of_postgresql_through_handoffs() {
             for sql in script.replace("NEXT", INSERT).split("; ") {
                 client.database.set_concurrency_control(mode);
                 rows.extend(client.query(sql).await);
-                if has_handoffs && !script.contains("TEMP") {
+                // An uncommitted rename writes to the temp schema, and so postpones a handoff.
+                if has_handoffs
+                    && !script.contains("TEMP")
+                    && !script.contains("BEGIN; ALTER TABLE")
+                {
                     hand_off(&fixture, [&mut client]);
                 }
             }
@@ -223,4 +251,41 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
             }
         }
     }
+}
+
+#[tokio::test]
+async fn open_setval_frees_no_id_that_another_session_gets_meanwhile() {
+    for other_end in ["DELETE FROM t;; COMMIT", "ROLLBACK"] {
+        for end in [
+            "COMMIT",
+            "CREATE TABLE u(x int);; COMMIT",
+            "CREATE TABLE u(x int);; ROLLBACK",
+        ] {
+            let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
+            client
+                .query("BEGIN;; SELECT setval('t_id_seq', 1000)")
+                .await;
+            assert_eq!(
+                other
+                    .query(&format!("BEGIN;; {INSERT};; {other_end}"))
+                    .await,
+                ["1001"]
+            );
+            client.query(end).await;
+            assert_eq!(other.query(INSERT).await, ["1002"], "{other_end}, {end}");
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the id was issued again")]
+async fn known_issue_id_of_a_renamed_table_is_not_reissued_after_a_rollback() {
+    let [mut client] = Fixture::create(SCHEMA).await.connect();
+    let sql =
+        "BEGIN;; ALTER TABLE t RENAME TO u;; INSERT INTO u DEFAULT VALUES RETURNING id;; ROLLBACK";
+    assert_ne!(
+        client.query(sql).await,
+        client.query(INSERT).await,
+        "the id was issued again"
+    );
 }

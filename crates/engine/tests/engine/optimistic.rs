@@ -143,7 +143,7 @@ async fn replay_restores_cursors_and_validates_their_rows() {
         cursor: CursorId(1),
         row_count: 1,
     };
-    for (changed_id, is_conflict) in [(2, true), (3, false)] {
+    for (changed_id, is_conflict) in [(2, true), (3, false), (4, false)] {
         let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
         let [mut client, mut other] = fixture.connect();
         let open = Step::Execute(Execution {
@@ -161,6 +161,7 @@ async fn replay_restores_cursors_and_validates_their_rows() {
                 "UPDATE account SET value = 0 WHERE id = {changed_id}"
             ))
             .await;
+        other.query("INSERT INTO file VALUES (1, NULL)").await;
         if is_conflict {
             client.expect_error(INCREMENT, CONFLICT).await;
             continue;
@@ -171,8 +172,15 @@ async fn replay_restores_cursors_and_validates_their_rows() {
             .await
             .reply;
         assert_eq!(
-            (decode_rows(&reply.outputs), reply.error),
-            (vec!["0".into()], None)
+            (
+                decode_rows(&reply.outputs),
+                reply.error.map(|error| error.state)
+            ),
+            if changed_id == 3 {
+                (Vec::new(), Some(CONFLICT))
+            } else {
+                (vec!["30".into()], None)
+            }
         );
     }
 }

@@ -263,12 +263,12 @@ async fn declare_cursor(client: &mut Client, sql: &str) {
     (client.send_steps(vec![
         Step::Execute(Execution {
             row_limit: Some(RowLimit {
-                cursor: CursorId::UNUSED,
+                cursor: FIRST_ROW.cursor,
                 row_count: 0,
             }),
             ..create_execution(sql)
         }),
-        Step::CloseCursor(CursorId::UNUSED),
+        Step::CloseCursor(FIRST_ROW.cursor),
     ]))
     .await;
 }

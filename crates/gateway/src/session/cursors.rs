@@ -55,7 +55,7 @@ impl Session {
             self.hold_rows(&mut portal).await?;
         } else {
             // The query starts at the first fetch, which chooses its formats. Its snapshot starts now.
-            self.push_declaration(&portal);
+            self.push_declaration(&mut portal);
         }
         self.portals.insert(name.into(), portal);
         (self.batch).push_response(Response::Complete(CommandTag("DECLARE CURSOR")));

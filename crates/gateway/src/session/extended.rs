@@ -113,7 +113,7 @@ impl Session {
             formats: bind.parameter_formats,
             values: bind.parameters,
         };
-        let portal = Portal {
+        let mut portal = Portal {
             result_formats: bind.result_formats,
             ..Portal::new(statement, arguments)
         };
@@ -126,7 +126,7 @@ impl Session {
             }
             // PostgreSQL takes a query's snapshot at `Bind`.
             if portal.is_query() && self.transaction.is_block() {
-                self.push_declaration(&portal);
+                self.push_declaration(&mut portal);
             }
         }
         let previous = self.portals.insert(bind.portal, portal);
@@ -252,6 +252,12 @@ impl Session {
         self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
         let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
         let portal = self.get_portal(name)?;
+        let cursor = portal.declared_cursor.or(cursor);
+        let row_count = if row_count == 0 {
+            RowLimit::UNLIMITED
+        } else {
+            row_count
+        };
         let announcement = match replace(&mut portal.progress, Progress::Started(cursor)) {
             Progress::DescribeDeferred => Announcement::Always(portal.result_formats.clone()),
             Progress::StatementDescribeDeferred => Announcement::Statement(statement.clone()),

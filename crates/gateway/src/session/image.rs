@@ -67,6 +67,8 @@ struct PortalImage {
     failure: Option<SqlError>,
     #[serde(default)]
     is_uncommitted: bool,
+    #[serde(default)]
+    declared_cursor: Option<CursorId>,
 }
 
 /// Numbers shared values, so that an image has each once and its restoration shares them again.
@@ -135,6 +137,7 @@ impl Session {
                 next_savepoint_index,
                 failure,
                 is_uncommitted,
+                declared_cursor,
             } = portal;
             PortalImage {
                 name: name.clone(),
@@ -150,6 +153,7 @@ impl Session {
                         .then(create_time_settings_error)
                 }),
                 is_uncommitted: *is_uncommitted,
+                declared_cursor: *declared_cursor,
             }
         });
         SessionImage {
@@ -222,6 +226,7 @@ impl SessionImage {
                 next_savepoint_index: image.next_savepoint_index,
                 failure: image.failure,
                 is_uncommitted: image.is_uncommitted,
+                declared_cursor: image.declared_cursor,
             };
             portals.insert(image.name, portal);
         }

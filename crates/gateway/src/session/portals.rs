@@ -37,6 +37,8 @@ pub(super) struct Portal {
     pub failure: Option<SqlError>,
     /// A held cursor ends with a rollback of the transaction that declared it.
     pub is_uncommitted: bool,
+    /// The id under which the writer knows its query before the first execution.
+    pub declared_cursor: Option<CursorId>,
 }
 
 /// The values of a statement's parameters.
@@ -81,6 +83,7 @@ impl Portal {
             next_savepoint_index: None,
             failure: None,
             is_uncommitted: true,
+            declared_cursor: None,
         }
     }
 
@@ -89,7 +92,8 @@ impl Portal {
     }
 
     pub fn is_query(&self) -> bool {
-        (self.statement.engine_statement).is_some_and(|it| it.tag == CommandTag::SELECT)
+        (self.statement.engine_statement)
+            .is_some_and(|it| it.tag == CommandTag::SELECT && !it.can_write)
     }
 
     pub fn mark_failed(&mut self, name: &str) {
@@ -117,7 +121,9 @@ impl Session {
                 continue;
             }
             self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
-            let cursor = CursorId(self.cursor_count);
+            let cursor = portal
+                .declared_cursor
+                .unwrap_or(CursorId(self.cursor_count));
             self.open_cursors.push(cursor);
             portal.progress = Progress::Started(Some(cursor));
             portal.time_settings = self.parameters.get_time_settings();
@@ -188,21 +194,25 @@ impl Session {
 
     /// Opens and closes the query of `portal`, so that the writer notices if its rows change before they
     /// are fetched, or locks them.
-    pub(super) fn push_declaration(&mut self, portal: &Portal) {
+    pub(super) fn push_declaration(&mut self, portal: &mut Portal) {
         let statement = &portal.statement;
+        // Opening these would already have their effect.
+        if str::from_utf8(&statement.sql).is_ok_and(tenure_sql::has_call_with_effect) {
+            return self.push_empty_step();
+        }
+        self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
+        let cursor = *portal.declared_cursor.insert(CursorId(self.cursor_count));
         let step = Step::Execute(Execution {
             result_types: statement.get_result_types(),
             row_limit: Some(RowLimit {
-                cursor: CursorId::UNUSED,
+                cursor,
                 row_count: 0,
             }),
             ..(portal.arguments.clone()).bind_to(statement, self.get_literal_context())
         });
-        // A second execution of these would have an effect of its own.
-        if !step.contains_sql("_advisory_") && !step.contains_sql("setval") {
+        for step in [step, Step::CloseCursor(cursor)] {
             self.push_transactional_step(step, StepOutput::Discard, false);
         }
-        self.push_empty_step();
     }
 
     /// Adds a step that only fixes the transaction's snapshot, and restarts its idle timeout.
@@ -281,14 +291,19 @@ impl Session {
     }
 
     pub(super) fn close_cursor(&mut self, portal: Option<Portal>) {
-        if let Some(Progress::Started(Some(cursor))) = portal.map(|portal| portal.progress)
-            && let Some(index) = self.open_cursors.iter().position(|open| *open == cursor)
-        {
-            self.open_cursors.swap_remove(index);
-            if self.check_not_failed().is_ok() {
-                let step = Step::CloseCursor(cursor);
-                self.push_step(step.clone(), StepOutput::Bookkeeping(step.into()));
+        let cursor = portal.and_then(|portal| match portal.progress {
+            Progress::Started(cursor) => {
+                let index = self
+                    .open_cursors
+                    .iter()
+                    .position(|open| Some(*open) == cursor)?;
+                Some(self.open_cursors.swap_remove(index))
             }
+            _ => portal.declared_cursor,
+        });
+        if let (Some(cursor), Ok(())) = (cursor, self.check_not_failed()) {
+            let step = Step::CloseCursor(cursor);
+            self.push_step(step.clone(), StepOutput::Bookkeeping(step.into()));
         }
     }
 

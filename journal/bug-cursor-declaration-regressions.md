@@ -1,0 +1,17 @@
+# Declaring a cursor ran a table creation, and failed other queries
+
+Found by an independent tester of [the fix for cursors](bug-cursor-snapshot.md) (a model).
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| `Bind` ran `CREATE TABLE AS` | Its tag is `SELECT`, so it counted as a query | A query is also unable to write |
+| A cursor that was closed unfetched gave `40001` to a query with the same text | The writer matched declarations by text, and never heard of the close | A declaration has a cursor id, which its first fetch and its close use |
+| A name such as `security_advisory_id` turned the check off | The gateway searched for substrings | It searches for calls |
+| `ORDER BY random()` returned a later row | The hashing and the fetch draw different values | Any change to the pages of such a query, or to how many values it draws, fails the fetch |
+
+The rewrite showed one more: the position of a cursor left out the rows of the step that opened it. That had hidden that
+`replay_restores_cursors_and_validates_their_rows` expected a later commit's row.
+
+**Cost.** An optional field in a gateway's session image.
+
+**Test.** `portal_of_a_table_creation_runs_only_at_its_execution` and the two tests after it in `tests/drivers/cursors.rs`.

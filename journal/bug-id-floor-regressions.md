@@ -1,0 +1,19 @@
+# Floors outlived a rolled-back migration, and setval freed ids
+
+Found by an independent tester of [the fix for rolled-back ids](bug-rollback-reissues-id.md) (a model). No release had the first four.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| After a rolled-back swap of two tables or `RESTART`, every insert got `22003` | Floors have only a table's name | A schema change compares `sqlite_sequence` before and after, and its rollback drops the floors of the names that differ |
+| A rolled-back explicit id near the maximum, with a generated one after it, exhausted the sequence | The generated id became the floor | Ids after an explicit jump of over 10,000 raise no floor |
+| Committing `setval` freed ids that others had committed and deleted | Its replay wrote the older value again | A replay keeps the stored value if that has risen since the first execution |
+| The same for rolled-back ids, if the transaction became exclusive | That replay assigned the floor again | Only the steps after a schema change do |
+| An id that was read from a trigger's copy was repeated | No step knew that it was shown | A rollback raises the floors to all of its transaction's ids |
+
+**Cost.** A schema change in a transaction reads `sqlite_sequence` twice, and `setval` once.
+
+**Open.** An id from a table that its transaction has renamed is freed by the rollback. By reading, so is a trigger's copy after `ROLLBACK TO`, or
+after a rollback that directly follows a handoff.
+
+**Test.** The first six of `CASES`, `open_setval_frees_no_id_that_another_session_gets_meanwhile` and
+`known_issue_id_of_a_renamed_table_is_not_reissued_after_a_rollback` in `crates/engine/tests/engine/id_floors.rs`.
