@@ -158,6 +158,30 @@ async fn objects_that_a_late_write_recreates_are_deleted_again() {
 }
 
 #[tokio::test]
+async fn objects_that_an_earlier_copy_of_the_store_keeps_are_deleted_again() {
+    let cluster = start_cluster(&["--deletion-grace-seconds", "3", "--page-servers", "1"]).await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    let directory = get_object_directory(&cluster, "ledger").await;
+    delete_database(&cluster, "ledger").await;
+    // No object disappears during the copy.
+    cluster.kill_node("page-server-1").await;
+    let copy_path = cluster.get_data_path().join("copy");
+    copy_directory(&get_store_path(&cluster), &copy_path);
+    cluster.start_node("page-server-1");
+    wait_until("the objects are deleted", async || !directory.exists()).await;
+    // The catalog drops the entry meanwhile, or else the deletion itself would be repeated.
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    cluster.kill_node("page-server-1").await;
+    copy_directory(&copy_path, &get_store_path(&cluster));
+    cluster.start_node("page-server-1");
+    wait_until("the copied objects are deleted", async || {
+        !directory.exists()
+    })
+    .await;
+}
+
+#[tokio::test]
 async fn skipped_database_is_given_up_without_the_objects_of_its_branch() {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
     let mut ledger = Ledger::create(&cluster, "ancestor").await;

@@ -1,31 +1,45 @@
 //! Deletes the objects of databases that have a tombstone and no entry: those that a late write has
 //! created after a deletion, and those of a database that a restore skipped and the operator gave up.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::page_server::PageServerRequest;
 use tenure_rpc::Backoff;
+use tokio::time::{Instant, sleep};
 
 use super::{Controller, InventoryError};
 use crate::catalog::{Catalog, Command};
 
-const SWEEP_BACKOFF: Backoff = Backoff::new(Duration::from_secs(5), Duration::from_hours(1));
+const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
+const SWEEP_BACKOFF: Backoff = Backoff::new(MIN_SWEEP_INTERVAL, Duration::from_hours(1));
+
+/// When this leader first found each database whose grace period may not have ended.
+type DiscoveryTimes = BTreeMap<DatabaseId, Instant>;
 
 pub(super) async fn run_sweeps(controller: Arc<Controller>) -> Infallible {
     let mut backoff = SWEEP_BACKOFF;
+    let mut discovery_times = DiscoveryTimes::new();
+    let grace_period = controller.deletion_grace_period.max(MIN_SWEEP_INTERVAL);
     loop {
-        backoff.wait().await;
-        if let Err(error) = controller.delete_orphans().await {
+        tokio::select! {
+            () = backoff.wait() => {}
+            () = sleep(grace_period), if !discovery_times.is_empty() => {}
+        }
+        if let Err(error) = controller.delete_orphans(&mut discovery_times).await {
             tracing::debug!(%error, "cannot search for the objects of deleted databases");
         }
     }
 }
 
 impl Controller {
-    async fn delete_orphans(self: &Arc<Self>) -> Result<(), InventoryError> {
+    async fn delete_orphans(
+        self: &Arc<Self>,
+        discovery_times: &mut DiscoveryTimes,
+    ) -> Result<(), InventoryError> {
         let store = self.choose_store_endpoint();
         let store = &store.ok_or(InventoryError::NoPageServer)?;
         let list_ids = |request| self.list_stored_ids(store, request);
@@ -43,11 +57,14 @@ impl Controller {
                 is_same_catalog && tombstones.contains(id) && catalog.get_entry(*id).is_none()
             });
         });
+        discovery_times.retain(|id, _| ids.contains(id));
         for database in ids {
-            // A deletion ends by removing this record, so another cluster has begun this one.
+            // A deletion ends by removing this record, so this one was unfinished when the store was copied.
             if self.read_catalog(Catalog::has_access_records)
                 && let Ok(Some(record)) = self.read_access_record(store, database).await?
                 && record.is_deleted
+                && let found_at = discovery_times.entry(database).or_insert_with(Instant::now)
+                && found_at.elapsed() < self.deletion_grace_period
             {
                 continue;
             }
