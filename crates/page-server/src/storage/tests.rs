@@ -336,3 +336,32 @@ async fn the_previous_owner_keeps_a_link_until_its_replacement_is_durable() {
     (storage.run_with_links(&["owner".into()], rename).await).unwrap();
     assert!(!get_path("owner#0").exists());
 }
+
+/// The slow storage claims its epoch after 10 s, and its write of the owner arrives after 20 s.
+#[tokio::test(start_paused = true)]
+async fn a_late_conditional_write_does_not_replace_the_owner() {
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+    use std::time::Duration;
+
+    let root = TempDir::new().unwrap();
+    let store: Arc<dyn ObjectStore> = Arc::new(object_store::memory::InMemory::new());
+    let config = ThrottleConfig {
+        wait_put_per_call: Duration::from_secs(10),
+        ..ThrottleConfig::default()
+    };
+    let slow_store: Arc<dyn ObjectStore> = Arc::new(ThrottledStore::new(store.clone(), config));
+    let [fast, slow] =
+        [store, slow_store].map(|it| Storage::open(it, root.path(), &Config::default()).unwrap());
+    let catalog = CatalogId {
+        cluster_id: 1,
+        epoch: Epoch::ZERO,
+    };
+    let previous = Some(fast.replace_owner(None, catalog).await.unwrap());
+    let (late_result, expected) = tokio::join!(slow.replace_owner(previous, catalog), async {
+        tokio::time::sleep(Duration::from_secs(15)).await;
+        fast.replace_owner(previous, catalog).await.unwrap()
+    });
+    assert!(matches!(late_result, Err(StorageError::LaterClaim(_))));
+    let actual = fast.read_owner_object().await.unwrap().unwrap().owner;
+    assert_eq!(actual, expected);
+}
