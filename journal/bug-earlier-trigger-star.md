@@ -9,6 +9,6 @@ one table to those of another, and both have the same next column.
 
 **Cost.** A trigger with an explicit list of that shape is refused too, until it is created again.
 
-**Left.** A column that was added under deaca46 with a different name in each table is not noticed.
+**Left.** A column that was added under deaca46 with a different name in each table is not noticed. That text equals a common explicit list, which would be refused too.
 
 **Tests.** `an_earlier_releases_star_refuses_an_added_column` and `an_earlier_releases_star_that_lacks_a_column_is_refused` in the suite `sql`.

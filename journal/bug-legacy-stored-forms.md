@@ -23,6 +23,5 @@ An import that leaves only stored forms says so in header bytes 88 to 91, which 
 A column with other forms loses [some uses of its indexes](../docs/schema.md#legacy-objects).
 
 **Left.** SQLite enforces foreign keys on the forms as they are. A statement [writes the parent's form](bug-legacy-form-regressions.md), and a trigger does not.
-A check of deaca46 that compares other forms refuses a statement's writes to its table, but not those of a trigger.
 
 **Tests.** `legacy_forms.rs` and `stored_values.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.

@@ -18,7 +18,7 @@ use crate::quoting::{quote_name, unquote_text};
 
 #[derive(Default)]
 pub(super) struct OutdatedCache {
-    /// The views and triggers that an earlier build generated, by name.
+    /// The triggers, and the views that an earlier build generated, by name.
     candidates: OnceCell<HashMap<String, Vec<StoredObject>>>,
     valid_names: RefCell<HashSet<String>>,
 }
@@ -42,6 +42,14 @@ impl Schema<'_> {
             return Ok(());
         };
         for object in objects {
+            if object.kind == ObjectKind::Trigger {
+                self.check_trigger_targets(&object.sql)?;
+                if !object.is_generated_trigger()
+                    || TriggerDefinition::parse_stored(&object.sql).is_some()
+                {
+                    continue;
+                }
+            }
             let is_outdated = match object.kind {
                 ObjectKind::View => is_outdated_view(&object.sql),
                 _ => self.is_outdated_trigger(&object.sql)?,
@@ -90,16 +98,32 @@ impl Schema<'_> {
         Ok(())
     }
 
+    fn check_trigger_targets(&self, sql: &str) -> Result<(), SqlError> {
+        for [first, second] in Vec::from_iter(Lexer::for_stored(sql)).array_windows() {
+            let name = if first.matches_text("INTO") {
+                second
+            } else if second.matches_text("SET") {
+                first
+            } else {
+                continue;
+            };
+            // Loading a view could fail on its missing table.
+            if self.is_legacy_table(&unquote_text(name.text))?
+                && let Some(table) = self.find_sqlite_relation(&unquote_text(name.text))?
+            {
+                self.check_table_expressions(&table)?;
+            }
+        }
+        Ok(())
+    }
+
     fn list_outdated_candidates(&self) -> Result<HashMap<String, Vec<StoredObject>>, SqlError> {
         let mut candidates = HashMap::<_, Vec<_>>::new();
         for object in self.list_objects("type IN ('view', 'trigger')", &[])? {
             let is_candidate = match object.kind {
                 ObjectKind::View => ViewDefinition::parse_stored(&object.sql)
                     .is_ok_and(|view| view.column_types.is_some() && view.revision == 0),
-                _ => {
-                    object.is_generated_trigger()
-                        && TriggerDefinition::parse_stored(&object.sql).is_none()
-                }
+                _ => true,
             };
             if is_candidate {
                 candidates

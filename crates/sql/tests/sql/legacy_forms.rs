@@ -228,6 +228,12 @@ fn an_earlier_releases_check_cannot_compare_other_forms() {
             r#"CREATE TABLE t (a timestamp, b timestamp, CONSTRAINT c CHECK (/*tenure {{"source":"a < b"}}*/ ("a" < "b")));
             INSERT INTO t VALUES ('{form}', NULL)"#
         );
+        let database = create_legacy_database(&schema);
+        database
+            .run_script("CREATE TRIGGER g AFTER DELETE ON t BEGIN UPDATE t SET b = old.a; END")
+            .unwrap();
+        let result = Schema::new(&database, &SchemaCache::default()).check_stored_query("g");
+        assert_eq!(result.is_err(), expected == "0A000");
         check_steps(
             &schema,
             &[

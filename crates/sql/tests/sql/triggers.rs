@@ -206,3 +206,16 @@ fn an_earlier_releases_star_that_lacks_a_column_is_refused() {
         assert_eq!(result.is_ok(), is_usable, "{tables:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the trigger omits a column")]
+fn known_issue_an_earlier_releases_star_is_refused_if_the_added_names_differ() {
+    let database = crate::database::Database::new("");
+    let schema = format!(
+        "{EARLIER_ARCHIVE}; ALTER TABLE live ADD note text; ALTER TABLE archive ADD last_note text"
+    );
+    database.connection.execute_batch(&schema).unwrap();
+    let result =
+        tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
+    assert!(result.is_err(), "the trigger omits a column");
+}

@@ -116,6 +116,13 @@ impl Schema<'_> {
         Ok(self.get_definitions()?.find_legacy_parent(column))
     }
 
+    pub(super) fn is_legacy_table(&self, name: &str) -> Result<bool, SqlError> {
+        let relation = self.get_definitions()?.find_relation(Namespace::Main, name);
+        Ok(relation
+            .and_then(|(_, table)| table)
+            .is_some_and(|it| it.is_legacy))
+    }
+
     pub(super) fn has_legacy_relation(&self) -> Result<bool, SqlError> {
         Ok(!self.get_definitions()?.is_empty())
     }

@@ -80,7 +80,7 @@ impl Definitions {
         self.relations.is_empty()
     }
 
-    fn find_relation(
+    pub fn find_relation(
         &self,
         namespace: Namespace,
         name: &str,
