@@ -15,6 +15,10 @@ starts later or ends earlier, or if a log lacks a record. On a full disk it wait
 false alarm is not harmless either: after a power loss it could hit all three acceptors. A marker inside the segment shares the fate
 of a truncated or zeroed tail.
 
+**Regression.** An independent tester of this fix (a model) found that an acceptor that was upgraded on a full disk could not create
+the file, and so never made the trims that free space. It now goes on without the file until that can be written
+(`earlier_releases_directory_on_a_full_disk_still_releases_segments`).
+
 **Limit.** The file is synced in the background, so after a power loss it can be about 100 ms old. Damage to entries of that time leaves
 the same bytes as a power loss before their sync. Only a second sync before each reply could tell them apart, which would double the
 disk's share of every commit. To `trust-disk`, such a disk is an outdated one.
@@ -22,5 +26,5 @@ disk's share of every commit. To `trust-disk`, such a disk is an outdated one.
 **Cost.** One buffered write of 24 bytes for each batch. In the background, up to ten more syncs a second and one for each
 released segment. Earlier releases ignore the file.
 
-**Tests.** `corrupt_last_segment_marks_the_directory_incomplete` and the two after it in `crates/acceptor/src/journal/tests.rs`, and
+**Tests.** `corrupt_last_segment_marks_the_directory_incomplete` and those after it in `crates/acceptor/src/journal/tests.rs`, and
 `crates/acceptor/tests/damaged_disks.rs`.

@@ -47,10 +47,11 @@ impl Directory {
     /// On a full disk, the release that follows matters more than a false report after a power loss.
     pub(super) fn sync_range_file(&self) -> Result<(), JournalError> {
         let path = self.get_synced_end_path();
-        match File::open(&path)
-            .and_then(|file| file.sync_data())
-            .add_context("sync", &path)
-        {
+        let result = match File::open(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+            result => result.and_then(|file| file.sync_data()),
+        };
+        match result.add_context("sync", &path) {
             Err(error) if error.is_disk_full() => Ok(()),
             result => result,
         }

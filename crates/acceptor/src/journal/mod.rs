@@ -94,7 +94,7 @@ pub fn open_journal(
     let replayed = replay::replay_segments(&directory, visit_entry)?;
     let pool = pool::Pool::start(directory.clone(), segment_size, replayed.get_range())?;
     let synced_end =
-        synced_end::SyncedEndWriter::new(directory.get_synced_end_path(), replayed.first_sequence);
+        synced_end::SyncedEndWriter::new(directory.get_synced_end_path(), replayed.first_sequence)?;
     let appender = Appender::new(directory, segment_size, replayed, pool.get_full_flag());
     Ok((appender, Writer::new(pool, synced_end)))
 }

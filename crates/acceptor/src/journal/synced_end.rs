@@ -68,17 +68,21 @@ pub fn read_synced_range(path: &Path) -> Result<Option<SyncedRange>, JournalErro
 pub struct SyncedEndWriter {
     path: PathBuf,
     first_segment: u64,
+    has_stored_range: bool,
     /// The file, and the requests to the thread that syncs it.
     opened: Option<(File, SyncSender<()>)>,
 }
 
 impl SyncedEndWriter {
-    pub fn new(path: PathBuf, first_segment: u64) -> Self {
-        Self {
+    pub fn new(path: PathBuf, first_segment: u64) -> Result<Self, JournalError> {
+        let has_stored_range =
+            read_synced_range(&path)?.is_some_and(|it| it.end != Position::default());
+        Ok(Self {
             path,
             first_segment,
+            has_stored_range,
             opened: None,
-        }
+        })
     }
 
     pub fn record_batch(&mut self, batch: &Batch) -> Result<(), JournalError> {
@@ -87,11 +91,20 @@ impl SyncedEndWriter {
             first_segment: self.first_segment,
             end: batch.end,
         };
+        match self.write_range(range) {
+            // The directory stays like an earlier release's until its trims have freed a block.
+            Err(error) if error.is_disk_full() && !self.has_stored_range => Ok(()),
+            result => result,
+        }
+    }
+
+    fn write_range(&mut self, range: SyncedRange) -> Result<(), JournalError> {
         let (file, sync_requests) = match &mut self.opened {
             Some(opened) => opened,
             opened => opened.insert(open_file(&self.path).add_context("create", &self.path)?),
         };
         (file.write_all_at(&encode_range(range), 0)).add_context("write", &self.path)?;
+        self.has_stored_range = true;
         match sync_requests.try_send(()) {
             Err(mpsc::TrySendError::Disconnected(())) => Err(JournalError::ThreadStopped),
             _ => Ok(()),
@@ -102,7 +115,9 @@ impl SyncedEndWriter {
 fn open_file(path: &Path) -> io::Result<(File, SyncSender<()>)> {
     let mut options = File::options();
     let file = (options.write(true).create(true).truncate(false)).open(path)?;
-    file.set_len(FILE_SIZE as u64)?;
+    if file.metadata()?.len() > FILE_SIZE as u64 {
+        file.set_len(FILE_SIZE as u64)?;
+    }
     File::open(path.parent().unwrap_or(path))?.sync_all()?;
     let (sender, requests) = mpsc::sync_channel(1);
     let (synced_file, path) = (file.try_clone()?, path.to_owned());

@@ -405,3 +405,19 @@ fn write_of_the_incomplete_marker_waits_for_space() {
     super::directory::retry_while_disk_full(write).unwrap();
     assert!(results.is_empty());
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn earlier_releases_directory_on_a_full_disk_still_releases_segments() {
+    let directory = tempfile::tempdir().unwrap();
+    let (path, end_path) = (directory.path(), directory.path().join("synced.end"));
+    TestJournal::open(path).unwrap().write_entry(b"1").unwrap();
+    fs::remove_file(&end_path).unwrap();
+    let mut journal = TestJournal::open(path).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &end_path).unwrap();
+    journal.write_entry(b"2").unwrap();
+    fs::remove_file(&end_path).unwrap();
+    journal.appender.release_first_segment();
+    journal.write_entry(b"3").unwrap();
+    wait_until(|| !get_segment_path(path, 1).exists());
+}
