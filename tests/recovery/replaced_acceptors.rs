@@ -76,3 +76,13 @@ async fn restore_refuses_two_processes_with_one_id() {
     expect_refusal(&cluster, "both run as acceptor-1").await;
     assert_restore_keeps_commits(&cluster, ledger).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "Databases from the backup")]
+async fn known_issue_restore_refuses_a_replaced_acceptor_without_a_record() {
+    let (cluster, _) = lose_catalog_after_replacement().await;
+    fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
+    cluster.kill_duplicate("replacement");
+    cluster.restart_node("acceptor-1").await;
+    expect_refusal(&cluster, REPLACEMENT_ERROR).await;
+}

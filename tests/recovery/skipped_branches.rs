@@ -12,6 +12,14 @@ use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{TestCluster, wait_until};
 
+/// What records the branch's layers, besides its index.
+enum PinSource {
+    Backup,
+    Store,
+    /// As for a branch that an earlier release created after the backup.
+    None,
+}
+
 struct SkippedBranch {
     cluster: TestCluster,
     ledger: Ledger,
@@ -26,15 +34,17 @@ async fn restore_without_branch(cluster: &TestCluster) {
 }
 
 /// Restores twice while the branch's index is missing, and then deletes the ancestor.
-async fn skip_branch(is_in_backup: bool) -> SkippedBranch {
+async fn skip_branch(source: PinSource) -> SkippedBranch {
     let cluster = start_cluster(&["--deletion-grace-seconds", "0", "--page-servers", "1"]).await;
     let mut ledger = Ledger::create(&cluster, "ancestor").await;
     ledger.stop(&cluster).await;
     create_backup(&cluster).await;
     let request = json!({"ancestor": {"name": "ancestor"}});
     ledger.database = cluster.create_database("branch", request).await;
-    if is_in_backup {
-        create_backup(&cluster).await;
+    match source {
+        PinSource::Backup => create_backup(&cluster).await,
+        PinSource::Store => {}
+        PinSource::None => fs::remove_dir_all(get_store_path(&cluster).join("branches")).unwrap(),
     }
     let directory = get_object_directory(&cluster, "branch").await;
     let ancestor_directory = get_object_directory(&cluster, "ancestor").await;
@@ -71,17 +81,17 @@ async fn assert_branch_is_restorable(mut branch: SkippedBranch) {
 
 #[tokio::test]
 async fn skipped_branch_keeps_the_layers_of_its_ancestor() {
-    assert_branch_is_restorable(skip_branch(true).await).await;
+    assert_branch_is_restorable(skip_branch(PinSource::Backup).await).await;
 }
 
 #[tokio::test]
 async fn branch_without_index_or_backup_entry_keeps_the_layers_of_its_ancestor() {
-    assert_branch_is_restorable(skip_branch(false).await).await;
+    assert_branch_is_restorable(skip_branch(PinSource::Store).await).await;
 }
 
 #[tokio::test]
 async fn tombstone_of_a_skipped_branch_releases_the_layers_of_its_ancestor() {
-    let branch = skip_branch(true).await;
+    let branch = skip_branch(PinSource::Backup).await;
     let tombstone_directory = get_store_path(&branch.cluster).join("deleted");
     fs::write(
         tombstone_directory.join(branch.directory.file_name().unwrap()),
@@ -96,4 +106,10 @@ async fn tombstone_of_a_skipped_branch_releases_the_layers_of_its_ancestor() {
         count_files(&branch.ancestor_directory.join("layers")) == 0
     })
     .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the skipped branch's layers were deleted")]
+async fn known_issue_earlier_releases_branch_without_index_keeps_its_layers() {
+    assert_branch_is_restorable(skip_branch(PinSource::None).await).await;
 }

@@ -81,10 +81,25 @@ async fn refused_page_server_executes_no_write_of_a_new_leader() {
 
 #[tokio::test]
 async fn copy_that_replaces_the_store_of_a_running_page_server_is_refused() {
+    assert_swapped_store_is_refused(false).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the log was sealed")]
+async fn known_issue_volume_snapshot_under_a_running_page_server_is_refused() {
+    assert_swapped_store_is_refused(true).await;
+}
+
+/// In a snapshot of the volume, `owner` keeps its inode and modification time.
+async fn assert_swapped_store_is_refused(is_snapshot: bool) {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     let (store_path, copy_path) = (get_store_path(&cluster), copy_store(&cluster, "copy"));
     create_stopped_ledger(&cluster, "later").await;
+    if is_snapshot {
+        fs::remove_file(copy_path.join("owner")).unwrap();
+        fs::hard_link(store_path.join("owner"), copy_path.join("owner")).unwrap();
+    }
     let original_path = cluster.get_data_path().join("original");
     fs::rename(&store_path, &original_path).unwrap();
     fs::rename(&copy_path, &store_path).unwrap();
@@ -178,13 +193,18 @@ async fn assert_copy_without_one_trim_is_refused(is_leader_restarted: bool) {
     cluster.start_node_with("page-server-1", |argv| {
         set_flag(argv, "--object-store", copy_path.to_str().unwrap())
     });
+    assert_copy_is_refused(&cluster, REFUSAL).await;
+}
+
+/// Waits until page-server-1, which was down, is up or has a notice with `expected`.
+async fn assert_copy_is_refused(cluster: &TestCluster, expected: &str) {
     let is_refused = wait_for_value("the copy is checked", async || {
         let response = cluster.get("/v1/nodes").await.expect_status(200);
         let node = response["nodes"]
             .as_array()?
             .iter()
             .find(|it| it["id"] == "page-server-1")?;
-        let is_refused = node.to_string().contains(REFUSAL);
+        let is_refused = node.to_string().contains(expected);
         (is_refused || node["state"] == "up").then_some(is_refused)
     });
     assert!(is_refused.await, "the outdated copy was accepted");
@@ -198,4 +218,20 @@ async fn copy_that_lacks_one_trim_among_many_awake_databases_is_refused() {
 #[tokio::test]
 async fn new_leader_refuses_a_copy_that_lacks_one_trim() {
     assert_copy_without_one_trim_is_refused(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outdated copy was accepted")]
+async fn known_issue_copy_beside_a_paused_page_server_is_refused() {
+    let cluster = start_cluster(&[]).await;
+    let copy_path = copy_store(&cluster, "copy");
+    cluster.kill_node("page-server-1").await;
+    cluster.pause_node("page-server-2");
+    for id in cluster.list_node_ids("page-server") {
+        cluster.wait_for_node_state(&id, "down").await;
+    }
+    cluster.start_node_with("page-server-1", |argv| {
+        set_flag(argv, "--object-store", copy_path.to_str().unwrap())
+    });
+    assert_copy_is_refused(&cluster, "uses another copy").await;
 }
