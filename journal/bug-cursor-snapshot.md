@@ -14,7 +14,7 @@
 - **Cost:** Two more steps for each `DECLARE`. If others have committed, the first write replays the transaction, and each replay
   runs the whole query of each open cursor once more. Some serializable transactions that used to commit must now retry.
   A cursor takes its locks at `DECLARE`, where PostgreSQL takes them as it fetches.
-- **Test:** `cursor_sees_no_commit_after_its_declaration` and the last four tests in `crates/engine/tests/engine/private_pages.rs`.
+- **Test:** `cursor_sees_no_commit_after_its_declaration` and the tests after it in `crates/engine/tests/engine/private_pages.rs`.
   `write_or_lock_does_not_show_a_cursor_later_commits` and `skip_locked_cursor_sees_no_insert_after_its_declaration` in
   `tests/drivers/cursors.rs`.
 

@@ -9,6 +9,7 @@ Found by an independent tester of [the fix for rolled-back ids](bug-rollback-rei
 | Committing `setval` freed ids that others had committed and deleted | Its replay wrote the older value again | A replay keeps the stored value if that has risen since the first execution |
 | The same for rolled-back ids, if the transaction became exclusive | That replay assigned the floor again | Only the steps after a schema change do |
 | An id that was read from a trigger's copy was repeated | No step knew that it was shown | A rollback raises the floors to all of its transaction's ids |
+| A running insert committed an id that another session showed meanwhile | The lock on inserts was already held at the retry, which then skipped the wait for the write lock | The retry waits (`running_insert_commits_no_id_that_another_session_shows_meanwhile`) |
 
 **Cost.** A schema change in a transaction reads `sqlite_sequence` twice, and `setval` once.
 

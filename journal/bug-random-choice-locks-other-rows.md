@@ -12,3 +12,7 @@
   candidate row can change its choice, which gives `40001`.
 - **Test:** `random_choice_locks_the_rows_that_it_returns` and
   `skip_locked_with_a_random_condition_returns_each_row_that_it_locks` in `crates/engine/tests/engine/lock_coverage.rs`.
+- **Cursors:** `DECLARE` draws no value, so it locked the whole range. It is now exempt from the comparison, and the first fetch uses
+  its seed (`random_cursor_locks_only_the_row_that_it_returns` in `private_pages.rs`).
+- **Open:** Such a query inside a write with random values draws other values than the listing. It falls back
+  to the key range, or to `55P03` (`known_issue_random_write_can_skip_locked_rows_under_a_random_condition`).

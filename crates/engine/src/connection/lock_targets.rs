@@ -20,6 +20,8 @@ pub struct ScanTarget {
     /// The statement writes the rows that it finds.
     pub is_written: bool,
     pub is_unique: bool,
+    /// A trigger reads it, so no locking clause applies.
+    pub is_in_trigger: bool,
 }
 
 /// The value of an operand.
@@ -128,19 +130,25 @@ impl Plan {
             .read_tables
             .iter()
             .map(|table| (*table, false));
-        let trigger_tables =
-            (self.table_use.trigger_query_tables.iter()).map(|table| (*table, true));
-        for (table, may_have_unknown_scan) in trigger_tables
-            .chain(nested_tables)
-            .chain(other_tables.filter(|_| self.is_read_only))
+        targets.extend(
+            (self.table_use.trigger_query_tables.iter()).map(|table| ScanTarget {
+                target: LockTarget::Table(*table),
+                is_written: false,
+                is_unique: false,
+                is_in_trigger: true,
+            }),
+        );
+        for (table, may_be_in_view) in
+            nested_tables.chain(other_tables.filter(|_| self.is_read_only))
         {
-            if may_have_unknown_scan
+            if may_be_in_view
                 || (targets.iter()).all(|other| other.target.get_table() != Some(table))
             {
                 targets.push(ScanTarget {
                     target: LockTarget::Table(table),
                     is_written: false,
                     is_unique: false,
+                    is_in_trigger: false,
                 });
             }
         }
@@ -155,6 +163,7 @@ fn add_scan_targets(scan: &TableScan, arguments: &Arguments, targets: &mut Vec<S
             target,
             is_written: scan.is_target,
             is_unique: scan.is_unique,
+            is_in_trigger: false,
         })
     };
     let list_rowids = |condition: &KeyCondition| match &condition.comparison {

@@ -107,6 +107,13 @@ impl LockTable {
         self.0.borrow_mut().holds_lock(session, target, mode)
     }
 
+    /// Returns whether `request` would queue for its own target.
+    pub fn must_queue(&self, session: SessionId, request: &LockRequest) -> bool {
+        !self.holds_lock(session, &request.target, request.mode)
+            && (self.0.borrow().locks.get(&request.target))
+                .is_some_and(|lock| !lock.is_free_for(session, request.mode))
+    }
+
     /// Returns whether any session holds or awaits `target` in `mode`.
     pub fn is_requested(&self, target: &LockTarget, mode: LockMode) -> bool {
         self.0.borrow().locks.get(target).is_some_and(|lock| {

@@ -67,6 +67,8 @@ pub(super) struct Admission {
     pub shown_id_tables: Vec<TableKey>,
     /// The next attempt sends outputs as it runs, so it cannot be undone.
     pub has_large_result: bool,
+    /// The next step closes its cursor, so it shows no row.
+    pub is_declaration: bool,
     pub has_locks: bool,
     pub locks_whole_tables: bool,
     /// The statement has lately caused a conflict. `None` until that has been looked up.
@@ -75,6 +77,8 @@ pub(super) struct Admission {
     pub wait_time: Duration,
     /// How many rows a write may lock one by one. It is the same for all attempts.
     pub row_lock_budget: Option<usize>,
+    /// It has locked inserts while another session held the write lock, and has not waited for that yet.
+    has_unconfirmed_insert_lock: bool,
     round_count: usize,
 }
 
@@ -305,6 +309,7 @@ impl RunningRequest<'_> {
             self.acquire_lock(request).await?;
         }
         drop(self.acquire_write_lock().await?);
+        admission.has_unconfirmed_insert_lock = false;
         admission.required_lsn = self.shared.store.get_head().content_lsn;
         // The previous holder has probably changed the rows. An attempt at the old snapshot would be
         // discarded, after fetching superseded pages while it holds the locks.
@@ -333,8 +338,13 @@ impl RunningRequest<'_> {
         if has_new_lock {
             admission.required_lsn = self.shared.store.get_head().content_lsn;
         }
-        (requests.iter()).all(|request| locks.try_acquire(self.id, request))
-            && (!has_new_lock || self.shared.write_lock.get_holder().is_none())
+        let must_wait = (has_new_lock || admission.has_unconfirmed_insert_lock)
+            && self.shared.write_lock.get_holder().is_some();
+        admission.has_unconfirmed_insert_lock = must_wait
+            && requests
+                .iter()
+                .any(|it| matches!(it.target, LockTarget::Inserts(_)));
+        (requests.iter()).all(|request| locks.try_acquire(self.id, request)) && !must_wait
     }
 
     /// Without a snapshot, the next one is the head.

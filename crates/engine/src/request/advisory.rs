@@ -152,6 +152,7 @@ impl RunningRequest<'_> {
                     _ => error,
                 });
         } else if matches!(self.get_phase(), Some(Phase::Reading | Phase::ReadOnly))
+            && self.get_transaction()?.cursor_checks.is_empty()
             && !self.try_advance_snapshot()?
             && !self.get_workspace()?.needs_connection()
             && !self.has_exceeded_refresh_limit()

@@ -11,13 +11,15 @@ use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
 
 use super::RunningRequest;
-use super::replay::is_transient;
+use super::replay::{ReplayBase, is_transient};
 use crate::pages::Snapshot;
 use crate::trace::{Inputs, TraceOptions};
 use crate::transaction::{Cursor, CursorCheck, LoggedStep, Phase, Transaction};
 
 /// Ends the hashing of an endless query. The buffer of a cursor holds fewer rows.
 const MAX_UNREAD_ROW_COUNT: u64 = 8 << 20;
+/// The same for a portal that was opened for one row. Drivers do that to ignore all further rows.
+const MAX_IGNORED_ROW_COUNT: u64 = 64;
 
 impl Transaction {
     /// Returns the index of the check of the cursor that `step` reads, and how many rows it requests.
@@ -32,7 +34,7 @@ impl Transaction {
         Some((self.cursor_checks.iter().position(is_match)?, limit))
     }
 
-    /// Returns the inputs of the declaration whose first fetch is `execution`, if that had `SKIP LOCKED`.
+    /// Returns the inputs of the declaration whose first fetch is `execution`, if they chose its locks.
     pub(super) fn find_declared_rows(&self, execution: &Execution) -> Option<Inputs> {
         let cursor = execution.row_limit?.cursor;
         let check = self
@@ -40,7 +42,7 @@ impl Transaction {
             .iter()
             .find(|it| it.cursor == cursor && it.is_declared)?;
         let inputs = &self.log.as_ref()?.steps[check.step_index].inputs;
-        inputs.locked_rows.is_some().then(|| inputs.clone())
+        check.is_locked.then(|| inputs.clone())
     }
 
     /// Precedes the logging of `step`, which has succeeded.
@@ -68,7 +70,10 @@ impl Transaction {
         }) = step
         {
             (self.cursor_checks).retain(|check| check.cursor != limit.cursor);
-            let declares_locked_rows = limit.row_count == 0 && inputs.locked_rows.is_some();
+            let declares_locked_rows = limit.row_count == 0
+                && self.phase == Phase::Locking
+                && self.locks_key_ranges()
+                && (inputs.locked_rows.is_some() || inputs.random_seed.is_some());
             // Otherwise its snapshot never moves, or its key range is locked.
             if (declares_locked_rows
                 || self.phase == Phase::Reading
@@ -82,6 +87,7 @@ impl Transaction {
                     step_index,
                     fetched_row_count: limit.row_count.into(),
                     is_active: false,
+                    is_locked: declares_locked_rows,
                     digests: Vec::new(),
                     random_query_pages: None,
                     unchanged_row_count: None,
@@ -107,17 +113,35 @@ impl RunningRequest<'_> {
         Ok(())
     }
 
+    /// Returns whether the pages of a cursor's unread rows are missing from the read set.
+    pub(super) fn has_unhashed_cursor(&self) -> bool {
+        (self.session.transaction.as_ref()).is_some_and(|it| {
+            it.log.is_some()
+                && it
+                    .cursor_checks
+                    .iter()
+                    .any(|check| !check.is_locked && check.digests.is_empty())
+        })
+    }
+
     /// Must precede a move to a snapshot with other contents.
     pub(super) async fn record_cursor_digests(&mut self) -> Result<(), SqlError> {
-        let transaction = self.get_transaction()?;
-        let is_pending = |check: &CursorCheck| check.digests.is_empty();
-        if transaction.log.is_none() || !transaction.cursor_checks.iter().any(is_pending) {
+        let (true, Some(snapshot)) = (
+            self.has_unhashed_cursor(),
+            self.get_workspace()?.snapshot.clone(),
+        ) else {
             return Ok(());
-        }
-        (transaction.cursor_checks.iter_mut()).for_each(|check| check.is_active = true);
+        };
+        (self.get_transaction()?.cursor_checks.iter_mut())
+            .for_each(|check| check.is_active = !check.is_locked);
         // Only a replay can run a query without the transaction's later writes.
-        self.session.discard_workspace(self.shared);
-        Box::pin(self.rebuild_workspace_if_needed()).await
+        let base = Snapshot::open(
+            &self.shared.store,
+            snapshot.get_version(),
+            snapshot.copy_read_set(),
+        );
+        let previous = Box::pin(self.replay_log(ReplayBase::SameVersion(base))).await?;
+        previous.map(drop).ok_or_else(|| self.abort_for_conflict())
     }
 
     /// Precedes the replay of the step `logged` at `step_index`.
@@ -141,10 +165,15 @@ impl RunningRequest<'_> {
             return Ok(());
         };
         let check = &self.get_transaction()?.cursor_checks[index];
-        let last_part_start = (check.digests.last()).map_or(
-            check.fetched_row_count + MAX_UNREAD_ROW_COUNT,
-            |(start, _)| *start,
-        );
+        let max_row_count = match &logged.step {
+            Step::Execute(Execution {
+                row_limit: Some(RowLimit { row_count: 1, .. }),
+                ..
+            }) if check.fetched_row_count == 1 => MAX_IGNORED_ROW_COUNT,
+            _ => MAX_UNREAD_ROW_COUNT,
+        };
+        let last_part_start = (check.digests.last())
+            .map_or(check.fetched_row_count + max_row_count, |(start, _)| *start);
         self.commit_privately().await?;
         let snapshot = self.get_workspace()?.snapshot.clone();
         let snapshot = snapshot.unwrap_or_else(|| Snapshot::open_at_head(&self.shared.store));

@@ -67,7 +67,7 @@ impl RunningRequest<'_> {
             }
             admission.read_targets.push(scan.target.clone());
             let mut matching_clauses = (clauses.iter().enumerate())
-                .filter(|(_, clause)| locks_table_of(plan, clause, &scan))
+                .filter(|(_, clause)| !scan.is_in_trigger && locks_table_of(plan, clause, &scan))
                 .peekable();
             match matching_clauses.peek() {
                 Some(_) => {
@@ -89,6 +89,15 @@ impl RunningRequest<'_> {
                     self.choose_read_locks(scan, statement, &mut requests)?
                 }
             }
+        }
+        // The holder of a clause's range may be waiting for the rows in it.
+        let must_wait = |request: &LockRequest| {
+            request.purpose == LockPurpose::LockingClause
+                && !matches!(request.target, LockTarget::Row(_))
+                && self.shared.get_locks().must_queue(self.id, request)
+        };
+        if !admission.clause_locks.is_empty() && requests.iter().any(must_wait) {
+            self.release_clause_locks(admission);
         }
         self.acquire_step_locks(requests, admission).await
     }
@@ -260,7 +269,9 @@ impl RunningRequest<'_> {
         admission.has_locks = true;
         if let Some(inputs) = self.get_transaction()?.find_declared_rows(execution) {
             admission.clause_inputs = inputs;
-            return Ok(Readiness::Ready);
+            if admission.clause_inputs.locked_rows.is_some() {
+                return Ok(Readiness::Ready);
+            }
         }
         let workspace = self.get_workspace()?;
         workspace.start_step();

@@ -100,7 +100,10 @@ impl RunningRequest<'_> {
 
     /// Moves the snapshot to the head if that needs no replay.
     pub(super) fn try_advance_snapshot(&mut self) -> Result<bool, SqlError> {
-        let is_fixed = self.session.is_snapshot_in_use() || self.has_bypassed_sequence();
+        let is_fixed = self.session.is_snapshot_in_use()
+            || self.has_bypassed_sequence()
+            || self.has_unhashed_cursor()
+                && self.get_snapshot_version().lsn < self.shared.store.get_head().content_lsn;
         let snapshot = self.get_workspace()?.snapshot.as_ref();
         Ok(snapshot.is_none_or(|snapshot| !is_fixed && snapshot.try_advance()))
     }

@@ -151,6 +151,14 @@ impl RunningRequest<'_> {
             return self.run_step(step, sink).await;
         }
         let (mut admission, mut miss_count) = (self.create_admission(), 0);
+        if let (Step::Execute(execution), [Step::CloseCursor(cursor), ..]) = (step, lookahead.steps)
+        {
+            admission.is_declaration = execution.row_limit
+                == Some(RowLimit {
+                    cursor: *cursor,
+                    row_count: 0,
+                });
+        }
         loop {
             (self.admit_step(step, lookahead, &mut admission).await)
                 .inspect_err(|_| self.release_clause_locks(&admission))?;

@@ -73,6 +73,7 @@ impl RunningRequest<'_> {
             admission.clause_random_sizes.iter().flatten(),
         );
         if admission.needs_same_random_values
+            && !admission.is_declaration
             && random_sizes.any(|size| ![0, footprint.random_size].contains(size))
         {
             admission.has_unpredictable_rows = true;

@@ -54,6 +54,8 @@ pub struct CursorCheck {
     pub fetched_row_count: u64,
     /// The snapshot has moved or is about to, so replays hash its rows.
     pub is_active: bool,
+    /// Its rows need no hashing, but the first fetch must choose those that the declaration has locked.
+    pub is_locked: bool,
     /// For each part of its result at the declaration, the index of the first row and a digest.
     pub digests: Vec<(u64, u64)>,
     /// A fetch draws other random values than the hashing, so any change to these pages may show.

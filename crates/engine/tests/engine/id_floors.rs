@@ -13,6 +13,9 @@ use crate::support::*;
 
 const SCHEMA: &str = "CREATE TABLE t(id serial PRIMARY KEY, tag text)";
 const INSERT: &str = "INSERT INTO t DEFAULT VALUES RETURNING id";
+/// A table into which a trigger inserts reserves no ids.
+const CREATE_TRIGGER: &str = "CREATE TABLE u(x int);; \
+    CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t(tag) VALUES ('u'); END";
 const MODES: [ConcurrencyControl; 3] = [
     ConcurrencyControl::Hybrid,
     ConcurrencyControl::Optimistic,
@@ -194,10 +197,7 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
         let mut fixture = Fixture::create_with_config(config, SCHEMA).await;
         let mut clients = fixture.connect::<3>();
         if seed % 2 == 1 {
-            // A table into which a trigger inserts reserves no ids.
-            let sql = "CREATE TABLE u(x int);; \
-                CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t(tag) VALUES ('u'); END";
-            clients[0].query(sql).await;
+            clients[0].query(CREATE_TRIGGER).await;
         }
         let (mut random, mut tags) = (SmallRng::seed_from_u64(seed as u64), BTreeMap::new());
         let mut readers = HashSet::new();
@@ -288,4 +288,24 @@ async fn known_issue_id_of_a_renamed_table_is_not_reissued_after_a_rollback() {
         client.query(INSERT).await,
         "the id was issued again"
     );
+}
+
+#[tokio::test]
+async fn running_insert_commits_no_id_that_another_session_shows_meanwhile() {
+    let fixture = Fixture::create(&format!("{SCHEMA};; {CREATE_TRIGGER}")).await;
+    let [mut client, mut other] = fixture.connect();
+    let (session, sql) = (
+        other.id,
+        "INSERT INTO t(tag) SELECT 'a' FROM generate_series(0, 2000000) i WHERE i + 0 = 0;; SELECT id FROM t",
+    );
+    let show_id = async {
+        while !fixture.database.holds_write_lock(session)
+            && fixture.database.count_running_requests() > 0
+        {
+            tokio::task::yield_now().await;
+        }
+        client.query(&format!("BEGIN;; {INSERT};; ROLLBACK")).await
+    };
+    let (committed_ids, shown_ids) = futures::join!(other.query(sql), show_id);
+    assert_ne!(committed_ids, shown_ids);
 }

@@ -577,3 +577,59 @@ async fn shared_range_after_a_failed_exclusive_one_excludes_its_rows_through_a_h
     hand_off(&fixture, [&mut holder, &mut other]);
     other.expect_error(&format_row_lock(2), UNAVAILABLE).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn triggers_query_locks_a_table_whose_locked_rows_its_statement_skips() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+    holder.query("CREATE TRIGGER run_one AFTER UPDATE ON job BEGIN \
+             SELECT RAISE(ABORT, 'two jobs') WHERE (SELECT count(*) FROM job WHERE state = 'taken') > 1; END;;\
+             BEGIN;; UPDATE job SET state = 'taken' WHERE id = (SELECT id FROM job LIMIT 1 FOR UPDATE SKIP LOCKED)").await;
+    other.timeouts.lock_ms = 1000;
+    other
+        .expect_error("UPDATE job SET state = 'taken' WHERE id = 2", UNAVAILABLE)
+        .await;
+}
+
+#[tokio::test]
+async fn listed_and_unlisted_clauses_on_one_range_do_not_deadlock() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 10_010).await;
+    let [mut holder, first, second] = fixture.connect();
+    holder.query(&format_row_lock(1)).await;
+    let sessions = [first.id, second.id];
+    let wait_until_blocked = async |session| {
+        while !fixture.database.is_waiting_for_lock(session) {
+            tokio::task::yield_now().await
+        }
+    };
+    let lock_jobs = async |mut client: Client, limit| {
+        client
+            .query(&format!(
+                "BEGIN;; SELECT id FROM job WHERE state = 'new' {limit} FOR UPDATE;; ROLLBACK"
+            ))
+            .await
+            .len()
+    };
+    let (first_count, second_count, _) = futures::join!(
+        lock_jobs(first, "LIMIT 1"),
+        async {
+            wait_until_blocked(sessions[0]).await;
+            lock_jobs(second, "").await
+        },
+        async {
+            wait_until_blocked(sessions[1]).await;
+            holder.query("COMMIT").await
+        }
+    );
+    assert_eq!((first_count, second_count), (1, 10_010));
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "55P03")]
+async fn known_issue_random_write_can_skip_locked_rows_under_a_random_condition() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1000)
+        .await
+        .connect();
+    holder.query(&format_row_lock(1)).await;
+    other.query("BEGIN;; UPDATE job SET state = random()::text WHERE id IN \
+             (SELECT id FROM job WHERE random() < 0.3 ORDER BY random() LIMIT 30 FOR UPDATE SKIP LOCKED)").await;
+}

@@ -383,3 +383,51 @@ async fn skip_locked_cursor_returns_the_rows_that_its_declaration_has_locked() {
         .query("DELETE FROM account WHERE id = 1;; COMMIT")
         .await;
 }
+
+#[tokio::test]
+async fn random_cursor_locks_only_the_row_that_it_returns() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    let sql = "SELECT id FROM account ORDER BY random() LIMIT 1 FOR UPDATE";
+    for _ in 0..10 {
+        declare_cursor(&mut client, sql).await;
+        let mut ids = open_cursor(&mut client, sql).await;
+        ids.extend(
+            other
+                .query("SELECT id FROM account FOR UPDATE SKIP LOCKED")
+                .await,
+        );
+        ids.sort();
+        assert_eq!(ids, ["1", "2", "3"]);
+        client.query("COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn free_advisory_lock_does_not_move_the_snapshot_of_a_declared_cursor() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    let sql = "SELECT value FROM account";
+    declare_cursor(&mut client, sql).await;
+    other.query(INCREMENT).await;
+    client.query("SELECT pg_advisory_xact_lock(1)").await;
+    assert_eq!(open_cursor(&mut client, sql).await, ["10"]);
+}
+
+#[tokio::test]
+async fn lock_hashes_few_rows_of_a_single_row_query_and_others_within_its_timeout() {
+    let sql = "WITH RECURSIVE s(i) AS (SELECT 1::bigint UNION ALL SELECT i + 1 FROM s) SELECT i FROM s WHERE i < 1000";
+    for is_declared in [false, true] {
+        let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+        client.query("BEGIN;; SELECT count(*) FROM file").await;
+        if is_declared {
+            declare_cursor(&mut client, sql).await;
+        }
+        open_cursor(&mut client, sql).await;
+        other.query(INCREMENT).await;
+        client.timeouts.statement_ms = if is_declared { 50 } else { 0 };
+        let result = client.try_query("SELECT id FROM file FOR UPDATE").await;
+        assert_eq!(
+            result.err().map(|error| error.state),
+            is_declared.then_some(SqlState::QUERY_CANCELED)
+        );
+    }
+}
