@@ -8,6 +8,7 @@ commits that only those had, and reports nothing.
 **Cause.** Only the page server that supplied the startup image compared the elected log with its own records.
 
 **Fix.** After a failover, the writer also asks each of its page servers how much of the log it has, and waits with a notice while one has more.
+It does not stop before that check either: an independent tester (a model) found that a stop sealed the shorter log.
 
 **Cost.** A failover makes the second page server load the database, and waits up to 1 s for a silent one.
 

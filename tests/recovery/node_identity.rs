@@ -203,6 +203,7 @@ async fn assert_outdated_disks_start_no_writer(
     }
     let session = ledger.connect(cluster).await;
     ledger.insert_rows(&session, 5).await;
+    drop(session);
     after_commits.await;
     cluster.kill_node("compute-small-1").await;
     for id in &acceptors {
@@ -215,6 +216,10 @@ async fn assert_outdated_disks_start_no_writer(
     cluster.start_node("compute-small-1");
     wait_for_node_list(cluster, "the acceptors' log ends at LSN").await;
     assert_ne!(cluster.get_database("ledger").await["state"], "running");
+    // A stop would seal the shorter log, and the next wake would serve it.
+    let stop = cluster.post("/v1/databases/ledger/stop", serde_json::json!({}));
+    let _ = tokio::time::timeout(std::time::Duration::from_secs(8), stop).await;
+    assert_ne!(cluster.get_database("ledger").await["state"], "stopped");
 }
 
 #[tokio::test]

@@ -118,6 +118,7 @@ impl PageClient {
                 failures.record_failure(format!("database {}: {error}", writer.database));
                 backoff.wait().await;
             }
+            writer.update(|machine, _| machine.handle_log_end_verified());
             Ok(())
         };
         match tokio::try_join!(read_image, verify_log_end)?.0 {

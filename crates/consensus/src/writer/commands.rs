@@ -155,7 +155,8 @@ impl Writer {
     /// Deciding to stop and granting a lease both happen here, so they cannot race.
     fn stop(&mut self, are_gateways_polled: bool, now: Timestamp) -> ComputeResponse {
         // A stop needs only the log, and the startup image of a damaged database never arrives.
-        let is_awaiting_image = self.phase == Phase::Starting && self.won_term.is_some();
+        let is_awaiting_image =
+            self.phase == Phase::Starting && self.won_term.is_some() && !self.is_log_end_unverified;
         if self.phase == Phase::Serving || is_awaiting_image {
             if !self.sessions.table.is_empty() {
                 return ComputeResponse::HasLeases;

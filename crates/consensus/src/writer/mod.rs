@@ -89,6 +89,8 @@ pub struct Writer {
     /// The position at which the host was told to open the engine.
     engine_lsn: Option<Lsn>,
     is_engine_open: bool,
+    /// Set from a failover's election until the host has compared the log's end with the page servers.
+    is_log_end_unverified: bool,
     /// For a candidate: when it received the final LSN, and the handoff's phases until then.
     inherited_freeze: Option<(Timestamp, PhaseDurations)>,
     sessions: Sessions,
@@ -131,6 +133,7 @@ impl Writer {
             lost_writer: None,
             engine_lsn: None,
             is_engine_open: false,
+            is_log_end_unverified: false,
             inherited_freeze: None,
             sessions: Sessions::default(),
             gate: Gate::default(),
@@ -223,6 +226,11 @@ impl Writer {
         if let Some(proposer) = &mut self.proposer {
             proposer.append_record(record);
         }
+    }
+
+    /// No reachable page server has a record after the LSN of [`Action::OpenEngine`].
+    pub fn handle_log_end_verified(&mut self) {
+        self.is_log_end_unverified = false;
     }
 
     /// The host has performed [`Action::OpenEngine`].
@@ -374,7 +382,10 @@ impl Writer {
     fn handle_elected(&mut self, term: Term, start_lsn: Lsn, now: Timestamp) {
         let is_first_term = self.won_term.replace(term).is_none();
         match self.engine_lsn {
-            None => self.open_engine(start_lsn),
+            None => {
+                self.is_log_end_unverified = true;
+                self.open_engine(start_lsn);
+            }
             Some(lsn) if is_first_term && lsn != start_lsn => {
                 return self.fail(format!("the log ends at LSN {start_lsn}, not at LSN {lsn}"));
             }

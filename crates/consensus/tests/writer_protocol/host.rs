@@ -549,6 +549,7 @@ impl Cluster {
             Action::CallController(request) => host.controller_calls.push(request),
             Action::OpenEngine(lsn) => {
                 host.head_lsn = lsn;
+                host.writer.handle_log_end_verified();
                 host.writer.handle_engine_opened(self.now);
             }
             Action::Execute(session, request) => {

@@ -288,6 +288,7 @@ impl HostedWriter {
     }
 
     async fn load_log(self: Rc<Self>, lsn: Lsn) {
+        self.machine.borrow_mut().handle_log_end_verified();
         let mut backoff = Backoff::default();
         while !self.is_engine_closed.get() {
             let page_servers = self.machine.borrow().get_config().page_servers.clone();
