@@ -1,6 +1,7 @@
 //! Open transactions and running requests in a handoff, also one that fails.
 
 use std::pin::pin;
+use std::time::Duration;
 
 use futures::stream::{FuturesUnordered, StreamExt};
 use tenure_engine::{BlockReason, Blocker, Database, DatabaseConfig, EngineError};
@@ -459,10 +460,14 @@ async fn step_that_was_frozen_during_its_translation_creates_no_temp_table_after
 async fn long_aggregate_is_not_restarted() {
     let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
     let [mut client] = fixture.connect();
-    let (id, initial_time) = (client.id, fixture.database.get_statistics().cpu_time);
+    let (id, mut work_time) = (client.id, Duration::ZERO);
+    let get_cpu_time = || fixture.database.get_statistics().cpu_time;
     let mut request = pin!(client.expect_error(ENDLESS_QUERY, SqlState::QUERY_CANCELED));
-    while (fixture.database.get_statistics().cpu_time - initial_time).as_millis() < 50 {
+    while work_time < Duration::from_millis(50) {
+        let previous_time = get_cpu_time();
         assert!(futures::poll!(&mut request).is_pending());
+        // The engine takes the rest of a longer interval for preemption, and does not count it.
+        work_time += (get_cpu_time() - previous_time).min(Duration::from_micros(200));
         tokio::task::yield_now().await;
     }
     assert_eq!(fixture.database.try_freeze(), Ok(vec![id]));
