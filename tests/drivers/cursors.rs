@@ -275,7 +275,10 @@ async fn held_cursor_shows_no_time_in_an_earlier_time_zone() {
             "DECLARE times CURSOR WITH HOLD FOR SELECT timestamptz '2024-01-01 00:00+00'",
             "",
         ),
-        ("DECLARE numbers CURSOR WITH HOLD FOR SELECT 1", ""),
+        (
+            "DECLARE numbers CURSOR WITH HOLD FOR SELECT 1, interval '1 day'",
+            "",
+        ),
         ("SET TimeZone = 'UTC'", ""),
         ("FETCH times", "0A000"),
         ("FETCH numbers", "1"),

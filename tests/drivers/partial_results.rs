@@ -31,6 +31,7 @@ async fn session_ends_with_the_state_that_a_partial_result_confirmed() {
         "BEGIN; CREATE TEMP TABLE items (n int); COMMIT",
         "BEGIN; CREATE TABLE \"pg_temp\".items (n int); COMMIT",
         "PRAGMA recursive_triggers = 1",
+        "PRAGMA foreign_keys==0",
     ] {
         assert!(!is_session_kept(script).await, "{script}");
     }
@@ -38,6 +39,6 @@ async fn session_ends_with_the_state_that_a_partial_result_confirmed() {
 
 #[tokio::test]
 async fn session_without_state_outlasts_a_partial_result() {
-    let script = "CREATE TABLE templates (temp int); PRAGMA table_info(items); PRAGMA foreign_keys";
+    let script = "CREATE TABLE templates (temp int, advisory_lock int); PRAGMA table_info(items); PRAGMA foreign_keys";
     assert!(is_session_kept(script).await);
 }

@@ -6,12 +6,24 @@ use crate::set_value::SET_VALUE_FUNCTION;
 
 /// Returns whether the query `sql` calls one of these functions or `setval`.
 pub fn has_call_with_effect(sql: &str) -> bool {
+    has_call(sql, |name| {
+        name == SET_VALUE_FUNCTION || AdvisoryCall::from_name(name, 1).is_some()
+    })
+}
+
+/// Returns whether `sql` takes or releases a session-level lock.
+pub fn has_session_lock_call(sql: &str) -> bool {
+    has_call(sql, |name| {
+        !name.contains("xact") && AdvisoryCall::from_name(name, 1).is_some()
+    })
+}
+
+fn has_call(sql: &str, is_match: fn(&str) -> bool) -> bool {
     let mut cursor = Cursor::new(sql);
     while let Some(token) = cursor.advance() {
         if token.is_name()
             && cursor.is_at("(")
-            && let name = unquote_text(token.text).to_ascii_lowercase()
-            && (name == SET_VALUE_FUNCTION || AdvisoryCall::from_name(&name, 1).is_some())
+            && is_match(&unquote_text(token.text).to_ascii_lowercase())
         {
             return true;
         }

@@ -34,7 +34,7 @@ pub fn may_create_session_state(sql: &str) -> bool {
             });
     }
     cursor.accept("PRAGMA")
-        && has_name_before(&["=", "("], |name| {
+        && has_name_before(&["=", "==", "("], |name| {
             SESSION_PRAGMAS.iter().any(|it| it.0 == name)
         })
 }
