@@ -14,7 +14,8 @@ The first fix checked only the keys to the statement's own table, and missed a c
 **Cost.** Translating a `DELETE` scans `sqlite_schema` once more, and such a `DELETE` reads those paths twice. For paths of equal length PostgreSQL's
 result depends on the age of the keys, which is not stored, so Tenure fails.
 
-**Left.** Paths of over 10 keys, cascades of updates and a trigger's `DELETE` keep SQLite's order between different parents.
+**Left.** `NO ACTION` is checked at the statement's end. Checking it like `RESTRICT` would fail every tie, including those that PostgreSQL allows.
+Paths of over 10 keys, cascades of updates and a trigger's `DELETE` keep SQLite's order between different parents.
 
 **Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL, including the expected results of
 the three `restrict_applies_*` tests in the suite `sql`. The generator failed on 3 of its first 70 seeds before the fix, and on none of 2,000 after it.

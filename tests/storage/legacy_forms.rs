@@ -132,3 +132,14 @@ async fn a_moved_snapshot_finds_a_deleted_row() {
         assert_eq!(query_rows(&writer, SEARCH).await, "0");
     }
 }
+
+#[tokio::test]
+async fn a_scan_after_uncommitted_ddl_leaves_no_wrong_result() {
+    for ddl in ["CREATE TEMP TABLE x (n int)", "CREATE TABLE x (n int)"] {
+        let cluster = TestCluster::start(&["--compute", "small=1"]).await;
+        let [writer, reader] = create_database(&cluster).await;
+        let sql = format!("BEGIN; {ddl}; DELETE FROM t WHERE id = 1; {SEARCH}; ROLLBACK; {SEARCH}");
+        assert_eq!(query_rows(&writer, &sql).await, "0; 1", "{ddl}");
+        assert_eq!(query_rows(&reader, SEARCH).await, "1", "{ddl}");
+    }
+}

@@ -99,6 +99,24 @@ impl Database {
         statements.into_iter().collect()
     }
 
+    /// Returns the results of the scans of legacy columns, from index `start` on, if a candidate can decode them.
+    pub fn list_scan_results(&self, start: usize) -> Vec<(String, Lsn, i64)> {
+        match self.shared.store.storage.get_cluster_version() >= tenure_protocol::ClusterVersion(4)
+        {
+            true => self.shared.pool.get_scan_cache().list_results(start),
+            false => Vec::new(),
+        }
+    }
+
+    pub fn install_scan_results(&self, results: Vec<(String, Lsn, i64)>) {
+        for (identity, lsn, result) in results {
+            self.shared
+                .pool
+                .get_scan_cache()
+                .add_result(identity, lsn, result);
+        }
+    }
+
     pub fn count_connections(&self) -> usize {
         self.shared.pool.count_connections()
     }

@@ -37,3 +37,6 @@ SELECT position('\x00'::bytea IN b), position('\xad'::bytea IN b) FROM (VALUES (
 SELECT format(NULL), format('%%'), format('%s', 1.50), format('%L', true), format('%s', 'a'::char(3));
 SELECT format('%5s|%-5s|%05L|%1s|%-s', 'é', NULL, 'b', 'long', 1);
 SELECT format('%5%');
+
+-- A name becomes a padded string only by assignment.
+SELECT greatest('b'::char(3), 'a'::name), coalesce('b'::varchar, 'a'::name);

@@ -52,6 +52,7 @@ pub struct EngineSource {
     /// Transactions keep changing, so each round of the feed sends their changes only once.
     is_round_complete: bool,
     temp_objects: TempExporter,
+    sent_scan_result_count: usize,
 }
 
 impl EngineSource {
@@ -65,6 +66,7 @@ impl EngineSource {
             is_link_slow,
             remaining_stages: STAGES,
             is_round_complete: false,
+            sent_scan_result_count: 0,
         }
     }
 
@@ -107,6 +109,12 @@ impl EngineSource {
             self.is_round_complete = self.transactions.is_caught_up();
             Some(part)
         })
+    }
+
+    fn take_scan_results(&mut self) -> Option<StatePart> {
+        let results = self.engine.list_scan_results(self.sent_scan_result_count);
+        self.sent_scan_result_count += results.len();
+        (!results.is_empty()).then_some(StatePart::ScanResults(results))
     }
 
     fn take_transactions(&mut self) -> Option<StatePart> {
@@ -161,7 +169,9 @@ impl FeedSource for EngineSource {
     }
 
     fn take_part(&mut self, now: Timestamp) -> Option<StatePart> {
-        self.take_initial_part(now).or_else(|| self.take_changes())
+        self.take_scan_results()
+            .or_else(|| self.take_initial_part(now))
+            .or_else(|| self.take_changes())
     }
 
     fn take_final_parts(&mut self, state: &FinalState) -> Result<Vec<StatePart>, SqlError> {
@@ -170,6 +180,7 @@ impl FeedSource for EngineSource {
             .collect();
         let temp_parts = self.temp_objects.export_final(&sessions)?;
         let mut parts: Vec<_> = temp_parts.into_iter().map(convert_temp_part).collect();
+        parts.extend(self.take_scan_results());
         parts.push(StatePart::Transactions(self.transactions.export_final()));
         Ok(parts)
     }

@@ -109,6 +109,7 @@ impl FeedTarget for EngineTarget {
             }
             StatePart::StagedTransactions(part) => engine.stage_transactions(&part)?,
             StatePart::Transactions(part) => engine.install_transactions(&part)?,
+            StatePart::ScanResults(results) => engine.install_scan_results(results),
             StatePart::DeferredPages { lsn, pages } => {
                 metrics::counter!("tenure_compute_handoff_deferred_pages_total")
                     .increment(pages.len() as u64);

@@ -15,6 +15,7 @@ use tokio::sync::{Mutex, Notify};
 use tokio::time::timeout;
 
 use super::schema::SharedRelationCache;
+use super::table_scans::ScanCache;
 use super::{Connection, HotStatement};
 use crate::Limits;
 use crate::pages::PageStore;
@@ -175,6 +176,10 @@ impl ConnectionPool {
         self.relations.get_newest_cache().is_some_and(|cache| {
             cache.translations.borrow().count_statements() > MAX_SMALL_STATEMENT_COUNT
         })
+    }
+
+    pub fn get_scan_cache(&self) -> &ScanCache {
+        &self.relations.scans
     }
 
     pub fn count_connections(&self) -> usize {

@@ -32,10 +32,10 @@ struct RemoteSource {
 }
 
 impl RemoteSource {
-    fn run_lookup(
+    fn run_lookup<T: Send + 'static>(
         &self,
-        query: impl FnOnce(&dyn SchemaSource) -> Result<Vec<Row>, SqlError> + Send + 'static,
-    ) -> Result<Vec<Row>, SqlError> {
+        query: impl FnOnce(&dyn SchemaSource) -> Result<T, SqlError> + Send + 'static,
+    ) -> Result<T, SqlError> {
         let (sender, rows) = oneshot::channel();
         let lookup = move |source: &dyn SchemaSource| drop(sender.send(query(source)));
         let _ = self.lookups.blocking_send(Box::new(lookup));
@@ -50,6 +50,16 @@ impl SchemaSource for RemoteSource {
         self.run_lookup(move |source| {
             source.query_rows(&sql, &Vec::from_iter(parameters.iter().map(String::as_str)))
         })
+    }
+
+    fn find_scan_result(&self, identity: &str) -> Result<Option<i64>, SqlError> {
+        let identity = identity.to_owned();
+        self.run_lookup(move |source| source.find_scan_result(&identity))
+    }
+
+    fn save_scan_result(&self, identity: &str, result: i64) -> Result<(), SqlError> {
+        let identity = identity.to_owned();
+        self.run_lookup(move |source| source.save_scan_result(&identity, result))
     }
 
     fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {

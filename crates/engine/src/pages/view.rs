@@ -137,6 +137,11 @@ impl PageView {
         Ok(self.read_header_field(STORED_FORMS_FIELD.start)? == STORED_FORMS_STAMP)
     }
 
+    /// The cookie follows the counters. Runs on a coroutine.
+    pub fn read_schema_cookie(&self) -> Result<[u8; 4], SqlError> {
+        self.read_header_field(COUNTERS.end)
+    }
+
     /// Opens a second view, of the oldest committed state with this view's schema that a snapshot can
     /// read. The caller must close it. Runs on a coroutine.
     pub fn open_oldest_view(&self) -> Result<Self, SqlError> {

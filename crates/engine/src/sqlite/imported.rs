@@ -71,8 +71,8 @@ impl SchemaSource for ConvertedFile<'_> {
         read_rows(self.0, sql, parameters).map_err(convert_error)
     }
 
-    fn scan_table(&self, _: &str) -> Result<Vec<Row>, SqlError> {
-        Ok(Vec::new())
+    fn find_scan_result(&self, _: &str) -> Result<Option<i64>, SqlError> {
+        Ok(Some(0))
     }
 
     fn has_temp_database(&self) -> bool {

@@ -75,6 +75,9 @@ pub enum StatePart {
         lsn: Lsn,
         pages: Vec<PageImage>,
     },
+    /// For each scanned legacy column: its identity, the first LSN for which the result holds, and the result.
+    #[serde(with = "VariantSince::<4>")]
+    ScanResults(Vec<(String, Lsn, i64)>),
 }
 
 /// A session as it passes from one writer to the next.

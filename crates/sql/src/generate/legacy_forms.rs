@@ -48,7 +48,8 @@ impl Generator<'_> {
         };
         let needs_scan = column.is_indexed
             || self.stored_in.is_some()
-            || may_join && column.data_type != Type::Bool;
+            || may_join && column.data_type != Type::Bool
+            || self.schema.has_only_stored_forms().is_ok_and(|it| it);
         match needs_scan && self.find_forms(column) == Forms::Stored {
             true => sql,
             false => self.render_converted_value(&sql, column.data_type),

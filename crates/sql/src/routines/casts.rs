@@ -77,6 +77,7 @@ fn find_required_context(source: Type, target: Type) -> Option<CastContext> {
         (_, Oid) if source.is_object_identifier() => Implicit,
         (_, Int4 | Int8) if source.is_object_identifier() => Assignment,
         (Array(source), Array(target)) => find_required_context(*source, *target)?,
+        (Name, Char(_) | Varchar(_)) => Assignment,
         _ if source.is_string() && target.is_string() => Implicit,
         _ if target.is_string() => Assignment,
         _ if source.is_string() => Explicit,

@@ -44,8 +44,17 @@ pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
 
-    /// Runs a query for the forms of a column's values, in the earliest state that a user of the [`SchemaCache`]
-    /// can see. May return no row instead if all values are known to have their stored form.
+    /// Returns what was saved for the column with `identity`, or 0 if all values of all columns have their stored form.
+    fn find_scan_result(&self, _identity: &str) -> Result<Option<i64>, SqlError> {
+        Ok(None)
+    }
+
+    /// Keeps `result`, which no schema change can outdate without changing `identity`.
+    fn save_scan_result(&self, _identity: &str, _result: i64) -> Result<(), SqlError> {
+        Ok(())
+    }
+
+    /// Runs a query over the rows of a table, in the earliest state that a user of the [`SchemaCache`] can see.
     fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
         self.query_rows(sql, &[])
     }

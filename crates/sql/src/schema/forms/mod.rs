@@ -3,6 +3,7 @@
 //! Translated statements write only stored forms. So if no row has another form, and no default or trigger
 //! can write one, the column keeps that property and needs no conversion.
 
+mod scans;
 mod writers;
 
 use std::cell::{OnceCell, RefCell};
@@ -12,8 +13,7 @@ use tenure_protocol::SqlError;
 
 use self::writers::Definitions;
 use super::{Namespace, Schema, StoredObject};
-use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms};
-use crate::quoting::quote_name;
+use crate::functions::Forms;
 use crate::types::Type;
 
 /// A column of a table or view, by its lowercase names in `sqlite_schema`.
@@ -61,9 +61,12 @@ impl Schema<'_> {
         let mut forms = Forms::Stored;
         while let Some(source) = pending.pop().filter(|_| forms != Forms::Arbitrary) {
             if visited.insert(source.clone()) {
-                forms = forms.max(definitions.classify_writers(&source, &mut pending));
+                let pending_count = pending.len();
+                let written_forms = definitions.classify_writers(&source, &mut pending);
+                let is_permanent = written_forms == Forms::Stored && pending.len() == pending_count;
+                forms = forms.max(written_forms);
                 if forms != Forms::Arbitrary && definitions.is_table_column(&source) {
-                    forms = forms.max(self.scan_column(&source)?);
+                    forms = forms.max(self.scan_column(&source, is_permanent)?);
                 }
             }
         }
@@ -146,19 +149,5 @@ impl Schema<'_> {
             }
         }
         Ok(cell.get_or_init(|| definitions))
-    }
-
-    fn scan_column(&self, column: &StoredColumn) -> Result<Forms, SqlError> {
-        let sql = format!(
-            "SELECT ifnull(max({CLASSIFY_FORM_FUNCTION}({}, {})), 0) FROM {}.{}",
-            quote_name(&column.name),
-            column.data_type.get_code(),
-            column.namespace.get_sqlite_name(),
-            quote_name(&column.relation_name)
-        );
-        match self.source.scan_table(&sql)?.first() {
-            Some(row) => row[0].get_integer().map(Forms::from_code),
-            None => Ok(Forms::Stored),
-        }
     }
 }

@@ -1,0 +1,97 @@
+//! Finds the forms that the rows of a legacy column hold.
+
+use tenure_protocol::SqlError;
+
+use super::StoredColumn;
+use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms};
+use crate::quoting::quote_name;
+use crate::schema::{Schema, get_text};
+
+/// The engine keeps the result of each part, so a statement that times out loses at most this many rows.
+const ROWS_PER_PART: usize = 50_000;
+const MAX_KEY_LITERAL_SIZE: usize = 1024;
+
+/// Yields the root page and the definition of the table `?1`, whether its column `?2` leads a complete index
+/// in byte order, and whether `_rowid_` is its rowid.
+const TABLE_QUERY: &str = "SELECT rootpage, sql, \
+    EXISTS (SELECT 1 FROM pragma_index_list(?1, 'main') i, pragma_index_xinfo(i.name, 'main') k \
+        WHERE NOT i.partial AND k.seqno = 0 AND lower(k.name) = ?2 AND lower(k.coll) = 'binary'), \
+    NOT EXISTS (SELECT 1 FROM pragma_table_xinfo(?1, 'main') WHERE lower(name) = '_rowid_') \
+    FROM main.sqlite_schema WHERE type = 'table' AND lower(name) = ?1";
+
+impl Schema<'_> {
+    /// Returns whether no column needs a scan.
+    pub(crate) fn has_only_stored_forms(&self) -> Result<bool, SqlError> {
+        Ok(self.source.find_scan_result("")?.is_some())
+    }
+
+    /// With `is_permanent`, nothing can write another form to `column`, so the result outlasts the schema.
+    pub(super) fn scan_column(
+        &self,
+        column: &StoredColumn,
+        is_permanent: bool,
+    ) -> Result<Forms, SqlError> {
+        let rows = self.query_rows(TABLE_QUERY, &[&column.relation_name, &column.name])?;
+        let Some([root_page, sql, leads_index, has_rowid_name]) = rows.first().map(Vec::as_slice)
+        else {
+            return Ok(Forms::Arbitrary);
+        };
+        let name = quote_name(&column.name);
+        let identity = format!(
+            "{} {:x} {name}",
+            root_page.get_integer()?,
+            crc32fast::hash(get_text(sql).as_bytes())
+        );
+        if let Some(code) =
+            self.source
+                .find_scan_result(if is_permanent { &identity } else { "" })?
+        {
+            return Ok(Forms::from_code(code));
+        }
+        let table = self
+            .get_definitions()?
+            .find_relation(column.namespace, &column.relation_name)
+            .and_then(|(_, table)| table);
+        let has_rowid = table.is_some_and(|it| it.has_rowid) && has_rowid_name.get_integer()? != 0;
+        let key = match leads_index.get_integer()? != 0 {
+            true => Some(format!("{name} COLLATE BINARY")),
+            false => has_rowid.then(|| "_rowid_".to_owned()),
+        };
+        let code = self.scan_in_parts(column, key)?;
+        if is_permanent {
+            self.source.save_scan_result(&identity, code)?;
+        }
+        Ok(Forms::from_code(code))
+    }
+
+    /// Reads `column` in the order of `key`, or without one in a single part.
+    fn scan_in_parts(&self, column: &StoredColumn, key: Option<String>) -> Result<i64, SqlError> {
+        let form = format!(
+            "{CLASSIFY_FORM_FUNCTION}({}, {})",
+            quote_name(&column.name),
+            column.data_type.get_code()
+        );
+        let table = format!("main.{}", quote_name(&column.relation_name));
+        let (mut code, mut condition) = (
+            0,
+            key.as_ref()
+                .map_or("1".to_owned(), |it| format!("{it} >= -9e999")),
+        );
+        while let Some(key) = &key {
+            let rows = self.source.scan_table(&format!(
+                "SELECT ifnull(max(form), 0), count(*), iif(typeof(max(k)) = 'text', 'CAST(x''' || hex(max(k)) || ''' AS TEXT)', quote(max(k))) \
+                 FROM (SELECT {form} AS form, {key} AS k FROM {table} WHERE {condition} ORDER BY 2 LIMIT {ROWS_PER_PART})"
+            ))?;
+            code = code.max(rows[0][0].get_integer()?);
+            match get_text(&rows[0][2]) {
+                _ if rows[0][1].get_integer()? < ROWS_PER_PART as i64 => return Ok(code),
+                literal if literal.len() > MAX_KEY_LITERAL_SIZE => break,
+                literal => condition = format!("{key} > +{literal}"),
+            }
+        }
+        let rows = self.source.scan_table(&format!(
+            "SELECT ifnull(max({form}), 0) FROM {table} WHERE {condition}"
+        ))?;
+        Ok(code.max(rows[0][0].get_integer()?))
+    }
+}

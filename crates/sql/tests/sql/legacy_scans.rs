@@ -1,0 +1,125 @@
+//! When and how a translation scans a legacy column.
+
+use std::cell::RefCell;
+use std::collections::HashMap;
+
+use tenure_protocol::SqlError;
+use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+
+use crate::database::Database;
+use crate::definitions::{check_steps, get_outcome};
+
+const SEARCH: &str = "SELECT count(*) FROM t WHERE at = '2024-05-06'";
+
+/// Keeps results as the engine does, and records the scans.
+struct Writer {
+    database: Database,
+    results: RefCell<HashMap<String, i64>>,
+    scans: RefCell<Vec<String>>,
+}
+
+impl SchemaSource for Writer {
+    fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError> {
+        self.database.query_rows(sql, parameters)
+    }
+
+    fn find_scan_result(&self, identity: &str) -> Result<Option<i64>, SqlError> {
+        let results = self.results.borrow();
+        Ok(results.get(identity).or(results.get("")).copied())
+    }
+
+    fn save_scan_result(&self, identity: &str, result: i64) -> Result<(), SqlError> {
+        self.results
+            .borrow_mut()
+            .insert(identity.to_owned(), result);
+        Ok(())
+    }
+
+    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+        self.scans.borrow_mut().push(sql.to_owned());
+        self.query_rows(sql, &[])
+    }
+}
+
+impl Writer {
+    fn new(schema: &str) -> Self {
+        let database = Database::new("");
+        database.connection.execute_batch(schema).unwrap();
+        Self {
+            database,
+            results: RefCell::default(),
+            scans: RefCell::default(),
+        }
+    }
+
+    /// Returns the translation of [`SEARCH`], and its scans.
+    fn translate_search(&self) -> (String, Vec<String>) {
+        let translation =
+            tenure_sql::translate(SEARCH, &[], Schema::new(self, &SchemaCache::default()));
+        (translation.unwrap().statements.concat(), self.scans.take())
+    }
+}
+
+#[test]
+fn a_scan_has_parts_that_each_start_with_a_seek() {
+    for keys in ["at", "n, at"] {
+        let writer = Writer::new(&format!("CREATE TABLE t (n int, at timestamp); CREATE INDEX i ON t ({keys});
+            WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 120000)
+            INSERT INTO t SELECT n, datetime(n, 'unixepoch') FROM r; INSERT INTO t VALUES (0, '2024-05-06')"));
+        let (_, scans) = writer.translate_search();
+        assert_eq!(scans.len(), 3);
+        let plan = format!(
+            "{:?}",
+            writer.query_rows(&format!("EXPLAIN QUERY PLAN {}", scans[1]), &[])
+        );
+        assert!(
+            plan.contains(">?)") && !plan.contains("TEMP B-TREE"),
+            "{plan}"
+        );
+        assert_eq!(get_outcome(&writer.database, SEARCH), "1");
+    }
+}
+
+#[test]
+fn a_result_outlasts_changes_of_other_tables() {
+    let writer = Writer::new(
+        "CREATE TABLE \"t\" (at timestamp UNIQUE); CREATE TABLE u (at timestamp UNIQUE); INSERT INTO u VALUES ('2024-05-06')",
+    );
+    for (change, scan_count) in [
+        ("", 1),
+        ("CREATE TABLE other (n int)", 0),
+        ("DROP TABLE t; ALTER TABLE u RENAME TO t", 1),
+    ] {
+        writer.database.run_script(change).unwrap();
+        assert_eq!(writer.translate_search().1.len(), scan_count, "{change}");
+    }
+}
+
+#[test]
+fn a_stamped_database_converts_no_column() {
+    let writer = Writer::new("CREATE TABLE t (at timestamp)");
+    writer.save_scan_result("", 0).unwrap();
+    let (sql, scans) = writer.translate_search();
+    assert!(!sql.contains("pg_cast") && scans.is_empty(), "{sql}");
+}
+
+#[test]
+#[should_panic(expected = "a new writer scans the column again")]
+fn known_issue_a_woken_database_scans_no_legacy_column() {
+    let writer = Writer::new("CREATE TABLE t (at timestamp UNIQUE)");
+    writer.translate_search();
+    // The engine keeps them only in memory.
+    writer.results.take();
+    assert!(
+        writer.translate_search().1.is_empty(),
+        "a new writer scans the column again"
+    );
+}
+
+#[test]
+#[should_panic(expected = "actual:   42000")]
+fn known_issue_a_partial_index_serves_a_column_with_other_forms() {
+    check_steps("CREATE TABLE t (k int, valid_to datetime); INSERT INTO t VALUES (5, '9999-12-31 00:00:00'), (5, '2024-05-06');
+         CREATE UNIQUE INDEX i ON t (k) WHERE valid_to = '9999-12-31 00:00:00'",
+&[("SELECT k FROM t INDEXED BY i WHERE k = 5 AND valid_to = '9999-12-31 00:00:00'", "5")]);
+}
