@@ -15,7 +15,8 @@ The rewrite showed one more: the position of a cursor left out the rows of the s
 `replay_restores_cursors_and_validates_their_rows` expected a later commit's row.
 
 **Cost.** An optional field in a gateway's session image. Without predicted locks, eight clients that read and update one row beside a
-partly read cursor got `40001` 3,304 times for 476 commits, where they had none for 841.
+partly read cursor got `40001` 3,304 times for 476 commits, where they had none for 841. Predicted locks are now given up only if the cursor
+has changed or has over 20,000 rows (`query_beside_an_unchanged_cursor_takes_a_predicted_lock`). That load was not measured again.
 
 **Test.** `portal_of_a_table_creation_runs_only_at_its_execution` and the two tests after it in `tests/drivers/cursors.rs`, and the last two in
 `crates/engine/tests/engine/private_pages.rs`.

@@ -2,11 +2,33 @@
 
 /// Has the format of [`super::patches::PATCHES`].
 pub const PATCHES: &[(&str, &str)] = &[
-    // The authorizer cannot tell a trigger's `new.x` from a column that one of its queries reads. So it
-    // gets `SQLITE_SELECT` with the name of each table of such a query.
+    // A trigger's `new.x` reads no table, so the authorizer gets an empty name for it.
+    (
+        "SQLITE_IGNORE==sqlite3AuthReadCol(pParse, pTab->zName,",
+        "SQLITE_IGNORE==sqlite3AuthReadCol(pParse, \
+         pExpr->op==TK_TRIGGER && pParse->zAuthContext ? \"\" : pTab->zName,",
+    ),
+    // It cannot tell a trigger's query from a common table. So it gets `SQLITE_SELECT` with the name of
+    // each table of such a query, unless that has only the trigger's own row: `WHERE id = new.id`.
+    (
+        "static int selectExpander(Walker *pWalker, Select *p){",
+        "static int isIdentifier(Expr *part, const char *name){ \
+           return part->op==TK_ID && sqlite3StrICmp(part->u.zToken, name)==0; \
+         } \
+         static int selectsOwnRow(Select *query, Table *table){ \
+           Expr *where = query->pWhere; \
+           if( table->iPKey<0 || query->pSrc->nSrc!=1 || !where || where->op!=TK_EQ ) return 0; \
+           const char *key = table->aCol[table->iPKey].zCnName, *alias = query->pSrc->a[0].zAlias; \
+           Expr *left = where->pLeft, *right = where->pRight; \
+           if( left->op==TK_DOT && isIdentifier(left->pLeft, alias ? alias : table->zName) ) left = left->pRight; \
+           return isIdentifier(left, key) && right->op==TK_DOT && isIdentifier(right->pRight, key) \
+             && (isIdentifier(right->pLeft, \"new\") || isIdentifier(right->pLeft, \"old\")); \
+         } $0",
+    ),
     (
         "pFrom->pSTab = pTab = sqlite3LocateTableItem(pParse, 0, pFrom);",
-        "$0 if( pTab && !IsView(pTab) && pParse->pToplevel && pParse->zAuthContext ) \
+        "$0 if( pTab && !IsView(pTab) && pParse->pToplevel && pParse->zAuthContext \
+           && !(pTab==pParse->pTriggerTab && selectsOwnRow(p, pTab)) ) \
          sqlite3AuthCheck(pParse, SQLITE_SELECT, pTab->zName, 0, 0);",
     ),
     // `sqlite/id_hook.rs` can raise each id of an `AUTOINCREMENT` table. The register before the table's

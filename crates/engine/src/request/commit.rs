@@ -92,7 +92,9 @@ impl RunningRequest<'_> {
         } else if self.get_log().is_none() {
             self.buffer_cursors().await?;
         }
-        self.record_cursor_digests().await?;
+        if !self.record_cursor_digests().await? {
+            return Err(self.abort_for_conflict());
+        }
         let acquire = async {
             self.wait_for_exclusion().await?;
             self.wait_for_write_lock().await

@@ -20,6 +20,8 @@ use crate::transaction::{Cursor, CursorCheck, LoggedStep, Phase, Transaction};
 const MAX_UNREAD_ROW_COUNT: u64 = 8 << 20;
 /// The same for a portal that was opened for one row. Drivers do that to ignore all further rows.
 const MAX_IGNORED_ROW_COUNT: u64 = 64;
+/// A transaction with a larger cursor goes without its predicted locks.
+const MAX_PREDICTING_ROW_COUNT: u64 = 20_000;
 
 impl Transaction {
     /// Returns the index of the check of the cursor that `step` reads, and how many rows it requests.
@@ -124,13 +126,13 @@ impl RunningRequest<'_> {
         })
     }
 
-    /// Must precede a move to a snapshot with other contents.
-    pub(super) async fn record_cursor_digests(&mut self) -> Result<(), SqlError> {
+    /// Must precede a move to a snapshot with other contents. Returns false if that cannot happen.
+    pub(super) async fn record_cursor_digests(&mut self) -> Result<bool, SqlError> {
         let (true, Some(snapshot)) = (
             self.has_unhashed_cursor(),
             self.get_workspace()?.snapshot.clone(),
         ) else {
-            return Ok(());
+            return Ok(true);
         };
         (self.get_transaction()?.cursor_checks.iter_mut())
             .for_each(|check| check.is_active = !check.is_locked);
@@ -141,16 +143,18 @@ impl RunningRequest<'_> {
             snapshot.copy_read_set(),
         );
         let previous = Box::pin(self.replay_log(ReplayBase::SameVersion(base))).await?;
-        previous.map(drop).ok_or_else(|| self.abort_for_conflict())
+        (self.get_transaction()?.cursor_checks.iter_mut())
+            .for_each(|check| check.is_active = !check.digests.is_empty());
+        Ok(previous.is_some())
     }
 
-    /// Precedes the replay of the step `logged` at `step_index`.
+    /// Precedes the replay of the step `logged` at `step_index`. Returns false if the replay must end.
     pub(super) async fn compare_cursor_rows(
         &mut self,
         step_index: usize,
         logged: &LoggedStep,
         is_rebuild: bool,
-    ) -> Result<(), SqlError> {
+    ) -> Result<bool, SqlError> {
         let is_due = |check: &CursorCheck| {
             check.step_index == step_index
                 && check.is_active
@@ -162,7 +166,7 @@ impl RunningRequest<'_> {
             .iter()
             .position(is_due)
         else {
-            return Ok(());
+            return Ok(true);
         };
         let check = &self.get_transaction()?.cursor_checks[index];
         let max_row_count = match &logged.step {
@@ -174,26 +178,40 @@ impl RunningRequest<'_> {
         };
         let last_part_start = (check.digests.last())
             .map_or(check.fetched_row_count + max_row_count, |(start, _)| *start);
+        let is_predicting = self.is_predicting;
+        let max_part_start = if is_predicting {
+            last_part_start.min(2 * MAX_PREDICTING_ROW_COUNT)
+        } else {
+            last_part_start
+        };
         self.commit_privately().await?;
         let snapshot = self.get_workspace()?.snapshot.clone();
         let snapshot = snapshot.unwrap_or_else(|| Snapshot::open_at_head(&self.shared.store));
         snapshot.start_step();
-        let (digests, is_random) = Box::pin(self.hash_query_parts(logged, last_part_start)).await?;
+        let (digests, is_random) = Box::pin(self.hash_query_parts(logged, max_part_start)).await?;
         let check = &mut self.get_transaction()?.cursor_checks[index];
         let difference = check
             .digests
             .iter()
             .zip(&digests)
             .find(|(old, new)| old != new);
-        check.unchanged_row_count = difference.map(|((start, _), _)| *start);
+        let unchanged_row_count = match &check.random_query_pages {
+            Some(pages) if !snapshot.has_same_pages(pages) => Some(0),
+            _ => difference.map(|((start, _), _)| *start),
+        };
+        let is_large = digests
+            .last()
+            .is_some_and(|(start, _)| *start > MAX_PREDICTING_ROW_COUNT);
+        if is_predicting && (is_large || unchanged_row_count.is_some()) {
+            self.get_transaction()?.has_expired_prediction = true;
+            return Ok(false);
+        }
+        check.unchanged_row_count = unchanged_row_count;
         if check.digests.is_empty() {
             check.digests = digests;
             check.random_query_pages = is_random.then(|| snapshot.take_step_pages()).flatten();
-        } else if (check.random_query_pages.as_ref()).is_some_and(|it| !snapshot.has_same_pages(it))
-        {
-            check.unchanged_row_count = Some(0);
         }
-        Ok(())
+        Ok(true)
     }
 
     /// Returns [`CursorCheck::digests`], and whether the query draws random values.

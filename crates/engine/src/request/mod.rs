@@ -134,6 +134,8 @@ struct RunningRequest<'a> {
     /// The plan of the statement that is about to run, if admission has looked it up.
     prepared_plan: Option<Rc<Plan>>,
     early_lock: EarlyLock,
+    /// The snapshot is moving for a predicted lock, which must not change a cursor or hash a large one.
+    is_predicting: bool,
     /// The rows that the last statement or fetch has added to the outputs.
     output_row_count: u64,
     /// Present once the current step has waited for a lock.
@@ -190,6 +192,7 @@ impl<'a> RunningRequest<'a> {
             is_lock_missing: false,
             prepared_plan: None,
             early_lock: EarlyLock::default(),
+            is_predicting: false,
             output_row_count: 0,
             ticket,
             suspended_wait_time: wait_time.unwrap_or_default(),

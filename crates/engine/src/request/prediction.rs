@@ -35,7 +35,6 @@ impl RunningRequest<'_> {
             && transaction.mode != ConcurrencyControl::Lock
             && transaction.observed_reads.len() < MAX_OBSERVED_READ_COUNT
             && !transaction.workspace.needs_connection()
-            && transaction.cursor_checks.is_empty()
             && !transaction.has_expired_prediction
             && transaction.log.as_ref().is_some_and(|log| {
                 log.steps.len() < MAX_PREDICTING_STEP_COUNT
@@ -77,7 +76,10 @@ impl RunningRequest<'_> {
             self.lock_timeout_ms = session_timeout_ms;
             self.task.check_interrupt()?;
         }
-        if !self.try_refresh_snapshot().await? {
+        self.is_predicting = true;
+        let result = self.try_refresh_snapshot().await;
+        self.is_predicting = false;
+        if !result? {
             // It can still commit as a reader, but no longer write.
             self.shared.release_all_locks(self.id);
         }

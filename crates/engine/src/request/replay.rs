@@ -110,8 +110,10 @@ impl RunningRequest<'_> {
 
     /// Moves the snapshot to the head. Returns false, and leaves it, if that would change a result.
     pub(super) async fn try_refresh_snapshot(&mut self) -> Result<bool, SqlError> {
-        if self.get_snapshot_version().lsn < self.shared.store.get_head().content_lsn {
-            self.record_cursor_digests().await?;
+        if self.get_snapshot_version().lsn < self.shared.store.get_head().content_lsn
+            && !self.record_cursor_digests().await?
+        {
+            return Ok(false);
         }
         if self.try_advance_snapshot()? {
             return Ok(true);
@@ -192,7 +194,9 @@ impl RunningRequest<'_> {
         // `SKIP LOCKED` needs the earlier inserts, also once the transaction is exclusive.
         let last_skipping_index = steps.iter().rposition(|it| it.inputs.locked_rows.is_some());
         for (index, logged) in steps.iter_mut().enumerate() {
-            self.compare_cursor_rows(index, logged, is_rebuild).await?;
+            if !self.compare_cursor_rows(index, logged, is_rebuild).await? {
+                return Ok(false);
+            }
             if self.can_skip_query(logged, is_rebuild).await? {
                 continue;
             }

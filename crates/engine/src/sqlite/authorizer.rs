@@ -90,7 +90,8 @@ impl TableUse {
             }
         };
         match action {
-            ffi::SQLITE_SELECT if !name.is_empty() => add_table(&mut self.trigger_query_tables),
+            _ if name.is_empty() && matches!(action, ffi::SQLITE_SELECT | ffi::SQLITE_READ) => {}
+            ffi::SQLITE_SELECT => add_table(&mut self.trigger_query_tables),
             ffi::SQLITE_READ if is_nested => add_table(&mut self.nested_read_tables),
             ffi::SQLITE_READ => add_table(&mut self.read_tables),
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {

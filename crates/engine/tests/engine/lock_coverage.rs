@@ -452,6 +452,7 @@ async fn trigger_that_reads_only_its_own_row_locks_no_table() {
         .query(
             "CREATE TRIGGER normalize AFTER UPDATE ON job BEGIN \
              SELECT RAISE(ABORT, 'empty') WHERE new.state = ''; \
+             INSERT INTO event(body) SELECT state FROM job WHERE id = new.id; \
              UPDATE job SET state = lower(state) WHERE id = new.id; END;;\
              BEGIN;; UPDATE job SET state = 'DONE' WHERE id = 1",
         )
@@ -632,4 +633,18 @@ async fn known_issue_random_write_can_skip_locked_rows_under_a_random_condition(
     holder.query(&format_row_lock(1)).await;
     other.query("BEGIN;; UPDATE job SET state = random()::text WHERE id IN \
              (SELECT id FROM job WHERE random() < 0.3 ORDER BY random() LIMIT 30 FOR UPDATE SKIP LOCKED)").await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn trigger_that_validates_an_inserted_row_locks_no_table() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1).await.connect();
+    holder
+        .query(
+            "CREATE TRIGGER validate BEFORE INSERT ON job BEGIN \
+             SELECT RAISE(ABORT, 'empty') WHERE new.state = ''; END;;\
+             BEGIN;; INSERT INTO job VALUES (2, 'new')",
+        )
+        .await;
+    other.timeouts.lock_ms = 1000;
+    other.query("INSERT INTO job VALUES (3, 'new')").await;
 }

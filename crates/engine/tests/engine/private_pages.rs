@@ -385,6 +385,25 @@ async fn skip_locked_cursor_returns_the_rows_that_its_declaration_has_locked() {
 }
 
 #[tokio::test]
+async fn query_beside_an_unchanged_cursor_takes_a_predicted_lock() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    declare_cursor(&mut client, "SELECT id FROM file").await;
+    other.query(INCREMENT).await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["11"]);
+    client.query(&format!("{INCREMENT};; COMMIT")).await;
+}
+
+#[tokio::test]
+async fn query_beside_a_large_cursor_keeps_its_snapshot() {
+    let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
+    let sql = "SELECT i FROM generate_series(1, 100000) i";
+    declare_cursor(&mut client, sql).await;
+    other.query(INCREMENT).await;
+    assert_eq!(client.query(SELECT_FIRST).await, ["10"]);
+    assert_eq!(open_cursor(&mut client, sql).await, ["1"]);
+}
+
+#[tokio::test]
 async fn random_cursor_locks_only_the_row_that_it_returns() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     let sql = "SELECT id FROM account ORDER BY random() LIMIT 1 FOR UPDATE";
