@@ -385,6 +385,29 @@ async fn skip_locked_cursor_returns_the_rows_that_its_declaration_has_locked() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the portal returned a later commit")]
+async fn known_issue_portal_with_a_fetch_size_of_one_sees_no_later_commit() {
+    let fixture = Fixture::create(&format!(
+        "{};; CREATE TABLE u(x)",
+        format_filled_table("t", 200)
+    ))
+    .await;
+    let [mut client, mut other] = fixture.connect();
+    client.query("BEGIN").await;
+    open_cursor(&mut client, "SELECT value FROM t").await;
+    other.query("UPDATE t SET value = 1 WHERE id = 150").await;
+    client.query("DELETE FROM u").await;
+    for _ in 0..200 {
+        let reply = client.send_steps(vec![Step::Fetch(FIRST_ROW)]).await.reply;
+        assert_ne!(
+            decode_rows(&reply.outputs),
+            ["1"],
+            "the portal returned a later commit"
+        );
+    }
+}
+
+#[tokio::test]
 async fn query_beside_an_unchanged_cursor_takes_a_predicted_lock() {
     let [mut client, mut other] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     declare_cursor(&mut client, "SELECT id FROM file").await;
