@@ -8,6 +8,10 @@
 
 **Fix.** It skips one only until the leader has seen it for a whole grace period. The manual also asks for `--delete`.
 
-**Cost and limits.** A new leader starts that period again. A rehearsal that runs for that long deletes such databases from its copy too.
+**Failed attempt.** The first fix also deleted a live database that only a rehearsal had deleted and a restore had skipped, as a tester of the fix (a model)
+showed. The catalog does not list skipped databases, so the sweep now keeps every such database that is older than the last restore
+(`restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted`).
+
+**Cost and limits.** A new leader starts that period again.
 
 **Test.** `objects_that_an_earlier_copy_of_the_store_keeps_are_deleted_again` in `tests/recovery`.

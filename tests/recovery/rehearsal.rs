@@ -9,7 +9,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::{PortRange, TestCluster, get_sqlstate, wait_for_value};
+use crate::support::{PortRange, TestCluster, get_sqlstate, wait_for_value, wait_until};
 
 pub async fn start_rehearsal(live: &TestCluster, store_path: &Path) -> TestCluster {
     let (store, backup) = (store_path.to_str().unwrap(), get_backup_path(live));
@@ -154,10 +154,11 @@ async fn rehearsal_is_refused_on_the_store_of_a_cluster_without_a_leader() {
 
 #[tokio::test]
 async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted() {
-    let live = start_cluster(&[]).await;
+    let live = start_cluster(&["--deletion-grace-seconds", "0"]).await;
     let mut changed = Ledger::create(&live, "changed").await;
     changed.stop(&live).await;
     Ledger::create(&live, "deleted").await.stop(&live).await;
+    let directory = get_object_directory(&live, "deleted").await;
     create_backup(&live).await;
     kill_all_nodes(&live).await;
 
@@ -172,6 +173,23 @@ async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted
     live.get("/v1/nodes").await.expect_status(200);
     let report = restore_with_flags(&live, &["--acceptors", ACCEPTORS, "--skip-damaged"]).await;
     assert_eq!(report["skipped_databases"], json!(["changed", "deleted"]));
+
+    // The sweep goes by ascending ids, so it has passed the skipped database once this one's objects are gone.
+    Ledger::create(&live, "later").await.stop(&live).await;
+    let later_directory = get_object_directory(&live, "later").await;
+    let copy_path = live.get_data_path().join("late-objects");
+    copy_directory(&later_directory, &copy_path);
+    expect_success(&live, &["db", "delete", "later", "--yes"]).await;
+    wait_until("the objects are deleted", async || {
+        !later_directory.exists()
+    })
+    .await;
+    std::fs::rename(copy_path, &later_directory).unwrap();
+    wait_until("the sweep has run", async || !later_directory.exists()).await;
+    assert!(
+        directory.exists(),
+        "the skipped database's objects are deleted"
+    );
 }
 
 #[tokio::test]

@@ -59,14 +59,21 @@ impl Controller {
         });
         discovery_times.retain(|id, _| ids.contains(id));
         for database in ids {
-            // A deletion ends by removing this record, so this one was unfinished when the store was copied.
+            // A deletion ends by removing this record, so this one is unfinished in this store.
             if self.read_catalog(Catalog::has_access_records)
                 && let Ok(Some(record)) = self.read_access_record(store, database).await?
                 && record.is_deleted
-                && let found_at = discovery_times.entry(database).or_insert_with(Instant::now)
-                && found_at.elapsed() < self.deletion_grace_period
             {
-                continue;
+                // A restore may have skipped an older database because a rehearsal had begun to delete it.
+                if self.read_catalog(|catalog| catalog.get_revision().get_epoch())
+                    != database.get_epoch()
+                {
+                    continue;
+                }
+                let found_at = discovery_times.entry(database).or_insert_with(Instant::now);
+                if found_at.elapsed() < self.deletion_grace_period {
+                    continue;
+                }
             }
             let request = PageServerRequest::Delete {
                 database,
