@@ -2,6 +2,7 @@
 
 import datetime as dt
 import decimal
+import socket
 import threading
 import uuid
 from collections.abc import Iterator
@@ -249,3 +250,30 @@ def test_pool_loses_no_update_through_handoffs_and_replacements(database: Databa
     database.stop_writer()
     with psycopg.connect(database.uri) as connection:
         assert connection.execute("SELECT n FROM counter").fetchone() == (commit_count,)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError)
+def test_known_issue_portal_outside_a_block_sees_no_later_commit(
+    database: Database, connection: Connection
+) -> None:
+    with (
+        psycopg.connect(database.uri, sslmode="disable") as reader,
+        socket.socket(fileno=socket.dup(reader.fileno())) as raw_socket,
+    ):
+        raw_socket.settimeout(60)
+
+        def send_messages(messages: list[tuple[bytes, bytes]], reply_end: bytes) -> bytes:
+            for tag, body in messages:
+                raw_socket.sendall(tag + (len(body) + 4).to_bytes(4, "big") + body)
+            reply = b""
+            while not reply.endswith(reply_end):
+                if not (data := raw_socket.recv(4096)):
+                    raise ConnectionError(reply)
+                reply += data
+            return reply
+
+        parse = (b"P", b"\0SELECT n FROM items\0\0\0")
+        send_messages([parse, (b"B", bytes(8)), (b"H", b"")], b"2\0\0\0\4")
+        connection.execute("INSERT INTO items (n) VALUES (1)")
+        connection.commit()
+        assert b"SELECT 0" in send_messages([(b"E", bytes(5)), (b"S", b"")], b"Z\0\0\0\5I")
