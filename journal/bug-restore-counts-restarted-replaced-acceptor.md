@@ -10,7 +10,8 @@ process to register got the id, and the other was told that it was superseded.
 
 **Fix.** The catalog keeps the addresses of an acceptor that has moved, and the leader copies them to the store. A restore fails
 if an acceptor with logs is at a former address, or if two processes have one id. During a restore neither supersedes the other,
-so the repetition needs no restart.
+so the repetition needs no restart. A tester (a model) showed that a replacement that joined the empty catalog got no record, so a
+restore also counts the backup's address as a former one.
 
 **Rejected.** Choosing the replacement and going on: the old process would take the id back just after the restore, before the
 first election has copied the commit.

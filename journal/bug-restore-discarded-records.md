@@ -9,14 +9,15 @@ tail to the uploaded history, and the database failed its checksums.
 
 **Fix:** The acceptor reports the time of its record at the index's end, which must equal the uploaded one. If it
 differs, an uncommitted tail is dropped, and a committed one counts as two histories. A log that passes the backup's
-seal in an earlier term is dropped too. Neither shows a later term that committed nothing. So after an election during which an
-acceptor is down, the leader writes the term and the head LSN to `terms/<id>`, which counts like a seal once that LSN is uploaded.
+seal in an earlier term is dropped too. Neither shows a later term that committed nothing. So after a failover or a
+renewed term, the leader writes the term and the head LSN to `terms/<id>`, which counts like a seal once that LSN is uploaded. The first
+version did so only while an acceptor was down, and a tester (a model) showed that it missed a cut link and a restarted leader.
 
 **Rejected:** A term in the index: it changes the feed and the index format, and does not help for existing objects.
 
 **Cost and limits:** One call for each log that overlaps its index. One PUT for such an election.
 
-**Still open:** The other acceptors can be lost before that record and upload, and a change of leader drops a pending record. The
+**Still open:** The other acceptors can be lost before that record and upload, and a new leader repeats only the records of awake databases that lost a writer. The
 survivor and the store then look as they would had the tail been committed, so it takes effect. Closing that needs an upload and a
 PUT before each failover serves, which would stop failovers while the store is down.
 

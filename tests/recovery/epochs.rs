@@ -249,3 +249,16 @@ async fn assert_discarded_records_are_ignored(has_transaction: bool, is_uploaded
     restore_backup(&cluster, ACCEPTORS).await;
     assert_complete_across_stop(&cluster, &mut ledger).await;
 }
+
+/// An acceptor that answers the leader may still be cut off from the new writer.
+#[tokio::test]
+async fn failover_is_recorded_although_every_acceptor_is_up_and_the_leader_restarts() {
+    let cluster = start_cluster(&["--controllers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    cluster.restart_node("compute-small-1").await;
+    ledger.assert_complete(&cluster).await;
+    cluster.restart_node("controller-1").await;
+    let id = cluster.get_database("ledger").await["id"].clone();
+    let path = get_store_path(&cluster).join(format!("terms/{id}"));
+    wait_until("the term is recorded", async || path.exists()).await;
+}

@@ -211,8 +211,8 @@ async fn assert_outdated_disks_start_no_writer(
         cluster.wipe_node(id);
         std::fs::rename(get_path(id).with_extension("outdated"), get_path(id)).unwrap();
     }
-    after_crash.await;
     acceptors.iter().for_each(|id| cluster.start_node(id));
+    after_crash.await;
     cluster.start_node("compute-small-1");
     wait_for_node_list(cluster, "the acceptors' log ends at LSN").await;
     assert_ne!(cluster.get_database("ledger").await["state"], "running");

@@ -5,6 +5,7 @@ use std::fs;
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
+use crate::rehearsal::start_rehearsal;
 use crate::start_cluster;
 use crate::support::{TestCluster, wait_until};
 
@@ -85,4 +86,58 @@ async fn known_issue_restore_refuses_a_replaced_acceptor_without_a_record() {
     cluster.kill_duplicate("replacement");
     cluster.restart_node("acceptor-1").await;
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
+}
+
+#[tokio::test]
+async fn rehearsal_on_the_live_store_replaces_no_acceptor() {
+    let live = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&live, "ledger").await;
+    live.kill_node("acceptor-1").await;
+    live.start_duplicate("acceptor-1", "replacement", |_| {});
+    wait_for_log(&live, "replacement", "every log counts").await;
+    let directory = get_store_path(&live).join("acceptors");
+    let wait_for_record = async |id: &str| {
+        wait_until("the address is recorded", async || {
+            directory.join(id).exists()
+        })
+        .await;
+    };
+    wait_for_record("acceptor-1").await;
+    ledger.stop(&live).await;
+    create_backup(&live).await;
+    live.kill_node("page-server-1").await;
+    let rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
+    // Records are written in id order, so any for acceptor-1 precedes this one.
+    rehearsal.start_duplicate("acceptor-1", "added", |argv| {
+        set_flag(argv, "--node-id", "acceptor-9")
+    });
+    rehearsal.wait_for_node_state("acceptor-9", "up").await;
+    rehearsal.start_duplicate("acceptor-1", "moved", |argv| {
+        set_flag(argv, "--node-id", "acceptor-9")
+    });
+    wait_for_record("acceptor-9").await;
+    drop(rehearsal);
+    wipe_nodes(&live, "controller").await;
+    live.start_node("page-server-1");
+    restore_backup(&live, ACCEPTORS).await;
+    ledger.assert_complete(&live).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_an_acceptor_that_was_replaced_during_an_earlier_restore() {
+    let cluster = start_cluster(&[]).await;
+    Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.kill_node("acceptor-1").await;
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_duplicate("acceptor-1", "replacement", |_| {});
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    let path = get_store_path(&cluster).join("acceptors/acceptor-1");
+    wait_until("the address is recorded", async || path.exists()).await;
+    create_backup(&cluster).await;
+    cluster.kill_duplicate("replacement");
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_node("acceptor-1");
+    expect_restore_failure(&cluster, REPLACEMENT_ERROR).await;
 }

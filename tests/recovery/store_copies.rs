@@ -235,3 +235,29 @@ async fn known_issue_copy_beside_a_paused_page_server_is_refused() {
     });
     assert_copy_is_refused(&cluster, "uses another copy").await;
 }
+
+/// Only the acceptors know how far an awake database was trimmed.
+#[tokio::test]
+async fn page_server_waits_for_expired_acceptors_to_check_its_store() {
+    let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    kill_all_nodes(&cluster).await;
+    cluster.start_node_with("controller-1", |argv| {
+        argv.push("--replace-after-ms=1".into())
+    });
+    let acceptors = cluster.list_node_ids("acceptor");
+    for id in acceptors
+        .iter()
+        .chain(&cluster.list_node_ids("page-server"))
+    {
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    cluster.start_node("page-server-1");
+    assert_copy_is_refused(&cluster, "acceptors to check the object store").await;
+    acceptors.iter().for_each(|id| cluster.start_node(id));
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    for id in ["compute-small-1", "gateway-1"] {
+        cluster.start_node(id);
+    }
+    ledger.assert_complete(&cluster).await;
+}

@@ -29,7 +29,10 @@ pub(crate) enum OwnershipError {
     Storage(#[from] StorageError),
     #[error(transparent)]
     Refused(#[from] ControllerError),
-    #[error("waiting for the controllers and acceptors to check the object store")]
+    #[error(
+        "waiting for the controllers and acceptors to check the object store. Each awake database \
+         needs one of its acceptors, on an empty directory if their disks are lost"
+    )]
     Undecided,
     #[error(
         "the object store is an outdated copy: it lacks recent uploads, such as LSN {lsn} of \

@@ -132,7 +132,14 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
 
     let inventory = controller.collect_inventory(epoch, &acceptors, &store);
     let (inventory, fenced_acceptors) = inventory.await?;
-    (controller.restore_acceptor_addresses(epoch, &store, &inventory)).await?;
+    (controller.restore_acceptor_addresses(
+        epoch,
+        &store,
+        &inventory,
+        &backup,
+        body.ignore_backup_nodes,
+    ))
+    .await?;
     // Nobody learns this password. The retention is the longest, since the real one is unknown.
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;

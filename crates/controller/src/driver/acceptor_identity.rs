@@ -86,6 +86,8 @@ impl Controller {
         epoch: Epoch,
         store: &StoreEndpoint,
         inventory: &Inventory,
+        backup: &Catalog,
+        is_rehearsal: bool,
     ) -> Result<(), InventoryError> {
         if !self.read_catalog(Catalog::has_acceptor_records) {
             return Ok(());
@@ -97,7 +99,12 @@ impl Controller {
                 _ => None,
             };
             let request = PageServerRequest::ReadAcceptorAddresses(peer.id.clone());
-            let addresses = self.query_store(store, request, extract_addresses).await?;
+            let mut addresses = self.query_store(store, request, extract_addresses).await?;
+            // No catalog has seen the change if the acceptor joined the empty one.
+            if addresses.is_empty() {
+                let previous = backup.get_nodes().get(&peer.id).map(|node| node.get_peer());
+                addresses.extend(previous.filter(|it| *it != peer).map(|it| it.address));
+            }
             let Some((current, former)) = addresses.split_last() else {
                 continue;
             };
@@ -107,6 +114,10 @@ impl Controller {
             processes.retain(|it| it.id == peer.id && former.contains(&it.address));
             if let Some(process) = processes.pop() {
                 return Err(InventoryError::ReplacedAcceptor(process, current.clone()));
+            }
+            // A rehearsal's own acceptor replaces none of the backup's cluster.
+            if is_rehearsal && !has_logs {
+                continue;
             }
             let step = RestoreStep::SetAcceptorAddresses(peer.id, addresses);
             self.propose_command(Command::Restore(epoch, step)).await?;

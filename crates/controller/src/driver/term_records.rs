@@ -1,4 +1,4 @@
-//! Records in the object store each election that an acceptor has missed.
+//! Records in the object store each election that an acceptor may have missed.
 //!
 //! That acceptor may keep records that the election discarded. Should only its disk survive, a
 //! restore needs this record to ignore them, unless the new term has uploaded a commit of its own.
@@ -14,15 +14,33 @@ use tenure_protocol::messages::controller::WriterRequest;
 use tenure_protocol::messages::page_server::PageServerRequest;
 
 use super::Controller;
-use crate::catalog::{Catalog, Cleanup, Database, DatabaseCommand};
+use crate::catalog::{Catalog, Database, DatabaseCommand};
 use crate::requests::fetch_head_lsn;
 
-/// The failure detector marks an acceptor that does not answer as down within this time.
+/// It keeps these writes out of the failovers themselves.
 const RECORD_DELAY: Duration = Duration::from_secs(3);
 const MAX_CONCURRENT_WRITE_COUNT: usize = 16;
 
 pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
     let controller = &controller;
+    while controller.confirm_leadership().await.is_err() {
+        tokio::time::sleep(super::PROPOSAL_RETRY_DELAY).await;
+    }
+    // The previous leader may have left these unrecorded.
+    let ids = controller.read_catalog(|catalog| {
+        let has_failed_over = |database: &&Database| {
+            database
+                .get_assignment()
+                .is_some_and(|it| it.lost_writer.is_some())
+        };
+        Vec::from_iter(
+            catalog
+                .iter_entries()
+                .filter(has_failed_over)
+                .map(|it| it.id),
+        )
+    });
+    controller.reelected_ids.lock().extend(ids);
     loop {
         let ids = std::mem::take(&mut *controller.reelected_ids.lock());
         tokio::time::sleep(RECORD_DELAY).await;
@@ -49,7 +67,7 @@ impl Controller {
 
     /// Returns `None` if it must be repeated.
     async fn record_term(self: &Arc<Self>, id: DatabaseId) -> Option<()> {
-        if self.read_database(id, needs_term_record) != Ok(true) {
+        if self.read_database(id, |catalog, _| catalog.has_acceptor_records()) != Ok(true) {
             return Some(());
         }
         let store = self.choose_store_endpoint()?;
@@ -62,13 +80,4 @@ impl Controller {
         let request = PageServerRequest::WriteTermRecord((id, LogPosition { term, lsn }));
         self.query_store(&store, request, |_| Some(())).await.ok()
     }
-}
-
-fn needs_term_record(catalog: &Catalog, database: &Database) -> bool {
-    let removed_ids = (database.cleanups.iter()).filter_map(|cleanup| match cleanup {
-        Cleanup::RemoveLog { acceptor, .. } => Some(acceptor),
-        _ => None,
-    });
-    let mut ids = database.iter_acceptors().chain(removed_ids);
-    catalog.has_acceptor_records() && ids.any(|id| !catalog.get_nodes()[id].is_up())
 }

@@ -10,7 +10,7 @@ use tenure_protocol::messages::page_server::StoreStatus;
 use tenure_protocol::{CatalogId, DatabaseId, Lsn, Role};
 
 use super::{Decision, Leader, RequestError, read_database, run_until};
-use crate::catalog::{Catalog, CatalogError, Command, Database, Health, NodeEntry};
+use crate::catalog::{Catalog, CatalogError, Command, Database, NodeEntry};
 use crate::planner::{Call, Reply, check_commit_times, check_store};
 
 const MAX_CHECKED_LOG_COUNT: usize = 32;
@@ -120,14 +120,10 @@ async fn fetch_released_lsns(
     let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
     let mut uploads = Vec::new();
     for (id, result) in ids.into_iter().zip(join_all(fetches).await) {
-        // Only a log whose acceptors are all gone is checked without them.
-        let lsn = result.or_else(|error| {
-            let fallback = read_database(leader, id, |catalog, database| {
-                let is_gone = |id| catalog.get_nodes()[id].health == Health::Expired;
-                let are_all_gone = database.acceptors.iter().all(is_gone);
-                Some(are_all_gone.then(|| database.get_last_sealed_lsn()))
-            });
-            fallback.unwrap_or(Some(Lsn::ZERO)).ok_or(error)
+        // Only a database that was deleted meanwhile needs no answer. Expired acceptors may return.
+        let lsn = result.or_else(|error| match read_database(leader, id, |_, _| Some(())) {
+            Some(()) => Err(error),
+            None => Ok(Lsn::ZERO),
         })?;
         uploads.push((id, lsn));
     }

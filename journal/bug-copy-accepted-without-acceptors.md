@@ -1,0 +1,15 @@
+# A page server accepted an outdated copy while the acceptors were down
+
+**Found by** an independent tester of the restore fixes (a model).
+
+**Symptom.** After a full stop, a page server joined on an outdated copy 35 s before the acceptors started. Commits ended up split between two copies.
+
+**Cause.** The check used the last seal once a database's acceptors had expired, and only they know its trims.
+
+**Fix.** The check waits for one of them.
+
+**Rejected.** Joining, and checking again later: other databases would write to the copy meanwhile.
+
+**Cost.** While all acceptors of one awake database are down, no page server joins. An empty acceptor with one of their ids ends the wait.
+
+**Test.** `page_server_waits_for_expired_acceptors_to_check_its_store` in `tests/recovery`.
