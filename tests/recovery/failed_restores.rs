@@ -83,3 +83,19 @@ async fn corrupt_access_record_damages_only_a_database_that_needs_it() {
     expect_success(&cluster, &["db", "resume", "earlier"]).await;
     earlier.assert_complete(&cluster).await;
 }
+
+#[tokio::test]
+async fn corrupt_access_record_does_not_hide_the_removal_of_a_tombstone() {
+    let cluster = start_cluster(&[]).await;
+    Ledger::create(&cluster, "shop").await;
+    let id = cluster.get_database("shop").await["id"].clone();
+    expect_success(&cluster, &["db", "delete", "shop", "--yes"]).await;
+    create_backup(&cluster).await;
+    wipe_nodes(&cluster, "controller").await;
+    let store_path = get_store_path(&cluster);
+    fs::remove_dir_all(store_path.join("deleted")).unwrap();
+    for entry in fs::read_dir(store_path.join(format!("access/{id}"))).unwrap() {
+        fs::write(entry.unwrap().path(), "corrupt").unwrap();
+    }
+    expect_restore_failure(&cluster, "its tombstone is missing").await;
+}

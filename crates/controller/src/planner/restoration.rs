@@ -125,6 +125,11 @@ pub enum Damage {
     )]
     CorruptAccessRecord(DatabaseId, Revision),
     #[error(
+        "its tombstone is missing, and the record of its deletion in `access/{0}/` is corrupt. To \
+         recover it, remove that record and use a backup from before the deletion"
+    )]
+    CorruptDeletionRecord(DatabaseId),
+    #[error(
         "it has two histories: the acceptors have commits of epoch {log_epoch}, and a cluster that \
          was restored without those wrote its objects in epoch {stored_epoch}. To keep the latter, \
          restore with empty acceptors"
@@ -182,6 +187,13 @@ pub fn plan_restoration(
             None => Ok(()),
         };
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
+            Some(RestoredLog::MarkedDeleted)
+                if entry.is_some_and(|entry| !entry.needs_tombstone())
+                    && !inventory.tombstones.contains(&id)
+                    && inventory.corrupt_access_records.contains_key(&id) =>
+            {
+                Err(Damage::CorruptDeletionRecord(id))
+            }
             Some(log) => Ok(log),
             None => {
                 if let Some(&revision) = inventory.corrupt_access_records.get(&id)
