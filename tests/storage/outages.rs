@@ -323,6 +323,24 @@ async fn a_quiet_commit_is_uploaded_although_the_first_polls_are_lost() {
 
 #[tokio::test]
 async fn a_database_whose_writer_cannot_start_can_be_stopped() {
+    assert_eq!(stop_damaged_database(&["layers"]).await, [200, 200]);
+}
+
+#[tokio::test]
+#[should_panic(expected = "the stop and the suspension timed out")]
+async fn known_issue_database_with_a_damaged_index_can_be_stopped() {
+    let statuses = stop_damaged_database(&["layers", "indexes"]).await;
+    assert_ne!(
+        statuses,
+        [503, 503],
+        "the stop and the suspension timed out"
+    );
+    assert_eq!(statuses, [200, 200]);
+}
+
+/// Damages each object under `directory_names`, fails the writer over, and returns the HTTP statuses
+/// of a stop and a suspension. Asserts that no row is missing once the objects are repaired.
+async fn stop_damaged_database(directory_names: &[&str]) -> [u16; 2] {
     let (cluster, shop, client) = start_shop(&["--no-restart"], json!({})).await;
     let directory = get_object_directory(&cluster, "shop").await;
     for id in PAGE_SERVERS {
@@ -340,10 +358,11 @@ async fn a_database_whose_writer_cannot_start_can_be_stopped() {
     for id in PAGE_SERVERS {
         cluster.kill_node(id).await;
     }
-    let mut layers = Vec::new();
-    for entry in fs::read_dir(directory.join("layers")).unwrap() {
+    let mut objects = Vec::new();
+    let list_entries = |name| fs::read_dir(directory.join(name)).unwrap();
+    for entry in directory_names.iter().flat_map(list_entries) {
         let path = entry.unwrap().path();
-        layers.push((path.clone(), fs::read(&path).unwrap()));
+        objects.push((path.clone(), fs::read(&path).unwrap()));
         fs::write(path, "damaged").unwrap();
     }
     for id in PAGE_SERVERS {
@@ -352,13 +371,22 @@ async fn a_database_whose_writer_cannot_start_can_be_stopped() {
     let node = cluster.get_writer_node("shop").await;
     cluster.kill_node(&node).await;
     cluster.wait_for_node_state(&node, "down").await;
-    let request_stop = async || cluster.post("/v1/databases/shop/stop", json!({})).await;
-    request_stop().await.expect_status(409);
+    let send_request = async |action: &str| {
+        let path = format!("/v1/databases/shop/{action}");
+        cluster.post(&path, json!({})).await
+    };
+    let is_stopped = async || cluster.get_database("shop").await["state"] == "stopped";
+    send_request("stop").await.expect_status(409);
     drop(client);
-    assert_eq!(request_stop().await.expect_status(200)["state"], "stopped");
+    let stop_status = send_request("stop").await.status;
+    assert_eq!(is_stopped().await, stop_status == 200);
+    let suspension_status = send_request("suspend").await.status;
 
-    for (path, contents) in layers {
+    for (path, contents) in objects {
         fs::write(path, contents).unwrap();
     }
+    send_request("resume").await.expect_status(200);
+    wait_until("the database has stopped", is_stopped).await;
     assert_eq!(count_stored_items(&cluster, &shop).await, row_count.get());
+    [stop_status, suspension_status]
 }
