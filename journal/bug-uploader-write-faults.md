@@ -8,8 +8,16 @@
 
 **Fix.** After a write that fails or takes 3 s, the page server writes an empty probe, and reports the store as silent until
 one succeeds. Judging by the uploads themselves was rejected: on a slow link both page servers would lose their uploads in
-turn. So a store that takes empty objects and refuses others still only causes a notice.
+turn.
 
-**Cost.** Up to one probe a second while writes fail or are slow. It needs cluster version 4.
+That first fix missed an S3 server or proxy that refuses by size. So a failed write to S3 is also followed by a probe of its size, of
+which only a failure counts. A directory gets none, since in a full one it would take the space that a collection needs.
 
-**Tests.** `page_server_whose_writes_fail_stops_being_the_uploader` and `page_server_whose_writes_hang_stops_being_the_uploader` in `tests/storage`.
+**Open.** A store that accepts the probes and refuses the uploads, as by their path, still only causes a notice. From one page server,
+that looks like a fault of one database's objects, which would follow the uploads to the other.
+
+**Cost.** Up to one probe a second while writes fail or are slow, with at most 2 MiB/s. It needs cluster version 4.
+
+**Tests.** `page_server_whose_writes_fail_stops_being_the_uploader`, `page_server_whose_writes_hang_stops_being_the_uploader`,
+`page_server_that_can_write_only_empty_objects_stops_being_the_uploader` and
+`known_issue_page_server_that_can_write_only_probes_stops_being_the_uploader` in `tests/storage`.

@@ -13,19 +13,27 @@ use super::*;
 const FORBIDDEN: &[u8] =
     b"HTTP/1.1 403 Forbidden\r\nConnection: close\r\nContent-Length: 0\r\n\r\n";
 
+/// Maps the first bytes of a `PUT` request to the proxy's response, or to `None` to forward it.
+type Refusal = fn(&str) -> Option<&'static [u8]>;
+
 async fn forward_requests(
     mut client: TcpStream,
     server_address: String,
     refuses_writes: Arc<AtomicBool>,
-    refusal: &'static [u8],
+    refusal: Refusal,
 ) -> std::io::Result<()> {
     let mut server = TcpStream::connect(server_address).await?;
     let (mut request, mut response) = (vec![0; 65536], vec![0; 65536]);
-    loop {
+    let error_response = loop {
         tokio::select! {
             length = client.read(&mut request) => match &request[..length?] {
                 [] => return Ok(()),
-                bytes if bytes.starts_with(b"PUT /") && refuses_writes.load(Ordering::SeqCst) => break,
+                bytes if bytes.starts_with(b"PUT /") && refuses_writes.load(Ordering::SeqCst) => {
+                    match refusal(&String::from_utf8_lossy(bytes)) {
+                        Some(error_response) => break error_response,
+                        None => server.write_all(bytes).await?,
+                    }
+                }
                 bytes => server.write_all(bytes).await?,
             },
             length = server.read(&mut response) => match &response[..length?] {
@@ -33,8 +41,8 @@ async fn forward_requests(
                 bytes => client.write_all(bytes).await?,
             },
         }
-    }
-    client.write_all(refusal).await?;
+    };
+    client.write_all(error_response).await?;
     tokio::io::copy(&mut client, &mut tokio::io::sink())
         .await
         .map(drop)
@@ -44,7 +52,7 @@ async fn forward_requests(
 /// flag that makes the proxy answer writes with `refusal`.
 async fn start_proxied_cluster(
     server: &SeaweedServer,
-    refusal: &'static [u8],
+    refusal: Refusal,
 ) -> (TestCluster, String, Arc<AtomicBool>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let proxy_url = format!("http://{}", listener.local_addr().unwrap());
@@ -87,7 +95,8 @@ async fn start_s3_server() -> SeaweedServer {
 #[tokio::test]
 async fn restarted_page_server_joins_while_the_bucket_is_full() {
     let server = start_s3_server().await;
-    let (cluster, proxy_url, refuses_writes) = start_proxied_cluster(&server, FORBIDDEN).await;
+    let (cluster, proxy_url, refuses_writes) =
+        start_proxied_cluster(&server, |_| Some(FORBIDDEN)).await;
     cluster.kill_node("page-server-1").await;
     cluster.wait_for_node_state("page-server-1", "down").await;
     refuses_writes.store(true, Ordering::SeqCst);
@@ -97,15 +106,32 @@ async fn restarted_page_server_joins_while_the_bucket_is_full() {
 
 #[tokio::test]
 async fn page_server_whose_writes_fail_stops_being_the_uploader() {
-    check_uploader_change(FORBIDDEN).await;
+    check_uploader_change(|_| Some(FORBIDDEN)).await;
 }
 
 #[tokio::test]
 async fn page_server_whose_writes_hang_stops_being_the_uploader() {
-    check_uploader_change(b"").await;
+    check_uploader_change(|_| Some(b"")).await;
 }
 
-async fn check_uploader_change(refusal: &'static [u8]) {
+#[tokio::test]
+async fn page_server_that_can_write_only_empty_objects_stops_being_the_uploader() {
+    check_uploader_change(|request| {
+        (!request.contains("content-length: 0\r\n")).then_some(FORBIDDEN)
+    })
+    .await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "is still the uploader")]
+async fn known_issue_page_server_that_can_write_only_probes_stops_being_the_uploader() {
+    // A stall of the S3 server can also move the uploads, so one success proves nothing.
+    for _ in 0..3 {
+        check_uploader_change(|request| (!request.contains("/probe-")).then_some(FORBIDDEN)).await;
+    }
+}
+
+async fn check_uploader_change(refusal: Refusal) {
     let server = start_s3_server().await;
     let (cluster, _, refuses_writes) = start_proxied_cluster(&server, refusal).await;
     let shop = cluster.create_database("shop", json!({})).await;

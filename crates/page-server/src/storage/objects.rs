@@ -246,7 +246,13 @@ impl Storage {
             self.run_with_reserve(size, put).await?;
             self.sync_name(path).await
         };
-        let write = self.write_health.observe_write(write);
+        // In a full directory, a probe would take the space that a collection needs.
+        let probe_size = if self.object_directory.is_some() {
+            0
+        } else {
+            size
+        };
+        let write = self.write_health.observe_write(probe_size, write);
         self.upload_window.run_write(size, write).await?;
         self.check_root().await
     }

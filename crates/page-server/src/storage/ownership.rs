@@ -248,6 +248,6 @@ fn get_claim_path(epoch: Epoch) -> Path {
     format!("{CLAIM_PREFIX}/{epoch}").into()
 }
 
-fn get_probe_path(nonce: u64) -> Path {
+pub(super) fn get_probe_path(nonce: u64) -> Path {
     format!("probe-{nonce:016x}").into()
 }
