@@ -18,5 +18,4 @@ These were only read:
 | --- | --- |
 | One stale catalog read | It fits a [forwarded call that ran after its 503](bug-late-admin-call.md). The run did not record enough to confirm that |
 | A paged listing; writes that are reported as failed | [Both](bug-paged-index-listing.md) were [fixed](bug-misreported-index-writes.md) |
-| One gateway's cut link fails over a pinned writer | [By design](../docs/failures.md#links). A pin postpones handoffs, not failovers, and that gateway's clients would otherwise have no database. A session that loses state gets `57P02` |
 | A link passes pings but lacks bandwidth | No writer moves, which is a [documented limit](../docs/failures.md#limits). Replies still wait for a majority, so it costs only time |

@@ -226,6 +226,39 @@ async fn sessions_of_a_lost_gateway_stop_counting_and_only_a_paused_one_keeps_it
     }
 }
 
+#[tokio::test]
+async fn pinned_session_keeps_its_state_when_another_gateway_is_cut_off() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let quiet = QuietDatabase::create(&cluster, "quiet").await;
+    let pinned = quiet.connect().await;
+    let script = "CREATE TEMP TABLE scratch (n INTEGER); INSERT INTO scratch VALUES (7)";
+    pinned.batch_execute(script).await.unwrap();
+    let other = cluster.try_connect(&quiet.database, 1).await.unwrap();
+    let cut_off = cluster.try_connect(&quiet.database, 1).await.unwrap();
+    cut_off.batch_execute(script).await.unwrap();
+    let count_items = async || query_integer(&other, "SELECT count(*) FROM items").await;
+    let item_count = count_items().await.unwrap();
+    let old_node = cluster.get_writer_node("quiet").await;
+    proxies.impair_links(&["gateway-2"], &[&old_node], Cut);
+    let result = count_items().await;
+    assert!(
+        result.is_ok() || matches!(get_sqlstate(&result), Some("40001" | "08007")),
+        "{result:?}"
+    );
+    assert_eq!(count_items().await.unwrap(), item_count);
+    assert_eq!(
+        query_integer(&pinned, "SELECT n FROM scratch")
+            .await
+            .unwrap(),
+        7
+    );
+    let result = query_integer(&cut_off, "SELECT n FROM scratch").await;
+    assert!(
+        matches!(result, Ok(7)) || cut_off.is_closed() || get_sqlstate(&result) == Some("57P02"),
+        "{result:?}"
+    );
+}
+
 /// A request that waits for a lock is not stuck behind the cut, whose gateway has no session here.
 #[tokio::test]
 async fn pinned_writer_stays_when_only_an_unused_gateway_is_cut_off() {

@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tenure_protocol::Revision;
 use tenure_protocol::messages::compute_control::{ComputeResponse, WriterCommand, WriterStart};
 use tenure_protocol::messages::controller::WriterRequest;
+use tenure_protocol::{Revision, SessionStatePolicy};
 
 use super::pass::{Pass, Timer};
 use crate::catalog::{
@@ -123,13 +123,19 @@ impl Pass<'_> {
     fn plan_evacuation(&mut self, assignment: &Assignment) {
         let node = &self.nodes[&assignment.writer.location.node.id];
         let has_link_fault = self.has_better_node(&assignment.writer, Connectivity::is_better_than);
+        let is_failover_pending = self.is_failover_pending(&assignment.writer);
+        let policy = match is_failover_pending {
+            true => Some(SessionStatePolicy::Migrate),
+            false => node.drain_policy,
+        };
         if let Some(active) = self.database.get_active_handoff() {
             let has_moved = active.from_node.as_ref() != Some(node.get_id());
             let is_obsolete = match active.request.requester {
+                _ if is_failover_pending => active.request.policy != policy && !has_moved,
                 HandoffRequester::Operator => false,
                 HandoffRequester::Autoscaler => node.is_draining,
                 HandoffRequester::Drain => {
-                    (!node.is_draining || active.request.policy != node.drain_policy) && !has_moved
+                    (!node.is_draining || active.request.policy != policy) && !has_moved
                 }
                 HandoffRequester::LinkFault => !has_link_fault && !has_moved,
             };
@@ -147,7 +153,7 @@ impl Pass<'_> {
         if let Some(last) = self.database.handoffs.last()
             && last.request.requester == requester
             && last.state != HandoffState::Completed
-            && last.request.policy == node.drain_policy
+            && last.request.policy == policy
             && !self.has_elapsed(Timer::EvacuationBackoff(last.id), EVACUATION_BACKOFF)
         {
             return;
@@ -156,7 +162,7 @@ impl Pass<'_> {
             requester,
             size: None,
             node: None,
-            policy: node.drain_policy,
+            policy,
         }));
     }
 }

@@ -1,7 +1,8 @@
 //! Moves a writer off a node whose links are worse than another node's.
 //!
 //! A handoff costs clients no error, so it is always tried. A failover follows only if a link is cut
-//! and work is stuck behind it.
+//! and work is stuck behind it. It would lose the state of the sessions that the writer still serves,
+//! so a handoff that migrates their state precedes it.
 
 use std::time::Duration;
 
@@ -10,8 +11,11 @@ use tenure_protocol::Role;
 use super::pass::{Pass, Timer};
 use crate::catalog::{Assignment, Connectivity, DatabaseCommand, Instance, LinkFault, NodeEntry};
 
+const CUT: Option<LinkFault> = Some(LinkFault::Cut);
 /// How long a handoff may take before a writer that is cut off is replaced.
 const HANDOFF_TIMEOUT: Duration = Duration::from_millis(700);
+/// How long a handoff that migrates session state may delay that replacement further.
+const MIGRATION_TIMEOUT: Duration = Duration::from_secs(5);
 /// A gateway whose request is stuck asks for the route more often than this at first.
 pub(super) const SUSPICION_LIFETIME: Duration = Duration::from_millis(600);
 
@@ -46,13 +50,38 @@ impl Pass<'_> {
         let writer = &assignment.writer;
         let has_fewer_cuts =
             |other: Connectivity, current: Connectivity| other.count_cuts() < current.count_cuts();
-        if self.has_better_node(writer, has_fewer_cuts) && self.is_stuck(assignment) {
+        if !self.has_better_node(writer, has_fewer_cuts) {
+            return;
+        }
+        let is_stuck = self.is_stuck(assignment);
+        let timer = Timer::StateMigration(writer.location.id);
+        // Suspicions are intermittent, so the timer continues without one.
+        let has_started = self.previous_timers.iter().any(|(key, _)| *key == timer);
+        let is_migrating = (is_stuck || has_started)
+            && self.can_serve_any_gateway(assignment)
+            && !self.has_elapsed(timer, MIGRATION_TIMEOUT);
+        if is_stuck && !is_migrating {
             self.propose_command(DatabaseCommand::MarkLost(writer.location.id));
         }
     }
 
+    /// Returns whether `writer` will fail over unless a handoff moves it first.
+    pub(super) fn is_failover_pending(&self, writer: &Instance) -> bool {
+        let timer = Timer::StateMigration(writer.location.id);
+        self.planner.timers.iter().any(|(key, _)| *key == timer)
+    }
+
+    fn can_serve_any_gateway(&self, assignment: &Assignment) -> bool {
+        let node = &self.nodes[&assignment.writer.location.node.id];
+        let connectivity = self.get_connectivity(&assignment.writer);
+        let mut gateways = self.nodes.iter_role(Role::Gateway);
+        assignment.stop.is_none()
+            && connectivity.gateways == CUT
+            && connectivity.count_cuts() == 1
+            && gateways.any(|it| it.is_up() && node.get_link_fault(it.get_id()) != CUT)
+    }
+
     fn is_stuck(&mut self, assignment: &Assignment) -> bool {
-        const CUT: Option<LinkFault> = Some(LinkFault::Cut);
         let location = &assignment.writer.location;
         let connectivity = self.get_connectivity(&assignment.writer);
         let is_request_stuck = !self.planner.suspicions.is_empty();

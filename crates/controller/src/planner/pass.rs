@@ -16,6 +16,7 @@ pub(super) enum Timer {
     FailoverBackoff(WriterId),
     EvacuationBackoff(HandoffId),
     CutOff(WriterId),
+    StateMigration(WriterId),
     GatewayPoll(Revision),
     WakeDuringFlush(Revision),
     Retirement(WriterId),
