@@ -9,6 +9,13 @@ version that it does not support, and in three runs it was `down` without a noti
 
 **Fix.** On the leader, an upgrade waits for the replacements in progress, each of which ends once the catalog has its build.
 
-**Limit.** A replacement outlives its call if the leader changes or the client disconnects. Replace such a gateway again.
+That first fix missed a replacement that outlives its call, because the leader changes or the client disconnects. So a gateway that is
+being replaced now reports no version above the cluster's, and an upgrade first waits until the catalog has what each gateway reports.
 
-**Test.** `a_gateways_rollback_and_an_upgrade_do_not_both_succeed` in `tests/recovery`.
+**Cost.** An upgrade gets 409 during such a replacement, and 503 if a gateway that is `up` does not answer for 5 s.
+
+**Limit.** Raft still does not order the two. A replacement's request would have to arrive after the upgrade's probe, and its new process
+start before the gateway learns the new version. That was not reproduced.
+
+**Tests.** `a_gateways_rollback_and_an_upgrade_do_not_both_succeed`, `upgrade_sees_a_gateways_rollback_whose_client_has_disconnected` and
+`upgrade_is_refused_until_the_build_of_a_gateways_successor_is_known` in `tests/recovery`.

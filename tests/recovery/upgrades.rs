@@ -9,12 +9,14 @@ use std::pin::pin;
 use futures::StreamExt;
 use serde_json::Value;
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
+use tokio::io::AsyncWriteExt;
+use tokio::net::unix::pipe;
 use tokio_postgres::NoTls;
 
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::support::{
-    TestCluster, get_sqlstate, is_process_alive, stop_error_free_load, wait_until,
+    TestCluster, get_sqlstate, is_process_alive, stop_error_free_load, wait_for_value, wait_until,
 };
 
 /// A build's name, oldest version and newest version.
@@ -263,13 +265,76 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     wait_for_build(cluster, "gateway-1", NEW_BUILD).await;
 }
 
+/// Returns a cluster of version 2 whose nodes run `NEW_BUILD`, with `OLD_BUILD` installed.
+async fn prepare_rollback() -> TestCluster {
+    let cluster = start_old_cluster(&["--compute", "small=2"]).await;
+    for node in &cluster.manifest.nodes {
+        switch_build(&cluster, &node.id, NEW_BUILD).await;
+    }
+    install_build(&cluster, OLD_BUILD);
+    cluster
+}
+
+/// Requests the replacement of `gateway-1`, and disconnects once `trigger` completes.
+async fn abandon_replacement<T>(cluster: &TestCluster, trigger: impl Future<Output = T>) -> T {
+    // A follower's forwarded call would continue after the disconnection.
+    let leader_index = list_controllers_by_role(cluster).await[2];
+    let path = "/v1/nodes/gateway-1/replace";
+    let mut trigger = pin!(trigger);
+    tokio::select! {
+        output = &mut trigger => output,
+        response = cluster.call_controller(leader_index, reqwest::Method::POST, path, None) => {
+            response.unwrap().expect_status(200);
+            trigger.await
+        }
+    }
+}
+
+#[tokio::test]
+async fn upgrade_sees_a_gateways_rollback_whose_client_has_disconnected() {
+    let cluster = &prepare_rollback().await;
+    let count_successors = || {
+        cluster
+            .read_log("gateway-1")
+            .matches("a new process accepts")
+            .count()
+    };
+    let previous_count = count_successors();
+    abandon_replacement(cluster, async {
+        // The leader's next probe finds the new build within 100 ms.
+        while count_successors() == previous_count {
+            tokio::time::sleep(std::time::Duration::from_millis(1)).await;
+        }
+    })
+    .await;
+    let upgrade = cluster.post("/v1/cluster/upgrade", serde_json::json!({}));
+    upgrade.await.expect_status(409);
+}
+
+#[tokio::test]
+async fn upgrade_is_refused_until_the_build_of_a_gateways_successor_is_known() {
+    let cluster = &prepare_rollback().await;
+    // The successor blocks while it reads its build from a FIFO.
+    let path = cluster.get_data_path().join("build");
+    std::fs::remove_file(&path).unwrap();
+    let status = std::process::Command::new("mkfifo").arg(&path).status();
+    assert!(status.unwrap().success());
+    let open_fifo = async || pipe::OpenOptions::new().open_sender(&path).ok();
+    let trigger = wait_for_value("the successor opens the FIFO", open_fifo);
+    let mut fifo = abandon_replacement(cluster, trigger).await;
+    let request_upgrade = || cluster.post("/v1/cluster/upgrade", serde_json::json!({}));
+    request_upgrade().await.expect_status(409);
+
+    // This build lacks version 2, so the replacement fails.
+    fifo.write_all(b"future 3 3").await.unwrap();
+    drop(fifo);
+    wait_for_log(cluster, "gateway-1", "the replacement failed").await;
+    request_upgrade().await.expect_status(200);
+}
+
 #[tokio::test]
 async fn a_gateways_rollback_and_an_upgrade_do_not_both_succeed() {
-    let cluster = &start_old_cluster(&["--compute", "small=2"]).await;
-    for node in &cluster.manifest.nodes {
-        switch_build(cluster, &node.id, NEW_BUILD).await;
-    }
-    install_build(cluster, OLD_BUILD);
+    let cluster = &prepare_rollback().await;
     let send_request = |path| cluster.post(path, serde_json::json!({}));
     let (rollback, upgrade) = tokio::join!(
         send_request("/v1/nodes/gateway-1/replace"),

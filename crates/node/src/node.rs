@@ -65,6 +65,8 @@ struct Shared {
     has_served_database: AtomicBool,
     /// The build of a replaced process that still serves sessions, if it is older than this one.
     predecessor_build: Mutex<Option<Build>>,
+    /// Set while a process of an unknown build may take over from this one.
+    is_being_replaced: AtomicBool,
     load_source: OnceLock<Arc<dyn LoadSource>>,
     recorder: Option<PrometheusHandle>,
 }
@@ -136,6 +138,7 @@ impl Node {
             is_probed_by_own_cluster: AtomicBool::new(false),
             has_served_database: AtomicBool::new(false),
             predecessor_build: Mutex::default(),
+            is_being_replaced: AtomicBool::new(false),
             load_source: OnceLock::new(),
             recorder: recorder.transpose()?,
         });
@@ -189,6 +192,21 @@ impl Node {
     /// The replaced process has no session left, so its build no longer limits the cluster version.
     pub fn clear_predecessor_build(&self) {
         *self.shared.predecessor_build.lock() = None;
+    }
+
+    /// While it is set, probes report no version above the cluster's, since the successor may be a
+    /// rollback.
+    pub fn set_being_replaced(&self, is_being_replaced: bool) {
+        (self.shared.is_being_replaced).store(is_being_replaced, Ordering::SeqCst);
+    }
+
+    fn get_reported_build(&self) -> Build {
+        let mut build = self.get_oldest_build();
+        if self.shared.is_being_replaced.load(Ordering::SeqCst) {
+            let (versions, version) = (build.versions, self.shared.secret.get_cluster_version());
+            build.versions.newest = version.clamp(versions.oldest, versions.newest);
+        }
+        build
     }
 
     fn get_oldest_build(&self) -> Build {
@@ -344,7 +362,7 @@ impl Node {
             notices: self.shared.operator_channel.list_notices(),
             abnormal_links: self.list_abnormal_links(),
             scheduling_delay: self.get_links().get_scheduling_delay(),
-            build: self.get_oldest_build(),
+            build: self.get_reported_build(),
         }
     }
 

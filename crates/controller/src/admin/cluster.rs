@@ -7,6 +7,7 @@ use axum::extract::State;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{ClusterVersion, Role, SessionStatePolicy};
 
+use super::nodes::wait_for_gateway_builds;
 use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Catalog, CatalogError, Command};
 use crate::driver::Controller;
@@ -54,6 +55,7 @@ pub(super) async fn upgrade_cluster(
 ) -> ApiResult<Json<ClusterView>> {
     let _guard = controller.build_lock.write().await;
     controller.confirm_leadership().await?;
+    wait_for_gateway_builds(&controller).await?;
     let newest = controller.read_catalog(|catalog| iter_newest_versions(catalog).max());
     let version = body.version.or(newest);
     let version = version.ok_or_else(|| ApiError::unavailable("no node has registered"))?;

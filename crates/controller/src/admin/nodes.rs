@@ -140,7 +140,19 @@ pub(super) async fn replace_process(
     ))
 }
 
-/// Returns once the catalog has the build that `node` runs, so that an upgrade may follow at once.
+/// A replacement can outlive its call, so only a gateway itself knows of one.
+pub(super) async fn wait_for_gateway_builds(controller: &Controller) -> ApiResult<()> {
+    let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
+    let waits = nodes.iter_role(Role::Gateway).map(async |node| {
+        let wait = wait_for_recorded_build(controller, node);
+        timeout(BUILD_RECORD_TIMEOUT, wait).await.map_err(|_| {
+            ApiError::unavailable(format!("{} has not confirmed its build", node.get_id()))
+        })
+    });
+    join_all(waits).await.into_iter().collect()
+}
+
+/// Returns once the catalog has the build that `node` runs, or `node` is down or removed.
 async fn wait_for_recorded_build(controller: &Controller, node: &NodeEntry) {
     let (peer, probe) = (node.get_peer(), Probe::default());
     loop {
@@ -149,9 +161,10 @@ async fn wait_for_recorded_build(controller: &Controller, node: &NodeEntry) {
             .probes
             .call(&peer, &probe, STATUS_TIMEOUT)
             .await;
-        let recorded = controller
-            .read_catalog(|catalog| catalog.get_nodes()[&peer.id].registration.build.clone());
-        if response.is_ok_and(|response| response.build == recorded) {
+        let Ok(entry) = find_node(controller, &peer.id) else {
+            return;
+        };
+        if response.map_or(!entry.is_up(), |it| it.build == entry.registration.build) {
             return;
         }
         sleep(PROBE_INTERVAL).await;

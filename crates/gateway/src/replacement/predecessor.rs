@@ -40,6 +40,7 @@ pub(crate) async fn serve_replacements(
     loop {
         let result_sender = requests.recv().await;
         generation += 1;
+        process.node.set_being_replaced(true);
         let mut attempt = Attempt {
             process,
             generation,
@@ -57,6 +58,7 @@ pub(crate) async fn serve_replacements(
         let Outcome::Failed(reason) = outcome else {
             return Ok(());
         };
+        process.node.set_being_replaced(false);
         tracing::error!("the replacement failed, and this process serves on: {reason}");
         if let Some(sender) = attempt.result_sender {
             report_failure(sender, reason);
