@@ -13,7 +13,9 @@
   client that never reaches the changed row. Keeping the query open would fix its formats before the first fetch chooses them.
 - **Cost:** Two more steps for each `DECLARE`. If others have committed, the first write replays the transaction, and each replay
   runs the whole query of each open cursor once more. Some serializable transactions that used to commit must now retry.
-  A cursor takes its locks at `DECLARE`, where PostgreSQL takes them as it fetches.
+  A cursor takes its locks at `DECLARE`, where PostgreSQL takes them as it fetches. Waiting for them there blocked a program that declares a
+  cursor and then ends the holder's transaction, so a `DECLARE` on locked rows now leaves them to its first fetch (`tests/drivers/locking_cursors.rs`).
+  That fetch sees later inserts. Failing it would give `40001` to a transaction that starts with a locking clause.
 - **Test:** `cursor_sees_no_commit_after_its_declaration` and the tests after it in `crates/engine/tests/engine/private_pages.rs`.
   `write_or_lock_does_not_show_a_cursor_later_commits` and `skip_locked_cursor_sees_no_insert_after_its_declaration` in
   `tests/drivers/cursors.rs`.

@@ -5,7 +5,7 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 use crate::start_shop;
 
 /// Runs each statement, and compares its values or its SQLSTATE with PostgreSQL's.
-async fn assert_outcomes(client: &Client, script: &[(&str, &str)]) {
+pub async fn assert_outcomes(client: &Client, script: &[(&str, &str)]) {
     for (index, (sql, expected)) in script.iter().enumerate() {
         let get_value = |message: SimpleQueryMessage| match message {
             SimpleQueryMessage::Row(row) => row.get(0).map(str::to_owned),

@@ -7,6 +7,7 @@ mod cancels;
 mod copy;
 mod cursors;
 mod errors;
+mod locking_cursors;
 mod migrations;
 mod outcomes;
 mod partial_results;

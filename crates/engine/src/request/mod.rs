@@ -136,6 +136,8 @@ struct RunningRequest<'a> {
     early_lock: EarlyLock,
     /// The snapshot is moving for a predicted lock, which must not change a cursor or hash a large one.
     is_predicting: bool,
+    /// A cursor's declaration is being admitted, whose locking clauses do not wait.
+    is_declaring: bool,
     /// The rows that the last statement or fetch has added to the outputs.
     output_row_count: u64,
     /// Present once the current step has waited for a lock.
@@ -193,6 +195,7 @@ impl<'a> RunningRequest<'a> {
             prepared_plan: None,
             early_lock: EarlyLock::default(),
             is_predicting: false,
+            is_declaring: false,
             output_row_count: 0,
             ticket,
             suspended_wait_time: wait_time.unwrap_or_default(),

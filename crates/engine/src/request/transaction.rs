@@ -160,8 +160,19 @@ impl RunningRequest<'_> {
                 });
         }
         loop {
-            (self.admit_step(step, lookahead, &mut admission).await)
-                .inspect_err(|_| self.release_clause_locks(&admission))?;
+            self.is_declaring = admission.is_declaration;
+            let result = self.admit_step(step, lookahead, &mut admission).await;
+            self.is_declaring = false;
+            match result.inspect_err(|_| self.release_clause_locks(&admission)) {
+                // The first fetch waits for the lock instead.
+                Err(error)
+                    if admission.is_declaration && error.state == SqlState::LOCK_NOT_AVAILABLE =>
+                {
+                    self.outputs.push(Output::Done { row_count: 0 });
+                    return Ok(());
+                }
+                result => result?,
+            }
             if (self.prepared_plan.as_ref())
                 .is_some_and(|it| it.translation.advisory_call.is_some())
             {

@@ -22,6 +22,9 @@ impl RunningRequest<'_> {
         let locks = self.shared.get_locks();
         if locks.try_acquire(self.id, request) {
             return Ok(false);
+        } else if self.is_declaring && request.purpose == LockPurpose::LockingClause {
+            let message = "the cursor's rows are locked";
+            return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
         }
         self.session.release_connection(self.shared);
         let acquisition = Box::pin(locks.wait_for_lock(self.id, request, self.get_ticket()));

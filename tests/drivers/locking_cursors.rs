@@ -1,0 +1,52 @@
+//! A cursor whose rows another session has locked waits at its first fetch, as in PostgreSQL.
+
+use tokio_postgres::Client;
+
+use crate::cursors::assert_outcomes;
+use crate::start_shop;
+use crate::support::TestCluster;
+
+/// Returns the session of the cursor `c`, and the one that holds its only row.
+async fn declare_on_locked_row(clause: &str) -> (TestCluster, Client, Client) {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let holder = cluster.connect(&database).await;
+    let script = [
+        ("INSERT INTO items (n) VALUES (1)", ""),
+        ("BEGIN; SELECT n FROM items FOR UPDATE", "1"),
+    ];
+    assert_outcomes(&holder, &script).await;
+    let declaration = format!("BEGIN; DECLARE c CURSOR FOR SELECT n FROM items {clause}");
+    assert_outcomes(
+        &client,
+        &[("SET statement_timeout = '20s'", ""), (&declaration, "")],
+    )
+    .await;
+    (cluster, client, holder)
+}
+
+#[tokio::test]
+async fn declaration_waits_for_no_row_lock() {
+    let (_cluster, client, holder) = declare_on_locked_row("FOR UPDATE").await;
+    assert_outcomes(&holder, &[("UPDATE items SET n = 2; COMMIT", "")]).await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "2")]).await;
+    assert_outcomes(
+        &holder,
+        &[("SELECT n FROM items FOR UPDATE NOWAIT", "55P03")],
+    )
+    .await;
+}
+
+#[tokio::test]
+async fn nowait_fails_the_first_fetch() {
+    let (_cluster, client, _holder) = declare_on_locked_row("FOR UPDATE NOWAIT").await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "55P03")]).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "statement 0: FETCH ALL FROM c")]
+async fn known_issue_cursor_on_locked_rows_sees_no_later_insert() {
+    let (_cluster, client, holder) = declare_on_locked_row("FOR UPDATE").await;
+    assert_outcomes(&holder, &[("INSERT INTO items (n) VALUES (2); COMMIT", "")]).await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
+}
