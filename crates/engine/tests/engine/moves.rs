@@ -335,6 +335,42 @@ async fn suspended_request_resumes_at_the_step_that_waited() {
     }
 }
 
+/// Hands off while two sessions wait for `holder` in `sql`.
+async fn hand_off_waiters(fixture: &Fixture, [holder, first, second]: [&mut Client; 3], sql: &str) {
+    {
+        let mut requests = [
+            Box::pin(first.send_sql(sql)),
+            Box::pin(second.send_sql(sql)),
+        ];
+        for request in &mut requests {
+            assert_blocked(request.as_mut()).await;
+        }
+        fixture.database.try_freeze().unwrap();
+        futures::future::join_all(requests).await;
+    }
+    hand_off(fixture, [&mut *holder, first, second]);
+    holder.query(SELECT_FIRST).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the later waiter got the lock first")]
+async fn known_issue_waiter_keeps_its_turn_until_it_resumes() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut first, mut second] = fixture.connect();
+    let sql = format!("{INCREMENT} RETURNING value");
+    holder.query(LOCK_FIRST).await;
+    hand_off_waiters(&fixture, [&mut holder, &mut first, &mut second], &sql).await;
+    let resume_after_release = async {
+        holder.query("ROLLBACK").await;
+        tokio::time::sleep(Duration::from_millis(10)).await;
+        first.query(&sql).await
+    };
+    let mut second_result = pin!(second.query(&sql));
+    assert_blocked(second_result.as_mut()).await;
+    let (_, first_result) = tokio::join!(second_result, resume_after_release);
+    assert_eq!(first_result, ["11"], "the later waiter got the lock first");
+}
+
 #[tokio::test]
 async fn waiters_keep_their_order_whichever_resumes_first() {
     for holder_sql in [LOCK_FIRST, "BEGIN IMMEDIATE"] {
@@ -342,19 +378,7 @@ async fn waiters_keep_their_order_whichever_resumes_first() {
         let [mut holder, mut first, mut second] = fixture.connect();
         let sql = format!("{INCREMENT} RETURNING value");
         holder.query(holder_sql).await;
-        {
-            let mut requests = [
-                Box::pin(first.send_sql(&sql)),
-                Box::pin(second.send_sql(&sql)),
-            ];
-            for request in &mut requests {
-                assert_blocked(request.as_mut()).await;
-            }
-            fixture.database.try_freeze().unwrap();
-            futures::future::join_all(requests).await;
-        }
-        hand_off(&fixture, [&mut holder, &mut first, &mut second]);
-        holder.query(SELECT_FIRST).await;
+        hand_off_waiters(&fixture, [&mut holder, &mut first, &mut second], &sql).await;
         let resume = async |client: &mut Client| (client.id, client.query(&sql).await.concat());
         let expected = [(first.id, "11".to_owned()), (second.id, "12".to_owned())];
         let requests = FuturesUnordered::from_iter([resume(&mut second), resume(&mut first)]);
