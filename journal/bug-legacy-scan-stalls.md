@@ -10,6 +10,6 @@
 sends it (cluster version 4). Temp DDL does not bypass it. A stamped database converts no column.
 
 **Left.** Results are not stored, so a wake or failover scans again. A column of a `WITHOUT ROWID` table that leads no index has one part.
-If the last row in another form gets a lower rowid between two attempts of an interrupted scan, the scan misses it.
+If the last row in another form gets a lower rowid between two attempts of an interrupted scan, the scan [misses it](bug-scan-misses-moved-row.md).
 
 **Tests.** `legacy_scans.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.

@@ -231,12 +231,7 @@ pub(crate) fn translate_data_statement(
             })?);
     }
     let statement = resolver.resolve_statement(&parse_data_statement(sql)?)?;
-    if resolver
-        .sources
-        .iter()
-        .any(|it| it.relation.name == "pg_settings")
-        && schema.find_relation(None, "pg_settings")?.is_none()
-    {
+    if resolver.reads_settings {
         check_settings_query(sql)?;
     }
     let sql = resolver.generate_sql(|generator| generator.render_statement(&statement))?;

@@ -120,7 +120,9 @@ fn format_constant(source: &str, column_type: Type) -> Option<String> {
     let tokens = Vec::from_iter(Lexer::new(source).filter(|token| !token.is_any(&["(", ")"])));
     let has_column_type = |cast: &Token<'_>| {
         let mut cursor = Cursor::new(&source[cast.start..]);
-        cursor.accept("::")
+        // A modifier can change the value.
+        !source[cast.start..].contains('(')
+            && cursor.accept("::")
             && cursor
                 .take_type()
                 .is_ok_and(|it| it == column_type.get_oid())

@@ -135,6 +135,7 @@ impl Resolver<'_> {
         };
         if let Some(found) = catalog_relation {
             self.charge_work(found.sql.len())?;
+            self.reads_settings |= found.relation.name == "pg_settings";
             return self.add_relation_item(
                 found.relation,
                 Origin::Catalog(found.sql.into()),

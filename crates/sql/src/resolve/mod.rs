@@ -95,6 +95,8 @@ pub(crate) struct Resolver<'a> {
     pub foldable_branch_types: Option<HashSet<Type>>,
     /// The stored relations that were read so far, once for each use.
     pub read_relations: Vec<Arc<Relation>>,
+    /// The catalog's `pg_settings` was read.
+    pub reads_settings: bool,
     pub sources: Vec<Source>,
     /// The qualifiers of `sources`, in lower case.
     qualifiers: HashSet<String>,
@@ -123,6 +125,7 @@ impl<'a> Resolver<'a> {
             allows_advisory_call: false,
             foldable_branch_types: None,
             read_relations: Vec::new(),
+            reads_settings: false,
             sources: Vec::new(),
             qualifiers: HashSet::new(),
             scopes: vec![Scope::default()],

@@ -15,6 +15,7 @@ use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
 use crate::lexer::{Kind, Lexer, Token};
 use crate::quoting::{quote_name, unquote_text};
+use crate::types::Type;
 
 #[derive(Default)]
 pub(super) struct OutdatedCache {
@@ -81,10 +82,11 @@ impl Schema<'_> {
                     && (after.starts_with(' ') || before.ends_with(' ') && !before.ends_with(", "))
             };
             let is_compared = table.translated_expressions.iter().any(|sql| {
-                !sql.contains(&format!("typeof({name})"))
-                    && sql
-                        .match_indices(&name)
-                        .any(|(offset, _)| is_operand(sql, offset))
+                column.data_type == Type::Bool && *sql == name
+                    || !sql.contains(&format!("typeof({name})"))
+                        && sql
+                            .match_indices(&name)
+                            .any(|(offset, _)| is_operand(sql, offset))
             });
             if is_compared && self.find_forms(origin)? != Forms::Stored {
                 return Err(create_unsupported_error(
@@ -178,6 +180,16 @@ impl Schema<'_> {
                     }
                 }
                 _ => {}
+            }
+        }
+        // A condition needs no operator.
+        for [keyword, _, dot, name] in tokens.array_windows() {
+            let is_null_test = object.sql[name.get_end_offset()..].starts_with(" IS ");
+            if keyword.is_any(&["WHERE", "ON", "HAVING", "CASE", "WHEN", "AND"])
+                && dot.text == "."
+                && !is_null_test
+            {
+                names.insert(unquote_text(name.text));
             }
         }
         for name in names {

@@ -498,3 +498,42 @@ fn a_conflict_target_finds_an_index_that_another_release_translated() {
         ],
     );
 }
+
+#[test]
+fn a_temp_table_hides_a_sequence_from_a_rename() {
+    check_steps(
+        "",
+        &[(
+            "CREATE TABLE s (id serial PRIMARY KEY); CREATE TEMP TABLE s_id_seq (a int);
+        ALTER TABLE s_id_seq RENAME TO y; SELECT count(a) FROM y",
+            "0",
+        )],
+    );
+}
+
+#[test]
+fn the_catalog_keeps_the_modifier_of_a_cast_in_a_default() {
+    check_steps(
+        "",
+        &[(
+            "CREATE TABLE d (x numeric DEFAULT '1.26'::numeric(3,1));
+        SELECT column_default FROM information_schema.columns WHERE table_name = 'd'",
+            "'1.26'::numeric(3,1)",
+        )],
+    );
+}
+
+#[test]
+fn a_subquery_can_be_named_pg_settings() {
+    check_steps(
+        "",
+        &[
+            (
+                "WITH pg_settings AS (SELECT 7 AS a) SELECT a FROM pg_settings",
+                "7",
+            ),
+            ("SELECT a FROM (SELECT 7 AS a) pg_settings", "7"),
+            ("SELECT name FROM pg_settings s", "0A000"),
+        ],
+    );
+}

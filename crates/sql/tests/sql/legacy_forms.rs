@@ -144,9 +144,20 @@ fn a_translation_finds_the_forms_that_a_trigger_writes_later() {
         "INSERT INTO t (id) VALUES (1); UPDATE t SET (id, at) = (2, new.at || '.0')",
         "INSERT INTO t (at) VALUES (new.at), (new.at) ON CONFLICT DO UPDATE SET at = coalesce(NULL, date(at))",
         "UPDATE e SET at = date(at); INSERT INTO t SELECT * FROM e",
+        "INSERT INTO v VALUES (1, date(new.at))",
+        "INSERT INTO t (id) VALUES (1); UPDATE v SET at = date(new.at)",
+        "INSERT INTO t (id) VALUES (1); UPDATE t SET (at, id) = (date(new.at), new.id > 0)",
+        "INSERT INTO t (id) VALUES (1); UPDATE t SET (id, at) = (new.id > 0, date(new.at))",
+        "INSERT INTO t (at) VALUES ((SELECT date(new.at) ORDER BY 1 = 1))",
+        "INSERT INTO t (at) VALUES (datetime(new.at, 'sub' || 'sec'))",
+        "INSERT INTO t (at) SELECT at FROM notes JOIN notes n ON (1), (SELECT note AS at FROM notes)",
+        "INSERT INTO t (at) SELECT excluded.at FROM (SELECT note AS at FROM notes) excluded",
     ] {
         let database = create_legacy_database(&format!(
-            "{TABLES}; CREATE TRIGGER \"g\" AFTER INSERT ON \"e\" BEGIN\n  {statement};\nEND"
+            "{TABLES}; CREATE VIEW v AS SELECT id, at FROM t;
+             CREATE TRIGGER i INSTEAD OF INSERT ON v BEGIN INSERT INTO t (at) VALUES (new.at); END;
+             CREATE TRIGGER u INSTEAD OF UPDATE ON v BEGIN UPDATE t SET at = new.at; END;
+             CREATE TRIGGER \"g\" AFTER INSERT ON \"e\" BEGIN\n  {statement};\nEND"
         ));
         let translation = database
             .translate("SELECT count(*) FROM t WHERE at = '2024-05-06'", &[])
@@ -167,7 +178,9 @@ fn triggers_and_views_that_keep_the_stored_form_keep_the_index() {
     let database = create_legacy_database(&format!(
         "{TABLES}; CREATE VIEW v AS SELECT * FROM t; CREATE VIEW w AS SELECT t.at AS at, e.id FROM t LEFT JOIN e USING (id);
          CREATE TRIGGER g AFTER UPDATE OF id ON e BEGIN UPDATE t SET at = CURRENT_TIMESTAMP, id = 1 WHERE id = new.id;
-         INSERT INTO t VALUES (1, new.at), (2, coalesce(old.at, datetime('now'))); INSERT INTO t SELECT * FROM e WHERE id = 1; END"
+         INSERT INTO t VALUES (1, new.at), (2, coalesce(old.at, datetime('now'))); INSERT INTO t SELECT * FROM e WHERE id = 1;
+         INSERT INTO t VALUES (1, new.at) ON CONFLICT (at) DO UPDATE SET at = excluded.at;
+         INSERT INTO t (at, id) SELECT x.at, (SELECT count(*) FROM e) FROM e x; END"
     ));
     for relation in ["t", "v", "w"] {
         let plan = get_outcome(
@@ -340,5 +353,84 @@ fn a_value_that_contradicts_its_column_equals_no_other() {
     check_steps(
         "CREATE TABLE t (at timestamp); INSERT INTO t VALUES (''), ('2024-05-06')",
         &[("SELECT count(*) FROM t WHERE at = '2024-05-06'", "1")],
+    );
+}
+
+#[test]
+fn an_unnamed_output_does_not_hide_the_forms_of_a_view_column() {
+    check_steps(
+        "CREATE TABLE t (paid timestamp, due timestamp UNIQUE); INSERT INTO t VALUES (NULL, '2024-05-06');
+         CREATE VIEW v AS SELECT paid > due, due FROM t",
+        &[("SELECT count(*) FROM v WHERE due = '2024-05-06'", "1")],
+    );
+}
+
+#[test]
+fn an_earlier_releases_condition_cannot_be_a_boolean_in_another_form() {
+    for (form, expected) in [("'true'", "0A000"), ("1", "23505")] {
+        let schema = format!(
+            r#"CREATE TABLE t (n int, is_active boolean); INSERT INTO t VALUES (1, {form}); CREATE TABLE e (n int);
+            CREATE UNIQUE INDEX "i" /*tenure {{}}*/ ON "t" ("n") WHERE /*tenure {{"source":"is_active"}}*/ "is_active";
+            CREATE VIEW "v" /*tenure {{"types":["bigint"]}}*/ ("n") AS SELECT "t"."n" AS "n" FROM "t" AS "t" WHERE "t"."is_active";
+            CREATE TRIGGER "g" AFTER DELETE ON "t" WHEN "old"."is_active" BEGIN
+  INSERT INTO "e" ("n") VALUES ("old"."n");
+END"#
+        );
+        let database = create_legacy_database(&schema);
+        for name in ["v", "g"] {
+            let result = Schema::new(&database, &SchemaCache::default()).check_stored_query(name);
+            assert_eq!(result.is_err(), expected == "0A000", "{name}");
+        }
+        check_steps(
+            &schema,
+            &[
+                ("INSERT INTO t VALUES (1, true)", expected),
+                (
+                    "DROP INDEX i; CREATE UNIQUE INDEX i ON t (n) WHERE is_active; CREATE UNIQUE INDEX ON t (is_active, n)",
+                    "",
+                ),
+                ("INSERT INTO t VALUES (2, true)", ""),
+                ("INSERT INTO t VALUES (1, true)", "23505"),
+            ],
+        );
+    }
+}
+
+const DATE_PARENT: &str = "PRAGMA foreign_keys = ON; CREATE TABLE p (at timestamp PRIMARY KEY); INSERT INTO p VALUES ('2024-05-06')";
+
+#[test]
+fn a_new_foreign_key_does_not_become_legacy_after_unchecked_writes() {
+    let table = tenure_sql::schema::invalidate_foreign_keys(
+        r#"CREATE TABLE c (at timestamp, CONSTRAINT f FOREIGN KEY (at) /*tenure {"validated":true}*/ REFERENCES p)"#,
+    );
+    check_steps(
+        &format!("{DATE_PARENT}; {}", table.unwrap()),
+        &[("INSERT INTO c VALUES ('2024-05-06')", "23503")],
+    );
+}
+
+#[test]
+fn a_parents_form_cannot_defeat_a_legacy_check() {
+    let database = create_legacy_database(&format!(
+        "{DATE_PARENT}; CREATE TABLE c (a timestamp REFERENCES p, b timestamp, CHECK (a < b))"
+    ));
+    let outcome = get_outcome(
+        &database,
+        "INSERT INTO c VALUES ('2024-05-06', '2024-05-06')",
+    );
+    assert_eq!(outcome, "23514");
+}
+
+#[test]
+#[should_panic(expected = "actual:   23503")]
+fn known_issue_columns_with_other_forms_can_be_converted_under_a_foreign_key() {
+    check_steps(
+        &format!(
+            "{DATE_PARENT}; CREATE TABLE c (at timestamp REFERENCES p); INSERT INTO c SELECT at FROM p"
+        ),
+        &[(
+            "ALTER TABLE p ALTER at TYPE timestamp; ALTER TABLE c ALTER at TYPE timestamp",
+            "",
+        )],
     );
 }

@@ -16,6 +16,8 @@ struct Writer {
     database: Database,
     results: RefCell<HashMap<String, i64>>,
     scans: RefCell<Vec<String>>,
+    /// Runs after the next part of a scan.
+    concurrent_sql: RefCell<&'static str>,
 }
 
 impl SchemaSource for Writer {
@@ -37,7 +39,12 @@ impl SchemaSource for Writer {
 
     fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
         self.scans.borrow_mut().push(sql.to_owned());
-        self.query_rows(sql, &[])
+        let rows = self.query_rows(sql, &[]);
+        self.database
+            .connection
+            .execute_batch(self.concurrent_sql.take())
+            .unwrap();
+        rows
     }
 }
 
@@ -49,7 +56,19 @@ impl Writer {
             database,
             results: RefCell::default(),
             scans: RefCell::default(),
+            concurrent_sql: RefCell::default(),
         }
+    }
+
+    fn query_count(&self, sql: &str) -> i64 {
+        self.database
+            .connection
+            .query_row(sql, [], |row| row.get(0))
+            .unwrap()
+    }
+
+    fn count_matches(&self) -> i64 {
+        self.query_count(&self.translate_search().0)
     }
 
     /// Returns the translation of [`SEARCH`], and its scans.
@@ -93,6 +112,42 @@ fn a_result_outlasts_changes_of_other_tables() {
         writer.database.run_script(change).unwrap();
         assert_eq!(writer.translate_search().1.len(), scan_count, "{change}");
     }
+}
+
+#[test]
+fn a_renamed_table_does_not_inherit_a_result_after_vacuum() {
+    let writer = Writer::new(
+        r#"CREATE TABLE "t" (at timestamp UNIQUE); CREATE TABLE "u" (at timestamp UNIQUE); INSERT INTO u VALUES ('2024-05-06')"#,
+    );
+    assert_eq!(writer.count_matches(), 0);
+    let sql = "DROP TABLE t; ALTER TABLE u RENAME TO t; VACUUM";
+    writer.database.connection.execute_batch(sql).unwrap();
+    assert_eq!(writer.count_matches(), 1);
+}
+
+const ARCHIVE: &str = "CREATE TABLE t (at timestamp UNIQUE); CREATE TABLE tasks (at timestamp);
+    CREATE TRIGGER archive AFTER DELETE ON tasks BEGIN INSERT INTO t VALUES (old.at); END";
+
+#[test]
+fn a_scan_finds_a_row_that_a_trigger_moves_between_its_parts() {
+    let writer = Writer::new(&format!(
+        "{ARCHIVE}; INSERT INTO tasks VALUES ('2024-05-06')"
+    ));
+    writer.concurrent_sql.replace("DELETE FROM tasks");
+    assert_eq!(writer.count_matches(), 1);
+}
+
+#[test]
+#[should_panic(expected = "the scan misses the moved row")]
+fn known_issue_a_scan_finds_a_row_that_moves_into_a_finished_part() {
+    let writer = Writer::new(&format!(
+        "{ARCHIVE}; INSERT INTO t VALUES ('2024-05-06');
+        CREATE TRIGGER restore AFTER DELETE ON t BEGIN INSERT INTO tasks VALUES (old.at); END"
+    ));
+    writer.concurrent_sql.replace("DELETE FROM t");
+    let (sql, _) = writer.translate_search();
+    writer.database.run_script("DELETE FROM tasks").unwrap();
+    assert_eq!(writer.query_count(&sql), 1, "the scan misses the moved row");
 }
 
 #[test]

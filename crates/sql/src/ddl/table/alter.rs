@@ -18,11 +18,11 @@ use crate::errors::{abbreviate_text, create_unsupported_error};
 use crate::identifier::Identifier;
 use crate::lexer::{Lexer, Token};
 use crate::quoting::unquote_text;
-use crate::schema::ObjectKind;
 use crate::schema::definition::{
     ColumnDefinition, Constraint, ConstraintKind, Expression, Identity, Parser, Sequence,
     SequenceOptions,
 };
+use crate::schema::{Namespace, ObjectKind};
 
 enum TableChange {
     Owner,
@@ -106,6 +106,8 @@ pub(in crate::ddl) fn alter_table(
     if let Ok(TableChange::Name(new_name)) = &change
         && let Some(sequence) = script.schema.find_sequence(&name)?
         && let Some(column) = &sequence.column
+        && (script.schema.find_relation(name.namespace, &name.name)?)
+            .is_none_or(|it| it.namespace != Namespace::Temp)
     {
         return rename_sequence(
             script,

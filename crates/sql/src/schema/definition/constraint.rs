@@ -65,6 +65,8 @@ pub(crate) struct ForeignKey {
     pub is_deferred: bool,
     /// True if no row is an orphan, false after `NOT VALID`, and `None` if rows were written unchecked.
     pub is_validated: Option<bool>,
+    /// The stored text has a marker. It keeps one without `is_validated`, so the key never becomes legacy.
+    pub has_marker: bool,
 }
 
 impl Constraint {
@@ -150,6 +152,8 @@ impl fmt::Display for Constraint {
                 write!(formatter, "FOREIGN KEY ({columns}) ")?;
                 if let Some(is_validated) = key.is_validated {
                     write!(formatter, "{} ", Marker::for_constraint(is_validated))?;
+                } else if key.has_marker {
+                    write!(formatter, "{} ", Marker::default())?;
                 }
                 write!(formatter, "REFERENCES {parent}")?;
                 if !key.parent_columns.is_empty() {
@@ -303,6 +307,7 @@ impl Parser<'_> {
             on_delete: NO_ACTION,
             is_deferrable: false,
             is_deferred: false,
+            has_marker: marker.is_some(),
             is_validated: marker.and_then(|marker| marker.is_validated),
         };
         loop {

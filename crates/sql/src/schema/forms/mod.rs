@@ -43,6 +43,15 @@ impl StoredColumn {
     }
 }
 
+/// An item of the depth-first traversal in [`Schema::find_forms`].
+enum Step {
+    Classify(StoredColumn),
+    Scan {
+        target: StoredColumn,
+        is_permanent: bool,
+    },
+}
+
 #[derive(Default)]
 pub(super) struct FormCache {
     definitions: OnceCell<Definitions>,
@@ -57,17 +66,30 @@ impl Schema<'_> {
             return Ok(*forms);
         }
         let definitions = self.get_definitions()?;
-        let (mut pending, mut visited) = (vec![column.clone()], HashSet::new());
+        let (mut pending, mut visited) = (vec![Step::Classify(column.clone())], HashSet::new());
         let mut forms = Forms::Stored;
-        while let Some(source) = pending.pop().filter(|_| forms != Forms::Arbitrary) {
-            if visited.insert(source.clone()) {
-                let pending_count = pending.len();
-                let written_forms = definitions.classify_writers(&source, &mut pending);
-                let is_permanent = written_forms == Forms::Stored && pending.len() == pending_count;
-                forms = forms.max(written_forms);
-                if forms != Forms::Arbitrary && definitions.is_table_column(&source) {
-                    forms = forms.max(self.scan_column(&source, is_permanent)?);
+        while let Some(step) = pending.pop().filter(|_| forms != Forms::Arbitrary) {
+            match step {
+                Step::Classify(target) if visited.insert(target.clone()) => {
+                    let mut sources = Vec::new();
+                    let written_forms = definitions.classify_writers(&target, &mut sources);
+                    sources.retain(|it| *it != target);
+                    forms = forms.max(written_forms);
+                    if definitions.is_table_column(&target) {
+                        let is_permanent = written_forms == Forms::Stored && sources.is_empty();
+                        pending.push(Step::Scan {
+                            target,
+                            is_permanent,
+                        });
+                    }
+                    // Scans read different snapshots. With the sources first, a row that moves in between is in the target.
+                    pending.extend(sources.into_iter().map(Step::Classify));
                 }
+                Step::Classify(_) => {}
+                Step::Scan {
+                    target,
+                    is_permanent,
+                } => forms = forms.max(self.scan_column(&target, is_permanent)?),
             }
         }
         cache.borrow_mut().insert(column.clone(), forms);
@@ -116,7 +138,11 @@ impl Schema<'_> {
         &self,
         column: &StoredColumn,
     ) -> Result<Option<StoredColumn>, SqlError> {
-        Ok(self.get_definitions()?.find_legacy_parent(column))
+        let definitions = self.get_definitions()?;
+        // A legacy check compares text, in which a shorter form of a time sorts before an equal value.
+        let parent = definitions.find_legacy_parent(column);
+        Ok(parent
+            .filter(|_| !(column.data_type.is_temporal() && definitions.has_legacy_check(column))))
     }
 
     pub(super) fn is_legacy_table(&self, name: &str) -> Result<bool, SqlError> {

@@ -38,7 +38,8 @@ impl Schema<'_> {
         };
         let name = quote_name(&column.name);
         let identity = format!(
-            "{} {:x} {name}",
+            "{:x} {} {:x} {name}",
+            self.get_definitions()?.table_names_checksum,
             root_page.get_integer()?,
             crc32fast::hash(get_text(sql).as_bytes())
         );

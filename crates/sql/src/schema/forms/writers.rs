@@ -8,7 +8,7 @@ use std::collections::{BTreeSet, HashMap};
 use super::StoredColumn;
 use crate::cursor::Cursor;
 use crate::functions::{Forms, classify_form};
-use crate::lexer::{Kind, Lexer};
+use crate::lexer::{Kind, Lexer, Token};
 use crate::portable::list_readable_names;
 use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::{
@@ -41,6 +41,8 @@ pub(super) struct Definitions {
     triggers: Vec<StoredObject>,
     /// Their definitions have no column types.
     pub legacy_views: Vec<Relation>,
+    /// Covers the names of the legacy tables in schema order, so it changes when one takes another's name.
+    pub table_names_checksum: u32,
 }
 
 /// Classifies the expressions of one definition that yield values for `target`.
@@ -63,6 +65,14 @@ impl Definitions {
         {
             return Self::default();
         }
+        let table_names = String::from_iter(
+            relations
+                .iter()
+                .filter(|it| {
+                    it.kind != ObjectKind::View && it.is_legacy() && !it.name.starts_with("sqlite_")
+                })
+                .map(|it| quote_name(&it.name)),
+        );
         let entries = relations.into_iter().map(|it| {
             (
                 (it.namespace, it.name.to_ascii_lowercase()),
@@ -73,6 +83,7 @@ impl Definitions {
             relations: entries.collect(),
             triggers,
             legacy_views: Vec::new(),
+            table_names_checksum: crc32fast::hash(table_names.as_bytes()),
         }
     }
 
@@ -95,6 +106,22 @@ impl Definitions {
     pub fn is_table_column(&self, column: &StoredColumn) -> bool {
         (self.find_relation(column.namespace, &column.relation_name))
             .is_some_and(|(_, table)| table.is_some())
+    }
+
+    pub fn has_legacy_check(&self, column: &StoredColumn) -> bool {
+        let table = self
+            .find_relation(column.namespace, &column.relation_name)
+            .and_then(|(_, table)| table);
+        table
+            .into_iter()
+            .flat_map(|it| &it.constraints)
+            .any(|it| match &it.kind {
+                ConstraintKind::Check { condition, .. } => {
+                    condition.source.is_none()
+                        && list_readable_names(&condition.sql).contains(&column.name)
+                }
+                _ => false,
+            })
     }
 
     /// Returns each foreign key that has `column`, with the table and the column that it references.
@@ -128,7 +155,7 @@ impl Definitions {
         )
     }
 
-    /// Returns the legacy column that `column` references through a key that was never validated, as a legacy key is.
+    /// Returns the legacy column that `column` references through a legacy key.
     pub fn find_legacy_parent(&self, column: &StoredColumn) -> Option<StoredColumn> {
         self.list_parents(column)
             .into_iter()
@@ -136,7 +163,7 @@ impl Definitions {
                 let (_, source) = self
                     .list_qualified_columns(parent, Some(&parent.name), name)
                     .pop()?;
-                source.filter(|it| key.is_validated.is_none() && it.data_type == column.data_type)
+                source.filter(|it| !key.has_marker && it.data_type == column.data_type)
             })
     }
 
@@ -254,14 +281,22 @@ impl Classifier<'_> {
         }
         self.sources
             .extend(self.definitions.find_legacy_parent(self.target));
+        let columns = table.columns.iter().filter(|it| it.generated.is_none());
+        let column_names = Vec::from_iter(columns.map(|it| &*it.name));
+        Some(forms.max(self.classify_triggers(&column_names)?))
+    }
+
+    /// `column_names` are the columns of the target's relation that an `INSERT` without a column list writes.
+    fn classify_triggers(&mut self, column_names: &[&str]) -> Option<Forms> {
+        let mut forms = Forms::Stored;
         for trigger in &self.definitions.triggers {
             self.object = trigger;
-            forms = forms.max(self.classify_trigger(table)?);
+            forms = forms.max(self.classify_trigger(column_names)?);
         }
         Some(forms)
     }
 
-    fn classify_trigger(&mut self, table: &TableDefinition) -> Option<Forms> {
+    fn classify_trigger(&mut self, column_names: &[&str]) -> Option<Forms> {
         let (mut cursor, mut forms) = (Cursor::for_stored(&self.object.sql), Forms::Stored);
         let mut is_target = false;
         while let Some(token) = cursor.advance() {
@@ -270,7 +305,10 @@ impl Classifier<'_> {
                 if rest.accept("OR") {
                     rest.advance();
                 }
-                is_target = rest.take_name().ok()?.eq_ignore_ascii_case(&table.name);
+                is_target = rest
+                    .take_name()
+                    .ok()?
+                    .eq_ignore_ascii_case(&self.target.relation_name);
             }
             if !is_target || !token.is_any(&["INTO", "SET"]) {
                 continue;
@@ -280,7 +318,7 @@ impl Classifier<'_> {
             }
             let values = match token.matches_text("SET") {
                 true => self.list_assigned_values(&mut rest),
-                false => self.list_inserted_values(&mut rest, table),
+                false => self.list_inserted_values(&mut rest, column_names),
             };
             forms = forms.max(
                 match values.and_then(|it| self.classify_each(it.iter().map(String::as_str))) {
@@ -327,17 +365,12 @@ impl Classifier<'_> {
     fn list_inserted_values(
         &self,
         cursor: &mut Cursor<'_>,
-        table: &TableDefinition,
+        column_names: &[&str],
     ) -> Option<Vec<String>> {
-        let mut names = cursor.take_optional_list(Cursor::take_name).ok()?;
+        let listed_names = cursor.take_optional_list(Cursor::take_name).ok()?;
+        let mut names: Vec<&str> = listed_names.iter().map(|it| &**it).collect();
         if names.is_empty() {
-            names.extend(
-                table
-                    .columns
-                    .iter()
-                    .filter(|it| it.generated.is_none())
-                    .map(|it| it.name.clone()),
-            );
+            names.extend(column_names);
         }
         let Some(index) = names
             .iter()
@@ -413,24 +446,29 @@ impl Classifier<'_> {
         let view = ViewDefinition::parse_stored(&self.object.sql).ok()?;
         if view.revision > 0 {
             return Some(Forms::Stored);
-        } else if view.column_types.is_some() {
-            return Some(self.add_copied_columns());
         }
-        let lists = self.take_output_lists(&mut Cursor::for_stored(&view.query.sql))?;
-        let index = match &view.column_names[..] {
-            [] => lists[0].iter().position(|output| {
-                (Lexer::for_stored(output).last())
-                    .is_some_and(|it| unquote_text(it.text).eq_ignore_ascii_case(&self.target.name))
-            }),
-            names => names
-                .iter()
-                .position(|it| it.eq_ignore_ascii_case(&self.target.name)),
-        }?;
-        self.classify_each(
+        let mut names: Vec<&str> = view.column_names.iter().map(|it| &**it).collect();
+        if names.is_empty() {
+            let mut views = self.definitions.legacy_views.iter();
+            let relation = views
+                .find(|it| it.name == self.object.name && it.namespace == self.object.namespace)?;
+            names.extend(relation.columns.iter().map(|it| it.get_stored_name()));
+        }
+        let forms = if view.column_types.is_some() {
+            self.add_copied_columns()
+        } else {
+            let lists = self.take_output_lists(&mut Cursor::for_stored(&view.query.sql))?;
             lists
                 .iter()
-                .filter_map(|it| it.get(index).map(String::as_str)),
-        )
+                .all(|it| it.len() == names.len())
+                .then_some(())?;
+            let index = names
+                .iter()
+                .position(|it| it.eq_ignore_ascii_case(&self.target.name))?;
+            self.classify_each(lists.iter().map(|it| it[index].as_str()))?
+        };
+        // An `INSTEAD OF` trigger reads the values that other triggers write to the view.
+        Some(forms.max(self.classify_triggers(&names)?))
     }
 
     fn classify_each<'s>(&mut self, values: impl IntoIterator<Item = &'s str>) -> Option<Forms> {
@@ -476,8 +514,11 @@ impl Classifier<'_> {
             head = None;
         }
         let is_call = cursor.is_at("(");
-        // A subquery may have commas.
-        let terminators: &[&str] = if head.is_some() { &[",", ")"] } else { &[")"] };
+        // A subquery may have commas. Each field of a row value is a branch.
+        let is_subquery = cursor
+            .clone()
+            .accept_any(&["( SELECT", "( VALUES", "( WITH"]);
+        let terminators: &[&str] = if is_subquery { &[")"] } else { &[",", ")"] };
         let arguments = cursor
             .take_optional_list(|it| it.take_until(terminators))
             .ok()?;
@@ -489,7 +530,9 @@ impl Classifier<'_> {
             return Some(Forms::Stored);
         };
         let data_type = self.target.data_type;
-        let seconds = if sql.to_ascii_lowercase().contains("subsec") {
+        let seconds = if sql.to_ascii_lowercase().contains("subsec")
+            || arguments.iter().skip(1).any(|it| may_compute_subsec(it))
+        {
             "%f"
         } else {
             "%S"
@@ -555,16 +598,21 @@ impl Classifier<'_> {
     /// Covers every column that `name` may denote.
     fn classify_reference(&mut self, qualifier: Option<&str>, name: &str) -> Option<Forms> {
         let tokens = Vec::from_iter(Lexer::for_stored(&self.object.sql));
-        let has_derived_table = tokens.array_windows().any(|[first, second, third]| {
-            first.is_any(&["FROM", "JOIN", ",", "AS", "MATERIALIZED"])
-                && second.text == "("
-                && third.is_any(&["SELECT", "VALUES", "WITH", "("])
-                || first.is_any(&["json_each", "json_tree"])
-        });
+        // `excluded` has the values that the trigger inserts into the target's table, unless it is also an alias.
+        let is_excluded_row = self.object.kind == ObjectKind::Trigger
+            && qualifier.is_some_and(|it| it.eq_ignore_ascii_case("excluded"))
+            && tokens.array_windows().all(|[name, next]| {
+                next.text == "." || !unquote_text(name.text).eq_ignore_ascii_case("excluded")
+            });
+        let qualifier = match is_excluded_row {
+            true => Some(&*self.target.relation_name),
+            false => qualifier,
+        };
         let columns = self
             .definitions
             .list_qualified_columns(self.object, qualifier, name);
-        let is_copy = (!has_derived_table
+        let is_copy = (is_excluded_row
+            || !has_derived_table(&tokens)
             || qualifier.is_some_and(|it| is_trigger_row(self.object, it)))
             && !columns.is_empty()
             && columns
@@ -573,6 +621,38 @@ impl Classifier<'_> {
         self.sources
             .extend(columns.into_iter().filter_map(|(_, column)| column));
         is_copy.then_some(Forms::Stored)
+    }
+}
+
+/// Returns whether `tokens` may have a common table, a subquery in `FROM` or a JSON table function.
+fn has_derived_table(tokens: &[Token<'_>]) -> bool {
+    let (mut is_in_from, mut outer_states) = (false, Vec::new());
+    tokens.array_windows().any(|[first, second, third]| {
+        match first.text {
+            "(" => outer_states.push(is_in_from),
+            ")" => is_in_from = outer_states.pop().unwrap_or(true),
+            _ if first.is_any(&["SELECT", "WHERE", ";"]) => is_in_from = false,
+            _ => is_in_from |= first.matches_text("FROM"),
+        }
+        (first.is_any(&["FROM", "JOIN", "AS", "MATERIALIZED"]) || is_in_from && first.text == ",")
+            && second.text == "("
+            && third.is_any(&["SELECT", "VALUES", "WITH", "("])
+            || first.is_any(&["json_each", "json_tree"])
+    })
+}
+
+/// Returns false if the date function's `modifier` is a literal, or text that is built as an offset.
+fn may_compute_subsec(modifier: &str) -> bool {
+    let is_offset = |it: &Token<'_>| it.kind == Kind::String && it.text.contains([' ', '+', '-']);
+    match &Vec::from_iter(Lexer::for_stored(modifier))[..] {
+        [literal] => literal.kind != Kind::String,
+        [literal, operator, ..] | [.., operator, literal]
+            if operator.text == "||" && is_offset(literal) =>
+        {
+            false
+        }
+        [function, _, format, ..] => !(function.is_any(&["printf", "format"]) && is_offset(format)),
+        _ => true,
     }
 }
 
@@ -610,6 +690,10 @@ fn take_value<'a>(cursor: &mut Cursor<'a>) -> Option<&'a str> {
             ";",
             "FROM",
             "WHERE",
+            "GROUP",
+            "HAVING",
+            "ORDER",
+            "LIMIT",
             "ON",
             "UNION",
             "INTERSECT",
