@@ -10,6 +10,9 @@ correct id is refused. No loss was seen. This is a regression of [the fix that a
 **Fix.** Such a directory is labeled only from cluster version 4 on. The upgrade to it needs every node to have started on this
 build under its own id. A later start without the file records no id that the catalog had at another address.
 
+**Open.** The first start with a peer's id moves that id's address, so a second one sees no move and records the id. The journal does not
+name its node. Deleting `node.id` undoes it. No fix was tried (`known_issue_unlabeled_directory_survives_two_starts_with_a_peers_id`).
+
 **Cost.** Until `cluster upgrade`, an upgraded acceptor starts under any id. It keeps the logs that are not listed for that id.
 
 **Tests.** `earlier_releases_directory_is_not_labeled_with_a_peers_id` in `tests/recovery/node_identity.rs`, and the rolling upgrade in

@@ -12,7 +12,9 @@ large record for a lagging acceptor had the same limit.
 either makes such progress or has answered everything. Progress on one link alone does not keep a writer without a majority.
 
 **Regression.** An independent tester of this fix (a model) found that a commit never timed out if two acceptors lacked the space for
-it, since each refused retransmission counted as progress. An acceptor's transfers now count only until its connection closes.
+it, since each refused retransmission counted as progress. Counting an acceptor's transfers only until its connection closed went too far:
+another tester (a model) found that one reset then failed a slow commit. They now count until the third disconnection in a stall
+(`slow_transfer_survives_two_connection_resets`), so a refused commit times out 10 s after its third transfer.
 
 **Cost.** One timer a second for each connection to an acceptor. The other databases of the shard still wait for the transfer.
 

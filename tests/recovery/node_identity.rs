@@ -424,3 +424,28 @@ async fn acceptor_that_restarts_in_a_handoff_recovers_while_another_is_down() {
         ledger.assert_complete(&cluster).await;
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "node.id names acceptor-2 after start 2")]
+async fn known_issue_unlabeled_directory_survives_two_starts_with_a_peers_id() {
+    let (cluster, id) = (start_cluster(&[]).await, "acceptor-1");
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    cluster.kill_node("acceptor-2").await;
+    let path = cluster.get_node(id).data_dir.unwrap().join("node.id");
+    std::fs::remove_file(&path).unwrap();
+    for start_count in 1..=2 {
+        cluster.kill_node(id).await;
+        cluster.start_node_with(id, |argv| set_flag(argv, "--node-id", "acceptor-2"));
+        wait_until("it has recovered", async || is_ready(&cluster, id).await).await;
+        ledger.assert_complete(&cluster).await;
+        if start_count == 2 {
+            // A background task writes the file.
+            let labeling = wait_until("node.id exists", async || path.exists());
+            let _ = tokio::time::timeout(TIMEOUT / 2, labeling).await;
+        }
+        assert!(
+            !path.exists(),
+            "node.id names acceptor-2 after start {start_count}"
+        );
+    }
+}

@@ -29,14 +29,21 @@ impl CandidateTerms {
         self.unsent_terms.remove(&term);
         self.last_sent = self.last_sent.max(Some((term, candidate)));
     }
-
-    /// The writer has a newer term, so it sends none that it requested under an earlier one.
-    pub fn take_unsent_terms(&mut self) -> BTreeSet<Term> {
-        std::mem::take(&mut self.unsent_terms)
-    }
 }
 
 impl Writer {
+    /// A term below the held one was requested under an earlier one, so this writer never sends it.
+    /// The two grants can arrive in either order.
+    pub(super) fn mark_unsent_terms_unused(&mut self) {
+        if let Some(proposer) = &mut self.proposer {
+            let unsent_terms = &mut self.candidate_terms.unsent_terms;
+            let later_terms = unsent_terms.split_off(&proposer.get_grant().term);
+            for term in std::mem::replace(unsent_terms, later_terms) {
+                proposer.mark_term_unused(term);
+            }
+        }
+    }
+
     /// Returns what a candidate tells its predecessor at [`Action::Exit`](super::Action::Exit).
     pub fn build_exit_message(&self, version: ClusterVersion) -> CandidateMessage {
         // `flush` sets `won_term` before it sends the first announcement.

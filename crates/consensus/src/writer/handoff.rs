@@ -279,6 +279,7 @@ impl Writer {
     ) {
         if let Some(grant) = &grant {
             self.candidate_terms.record_grant(grant.term);
+            self.mark_unsent_terms_unused();
         }
         if self.get_held_term() == Some(held_term)
             && let Some(handoff) = self.get_handoff_to(candidate)
@@ -344,7 +345,10 @@ impl Writer {
         else {
             return;
         };
+        let is_start_committed = (self.proposer.as_ref()).is_some_and(|it| it.is_start_committed());
         match handoff.term {
+            // A renewal past an unused handoff term needs a committed term before it.
+            CandidateTerm::None if !is_start_committed => {}
             CandidateTerm::None => {
                 handoff.term = CandidateTerm::Requested;
                 let request = WriterRequest::IssueHandoffTerm {

@@ -467,9 +467,7 @@ impl Writer {
             self.actions
                 .push_back(Action::ConnectAcceptors(grant.membership.clone()));
             proposer.start_reelection(grant);
-            for term in self.candidate_terms.take_unsent_terms() {
-                proposer.mark_term_unused(term);
-            }
+            self.mark_unsent_terms_unused();
             self.handle_handoff_term_voided(now);
         }
     }

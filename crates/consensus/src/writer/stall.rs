@@ -6,7 +6,7 @@
 //!
 //! Checks are counted instead of elapsed time, so a pause of this process is no stall.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tenure_protocol::NodeId;
@@ -15,6 +15,9 @@ use super::{Timestamp, Writer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CHECK_COUNT: u32 = 100;
+/// An acceptor's transfers are no progress after more disconnections than this in one stall. Each
+/// restarts the transfer, and an acceptor that refuses the record causes them without end.
+const MAX_DISCONNECTION_COUNT: u32 = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct Stall {
@@ -22,14 +25,16 @@ pub(super) struct Stall {
     check_count: u32,
     /// The acceptors whose connections have moved part of a large message in this stall.
     transferring_acceptors: BTreeSet<NodeId>,
-    /// Their transfers have started over, and may do so without end.
-    disconnected_acceptors: BTreeSet<NodeId>,
+    disconnection_counts: BTreeMap<NodeId, u32>,
 }
 
 impl Stall {
     pub fn record_disconnection(&mut self, acceptor: &NodeId) {
         self.transferring_acceptors.remove(acceptor);
-        self.disconnected_acceptors.insert(acceptor.clone());
+        *self
+            .disconnection_counts
+            .entry(acceptor.clone())
+            .or_default() += 1;
     }
 
     pub fn get_deadline(&self) -> Timestamp {
@@ -45,7 +50,8 @@ impl Writer {
         };
         proposer.handle_transfer(acceptor);
         if let Some(stall) = &mut self.stall
-            && !stall.disconnected_acceptors.contains(acceptor)
+            && (stall.disconnection_counts.get(acceptor))
+                .is_none_or(|count| *count <= MAX_DISCONNECTION_COUNT)
         {
             stall.transferring_acceptors.insert(acceptor.clone());
             if proposer.has_progressing_majority(&stall.transferring_acceptors) {
@@ -66,7 +72,7 @@ impl Writer {
             check_at: now + CHECK_INTERVAL,
             check_count: 0,
             transferring_acceptors: BTreeSet::new(),
-            disconnected_acceptors: BTreeSet::new(),
+            disconnection_counts: BTreeMap::new(),
         });
         if now < stall.check_at {
             return;

@@ -6,8 +6,9 @@ use tenure_consensus::feed::{FeedError, FeedReport};
 use tenure_consensus::log::AcceptorLog;
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::compute_control::WriterCommand;
+use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
-use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Term};
+use tenure_protocol::{ClusterVersion, DatabaseId, HandoffId, Revision, SessionStatePolicy, Term};
 
 use crate::handoff::PAST_ELECTION_TIMEOUT;
 use crate::host::*;
@@ -84,4 +85,66 @@ fn candidate_that_has_won_never_reports_its_term_as_unused() {
         writer.build_exit_message(ClusterVersion::NEWEST),
         CandidateMessage::Gone
     );
+}
+
+/// Until then it could not renew past that term, which a restarting acceptor would promise.
+#[test]
+fn successor_requests_no_handoff_term_before_its_start_is_committed() {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    cluster.hosts[NEW].is_partitioned = true;
+    cluster.deliver_final_state();
+    // The votes arrive, and the new term's first appends stay delayed.
+    cluster.deliver_delayed(NEW);
+    cluster.hosts[NEW].is_partitioned = true;
+    cluster.run_until_idle();
+    let call = cluster.hosts[NEW].controller_calls.pop();
+    assert!(matches!(call, Some(WriterRequest::ReportServing { .. })));
+
+    let candidate = build_location(2);
+    let command = WriterCommand::BeginHandoff {
+        id: HandoffId(2),
+        candidate: candidate.clone(),
+        policy: Some(SessionStatePolicy::Migrate),
+    };
+    cluster.run_command(NEW, command);
+    let writer = &mut cluster.hosts[NEW].writer;
+    writer.handle_candidate_progress(candidate.id, true);
+    cluster.run_until_idle();
+    assert_eq!(cluster.hosts[NEW].controller_calls, []);
+
+    cluster.heal_partition(NEW);
+    let call = cluster.hosts[NEW].controller_calls.pop();
+    assert!(matches!(call, Some(WriterRequest::IssueHandoffTerm { .. })));
+}
+
+/// Returns the undelivered call and response for the handoff term, which the writer has renewed past.
+fn renew_before_handoff_grant(cluster: &mut Cluster) -> (WriterRequest, ControllerResponse) {
+    cluster.begin_handoff(None);
+    let request = cluster.hosts[OLD].controller_calls.pop().unwrap();
+    let response = ControllerResponse::Granted(cluster.issue_grant());
+    restart_acceptor(cluster);
+    cluster.grant_term(OLD);
+    (request, response)
+}
+
+#[test]
+fn writer_renews_past_a_term_whose_grant_arrives_after_the_renewal() {
+    let mut cluster = Cluster::start();
+    let (request, response) = renew_before_handoff_grant(&mut cluster);
+    let writer = &mut cluster.hosts[OLD].writer;
+    writer.handle_controller_response(&request, Ok(response), cluster.now);
+    cluster.run_until_idle();
+    assert!(cluster.is_served(OLD, 2, Work::Write));
+}
+
+#[test]
+#[should_panic(expected = "the writer waits for the third acceptor")]
+fn known_issue_writer_renews_past_a_term_whose_grant_is_lost() {
+    let mut cluster = Cluster::start();
+    renew_before_handoff_grant(&mut cluster);
+    cluster.advance_time(Duration::from_secs(5));
+    let is_served = cluster.is_served(OLD, 2, Work::Write);
+    assert!(is_served, "the writer waits for the third acceptor");
 }

@@ -71,3 +71,20 @@ fn transfer_that_is_repeated_on_a_new_connection_is_no_progress() {
     }
     assert!(cluster.hosts[OLD].has_exited);
 }
+
+#[test]
+fn slow_transfer_survives_two_connection_resets() {
+    let mut cluster = start_stalled(Work::Write);
+    for second in 0..30 {
+        for id in ["a", "b"].map(Into::into) {
+            if [1, 4].contains(&second) {
+                cluster.hosts[OLD].writer.handle_acceptor_disconnected(&id);
+                cluster.hosts[OLD].writer.handle_acceptor_connected(&id);
+                cluster.run_until_idle();
+            }
+            cluster.hosts[OLD].writer.handle_acceptor_transfer(&id);
+        }
+        cluster.advance_time(Duration::from_secs(1));
+    }
+    assert!(!cluster.hosts[OLD].has_exited);
+}
