@@ -21,7 +21,5 @@ has changed or has over 20,000 rows (`query_beside_an_unchanged_cursor_takes_a_p
 **Test.** `portal_of_a_table_creation_runs_only_at_its_execution` and the two tests after it in `tests/drivers/cursors.rs`, and the last two in
 `crates/engine/tests/engine/private_pages.rs`.
 
-**Open.** Rows past the hashed ones are not checked (`known_issue_portal_with_a_fetch_size_of_one_sees_no_later_commit`). Hashing all
-was the failed attempt above, and failing such fetches would fail every retry on a busy database.
-Outside `BEGIN`, a query still takes its snapshot at `Execute` (`test_known_issue_portal_outside_a_block_sees_no_later_commit`). No fix
+**Open.** Outside `BEGIN`, a query still takes its snapshot at `Execute` (`test_known_issue_portal_outside_a_block_sees_no_later_commit`). No fix
 was attempted: an autocommit query would become a transaction whenever TCP splits its messages.

@@ -11,6 +11,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tenure_protocol::{ClusterVersion, SessionId};
+use tenure_sql::schema::parse_max_id;
 
 use crate::locks::TableKey;
 use crate::task::Task;
@@ -39,6 +40,29 @@ struct StoredFloors {
     floors: FloorMap,
     /// The schema change has given these names other sequences, whose floors must end with it.
     redefined_tables: Vec<TableKey>,
+}
+
+/// What tells whether a schema change has replaced a table's sequence.
+pub struct SequenceState {
+    /// The contents of `sqlite_sequence`, where a sequence has no row before its first id.
+    pub values: FloorMap,
+    /// The stored text of each table.
+    pub definitions: BTreeMap<TableKey, String>,
+}
+
+impl SequenceState {
+    fn get_max_id(&self, table: &TableKey) -> Option<i64> {
+        parse_max_id(self.definitions.get(table)?)
+    }
+}
+
+/// Yields the keys whose entries were added, changed or removed.
+fn iter_changed_tables<'a, T: PartialEq>(
+    old: &'a BTreeMap<TableKey, T>,
+    new: &'a BTreeMap<TableKey, T>,
+) -> impl Iterator<Item = &'a TableKey> {
+    let changed_tables = new.keys().filter(|table| old.get(table) != new.get(table));
+    changed_tables.chain(old.keys().filter(|table| !new.contains_key(table)))
 }
 
 /// The ids that a step or a transaction has generated for one table.
@@ -116,15 +140,13 @@ impl IdFloors {
         self.stored.iter().any(|it| it.session == session)
     }
 
-    /// Takes the contents of `sqlite_sequence` before and after the change that followed [`Self::mark_stored`].
-    pub fn record_redefinitions(&mut self, old_values: &FloorMap, new_values: &FloorMap) {
+    /// Takes the states before and after the change that followed [`Self::mark_stored`].
+    pub fn record_redefinitions(&mut self, old: &SequenceState, new: &SequenceState) {
         if let Some(stored) = self.stored.last_mut() {
-            let changes = new_values
-                .iter()
-                .filter(|(table, id)| old_values.get(table) != Some(id));
-            stored
-                .redefined_tables
-                .extend(changes.map(|(table, _)| *table));
+            let retyped_tables = iter_changed_tables(&old.definitions, &new.definitions)
+                .filter(|table| old.get_max_id(table) != new.get_max_id(table));
+            let reset_tables = iter_changed_tables(&old.values, &new.values);
+            (stored.redefined_tables).extend(reset_tables.chain(retyped_tables));
         }
     }
 
@@ -139,6 +161,11 @@ impl GeneratedIds {
         last: 0,
         is_shown: false,
         has_jump: false,
+    };
+
+    pub const JUMP: Self = Self {
+        has_jump: true,
+        ..Self::NONE
     };
 
     pub fn append(&mut self, later: Self) {
@@ -181,13 +208,7 @@ impl Task {
     pub fn record_explicit_id(&self, table: TableKey, id: i64, last_id: i64) {
         let last_id = last_id.max(self.context.id_floors.borrow().get_floor(table));
         if id > last_id.saturating_add(MAX_JUMP_SIZE) {
-            self.trace.record_ids(
-                table,
-                GeneratedIds {
-                    has_jump: true,
-                    ..GeneratedIds::NONE
-                },
-            );
+            self.trace.record_ids(table, GeneratedIds::JUMP);
         }
     }
 

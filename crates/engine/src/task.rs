@@ -116,6 +116,8 @@ pub struct Task {
     pub rowid_source: RefCell<Option<RowidSource>>,
     /// The rows of `sqlite_sequence` that the running statement has written: an inserted value, or else 0.
     pub sequence_writes: RefCell<FloorMap>,
+    /// For each table, the largest value to which the running statement has raised a row's id.
+    pub raised_ids: RefCell<FloorMap>,
     /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
     pub match_count: Cell<u64>,
     /// FTS5 has stored an option. It keeps that in the connection even if the private pages are dropped.
@@ -166,6 +168,7 @@ impl Task {
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
             sequence_writes: RefCell::default(),
+            raised_ids: RefCell::default(),
             match_count: Cell::new(0),
             has_changed_table_option: Cell::new(false),
             step_time_us: Cell::new(None),

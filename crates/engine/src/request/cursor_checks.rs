@@ -2,7 +2,7 @@
 //!
 //! A write or a lock moves a transaction, and so its cursors, to a newer snapshot. A cursor cannot keep
 //! the older rows, since a transaction must see one state. So its whole result is hashed in parts at both
-//! snapshots, and a fetch fails with `40001` if it reaches a part that differs.
+//! snapshots, and a fetch fails with `40001` if it reaches a part that differs or was not hashed.
 //!
 //! A gateway declares a cursor by opening it for no rows and closing it in the next step. The first fetch
 //! opens it again under the same id.
@@ -188,7 +188,8 @@ impl RunningRequest<'_> {
         let snapshot = self.get_workspace()?.snapshot.clone();
         let snapshot = snapshot.unwrap_or_else(|| Snapshot::open_at_head(&self.shared.store));
         snapshot.start_step();
-        let (digests, is_random) = Box::pin(self.hash_query_parts(logged, max_part_start)).await?;
+        let (digests, is_random, first_unhashed_row) =
+            Box::pin(self.hash_query_parts(logged, max_part_start)).await?;
         let check = &mut self.get_transaction()?.cursor_checks[index];
         let difference = check
             .digests
@@ -199,28 +200,30 @@ impl RunningRequest<'_> {
             Some(pages) if !snapshot.has_same_pages(pages) => Some(0),
             _ => difference.map(|((start, _), _)| *start),
         };
-        let is_large = digests
-            .last()
-            .is_some_and(|(start, _)| *start > MAX_PREDICTING_ROW_COUNT);
+        let is_large = first_unhashed_row.is_some()
+            || digests
+                .last()
+                .is_some_and(|(start, _)| *start > MAX_PREDICTING_ROW_COUNT);
         if is_predicting && (is_large || unchanged_row_count.is_some()) {
             self.get_transaction()?.has_expired_prediction = true;
             return Ok(false);
         }
-        check.unchanged_row_count = unchanged_row_count;
         if check.digests.is_empty() {
             check.digests = digests;
             check.random_query_pages = is_random.then(|| snapshot.take_step_pages()).flatten();
+        } else {
+            check.unchanged_row_count = unchanged_row_count.or(first_unhashed_row);
         }
         Ok(true)
     }
 
-    /// Returns [`CursorCheck::digests`], and whether the query draws random values.
-    /// Each part has an eighth as many rows as all before it.
+    /// Returns [`CursorCheck::digests`], whether the query draws random values, and the index of the first
+    /// row that `last_part_start` has excluded. Each part has an eighth as many rows as all before it.
     async fn hash_query_parts(
         &mut self,
         logged: &LoggedStep,
         last_part_start: u64,
-    ) -> Result<(Vec<(u64, u64)>, bool), SqlError> {
+    ) -> Result<(Vec<(u64, u64)>, bool, Option<u64>), SqlError> {
         let inputs = Inputs {
             time_us: self.task.state.get().transaction_time_us,
             random_seed: Some([0; 32]),
@@ -249,10 +252,10 @@ impl RunningRequest<'_> {
             is_random |= footprint.random_size > 0;
             start += row_count;
             if !(self.get_workspace()?.cursors.iter()).any(|(id, _)| *id == limit.cursor) {
-                break;
+                return Ok((digests, is_random, None));
             }
         }
         self.remove_cursor(CursorId::UNUSED);
-        Ok((digests, is_random))
+        Ok((digests, is_random, Some(start)))
     }
 }

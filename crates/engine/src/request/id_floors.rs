@@ -1,6 +1,7 @@
 //! Connects transactions to [`crate::id_floors`].
 
 use std::cell::RefMut;
+use std::collections::BTreeMap;
 
 use tenure_protocol::statement::{Request, TransactionMode};
 use tenure_protocol::{Revision, SessionId, SqlError};
@@ -9,7 +10,7 @@ use super::RunningRequest;
 use super::statement::Effect;
 use crate::connection::{Connection, Plan};
 use crate::database::Shared;
-use crate::id_floors::{FloorMap, ID_FLOOR_VERSION, IdFloors, SEQUENCE_TABLE};
+use crate::id_floors::{FloorMap, ID_FLOOR_VERSION, IdFloors, SEQUENCE_TABLE, SequenceState};
 use crate::locks::TableKey;
 use crate::task::Task;
 use crate::trace::Inputs;
@@ -170,8 +171,7 @@ impl<'a> RunningRequest<'a> {
             || !self.list_floors_to_store().is_empty()
     }
 
-    /// Returns the contents of `sqlite_sequence` afterwards.
-    pub(super) async fn store_id_floors(&mut self) -> Result<FloorMap, SqlError> {
+    pub(super) async fn store_id_floors(&mut self) -> Result<(), SqlError> {
         // No step may have been kept since the transaction became exclusive.
         if !self.task.trace.is_replay() {
             publish_ids(self.shared, self.get_transaction()?);
@@ -181,8 +181,20 @@ impl<'a> RunningRequest<'a> {
             self.get_workspace()?.savepoints.len(),
         );
         self.get_id_floors().mark_stored(self.id, savepoint_count);
-        self.raise_stored_sequences(&floors).await?;
-        self.read_stored_sequences().await
+        self.raise_stored_sequences(&floors).await
+    }
+
+    pub(super) async fn read_sequence_state(&mut self) -> Result<SequenceState, SqlError> {
+        let read = |connection: &mut Connection, _: &Task| {
+            let mut values = read_sequences(connection)?;
+            // The rebuild of an empty table adds a row with 0.
+            values.retain(|_, id| *id != 0);
+            Ok(SequenceState {
+                values,
+                definitions: read_table_definitions(connection)?,
+            })
+        };
+        self.run_in_transaction(Effect::Read, read).await
     }
 
     async fn raise_stored_sequences(&mut self, floors: &FloorMap) -> Result<(), SqlError> {
@@ -210,6 +222,17 @@ impl<'a> RunningRequest<'a> {
             }
         }
         self.task.sequence_writes.replace(writes);
+        Ok(())
+    }
+
+    /// Treats [`Task::raised_ids`] as explicit ids. Generated ids follow them, although they change no sequence.
+    pub(super) async fn record_raised_ids(&mut self, raised_ids: FloorMap) -> Result<(), SqlError> {
+        let last_ids = self.read_stored_sequences().await?;
+        for (table, id) in raised_ids {
+            if let Some(&last_id) = last_ids.get(&table) {
+                self.task.record_explicit_id(table, id, last_id);
+            }
+        }
         Ok(())
     }
 
@@ -259,6 +282,24 @@ fn read_sequences(connection: &Connection) -> Result<FloorMap, SqlError> {
         statement
             .query_map([], |row| {
                 Ok((TableKey::new(&row.get::<_, Vec<u8>>(0)?), row.get(1)?))
+            })?
+            .collect()
+    })
+}
+
+/// Runs on a coroutine.
+fn read_table_definitions(connection: &Connection) -> Result<BTreeMap<TableKey, String>, SqlError> {
+    const SQL: &str = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table'";
+    connection.handle.run_trusted(|connection| {
+        let mut statement = connection.prepare(SQL)?;
+        statement
+            .query_map([], |row| {
+                let [name, sql] = [row.get_ref(0)?, row.get_ref(1)?]
+                    .map(|value| value.as_bytes().unwrap_or_default());
+                Ok((
+                    TableKey::new(name),
+                    String::from_utf8_lossy(sql).into_owned(),
+                ))
             })?
             .collect()
     })

@@ -264,6 +264,7 @@ impl RunningRequest<'_> {
         };
         check_table_locks(&self.task, &plan)?;
         self.task.sequence_writes.take();
+        self.task.raised_ids.take();
         self.task.set_miss_deferral(self.should_defer_misses(&plan));
         let result = (self.run_in_transaction(effect, run_plan)).await;
         self.task.set_miss_deferral(false);
@@ -274,6 +275,10 @@ impl RunningRequest<'_> {
             Box::pin(self.keep_later_ids(&old_sequences)).await?;
         }
         self.apply_sequence_writes(&plan, &rows);
+        let raised_ids = self.task.raised_ids.take();
+        if !raised_ids.is_empty() && self.session.transaction.is_some() {
+            Box::pin(self.record_raised_ids(raised_ids)).await?;
+        }
         let change_count = plan
             .is_row_change()
             .then(|| self.task.state.get().change_count);
@@ -296,7 +301,11 @@ impl RunningRequest<'_> {
         self.buffer_cursors().await?;
         let is_autocommit = self.session.transaction.is_none();
         self.begin_transaction(TransactionMode::Deferred).await?;
-        let old_sequences = self.store_id_floors().await?;
+        self.store_id_floors().await?;
+        let old_sequences = match is_autocommit {
+            true => None,
+            false => Some(self.read_sequence_state().await?),
+        };
         let mut cursor = Cursor::create_empty();
         for index in 0..script.translation.statements.len() {
             let compile = |connection: &mut Connection, _: &Task| {
@@ -321,12 +330,12 @@ impl RunningRequest<'_> {
             }
         }
         self.clear_generated_ids();
-        if is_autocommit {
-            self.commit_transaction().await?;
-        } else {
-            let new_sequences = self.read_stored_sequences().await?;
+        if let Some(old_sequences) = old_sequences {
+            let new_sequences = self.read_sequence_state().await?;
             self.get_id_floors()
                 .record_redefinitions(&old_sequences, &new_sequences);
+        } else {
+            self.commit_transaction().await?;
         }
         Ok(cursor)
     }

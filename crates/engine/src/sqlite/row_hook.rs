@@ -71,6 +71,14 @@ pub(super) unsafe extern "C" fn handle_row_write(
         } {
             unsafe { handle_sequence_write(task, connection, operation) };
         }
+        if operation == ffi::SQLITE_UPDATE
+            && new_rowid > old_rowid
+            && unsafe { CStr::from_ptr(schema) } == c"main"
+        {
+            let mut raised_ids = task.raised_ids.borrow_mut();
+            let id = raised_ids.entry(get_table()).or_default();
+            *id = new_rowid.max(*id);
+        }
         let locks = &task.context.locks;
         for (rowid, is_insert) in old_row.into_iter().chain(new_row) {
             let Some(session) = task.autocommit_session.get() else {

@@ -60,7 +60,7 @@ pub struct CursorCheck {
     pub digests: Vec<(u64, u64)>,
     /// A fetch draws other random values than the hashing, so any change to these pages may show.
     pub random_query_pages: Option<QueryPages>,
-    /// Present if the result at the current snapshot differs after this many rows.
+    /// Present if the result at the current snapshot may differ after this many rows.
     pub unchanged_row_count: Option<u64>,
 }
 

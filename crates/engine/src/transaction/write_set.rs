@@ -197,8 +197,10 @@ impl WriteSet {
         }
     }
 
+    /// Keeps [`GeneratedIds::has_jump`], which applies to later ids.
     pub fn clear_generated_ids(&mut self) {
-        self.summary.generated_ids.clear();
+        (self.summary.generated_ids)
+            .retain(|_, ids| std::mem::replace(ids, GeneratedIds::JUMP).has_jump);
     }
 
     /// Returns whether the transaction has rolled back to a savepoint.

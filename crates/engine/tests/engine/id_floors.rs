@@ -50,6 +50,14 @@ const CASES: &[(&str, &str)] = &[
     ),
     ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
     (
+        "BEGIN; ALTER TABLE t ADD x bigint; NEXT; ROLLBACK; NEXT",
+        "1 2",
+    ),
+    (
+        "BEGIN; ALTER TABLE t ALTER tag TYPE varchar(9); NEXT; ROLLBACK; NEXT",
+        "1 2",
+    ),
+    (
         "BEGIN; NEXT; ROLLBACK; BEGIN; NEXT; NEXT; COMMIT; SELECT id FROM t",
         "1 2 3 2 3",
     ),
@@ -308,4 +316,43 @@ async fn running_insert_commits_no_id_that_another_session_shows_meanwhile() {
     };
     let (committed_ids, shown_ids) = futures::join!(other.query(sql), show_id);
     assert_ne!(committed_ids, shown_ids);
+}
+
+#[tokio::test]
+async fn rolled_back_migration_leaves_no_floor_on_the_old_table() {
+    const SETVAL: &str = "SELECT setval(pg_get_serial_sequence('t', 'id'), 3000000000)";
+    const CREATE: &str = "CREATE TABLE t(id bigserial PRIMARY KEY)";
+    const JUMP: &str = "INSERT INTO t VALUES (2147483646)";
+    let migrations = [
+        format!("DROP TABLE t;; {CREATE};; {SETVAL}"),
+        format!("DROP TABLE t;; {SCHEMA};; {INSERT};; {INSERT}"),
+        format!("ALTER TABLE t RENAME TO u;; {CREATE};; {SETVAL}"),
+        format!("ALTER TABLE t ALTER id TYPE bigint;; {SETVAL}"),
+        format!("INSERT INTO t VALUES (-1);; UPDATE t SET id = 2147483646 WHERE id < 0;; {INSERT}"),
+        format!("{JUMP};; CREATE TABLE u(x int);; {INSERT}"),
+        format!("CREATE TABLE u(x int);; {JUMP};; SAVEPOINT r;; ROLLBACK TO r;; {INSERT}"),
+    ];
+    let mut failures = Vec::new();
+    for (migration, mode) in migrations
+        .iter()
+        .flat_map(|it| MODES.map(|mode| (it, mode)))
+    {
+        for (row_count, end) in [(0, "ROLLBACK"), (1, "ROLLBACK"), (1, "ROLLBACK TO s")] {
+            let [mut client] = Fixture::create(SCHEMA).await.connect();
+            client.database.set_concurrency_control(mode);
+            if row_count == 1 {
+                client.query(INSERT).await;
+            }
+            client
+                .query(&format!("BEGIN;; SAVEPOINT s;; {migration};; {end}"))
+                .await;
+            let ids = client.try_query(INSERT).await.ok();
+            if ids != Some(vec![(row_count + 1).to_string()]) {
+                failures.push(format!(
+                    "{mode:?}, {row_count} rows: {migration};; {end}: {ids:?}"
+                ));
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{failures:#?}");
 }

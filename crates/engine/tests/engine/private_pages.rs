@@ -385,8 +385,7 @@ async fn skip_locked_cursor_returns_the_rows_that_its_declaration_has_locked() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the portal returned a later commit")]
-async fn known_issue_portal_with_a_fetch_size_of_one_sees_no_later_commit() {
+async fn portal_with_a_fetch_size_of_one_sees_no_later_commit() {
     let fixture = Fixture::create(&format!(
         "{};; CREATE TABLE u(x)",
         format_filled_table("t", 200)
@@ -397,8 +396,13 @@ async fn known_issue_portal_with_a_fetch_size_of_one_sees_no_later_commit() {
     open_cursor(&mut client, "SELECT value FROM t").await;
     other.query("UPDATE t SET value = 1 WHERE id = 150").await;
     client.query("DELETE FROM u").await;
-    for _ in 0..200 {
+    for index in 0..200 {
         let reply = client.send_steps(vec![Step::Fetch(FIRST_ROW)]).await.reply;
+        if let Some(error) = reply.error {
+            assert_eq!(error.state, SqlState::SERIALIZATION_FAILURE);
+            assert!(index >= 64, "the fetch of the hashed row {index} failed");
+            return;
+        }
         assert_ne!(
             decode_rows(&reply.outputs),
             ["1"],

@@ -29,6 +29,7 @@ pub use self::forms::StoredColumn;
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::StoredSequence;
+pub use self::sequences::parse_max_id;
 pub(crate) use self::stored_name::{
     format_stored_name, join_stored_name, join_table_schema, split_stored_name,
 };

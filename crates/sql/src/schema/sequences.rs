@@ -69,3 +69,12 @@ impl Schema<'_> {
         })
     }
 }
+
+/// Returns the largest id of the table whose stored text is `table_sql`, if it has a sequence.
+pub fn parse_max_id(table_sql: &str) -> Option<i64> {
+    let table = super::definition::TableDefinition::parse_stored(table_sql).ok()??;
+    let index = table
+        .find_key_column()
+        .filter(|_| table.is_autoincrement())?;
+    Some(table.columns[index].get_max_id())
+}
