@@ -434,3 +434,17 @@ fn known_issue_columns_with_other_forms_can_be_converted_under_a_foreign_key() {
         )],
     );
 }
+
+#[test]
+fn a_new_foreign_key_cannot_cascade_a_form_that_a_view_would_miss() {
+    let database = create_legacy_database(
+        "PRAGMA foreign_keys = ON; CREATE TABLE p (at timestamp PRIMARY KEY); CREATE TABLE c (at timestamp UNIQUE);
+         CREATE TRIGGER g AFTER INSERT ON c BEGIN UPDATE p SET at = date(at); END",
+    );
+    let sql = "CREATE VIEW v AS SELECT count(*) FROM c WHERE at = '2024-05-06';
+        ALTER TABLE c ADD FOREIGN KEY (at) REFERENCES p ON UPDATE CASCADE;
+        INSERT INTO p VALUES ('2024-05-06'); INSERT INTO c VALUES ('2024-05-06'); TABLE v";
+    assert_eq!(get_outcome(&database, sql), "0A000");
+    let sql = format!("DROP TRIGGER g; DROP VIEW IF EXISTS v; {sql}");
+    assert_eq!(get_outcome(&database, &sql), "1");
+}

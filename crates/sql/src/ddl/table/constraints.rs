@@ -66,7 +66,9 @@ impl TableEditor<'_, '_> {
             }
             ConstraintKind::Foreign(key) => {
                 key.is_validated = Some(checks_rows);
-                self.resolve_foreign_key(key, &self.build_relation())?
+                let relation = self.build_relation();
+                self.resolve_foreign_key(key, &relation)?;
+                self.script.schema.check_cascaded_forms(&relation, key)?
             }
         }
         match constraint.name.is_empty() {

@@ -12,7 +12,9 @@ use std::collections::{HashMap, HashSet};
 use tenure_protocol::SqlError;
 
 use self::writers::Definitions;
-use super::{Namespace, Schema, StoredObject};
+use super::definition::ForeignKey;
+use super::{Namespace, Relation, Schema, StoredObject};
+use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
 use crate::types::Type;
 
@@ -143,6 +145,31 @@ impl Schema<'_> {
         let parent = definitions.find_legacy_parent(column);
         Ok(parent
             .filter(|_| !(column.data_type.is_temporal() && definitions.has_legacy_check(column))))
+    }
+
+    /// Fails if the new `key` could cascade further forms into `child`, whose views assume its present ones.
+    pub(crate) fn check_cascaded_forms(
+        &self,
+        child: &Relation,
+        key: &ForeignKey,
+    ) -> Result<(), SqlError> {
+        let find_origin =
+            |table: &Relation, name| table.columns[table.find_column(name)?].origin.clone();
+        for (name, parent_name) in key.columns.iter().zip(&key.parent_columns) {
+            if key.on_update == "CASCADE"
+                && let Some(target) = find_origin(child, name)
+                && self.get_definitions()?.has_legacy_update(&key.parent)
+                && let Some(parent) = self.find_sqlite_relation(&key.parent)?
+                && let Some(source) = find_origin(&parent, parent_name)
+                && self.find_forms(&source)? > self.find_forms(&target)?
+            {
+                return Err(create_unsupported_error(
+                    "ON UPDATE CASCADE from a key that a legacy trigger may write in another form",
+                    "Create the trigger again, or omit ON UPDATE CASCADE.",
+                ));
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn is_legacy_table(&self, name: &str) -> Result<bool, SqlError> {

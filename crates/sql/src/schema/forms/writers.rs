@@ -108,6 +108,15 @@ impl Definitions {
             .is_some_and(|(_, table)| table.is_some())
     }
 
+    /// Returns whether a trigger without a source may update the table `name`.
+    pub fn has_legacy_update(&self, name: &str) -> bool {
+        self.triggers.iter().any(|it| {
+            TriggerDefinition::parse_stored(&it.sql).is_none()
+                && list_readable_names(&it.sql).contains(&name.to_ascii_lowercase())
+                && Lexer::for_stored(&it.sql).any(|token| token.matches_text("SET"))
+        })
+    }
+
     pub fn has_legacy_check(&self, column: &StoredColumn) -> bool {
         let table = self
             .find_relation(column.namespace, &column.relation_name)
