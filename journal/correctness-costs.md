@@ -20,3 +20,20 @@ MODES=hybrid scripts/bench-interactive "--script order --round-trip-us 1000" "--
 Interactive transactions lost a quarter of their peak rate, and the freeze nearly doubled. The fixes were not measured one by one. The likely causes are
 that [every reply waits at the output gate](bug-empty-reply-skips-gate.md) while its transaction holds locks, and that
 [a rebuild proves its state](bug-rebuild-changes-rows.md). Both stay, since they end wrong answers.
+
+## With the later fixes
+
+The same commands, on a host on which deaca46's `order` rate was a sixth lower:
+
+| Figure | deaca46 | 4caf1e8 |
+| --- | --- | --- |
+| `order`, commits/s | 6,955; 6,824; 7,099 | 5,664; 5,584; 5,910 |
+| Its µs of CPU for each | 354; 359; 341 | 408; 417; 388 |
+| `tpcb`, commits/s | 1,896; 1,873; 1,947 | 1,445; 1,524; 1,422 |
+| Probes' longest wait in a handoff, median / p99 ms | 11 / 28; 10 / 45; 9.2 / 25 | 75 / 141; 42 / 123; 29 / 117 |
+| Any statement's, median ms | 57; 126; 52 | 939; 991; 610 |
+| The same without a handoff | 86; 86; 37 | 939; 911; 530 |
+| Freeze, median ms | 1.4; 1.7; 1.5 | 4.0; 4.5; 3.2 |
+
+The ratios of the peak rates did not fall further, but 3,000 commits/s saturated the writer on this host. In one profile on another machine,
+the writer's thread was 91% busy at 2459846 and 95% at 0ef501d, and no new function was among its top 14.
