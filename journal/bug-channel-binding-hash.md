@@ -6,3 +6,4 @@
 - **Fix:** It is offered only where pgwire's hash is the client's.
 - **Cost:** `channel_binding=require` still fails with the other certificates, now with libpq's error that the server does not offer it.
 - **Test:** `libpq_logs_in_with_a_certificate_that_has_no_channel_binding` in `tests/isolation/tls.rs`.
+- **Open:** pgwire accepts no hash from its caller, so a full fix means our own SCRAM exchange. `known_issue_channel_binding_works_with_a_pss_sha384_certificate` shows it.

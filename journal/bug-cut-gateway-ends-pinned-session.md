@@ -14,3 +14,6 @@ since the cut gateway's clients would have no database for as long as any sessio
 An operator's postponed handoff is cancelled, where the failover could complete it.
 
 **Test.** `pinned_session_keeps_its_state_when_another_gateway_is_cut_off` in `tests/faults`.
+
+**Open.** To keep the writer and serve the cut gateway too, gateways would have to relay sessions for each other, which was not built.
+`known_issue_pinned_writer_serves_a_gateway_that_is_cut_off` shows the move.

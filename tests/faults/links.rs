@@ -259,6 +259,23 @@ async fn pinned_session_keeps_its_state_when_another_gateway_is_cut_off() {
     );
 }
 
+#[tokio::test]
+#[should_panic(expected = "the pinned writer has moved")]
+async fn known_issue_pinned_writer_serves_a_gateway_that_is_cut_off() {
+    let (cluster, proxies) = FaultCluster::start_behind_proxies().await;
+    let database = cluster.create_database("pinned", json!({})).await;
+    let pinned = cluster.connect(&database).await;
+    let script = "CREATE TEMP TABLE scratch (n INTEGER)";
+    pinned.batch_execute(script).await.unwrap();
+    let cut_off = cluster.try_connect(&database, 1).await.unwrap();
+    let old_node = cluster.get_writer_node("pinned").await;
+    proxies.impair_links(&["gateway-2"], &[&old_node], Cut);
+    let is_served = async || query_integer(&cut_off, "PRAGMA user_version").await.is_ok();
+    wait_until("the gateway that is cut off is served", is_served).await;
+    let node = cluster.get_writer_node("pinned").await;
+    assert_eq!(node, old_node, "the pinned writer has moved");
+}
+
 /// A request that waits for a lock is not stuck behind the cut, whose gateway has no session here.
 #[tokio::test]
 async fn pinned_writer_stays_when_only_an_unused_gateway_is_cut_off() {

@@ -55,13 +55,39 @@ async fn libpq_logs_in_with_a_certificate_that_has_no_channel_binding() {
     let database = cluster.create_database("shop", json!({})).await;
     let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ED25519).unwrap();
     let certificate = TestCertificate::create_with_key(&cluster, "gateway", key);
-    restart_with_flags(&cluster, "gateway-1", &certificate.get_flags()).await;
+    assert_libpq_logs_in(&cluster, &certificate, &database.uri, "prefer").await;
+}
+
+async fn assert_libpq_logs_in(
+    cluster: &TestCluster,
+    certificate: &TestCertificate,
+    uri: &str,
+    channel_binding: &str,
+) {
+    restart_with_flags(cluster, "gateway-1", &certificate.get_flags()).await;
     wait_for_listener(&cluster.manifest.gateways[0]).await;
 
     let mut psql = Command::new("psql");
-    (psql.args(["-XAtc", "SELECT 6 * 7", &database.uri])).env("PGSSLMODE", "require");
+    (psql.args(["-XAtc", "SELECT 6 * 7", uri])).env("PGSSLMODE", "require");
+    psql.env("PGCHANNELBINDING", channel_binding);
     let output = psql.output().await.expect("psql is installed");
     assert_eq!(output.stdout, b"42\n", "{}", get_stderr(&output));
+}
+
+#[tokio::test]
+#[should_panic(expected = "channel binding is required")]
+async fn known_issue_channel_binding_works_with_a_pss_sha384_certificate() {
+    let cluster = start_cluster().await;
+    let database = cluster.create_database("shop", json!({})).await;
+    let certificate = TestCertificate::create(&cluster, "gateway");
+    let arguments =
+        "req -x509 -nodes -subj /CN=gateway -newkey rsa:2048 -sha384 -sigopt rsa_padding_mode:pss";
+    let mut openssl = Command::new("openssl");
+    openssl.args(arguments.split(' '));
+    openssl.args(["-out", &certificate.path, "-keyout", &certificate.key_path]);
+    let output = openssl.output().await.expect("openssl is installed");
+    assert!(output.status.success(), "{}", get_stderr(&output));
+    assert_libpq_logs_in(&cluster, &certificate, &database.uri, "require").await;
 }
 
 #[tokio::test]
