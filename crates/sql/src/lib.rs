@@ -72,7 +72,10 @@ pub use insert::{
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use parse::estimate_tree_size;
-pub use session_state::{SESSION_PRAGMAS, may_create_session_state};
+pub use session_state::{
+    SESSION_PRAGMAS, apply_pragma_statement, find_session_pragma, may_create_temp_object,
+    parse_pragma_value, set_session_pragma,
+};
 pub use split::split_statements;
 pub use table_scan::{
     CAN_LOCK_ROW_FUNCTION, Comparison, KeyCondition, LockingClause, Operand, RowAccess, TableScan,

@@ -1,4 +1,6 @@
-//! Tells from a statement's text whether it gives its session state that only the writer knows of.
+//! Tells from a statement's text how it changes its session's state.
+
+use tenure_protocol::statement::PragmaSet;
 
 use crate::cursor::Cursor;
 use crate::lexer::Lexer;
@@ -17,24 +19,53 @@ pub const SESSION_PRAGMAS: [(&str, bool); 7] = [
     ("reverse_unordered_selects", false),
 ];
 
-/// Returns whether `sql` may create its session's first temp object, or sets one of [`SESSION_PRAGMAS`].
-pub fn may_create_session_state(sql: &str) -> bool {
-    let has_name_before = |followers: &[&str], is_match: fn(&str) -> bool| {
+/// Returns whether `sql` may create its session's first temp object.
+pub fn may_create_temp_object(sql: &str) -> bool {
+    let has_temp_qualifier = || {
         (Lexer::new(sql).zip(Lexer::new(sql).skip(1))).any(|(name, next)| {
-            next.is_any(followers) && is_match(&unquote_text(name.text).to_ascii_lowercase())
+            next.matches_text(".")
+                && Namespace::from_name(&unquote_text(name.text).to_ascii_lowercase())
+                    == Some(Namespace::Temp)
         })
     };
     let mut cursor = Cursor::new(sql);
-    if cursor.accept("CREATE") {
-        cursor.accept("OR REPLACE");
-        cursor.accept("UNLOGGED");
-        return cursor.accept_any(&["TEMP", "TEMPORARY"])
-            || has_name_before(&["."], |name| {
-                Namespace::from_name(name) == Some(Namespace::Temp)
-            });
+    if !cursor.accept("CREATE") {
+        return false;
     }
-    cursor.accept("PRAGMA")
-        && has_name_before(&["=", "==", "("], |name| {
-            SESSION_PRAGMAS.iter().any(|it| it.0 == name)
-        })
+    cursor.accept("OR REPLACE");
+    cursor.accept("UNLOGGED");
+    cursor.accept_any(&["TEMP", "TEMPORARY"]) || has_temp_qualifier()
+}
+
+pub fn find_session_pragma(name: &str) -> Option<usize> {
+    (SESSION_PRAGMAS.iter()).position(|(other, _)| other.eq_ignore_ascii_case(name))
+}
+
+pub fn parse_pragma_value(argument: &str) -> Option<bool> {
+    match &*argument.to_ascii_lowercase() {
+        "1" | "on" | "true" | "yes" => Some(true),
+        "0" | "off" | "false" | "no" => Some(false),
+        _ => None,
+    }
+}
+
+/// Returns `pragmas` with `value` for the setting at `index` of [`SESSION_PRAGMAS`].
+pub fn set_session_pragma(pragmas: PragmaSet, index: usize, value: bool) -> PragmaSet {
+    let is_changed = value != SESSION_PRAGMAS[index].1;
+    PragmaSet(pragmas.0 & !(1 << index) | u32::from(is_changed) << index)
+}
+
+/// Returns `pragmas` after `sql`, which a writer has run without an error, or `None` if it sets none of them.
+pub fn apply_pragma_statement(pragmas: PragmaSet, sql: &str) -> Option<PragmaSet> {
+    let mut cursor = Cursor::new(sql);
+    cursor.accept("PRAGMA").then_some(())?;
+    let mut name = cursor.advance()?;
+    if cursor.accept(".") {
+        name = cursor.advance()?;
+    }
+    let index = find_session_pragma(&unquote_text(name.text))?;
+    // All other tokens are operators or parentheses.
+    let value = std::iter::from_fn(|| cursor.advance())
+        .find_map(|token| parse_pragma_value(&unquote_text(token.text)))?;
+    Some(set_session_pragma(pragmas, index, value))
 }

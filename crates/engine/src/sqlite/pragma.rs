@@ -8,7 +8,7 @@ use std::fmt::Write;
 
 use tenure_protocol::statement::PragmaSet;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::SESSION_PRAGMAS;
+use tenure_sql::{SESSION_PRAGMAS, find_session_pragma, parse_pragma_value, set_session_pragma};
 
 const FOREIGN_KEYS_INDEX: usize = 0;
 /// `tenure_session_like` reads this one. In SQLite it would change stored expressions too.
@@ -62,8 +62,7 @@ impl PragmaAssignment {
         let Self::Session { index, value } = self else {
             return Ok(pragmas);
         };
-        let is_changed = value != SESSION_PRAGMAS[index].1;
-        let result = PragmaSet(pragmas.0 & !(1 << index) | u32::from(is_changed) << index);
+        let result = set_session_pragma(pragmas, index, value);
         check_pragma_change(pragmas, result, is_in_transaction)?;
         Ok(result)
     }
@@ -91,7 +90,7 @@ pub(super) fn check_pragma(
     schema: Option<&str>,
 ) -> Result<Option<PragmaAssignment>, SqlError> {
     let name = &*name.to_ascii_lowercase();
-    let index = SESSION_PRAGMAS.iter().position(|(other, _)| *other == name);
+    let index = find_session_pragma(name);
     let is_readable =
         index.is_some() || STORED_PRAGMAS.contains(&name) || READ_ONLY_PRAGMAS.contains(&name);
     let message = match (argument, index) {
@@ -134,14 +133,10 @@ pub(super) fn is_like_case_sensitive(pragmas: PragmaSet) -> bool {
 }
 
 fn parse_boolean(name: &str, argument: &str) -> Result<bool, SqlError> {
-    match &*argument.to_ascii_lowercase() {
-        "1" | "on" | "true" | "yes" => Ok(true),
-        "0" | "off" | "false" | "no" => Ok(false),
-        _ => {
-            let message = format!("PRAGMA {name} takes ON or OFF, not {argument:?}");
-            Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
-        }
-    }
+    parse_pragma_value(argument).ok_or_else(|| {
+        let message = format!("PRAGMA {name} takes ON or OFF, not {argument:?}");
+        SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
+    })
 }
 
 /// Returns the statements that take a connection from `current` to `target`.

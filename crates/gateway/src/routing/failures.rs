@@ -4,7 +4,7 @@
 //! | --- | --- |
 //! | was sent, or partly run, and may have committed | `08007` |
 //! | was sent, and may have changed the advisory locks of a session that has some | FATAL `57P02` |
-//! | has confirmed a change of session state in a partial result | FATAL `57P02` |
+//! | has confirmed a temp object or an advisory lock in a partial result | FATAL `57P02` |
 //! | was sent and cannot have committed, or continues a transaction that has ended | `40001` |
 //! | is held and starts a session or a transaction | `57P03` |
 

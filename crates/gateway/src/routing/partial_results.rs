@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tenure_protocol::statement::{Output, Step};
+use tenure_protocol::statement::{Output, PragmaSet, Step};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::may_create_session_state;
+use tenure_sql::{apply_pragma_statement, may_create_temp_object};
 
 use super::advisory_locks::is_advisory_lock_step;
 use super::commands::{Command, Stage};
@@ -52,17 +52,32 @@ impl Command {
     /// Returns the error that ends the session if the request gets no final reply.
     pub(super) fn find_lost_state_error(&self) -> Option<SqlError> {
         let may_change_state = |step: &Step| {
-            is_advisory_lock_step(step)
-                || matches!(step, Step::Execute(execution)
-                    if str::from_utf8(&execution.sql).is_ok_and(may_create_session_state))
+            is_advisory_lock_step(step) || get_sql(step).is_some_and(may_create_temp_object)
         };
         let message = "the request ended without its result after it had changed the session's \
-                       temp objects, advisory locks or PRAGMAs";
+                       temp objects or advisory locks";
         (self
             .get_steps()
             .iter()
             .take(self.delivered_steps.started_count))
         .any(may_change_state)
         .then(|| SqlError::new(SqlState::CRASH_SHUTDOWN, message))
+    }
+
+    /// Returns `pragmas` after the steps whose success has been delivered.
+    pub(super) fn apply_confirmed_pragmas(&self, pragmas: PragmaSet) -> PragmaSet {
+        (self.get_steps().iter())
+            .take(self.delivered_steps.finished_count)
+            .filter_map(get_sql)
+            .fold(pragmas, |pragmas, sql| {
+                apply_pragma_statement(pragmas, sql).unwrap_or(pragmas)
+            })
+    }
+}
+
+fn get_sql(step: &Step) -> Option<&str> {
+    match step {
+        Step::Execute(execution) => str::from_utf8(&execution.sql).ok(),
+        _ => None,
     }
 }

@@ -67,7 +67,19 @@ impl Command {
     }
 
     /// Returns `error` as the outcome of the first step that has not run.
-    pub(super) fn into_failure(self, error: SqlError, is_transaction_open: bool) -> Delivery {
+    pub(super) fn into_failure(mut self, error: SqlError, is_transaction_open: bool) -> Delivery {
+        if let Some(state) = self.get_request().map(|request| request.state) {
+            let pragmas = self.apply_confirmed_pragmas(state.pragmas);
+            if pragmas != state.pragmas {
+                let empty_result = Reply {
+                    outputs: Vec::new(),
+                    error: None,
+                    state,
+                };
+                let earlier = self.earlier_result.get_or_insert(Box::new(empty_result));
+                earlier.state.pragmas = pragmas;
+            }
+        }
         let Some(earlier) = self.earlier_result else {
             return Delivery::Failed(error);
         };
@@ -82,9 +94,13 @@ impl Command {
     }
 
     pub(super) fn get_steps(&self) -> &[Step] {
+        self.get_request().map_or(&[], |request| &request.steps)
+    }
+
+    pub(super) fn get_request(&self) -> Option<&Request> {
         match &self.envelope.1 {
-            GatewayMessage::Session(_, SessionCommand::Execute { request, .. }) => &request.steps,
-            _ => &[],
+            GatewayMessage::Session(_, SessionCommand::Execute { request, .. }) => Some(request),
+            _ => None,
         }
     }
 
