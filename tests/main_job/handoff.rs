@@ -1,7 +1,11 @@
 //! P3 and P4: sessions survive a handoff, and session state postpones one.
 
+use std::time::{Duration, Instant};
+
+use futures::future::join_all;
 use serde_json::json;
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
+use tokio_postgres::Client;
 
 use crate::support::{TestCluster, query_integer};
 use crate::{count_items, insert_item, start_default_shop};
@@ -168,4 +172,32 @@ async fn migrate_moves_temp_tables_pragmas_and_the_last_rowid() {
             1
         );
     }
+}
+
+/// Other sessions' queries stretch the rebuild past the timeout and the gateway's 1 s after it.
+#[tokio::test]
+async fn slow_rebuild_causes_no_statement_timeout() {
+    const SERIES: &str = "generate_series(1, 9000000000000000000) i";
+    let (cluster, database) = start_default_shop().await;
+    let neighbors = join_all((0..40).map(|_| cluster.connect(&database))).await;
+    let client = cluster.connect(&database).await;
+    let script = format!("BEGIN; DECLARE c CURSOR FOR SELECT i FROM {SERIES} WHERE i % 20000 = 0");
+    client.batch_execute(&script).await.unwrap();
+    let (start, mut last_value) = (Instant::now(), 0);
+    while start.elapsed() < Duration::from_millis(300) {
+        last_value = query_integer(&client, "FETCH c").await.unwrap();
+    }
+    let script = "SET statement_timeout = 2000";
+    client.batch_execute(script).await.unwrap();
+    cluster.move_writer("shop").await;
+    let script = format!("SELECT count(*) FROM {SERIES}");
+    let run_query = async |neighbor: &Client| {
+        neighbor
+            .batch_execute("SET statement_timeout = 4500")
+            .await?;
+        neighbor.batch_execute(&script).await
+    };
+    let load = join_all(neighbors.iter().map(run_query));
+    let (_, value) = tokio::join!(load, query_integer(&client, "FETCH c"));
+    assert_eq!(value.unwrap(), last_value + 20_000);
 }

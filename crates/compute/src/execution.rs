@@ -3,10 +3,11 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::task::{Context, Waker};
+use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use tenure_consensus::writer::Execution;
-use tenure_engine::{Database, OutputSink};
+use tenure_engine::{Completion, Database, OutputSink};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::statement::{Output, Request};
 use tenure_protocol::{Lsn, SessionId};
@@ -16,6 +17,10 @@ use crate::writer_handle::WriterHandle;
 
 /// A request pauses once this many partial results await the client. Two keep the link busy.
 const MAX_UNCONSUMED_PARTIAL_COUNT: usize = 2;
+/// Well below the 1 s that a gateway waits for a silent writer after `statement_timeout`.
+const REBUILD_REPORT_INTERVAL: Duration = Duration::from_millis(250);
+/// Covers the 10 s that a handoff may delay a session. After that the gateway's timeout applies.
+const MAX_REBUILD_REPORT_COUNT: usize = 40;
 
 /// Flow control for the requests that are streaming a large result.
 #[derive(Default)]
@@ -44,6 +49,22 @@ impl Sink {
             gate_lsn,
             is_writing: self.engine.is_writing(self.session),
         }
+    }
+
+    /// Keeps the gateway from counting a rebuild of the request's transaction against `statement_timeout`.
+    async fn execute_with_rebuild_reports(&mut self, request: Request) -> Completion {
+        let (writer, engine, session) = (self.writer.clone(), self.engine.clone(), self.session);
+        let mut execution = std::pin::pin!(engine.execute(session, request, self));
+        for _ in 0..MAX_REBUILD_REPORT_COUNT {
+            match tokio::time::timeout(REBUILD_REPORT_INTERVAL, &mut execution).await {
+                Ok(completion) => return completion,
+                Err(_) if engine.is_rebuilding(session) => {
+                    writer.update(|machine, _| machine.report_rebuild(session));
+                }
+                Err(_) => {}
+            }
+        }
+        execution.await
     }
 }
 
@@ -121,7 +142,12 @@ fn start_execution(
         credit: None,
     };
     let mut running = Box::pin(async move {
-        let completion = engine.execute(session, request, &mut sink).await;
+        let completion = if request.timeouts.statement_ms > 0 && request.state.transaction.is_some()
+        {
+            Box::pin(sink.execute_with_rebuild_reports(request)).await
+        } else {
+            engine.execute(session, request, &mut sink).await
+        };
         if sink.credit.is_some() {
             sink.credits.0.borrow_mut().remove(&session);
         }

@@ -208,6 +208,12 @@ impl Database {
         }
     }
 
+    /// Returns whether the session's request is rebuilding a transaction that a handoff has moved.
+    pub fn is_rebuilding(&self, session: SessionId) -> bool {
+        matches!(self.shared.sessions.borrow().get(&session),
+            Some(SessionSlot::Running(task)) if task.is_deadline_paused.get())
+    }
+
     pub fn count_running_requests(&self) -> usize {
         let sessions = self.shared.sessions.borrow();
         let is_running = |slot: &&SessionSlot| matches!(slot, SessionSlot::Running(_));

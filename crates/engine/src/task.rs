@@ -144,6 +144,7 @@ pub struct Task {
     interrupt: Cell<Option<Interrupt>>,
     waker: Cell<Option<Waker>>,
     deadline: Cell<Option<Instant>>,
+    pub is_deadline_paused: Cell<bool>,
     step_time_us: Cell<Option<u64>>,
     /// SQLite polls for an interrupt once more after a commit, and would report it as a failure.
     is_committing: Cell<bool>,
@@ -175,6 +176,7 @@ impl Task {
             interrupt: Cell::new(None),
             waker: Cell::new(None),
             deadline: Cell::new(None),
+            is_deadline_paused: Cell::new(false),
             largest_allocation_size: Cell::new(0),
             value_reservation: Cell::new(None),
             cpu_time: Cell::default(),
@@ -206,7 +208,9 @@ impl Task {
     /// Does not count the time that `future` takes against the statement timeout.
     pub async fn run_without_deadline<T>(&self, future: impl Future<Output = T>) -> T {
         let (deadline, start) = (self.deadline.take(), Instant::now());
+        let was_paused = self.is_deadline_paused.replace(true);
         let output = future.await;
+        self.is_deadline_paused.set(was_paused);
         self.deadline
             .set(deadline.map(|deadline| deadline + start.elapsed()));
         output

@@ -35,6 +35,16 @@ impl Writer {
         }
     }
 
+    /// Tells the gateway that the engine is rebuilding the transaction of `id`. That depends on no data.
+    pub fn report_rebuild(&mut self, id: SessionId) {
+        if let Some(request) = self.sessions.table.get(&id).and_then(|it| it.request)
+            && let Some(link) = request.link
+        {
+            let response = SessionResponse::Partial(Vec::new());
+            (self.actions).push_back(Action::respond(link, id, request.id, response));
+        }
+    }
+
     /// The engine has finished a request, or a freeze has stopped it before `resume_step`.
     /// `export_transaction` is called if the request is a late read that leaves a transaction open.
     pub fn handle_completion(

@@ -230,6 +230,11 @@ impl Router {
                 let error = SqlError::new(SqlState::TOO_MANY_CONNECTIONS, message);
                 self.terminate_session(id, error, now);
             }
+            SessionResponse::Partial(outputs) if outputs.is_empty() => {
+                if let Some(command) = &mut session.command {
+                    command.restart_statement_timeout(now);
+                }
+            }
             SessionResponse::Partial(mut outputs) => {
                 if let Some(command) = &mut session.command {
                     command.delivered_steps.record_outputs(&outputs);

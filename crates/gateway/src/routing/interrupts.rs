@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use tenure_protocol::messages::session::{GatewayMessage, SessionCommand};
+use tenure_protocol::messages::session::SessionCommand;
 use tenure_protocol::statement::Request;
 use tenure_protocol::{SessionId, SqlError, SqlState};
 
@@ -15,8 +15,6 @@ use super::timeouts::RESOLUTION_TIMEOUT;
 
 /// How long a writer may take to report an interrupt. After that, the transaction is rolled back.
 const INTERRUPT_TIMEOUT: Duration = Duration::from_secs(1);
-/// The same for a transaction that a handoff has moved, whose rebuild `statement_timeout` does not count.
-const REBUILD_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Interrupt {
@@ -55,20 +53,21 @@ pub(crate) fn create_cancel_error(is_timeout: bool) -> SqlError {
 impl Command {
     pub(super) fn get_interrupt_deadline(&self) -> Option<Duration> {
         let interrupt = self.interrupt?;
-        let delay = match (&self.stage, interrupt) {
-            (Stage::Held, _) => Duration::ZERO,
+        let delay = match self.stage {
+            Stage::Held => Duration::ZERO,
             _ if self.may_commit => RESOLUTION_TIMEOUT,
-            (_, Interrupt::StatementTimeout { .. }) if self.has_moved_transaction() => {
-                REBUILD_TIMEOUT
-            }
             _ => INTERRUPT_TIMEOUT,
         };
         Some(self.find_unblocked_time(interrupt.get_time())? + delay)
     }
 
-    fn has_moved_transaction(&self) -> bool {
-        matches!(&*self.envelope, (writer, GatewayMessage::Session(_, SessionCommand::Execute { request, .. }))
-            if request.state.transaction.is_some_and(|id| id.writer != *writer))
+    /// The writer is rebuilding the transaction after a handoff, which `statement_timeout` does not count.
+    pub(super) fn restart_statement_timeout(&mut self, now: Duration) {
+        if let (Some(Interrupt::StatementTimeout { .. }), Some(request)) =
+            (self.interrupt, self.get_request())
+        {
+            self.interrupt = Interrupt::from_timeout(request, now);
+        }
     }
 }
 

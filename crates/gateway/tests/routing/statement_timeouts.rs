@@ -36,11 +36,16 @@ fn assert_fails_after(script: &mut Script, delay_ms: u64, sqlstate: &str) {
 
 #[test]
 fn moved_transaction_has_time_for_its_rebuild() {
-    for (transaction_writer, delay_ms) in [(2, 1200), (1, 10_200)] {
+    for report_count in [0, 1, 12] {
         let mut script = Script::with_sessions(1);
         script.serve_term(2, 2);
-        submit_with_timeout(&mut script, "SELECT 1", Some(transaction_writer));
-        assert_fails_after(&mut script, delay_ms, "57014");
+        submit_with_timeout(&mut script, "SELECT 1", Some(1));
+        for _ in 0..report_count {
+            let actions = script.advance_ms(250);
+            assert!(!actions.contains("57014"), "{actions}");
+            script.send_response(2, 1, SessionResponse::Partial(Vec::new()));
+        }
+        assert_fails_after(&mut script, 1200, "57014");
     }
 }
 
