@@ -15,9 +15,6 @@
 | A series of timestamps, an outer aggregate in `WHERE`, `ANY (array_agg(...))`, `groups ? 'a'` failed | Missing cases | They work |
 | `CREATE TABLE AS` lost a scale that a subquery's constant decides | Constants were not followed through subqueries | Refused, like the direct form |
 
-**Not changed.** `Europe/Oslo` in 1962 differs from Debian's PostgreSQL by an hour. The bundled time zone database links that zone to
-Berlin, while Debian's keeps its separate history. Such a result depends on the server's zone data and not on its SQL.
-
 **Cost.** The refusals. [Stored definitions](bug-outdated-stored-definitions.md) with these forms must be created again.
 
 **Tests.** `planner.sql` and `rare_forms.sql` in `tests/postgres/cases`.

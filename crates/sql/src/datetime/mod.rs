@@ -8,6 +8,7 @@ mod interval;
 mod parser;
 mod time_zone;
 mod unit;
+mod zone_history;
 
 use std::fmt::Write;
 use std::ops::Range;

@@ -8,6 +8,7 @@ use jiff::tz::{self, AmbiguousOffset, Offset, TimeZone};
 use tenure_protocol::statement::TimeZoneId;
 use tenure_protocol::{SqlError, SqlState};
 
+use super::zone_history::find_history;
 use super::{EPOCH_UNIX_MICROS, MICROS_PER_SECOND, convert_to_civil, is_finite};
 use crate::errors::abbreviate_text;
 
@@ -102,6 +103,9 @@ pub(crate) fn convert_to_local(micros: i64, zone: &TimeZone) -> i64 {
         return micros;
     }
     let unix_seconds = (micros + EPOCH_UNIX_MICROS).div_euclid(MICROS_PER_SECOND);
+    if let Some(history) = find_history(zone, unix_seconds) {
+        return micros + history.get_offset(unix_seconds) * MICROS_PER_SECOND;
+    }
     let offset = zone.to_offset(Timestamp::from_second(unix_seconds).unwrap_or(Timestamp::MAX));
     micros + i64::from(offset.seconds()) * MICROS_PER_SECOND
 }
@@ -112,6 +116,10 @@ pub(crate) fn convert_to_utc(local_micros: i64, zone: &TimeZone) -> i64 {
     let Some(datetime) = convert_to_civil(whole_seconds) else {
         return local_micros;
     };
+    let local_seconds = (whole_seconds + EPOCH_UNIX_MICROS) / MICROS_PER_SECOND;
+    if let Some(history) = find_history(zone, local_seconds) {
+        return local_micros - history.get_local_offset(local_seconds) * MICROS_PER_SECOND;
+    }
     let (AmbiguousOffset::Unambiguous { offset }
     | AmbiguousOffset::Gap { before: offset, .. }
     | AmbiguousOffset::Fold { after: offset, .. }) = zone.to_ambiguous_timestamp(datetime).offset();

@@ -20,3 +20,4 @@ mod schema_cache;
 mod schema_changes;
 mod stored_values;
 mod triggers;
+mod zone_history;

@@ -1,0 +1,91 @@
+//! The early offsets of the zones that the compiled zone database links to another.
+//!
+//! IANA merges zones that agree since 1970, and keeps their own histories in its public domain file `backzone`,
+//! which Debian's PostgreSQL uses. `scripts/update-zone-history.py` writes them to `zone_history.txt`. A line has a
+//! name, [`ZoneHistory::end_seconds`], the first offset, and each transition's time and offset.
+
+use std::collections::HashMap;
+use std::sync::LazyLock;
+
+use jiff::tz::TimeZone;
+
+/// No history ends later than 1997.
+const MAX_END_SECONDS: i64 = 852_076_800;
+
+static HISTORIES: LazyLock<HashMap<&str, ZoneHistory>> = LazyLock::new(|| {
+    let parse = |line| parse_line(line).expect("zone_history.txt is valid");
+    include_str!("zone_history.txt")
+        .lines()
+        .map(parse)
+        .collect()
+});
+
+/// Times are Unix seconds, and offsets are seconds east of UTC.
+pub(super) struct ZoneHistory {
+    /// The compiled zone applies from this time on.
+    end_seconds: i64,
+    first_offset: i64,
+    /// Pairs of a time and the offset that it starts, in ascending order.
+    transitions: Vec<[i64; 2]>,
+}
+
+impl ZoneHistory {
+    pub fn get_offset(&self, seconds: i64) -> i64 {
+        self.find_last_offset(|[start, _]| *start <= seconds)
+    }
+
+    /// Chooses the later instant where a transition skips or repeats `local_seconds`.
+    pub fn get_local_offset(&self, local_seconds: i64) -> i64 {
+        self.find_last_offset(|[start, offset]| start + offset <= local_seconds)
+    }
+
+    fn find_last_offset(&self, has_started: impl FnMut(&[i64; 2]) -> bool) -> i64 {
+        let started = &self.transitions[..self.transitions.partition_point(has_started)];
+        started
+            .last()
+            .map_or(self.first_offset, |[_, offset]| *offset)
+    }
+}
+
+/// Returns the history that replaces `zone` at `seconds`.
+pub(super) fn find_history(zone: &TimeZone, seconds: i64) -> Option<&'static ZoneHistory> {
+    if seconds >= MAX_END_SECONDS {
+        return None;
+    }
+    HISTORIES
+        .get(zone.iana_name()?)
+        .filter(|it| seconds < it.end_seconds)
+}
+
+fn parse_line(line: &str) -> Option<(&str, ZoneHistory)> {
+    let (name, fields) = line.split_once(' ')?;
+    let numbers: Vec<i64> = Option::from_iter(fields.split(' ').map(|it| it.parse().ok()))?;
+    let (&[end_seconds, first_offset], transitions) = numbers.as_chunks().0.split_first()?;
+    Some((
+        name,
+        ZoneHistory {
+            end_seconds,
+            first_offset,
+            transitions: transitions.to_vec(),
+        },
+    ))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_history_ends_with_the_offset_of_its_compiled_zone() {
+        for (name, history) in HISTORIES.iter() {
+            let (zone, end) = (TimeZone::get(name).unwrap(), history.end_seconds);
+            assert!(find_history(&zone, end - 1).is_some(), "{name}");
+            let offset = zone.to_offset(jiff::Timestamp::from_second(end).unwrap());
+            assert_eq!(
+                history.get_offset(end),
+                i64::from(offset.seconds()),
+                "{name}"
+            );
+        }
+    }
+}
