@@ -6,7 +6,4 @@
 
 **Fix.** The translated write fails with `22003` if the number would change.
 
-**Left.** A legacy `numeric(10, 2)` still holds floats and ignores its scale, which is the meaning that legacy objects are promised.
-Rounding would change stored values whenever an ORM writes a whole row back.
-
 **Test.** `a_legacy_column_refuses_a_number_that_it_would_change` in the suite `sql`.

@@ -129,7 +129,7 @@ impl Resolver<'_> {
         let target = if keeps_text && is_string_literal {
             Type::Json
         } else {
-            column.data_type
+            column.declared_numeric.unwrap_or(column.data_type)
         };
         let mut value = self.convert_for_assignment(value, target, &column.name)?;
         // The indexes and generated columns of a legacy `jsonb` column see the text as it was sent.
@@ -140,7 +140,7 @@ impl Resolver<'_> {
             value = self.normalize_value(value)?;
         }
         Ok(refuse_null_rowid(
-            self.check_legacy_value(value, column),
+            self.check_legacy_value(value, column)?,
             relation,
             column,
         ))
@@ -165,12 +165,19 @@ impl Resolver<'_> {
             check_writable(column, overrides_identity)?;
             check_assignment(source.data_type, column.data_type, &column.name)?;
         }
-        let types = Vec::from_iter(columns.iter().map(|column| column.data_type));
+        let types = Vec::from_iter(
+            columns
+                .iter()
+                .map(|it| it.declared_numeric.unwrap_or(it.data_type)),
+        );
         let query = self.cast_query(query, &types, CastContext::Assignment)?;
         let has_legacy_source = self.sources.iter().any(|source| source.relation.is_legacy);
         let normalizes = |column: &Column| has_legacy_source && requires_normalization(column);
         if !columns.iter().any(|column| {
-            column.is_rowid || normalizes(column) || self.find_legacy_check(column).is_some()
+            column.is_rowid
+                || column.declared_numeric.is_some()
+                || normalizes(column)
+                || self.find_legacy_check(column).is_some()
         }) {
             return Ok(query);
         }
@@ -179,7 +186,7 @@ impl Resolver<'_> {
             if normalizes(columns[index]) {
                 value = resolver.normalize_value(value)?;
             }
-            let value = resolver.check_legacy_value(value, columns[index]);
+            let value = resolver.check_legacy_value(value, columns[index])?;
             Ok(refuse_null_rowid(value, relation, columns[index]))
         })
     }

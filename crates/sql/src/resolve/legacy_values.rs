@@ -1,16 +1,35 @@
 //! Checks the values of legacy columns, which have no check of their own.
 
-use super::Resolver;
+use super::{Resolver, Result};
+use crate::routines::CastContext;
 use crate::schema::{Column, RelationKind};
 use crate::tree::Expression;
 use crate::types::Type;
 
+/// Fails unless a `numeric` is the same after its conversion to [`Type::LegacyNumeric`].
+const EXACT_NUMBER_CHECK: &[&str] = &[
+    "(SELECT iif(pg_cast(pg_cast(v, 1700, 2, -1, 0), 2, 1700, -1, 0) <> v COLLATE decimal, \
+     pg_raise('22003', 'a legacy numeric column cannot hold this number exactly; convert it with ALTER COLUMN ... TYPE'), v) FROM (SELECT ",
+    " AS v LIMIT -1 OFFSET 0))",
+];
+
 impl Resolver<'_> {
-    pub(super) fn check_legacy_value(&self, value: Expression, column: &Column) -> Expression {
-        match self.find_legacy_check(column) {
+    /// `value` has the type [`Column::declared_numeric`] if `column` has that.
+    pub(super) fn check_legacy_value(
+        &mut self,
+        mut value: Expression,
+        column: &Column,
+    ) -> Result<Expression> {
+        if let Some(Type::Numeric(Some(modifier))) = column.declared_numeric {
+            if u32::from(modifier.precision) > f64::DIGITS {
+                value = Expression::from_syntax(EXACT_NUMBER_CHECK, [value], Type::NUMERIC);
+            }
+            return self.cast_expression(value, column.data_type, CastContext::Assignment);
+        }
+        Ok(match self.find_legacy_check(column) {
             Some(syntax) => Expression::from_syntax(syntax, [value], column.data_type),
             None => value,
-        }
+        })
     }
 
     pub(super) fn find_legacy_check(&self, column: &Column) -> Option<&'static [&'static str]> {

@@ -52,6 +52,8 @@ pub struct Column {
     pub data_type: Type,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
+    /// The `numeric(p, s)` that a legacy column declares, which each written value must fit.
+    pub declared_numeric: Option<Type>,
     /// Present if the column may hold a value in another form than the stored form of `data_type`.
     pub origin: Option<Arc<StoredColumn>>,
     /// It has an `origin`, and an index names it or it belongs to a view.
@@ -116,6 +118,7 @@ impl Column {
             data_type,
             is_legacy: false,
             ignores_case: false,
+            declared_numeric: None,
             origin: None,
             is_indexed: false,
             is_not_null: false,
@@ -324,6 +327,10 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
         let is_rowid = rowid_index == Some(index);
         Column {
             is_legacy: column.is_legacy,
+            declared_numeric: (column.data_type == Type::LegacyNumeric)
+                .then(|| column.type_name.resolve_type().ok())
+                .flatten()
+                .filter(|it| matches!(it, Type::Numeric(Some(_)))),
             ignores_case: column.ignores_case,
             is_not_null: is_rowid || column.not_null.is_some(),
             default_sql: (column.default.as_ref())

@@ -10,6 +10,7 @@ mod dialect;
 mod errors;
 mod inference;
 mod legacy_forms;
+mod legacy_numbers;
 mod legacy_scans;
 mod plans;
 mod portable;
