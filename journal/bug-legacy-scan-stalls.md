@@ -9,7 +9,15 @@
 **Fix.** The scan has parts of 50,000 rows, whose results are kept. A column's result is keyed by its table's root page and definition, and a handoff
 sends it (cluster version 4). Temp DDL does not bypass it. A stamped database converts no column.
 
-**Left.** Results are not stored, so a wake or failover scans again. A column of a `WITHOUT ROWID` table that leads no index has one part.
-If the last row in another form gets a lower rowid between two attempts of an interrupted scan, the scan [misses it](bug-scan-misses-moved-row.md).
+That left a scan after each wake or failover, and after each handoff at version 3, where one `COMMIT` waited 49 s. So the writer now commits
+the result of a long scan to the header's 20 reserved bytes, one byte for each column, under a checksum of the legacy tables and triggers.
+[A commit of deaca46 voids them](bug-rollback-adds-legacy-form.md). A candidate's results are not committed if its predecessor wrote after them.
 
-**Tests.** `legacy_scans.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.
+**Rejected.** The startup image's hints are not transactional, and deaca46 would not void them. A row in `sqlite_schema` is a schema change, which conflicts with every open transaction.
+
+**Cost.** A read can append one record, after which open writing transactions are validated as after any commit.
+
+**Left.** The first scan of each column is unavoidable, also for a transaction that moves from deaca46. Columns beyond the 20 entries are scanned by each writer.
+A column of a `WITHOUT ROWID` table that leads no index has one part.
+
+**Tests.** `legacy_scans.rs` in the suites `sql` and `engine`, and `legacy_forms.rs` in the suite `storage`.

@@ -18,8 +18,8 @@ computed operands and stored definitions, and made every legacy column [slow](bu
 **Rejected.** Converting the rows changes what legacy triggers and views compute, and has no right result where a key has both forms.
 A collation would contradict the order of existing indexes.
 
-**Cost.** One scan for each indexed or joined column [after each wake](bug-legacy-scan-stalls.md): 0.9 to 1.5 s for 2.5 million rows that are not cached, in a test build on a shared machine.
-An import that leaves only stored forms says so in header bytes 88 to 91, which earlier releases ignore, and its writers scan nothing.
+**Cost.** One scan for each indexed or joined column ([which is stored](bug-legacy-scan-stalls.md)): 0.9 to 1.5 s for 2.5 million rows that are not cached, in a test build on a shared machine.
+An import that leaves only stored forms says so [in the header](bug-rollback-adds-legacy-form.md), and its writers scan nothing.
 A column with other forms loses [some uses of its indexes](../docs/schema.md#legacy-objects).
 
 **Left.** SQLite enforces foreign keys on the forms as they are. A statement [writes the parent's form](bug-legacy-form-regressions.md), and a trigger does not.

@@ -6,8 +6,11 @@
 
 **Cause.** The scan read the archive before the move, and its source afterwards.
 
-**Fix.** Sources are scanned before their targets.
+**Fix.** All parts of all scans read one snapshot while any scan is unfinished, also across interrupted statements. After 10 minutes without
+an attempt, the writer releases the snapshot and discards the parts.
 
-**Left.** No order helps if triggers copy in both directions, or if a row gets a lower rowid. That needs one snapshot for all attempts, which was not tried.
+**Failed attempt.** Scanning sources before their targets missed triggers that copy in both directions, and a row that gets a lower rowid.
 
-**Tests.** `a_scan_finds_a_row_that_a_trigger_moves_between_its_parts` and `known_issue_a_scan_finds_a_row_that_moves_into_a_finished_part`, in the suite `sql`.
+**Cost.** An abandoned scan holds back the page servers' collection for 10 minutes.
+
+**Tests.** `interrupted_scan_finds_a_row_that_moves_into_a_finished_part` and `abandoned_scan_releases_its_snapshot_and_starts_again`, in the suite `engine`.

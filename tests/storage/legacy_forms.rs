@@ -63,7 +63,8 @@ async fn an_older_snapshot_finds_a_deleted_row() {
 
 #[tokio::test]
 async fn an_import_stamps_only_a_file_that_keeps_stored_forms() {
-    use tenure_engine::{STORED_FORMS_FIELD, STORED_FORMS_STAMP};
+    use tenure_engine::STORED_FORMS_FIELD;
+    use tenure_sql::schema::STORED_FORMS_STAMP;
     let cluster = TestCluster::start(&["--compute", "small=1"]).await;
     for (name, function, number, is_stamped) in [
         ("stored", "datetime", 1.0, true),

@@ -185,6 +185,8 @@ impl Database {
 
     /// Returns the oldest LSN at which pages may still be fetched, unless that is the head.
     pub fn get_oldest_snapshot_lsn(&self) -> Option<Lsn> {
+        (self.shared.pool.get_scan_cache())
+            .remove_expired_scans(self.shared.store.get_head().schema_lsn);
         self.shared.store.cache.borrow().get_oldest_snapshot_lsn()
     }
 

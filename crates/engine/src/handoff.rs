@@ -150,6 +150,10 @@ impl Database {
     /// Applies the record that follows the head to the cached pages.
     pub fn apply_record(&self, record: &[u8]) -> Result<(), EngineError> {
         let record = Record::decode(record)?;
+        self.shared
+            .pool
+            .get_scan_cache()
+            .discard_uncommitted_results();
         self.discard_exclusive_workspace();
         Ok(self.shared.store.cache.borrow_mut().apply_record(&record)?)
     }
@@ -175,6 +179,10 @@ impl Database {
         if lsn < head_lsn {
             return Err(EngineError::BackwardSkip { head_lsn, lsn });
         }
+        self.shared
+            .pool
+            .get_scan_cache()
+            .discard_uncommitted_results();
         self.discard_exclusive_workspace();
         (self.shared.store.cache.borrow_mut()).skip_to(lsn, page_count, changed_pages);
         Ok(())

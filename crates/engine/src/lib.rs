@@ -52,7 +52,7 @@ pub use database::{Database, Statistics};
 pub use freeze::{BlockReason, Blocker};
 pub use interface::{Completion, EngineError, OutputSink, Storage};
 pub use memory::NodeMemory;
-pub use pages::{STORED_FORMS_FIELD, STORED_FORMS_STAMP};
+pub use pages::{STORED_FORMS_FIELD, write_form_record};
 pub use prefetch::Prefetch;
 pub use release::ReleasedMemory;
 pub use sqlite::initialize_sqlite;

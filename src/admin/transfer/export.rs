@@ -82,10 +82,11 @@ async fn write_file(
             .iter()
             .for_each(|note| cluster.output.print_progress(note));
     }
-    file.as_file()
-        .write_all_at(EXPORT_STAMP, EXPORT_STAMP_OFFSET as u64)?;
-    file.as_file()
-        .write_all_at(&[0; 4], tenure_engine::STORED_FORMS_FIELD.start as u64)?;
+    let mut header = [0; EXPORT_STAMP_OFFSET + EXPORT_STAMP.len()];
+    file.as_file().read_exact_at(&mut header, 0)?;
+    tenure_engine::write_form_record(&mut header, Default::default());
+    header[EXPORT_STAMP_OFFSET..].copy_from_slice(EXPORT_STAMP);
+    file.as_file().write_all_at(&header, 0)?;
     file.as_file().sync_all()?;
     file.persist_noclobber(&path).map_err(|error| error.error)?;
     File::open(directory)?.sync_all()?;

@@ -11,8 +11,9 @@ use bytes::Bytes;
 use reqwest::Url;
 use rusqlite::types::FromSql;
 use rusqlite::{Connection, OpenFlags, ffi};
-use tenure_engine::{STORED_FORMS_FIELD, STORED_FORMS_STAMP, keeps_stored_forms};
+use tenure_engine::{keeps_stored_forms, write_form_record};
 use tenure_protocol::page::PAGE_SIZE;
+use tenure_sql::schema::{FormRecord, STORED_FORMS_STAMP};
 
 use super::imported_schema::{Conversion, Scope};
 use super::{EXPORT_STAMP, EXPORT_STAMP_OFFSET};
@@ -202,11 +203,11 @@ impl PageReader {
             pages[FORMAT_VERSIONS].fill(1);
             pages[28..32].copy_from_slice(&self.page_count.to_be_bytes());
             pages.copy_within(24..28, 92);
-            pages[STORED_FORMS_FIELD].copy_from_slice(&if self.has_only_stored_forms {
-                STORED_FORMS_STAMP
-            } else {
-                [0; 4]
-            });
+            let mut record = FormRecord::default();
+            if self.has_only_stored_forms {
+                record.tag = STORED_FORMS_STAMP;
+            }
+            write_form_record(&mut pages, record);
         }
         Ok(pages.into())
     }

@@ -3,32 +3,52 @@
 //! All transactions at one schema share translations. So a scan must see no uncommitted change, and must see
 //! the rows that only an older snapshot still has. It has its own connection, which adds to no read set.
 
-use std::cell::{Cell, RefCell};
-use std::collections::HashMap;
+use std::cell::{Cell, RefCell, RefMut};
+use std::collections::{HashMap, HashSet};
 use std::rc::Rc;
 use std::sync::Arc;
+use std::time::Duration;
 
 use hashlink::LinkedHashMap;
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::schema::{Row, SchemaSource};
+use tenure_sql::schema::{FormRecord, Row, ScanResult, SchemaSource, StoredColumn};
 use tokio::sync::Mutex;
+use tokio::time::Instant;
 
 use super::{Connection, INITIAL_PRAGMAS};
 use crate::coroutine::suspend_until;
+use crate::pages::{PageStore, PageView};
 use crate::sqlite::Handle;
 
-/// The result of one scan. The request that runs the scan holds the lock.
-type ScanResult = Arc<Mutex<Option<Vec<Row>>>>;
+/// An interrupted scan that no statement continues for this long releases its snapshot, and loses its parts.
+const SCAN_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// The LSN of the schema, [`Connection::find_private_scan_lsn`], and the text of the query.
-type ScanKey = (Lsn, Option<Lsn>, String);
+/// The result of one query. The request that runs the query holds the lock.
+type PartResult = Arc<Mutex<Option<Vec<Row>>>>;
+
+/// The scans at one schema. A snapshot before `lsn`, which a handoff can bring, gets another group.
+struct ScanGroup {
+    schema_lsn: Lsn,
+    /// Of the newest state that a part has read.
+    lsn: Lsn,
+    /// By the text of the query.
+    parts: HashMap<String, PartResult>,
+    unfinished_columns: HashSet<StoredColumn>,
+    /// All parts read this while a scan is unfinished. Otherwise a row could move into a part that was read already.
+    snapshot: Option<PageView>,
+    deadline: Instant,
+}
 
 #[derive(Default)]
 pub struct ScanCache {
     /// By a column's identity, in the order of their addition: the first LSN for which a result holds, and the result.
     column_results: RefCell<LinkedHashMap<String, (Lsn, i64)>>,
     /// The parts of those scans, so that an interrupted one can continue.
-    results: RefCell<HashMap<ScanKey, ScanResult>>,
+    groups: RefCell<Vec<ScanGroup>>,
+    /// When [`Self::remove_expired_scans`] may have something to remove.
+    next_deadline: Cell<Option<Instant>>,
+    /// The results that the header lacks, each with the LSN of its schema.
+    uncommitted_results: RefCell<Vec<(Lsn, ScanResult)>>,
     /// The LSN of the newest state that a scan has read.
     newest_scan_lsn: Cell<Lsn>,
 }
@@ -50,10 +70,74 @@ impl ScanCache {
         }
     }
 
-    fn get_entry(&self, key: ScanKey) -> ScanResult {
-        let mut results = self.results.borrow_mut();
-        results.retain(|(schema_lsn, ..), _| *schema_lsn >= key.0);
-        results.entry(key).or_default().clone()
+    /// No session may hold the write lock of `store`.
+    pub fn commit_results(&self, store: &PageStore) {
+        // After a handoff, a snapshot from before the scan would share the translations that rely on the header.
+        let oldest_lsn = store.cache.borrow().get_oldest_snapshot_lsn();
+        if oldest_lsn.is_some_and(|it| it < self.newest_scan_lsn.get()) {
+            return;
+        }
+        let results = self.uncommitted_results.take().into_iter();
+        let results =
+            Vec::from_iter(results.filter_map(|(lsn, result)| {
+                (lsn == store.get_head().schema_lsn).then_some(result)
+            }));
+        if !results.is_empty() {
+            // Without them, the next writer scans again.
+            let _ = store.commit_scan_results(results);
+        }
+    }
+
+    /// A candidate calls this for each record of its predecessor, which may be a release that writes other forms.
+    pub fn discard_uncommitted_results(&self) {
+        self.uncommitted_results.take();
+    }
+
+    /// Finished scans stay if they are at `schema_lsn`.
+    pub fn remove_expired_scans(&self, schema_lsn: Lsn) {
+        if self
+            .next_deadline
+            .get()
+            .is_none_or(|it| it > Instant::now())
+        {
+            return;
+        }
+        let can_expire =
+            |it: &ScanGroup| it.schema_lsn != schema_lsn || !it.unfinished_columns.is_empty();
+        let is_running = |it: &ScanGroup| it.parts.values().any(|part| Arc::strong_count(part) > 1);
+        let mut groups = self.groups.borrow_mut();
+        groups.retain(|it| !can_expire(it) || it.deadline > Instant::now() || is_running(it));
+        self.next_deadline.set(
+            groups
+                .iter()
+                .filter(|it| can_expire(it))
+                .map(|it| it.deadline)
+                .min(),
+        );
+    }
+
+    /// Returns the group whose results hold for `view`, and extends its deadline.
+    fn get_group(&self, view: &PageView) -> RefMut<'_, ScanGroup> {
+        let (schema_lsn, deadline) = (view.get_schema_lsn(), Instant::now() + SCAN_TIMEOUT);
+        self.next_deadline.update(|it| it.or(Some(deadline)));
+        RefMut::map(self.groups.borrow_mut(), |groups| {
+            let index = groups
+                .iter()
+                .position(|it| it.schema_lsn == schema_lsn && it.lsn <= view.get_lsn());
+            let index = index.unwrap_or_else(|| {
+                groups.push(ScanGroup {
+                    schema_lsn,
+                    lsn: Lsn::ZERO,
+                    parts: HashMap::new(),
+                    unfinished_columns: HashSet::new(),
+                    snapshot: None,
+                    deadline,
+                });
+                groups.len() - 1
+            });
+            groups[index].deadline = deadline;
+            &mut groups[index]
+        })
     }
 }
 
@@ -70,6 +154,18 @@ impl Connection {
             .handle
             .run_trusted(|it| it.query_row("PRAGMA main.schema_version", [], |row| row.get(0)))?;
         Ok(cookie? != own_cookie.to_be_bytes())
+    }
+
+    /// Runs on a coroutine.
+    fn open_scan_view(&self) -> Result<PageView, SqlError> {
+        let scans = &self.shared_relations.scans;
+        // This can suspend the request, so it precedes the borrow of the group.
+        let oldest_view = self.view.open_oldest_view()?;
+        let mut group = scans.get_group(&self.view);
+        let view = group.snapshot.get_or_insert(oldest_view).open_copy();
+        group.lsn = group.lsn.max(view.get_lsn());
+        scans.newest_scan_lsn.update(|lsn| lsn.max(view.get_lsn()));
+        Ok(view)
     }
 
     /// Returns the LSN of the snapshot if it is older than a shared scan, as it can be after a handoff. It then
@@ -89,10 +185,11 @@ impl SchemaSource for Connection {
         self.handle.has_temp_database()
     }
 
+    fn read_form_record(&self) -> Result<FormRecord, SqlError> {
+        self.view.read_form_record()
+    }
+
     fn find_scan_result(&self, identity: &str) -> Result<Option<i64>, SqlError> {
-        if self.view.has_stored_forms_stamp()? {
-            return Ok(Some(0));
-        }
         let results = self.shared_relations.scans.column_results.borrow();
         Ok(results
             .get(identity)
@@ -108,13 +205,16 @@ impl SchemaSource for Connection {
         Ok(())
     }
 
-    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+    fn scan_table(&self, column: &StoredColumn, sql: &str) -> Result<Vec<Row>, SqlError> {
         // The names may have changed. The caches of this connection are then private, and end with a rollback.
         if self.has_changed_main_schema()? {
             return self.query_rows(sql, &[]);
         }
-        let (scans, schema_lsn) = (&self.shared_relations.scans, self.view.get_schema_lsn());
-        let entry = scans.get_entry((schema_lsn, self.find_private_scan_lsn(), sql.to_owned()));
+        let scans = &self.shared_relations.scans;
+        let mut group = scans.get_group(&self.view);
+        group.unfinished_columns.insert(column.clone());
+        let entry = group.parts.entry(sql.to_owned()).or_default().clone();
+        drop(group);
         let mut result = match entry.clone().try_lock_owned() {
             Ok(result) => result,
             Err(_) => suspend_until(entry.lock_owned())?,
@@ -122,13 +222,29 @@ impl SchemaSource for Connection {
         if let Some(rows) = &*result {
             return Ok(rows.clone());
         }
-        let view = Rc::new(self.view.open_oldest_view()?);
-        scans.newest_scan_lsn.update(|lsn| lsn.max(view.get_lsn()));
+        let view = Rc::new(self.open_scan_view()?);
         let rows = Handle::open(view.clone(), view.get_limits()).and_then(|handle| {
             handle.execute_trusted(INITIAL_PRAGMAS)?;
             handle.query_rows(sql, &[])
         });
         view.close();
+        // A slow part may have outlasted the deadline.
+        drop(scans.get_group(&self.view));
         Ok(result.insert(rows?).clone())
+    }
+
+    fn finish_scan(&self, column: &StoredColumn, results: Vec<ScanResult>) -> Result<(), SqlError> {
+        let scans = &self.shared_relations.scans;
+        if scans.groups.borrow().is_empty() || self.has_changed_main_schema()? {
+            return Ok(());
+        }
+        let mut group = scans.get_group(&self.view);
+        group.unfinished_columns.remove(column);
+        if group.unfinished_columns.is_empty() {
+            group.snapshot = None;
+        }
+        (scans.uncommitted_results.borrow_mut())
+            .extend(results.into_iter().map(|it| (group.schema_lsn, it)));
+        Ok(())
     }
 }

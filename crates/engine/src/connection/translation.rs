@@ -7,7 +7,9 @@ use std::sync::Arc;
 
 use tenure_protocol::statement::TypeOid;
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql::schema::{
+    FormRecord, Row, ScanResult, Schema, SchemaCache, SchemaSource, StoredColumn,
+};
 use tenure_sql::{Translation, check_token_count, estimate_tree_size, translate};
 use tokio::sync::{Semaphore, mpsc, oneshot};
 
@@ -62,9 +64,18 @@ impl SchemaSource for RemoteSource {
         self.run_lookup(move |source| source.save_scan_result(&identity, result))
     }
 
-    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
-        let sql = sql.to_owned();
-        self.run_lookup(move |source| source.scan_table(&sql))
+    fn scan_table(&self, column: &StoredColumn, sql: &str) -> Result<Vec<Row>, SqlError> {
+        let (column, sql) = (column.clone(), sql.to_owned());
+        self.run_lookup(move |source| source.scan_table(&column, &sql))
+    }
+
+    fn finish_scan(&self, column: &StoredColumn, results: Vec<ScanResult>) -> Result<(), SqlError> {
+        let column = column.clone();
+        self.run_lookup(move |source| source.finish_scan(&column, results))
+    }
+
+    fn read_form_record(&self) -> Result<FormRecord, SqlError> {
+        self.run_lookup(|source| source.read_form_record())
     }
 
     fn has_temp_database(&self) -> bool {

@@ -18,7 +18,7 @@ mod view;
 
 pub use cache::{PageCache, Version};
 pub use fetch::PageMiss;
-pub use header::{STORED_FORMS_FIELD, STORED_FORMS_STAMP};
+pub use header::{STORED_FORMS_FIELD, write_form_record};
 pub use history::PageVersion;
 pub use last_written::LastWrittenLsns;
 pub use private_pages::{PrivatePages, UndoPosition};

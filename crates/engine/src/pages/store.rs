@@ -8,12 +8,13 @@ use bytes::Bytes;
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_sql::schema::ScanResult;
 use tokio::task::yield_now;
 
 use super::cache::{PageCache, Version};
 use super::fetch::{FetchTable, PageMiss, PageRequest};
-use super::header::HEADER_PAGE;
-use super::stamped_page::StampedPage;
+use super::header::{HEADER_PAGE, read_form_record, write_form_record};
+use super::stamped_page::{StampedPage, copy_page};
 use crate::Storage;
 use crate::coroutine::{record_work, with_current_task};
 use crate::task::{Task, get_unix_time_us};
@@ -183,6 +184,28 @@ impl PageStore {
         (self.cache.borrow_mut()).advance(head.lsn.next(), commit.page_count, commit.changes);
         self.storage.append_record(commit.builder.finish());
         Ok(())
+    }
+
+    /// Commits a header that has `results`, if page 1 is cached. No session may hold the write lock.
+    pub fn commit_scan_results(&self, results: Vec<ScanResult>) -> Result<(), SqlError> {
+        let (head, cache) = (self.get_head(), self.cache.borrow());
+        let Some(previous) = cache.get_head_page(HEADER_PAGE) else {
+            return Ok(());
+        };
+        let (mut record, mut header) = (read_form_record(previous), copy_page(previous));
+        results.into_iter().for_each(|it| record.add_result(it));
+        write_form_record(&mut *header, record);
+        let mut builder = RecordBuilder::new(get_unix_time_us(), head.page_count);
+        let is_changed = builder.add_page(HEADER_PAGE, Some(previous), &header);
+        drop(cache);
+        self.publish_commit(PreparedCommit {
+            base_lsn: head.lsn,
+            builder,
+            changes: Vec::from_iter(
+                is_changed.then(|| (HEADER_PAGE, Some(StampedPage::new(header)))),
+            ),
+            page_count: head.page_count,
+        })
     }
 
     pub fn append_empty_record(&self) {

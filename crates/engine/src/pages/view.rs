@@ -15,11 +15,12 @@ use std::rc::Rc;
 
 use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::{Lsn, SqlError, SqlState};
+use tenure_sql::schema::FormRecord;
 
 use super::cache::Version;
 use super::fetch::PageMiss;
 use super::header::{
-    COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, STORED_FORMS_STAMP, is_equivalent,
+    COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, is_equivalent, read_form_record,
     restore_change_counter,
 };
 use super::read_ahead::ReadAhead;
@@ -133,8 +134,23 @@ impl PageView {
     }
 
     /// Runs on a coroutine.
-    pub fn has_stored_forms_stamp(&self) -> Result<bool, SqlError> {
-        Ok(self.read_header_field(STORED_FORMS_FIELD.start)? == STORED_FORMS_STAMP)
+    pub fn read_form_record(&self) -> Result<FormRecord, SqlError> {
+        let mut header = [0; STORED_FORMS_FIELD.end];
+        self.read_page(HEADER_PAGE, 0, &mut header, &BufferStamp::default())?;
+        Ok(read_form_record(&header))
+    }
+
+    /// Opens a second view of this view's version, which must be a committed one.
+    pub fn open_copy(&self) -> Self {
+        self.open_version(self.version.get())
+    }
+
+    fn open_version(&self, version: Version) -> Self {
+        let view = Self::new(self.store.clone(), self.limits);
+        view.version.set(version);
+        self.store.cache.borrow_mut().open_snapshot(version.lsn);
+        view.access.set(Access::Read);
+        view
     }
 
     /// The cookie follows the counters. Runs on a coroutine.
@@ -145,24 +161,19 @@ impl PageView {
     /// Opens a second view, of the oldest committed state with this view's schema that a snapshot can
     /// read. The caller must close it. Runs on a coroutine.
     pub fn open_oldest_view(&self) -> Result<Self, SqlError> {
-        let (own, view) = (
-            self.version.get(),
-            Self::new(self.store.clone(), self.limits),
-        );
+        let own = self.version.get();
         let oldest_lsn = self
             .store
             .cache
             .borrow()
             .find_snapshot_lsn_from(own.schema_lsn);
         let lsn = oldest_lsn.map_or(own.lsn, |it| it.min(own.lsn));
-        view.version.set(Version {
+        let view = self.open_version(Version {
             lsn,
             content_lsn: own.content_lsn.min(lsn),
             page_count: self.get_base_page_count(),
             ..own
         });
-        self.store.cache.borrow_mut().open_snapshot(lsn);
-        view.access.set(Access::Read);
         if lsn < own.content_lsn {
             let page_count = view
                 .read_header_field(COUNTERS.start + 4)

@@ -60,6 +60,12 @@ pub async fn execute_request(
     let (error, state) = match RunningRequest::start(shared, id, &request) {
         Ok(Some(mut running_request)) => {
             let result = running_request.run_steps(&request, sink).await;
+            if running_request.task.get_interrupt().is_none()
+                && !shared.is_frozen.get()
+                && shared.write_lock.get_holder().is_none()
+            {
+                shared.pool.get_scan_cache().commit_results(&shared.store);
+            }
             return running_request.finish(result);
         }
         Ok(None) => (None, request.state),

@@ -18,6 +18,7 @@ mod id_floors;
 mod interleaving;
 mod interrupts;
 mod large_statements;
+mod legacy_scans;
 mod limits;
 mod literals;
 mod lock_coverage;

@@ -7,7 +7,7 @@
 use super::{Generator, Naming, join_list};
 use crate::ddl::render_conversion;
 use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms, LEGACY_TIMESTAMP_COLLATION};
-use crate::schema::{Column, RelationKind};
+use crate::schema::{Column, RelationKind, render_assumption};
 use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody};
 use crate::types::Type;
 
@@ -51,9 +51,26 @@ impl Generator<'_> {
             || may_join && column.data_type != Type::Bool
             || self.schema.has_only_stored_forms().is_ok_and(|it| it);
         match needs_scan && self.find_forms(column) == Forms::Stored {
-            true => sql,
+            true => self.add_assumption(value, Forms::Stored, sql),
             false => self.render_converted_value(&sql, column.data_type),
         }
+    }
+
+    /// Records in a view or trigger that `sql`, which is the reference `value`, must have at most `forms`.
+    fn add_assumption(&self, value: &Expression, forms: Forms, sql: String) -> String {
+        let is_recorded = self.stored_in.is_some()
+            && value
+                .as_column()
+                .is_some_and(|it| self.sources[it.source].qualifier.is_some())
+            && self.schema.has_legacy_relation().is_ok_and(|it| it);
+        match is_recorded {
+            true => render_assumption(forms, &sql),
+            false => sql,
+        }
+    }
+
+    fn render_listed_column(&self, value: &Expression) -> String {
+        self.add_assumption(value, Forms::Listed, self.render_unconverted(value))
     }
 
     /// Leaves a value that contradicts `data_type` as it is, except in a stored definition, which the previous release must run.
@@ -100,7 +117,11 @@ impl Generator<'_> {
                 })
         };
         let search = |subject: &Expression, query: &str| {
-            render_form_search(&self.render_unconverted(subject), query, subject.data_type)
+            render_form_search(
+                &self.render_listed_column(subject),
+                query,
+                subject.data_type,
+            )
         };
         match (&condition.kind, &condition.operands[..]) {
             (ExpressionKind::Syntax(["(NOT ", ")"]), [operand]) => {
@@ -134,7 +155,7 @@ impl Generator<'_> {
                         continue;
                     }
                     let (name, value) = (
-                        self.render_unconverted(column),
+                        self.render_listed_column(column),
                         self.render_expression(other),
                     );
                     terms.push(match *operator {

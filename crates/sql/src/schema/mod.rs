@@ -25,7 +25,8 @@ use tenure_protocol::SqlError;
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
 pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
-pub use self::forms::StoredColumn;
+pub(crate) use self::forms::render_assumption;
+pub use self::forms::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
 pub use self::relation::{Column, Generation, IndexColumn, Relation, RelationKind, UniqueKey};
 pub(crate) use self::sequences::StoredSequence;
@@ -45,7 +46,11 @@ pub trait SchemaSource {
     /// Runs a read-only query in SQLite's dialect.
     fn query_rows(&self, sql: &str, parameters: &[&str]) -> Result<Vec<Row>, SqlError>;
 
-    /// Returns what was saved for the column with `identity`, or 0 if all values of all columns have their stored form.
+    fn read_form_record(&self) -> Result<FormRecord, SqlError> {
+        Ok(FormRecord::default())
+    }
+
+    /// Returns what was saved for the column with `identity`.
     fn find_scan_result(&self, _identity: &str) -> Result<Option<i64>, SqlError> {
         Ok(None)
     }
@@ -56,8 +61,18 @@ pub trait SchemaSource {
     }
 
     /// Runs a query over the rows of a table, in the earliest state that a user of the [`SchemaCache`] can see.
-    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+    /// All queries for `column` read the same state until [`Self::finish_scan`], also if a statement is interrupted.
+    fn scan_table(&self, _column: &StoredColumn, sql: &str) -> Result<Vec<Row>, SqlError> {
         self.query_rows(sql, &[])
+    }
+
+    /// Ends the scan for `column`. Its `results` belong in the [`FormRecord`].
+    fn finish_scan(
+        &self,
+        _column: &StoredColumn,
+        _results: Vec<ScanResult>,
+    ) -> Result<(), SqlError> {
+        Ok(())
     }
 
     /// Returning `false` avoids the query that would open the temp database.

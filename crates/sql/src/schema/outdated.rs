@@ -19,7 +19,7 @@ use crate::types::Type;
 
 #[derive(Default)]
 pub(super) struct OutdatedCache {
-    /// The triggers, and the views that an earlier build generated, by name.
+    /// The triggers and views, by name.
     candidates: OnceCell<HashMap<String, Vec<StoredObject>>>,
     valid_names: RefCell<HashSet<String>>,
 }
@@ -43,19 +43,18 @@ impl Schema<'_> {
             return Ok(());
         };
         for object in objects {
-            if object.kind == ObjectKind::Trigger {
+            let is_outdated = if object.kind == ObjectKind::Trigger {
                 self.check_trigger_targets(&object.sql)?;
-                if !object.is_generated_trigger()
-                    || TriggerDefinition::parse_stored(&object.sql).is_some()
-                {
-                    continue;
-                }
-            }
-            let is_outdated = match object.kind {
-                ObjectKind::View => is_outdated_view(&object.sql),
-                _ => self.is_outdated_trigger(&object.sql)?,
+                object.is_generated_trigger()
+                    && TriggerDefinition::parse_stored(&object.sql).is_none()
+                    && (self.is_outdated_trigger(&object.sql)?
+                        || self.compares_other_forms(object)?)
+            } else {
+                ViewDefinition::parse_stored(&object.sql)
+                    .is_ok_and(|view| view.column_types.is_some() && view.revision == 0)
+                    && (is_outdated_view(&object.sql) || self.compares_other_forms(object)?)
             };
-            if is_outdated || self.compares_other_forms(object)? {
+            if is_outdated || self.has_false_assumption(object)? {
                 return Err(create_unsupported_error(
                     &format!("using \"{name}\", which an earlier version translated incorrectly,"),
                     "Drop that view or trigger, and create it again.",
@@ -122,17 +121,10 @@ impl Schema<'_> {
     fn list_outdated_candidates(&self) -> Result<HashMap<String, Vec<StoredObject>>, SqlError> {
         let mut candidates = HashMap::<_, Vec<_>>::new();
         for object in self.list_objects("type IN ('view', 'trigger')", &[])? {
-            let is_candidate = match object.kind {
-                ObjectKind::View => ViewDefinition::parse_stored(&object.sql)
-                    .is_ok_and(|view| view.column_types.is_some() && view.revision == 0),
-                _ => true,
-            };
-            if is_candidate {
-                candidates
-                    .entry(object.name.clone())
-                    .or_default()
-                    .push(object);
-            }
+            candidates
+                .entry(object.name.clone())
+                .or_default()
+                .push(object);
         }
         Ok(candidates)
     }

@@ -1,10 +1,12 @@
 //! When and how a translation scans a legacy column.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::HashMap;
 
 use tenure_protocol::SqlError;
-use tenure_sql::schema::{Row, Schema, SchemaCache, SchemaSource};
+use tenure_sql::schema::{
+    FormRecord, Row, STORED_FORMS_STAMP, Schema, SchemaCache, SchemaSource, StoredColumn,
+};
 
 use crate::database::Database;
 use crate::definitions::{check_steps, get_outcome};
@@ -15,6 +17,7 @@ const SEARCH: &str = "SELECT count(*) FROM t WHERE at = '2024-05-06'";
 struct Writer {
     database: Database,
     results: RefCell<HashMap<String, i64>>,
+    record: Cell<FormRecord>,
     scans: RefCell<Vec<String>>,
     /// Runs after the next part of a scan.
     concurrent_sql: RefCell<&'static str>,
@@ -26,8 +29,11 @@ impl SchemaSource for Writer {
     }
 
     fn find_scan_result(&self, identity: &str) -> Result<Option<i64>, SqlError> {
-        let results = self.results.borrow();
-        Ok(results.get(identity).or(results.get("")).copied())
+        Ok(self.results.borrow().get(identity).copied())
+    }
+
+    fn read_form_record(&self) -> Result<FormRecord, SqlError> {
+        Ok(self.record.get())
     }
 
     fn save_scan_result(&self, identity: &str, result: i64) -> Result<(), SqlError> {
@@ -37,7 +43,7 @@ impl SchemaSource for Writer {
         Ok(())
     }
 
-    fn scan_table(&self, sql: &str) -> Result<Vec<Row>, SqlError> {
+    fn scan_table(&self, _: &StoredColumn, sql: &str) -> Result<Vec<Row>, SqlError> {
         self.scans.borrow_mut().push(sql.to_owned());
         let rows = self.query_rows(sql, &[]);
         self.database
@@ -55,6 +61,7 @@ impl Writer {
         Self {
             database,
             results: RefCell::default(),
+            record: Cell::default(),
             scans: RefCell::default(),
             concurrent_sql: RefCell::default(),
         }
@@ -138,37 +145,14 @@ fn a_scan_finds_a_row_that_a_trigger_moves_between_its_parts() {
 }
 
 #[test]
-#[should_panic(expected = "the scan misses the moved row")]
-fn known_issue_a_scan_finds_a_row_that_moves_into_a_finished_part() {
-    let writer = Writer::new(&format!(
-        "{ARCHIVE}; INSERT INTO t VALUES ('2024-05-06');
-        CREATE TRIGGER restore AFTER DELETE ON t BEGIN INSERT INTO tasks VALUES (old.at); END"
-    ));
-    writer.concurrent_sql.replace("DELETE FROM t");
-    let (sql, _) = writer.translate_search();
-    writer.database.run_script("DELETE FROM tasks").unwrap();
-    assert_eq!(writer.query_count(&sql), 1, "the scan misses the moved row");
-}
-
-#[test]
 fn a_stamped_database_converts_no_column() {
     let writer = Writer::new("CREATE TABLE t (at timestamp)");
-    writer.save_scan_result("", 0).unwrap();
+    writer.record.set(FormRecord {
+        tag: STORED_FORMS_STAMP,
+        ..FormRecord::default()
+    });
     let (sql, scans) = writer.translate_search();
     assert!(!sql.contains("pg_cast") && scans.is_empty(), "{sql}");
-}
-
-#[test]
-#[should_panic(expected = "a new writer scans the column again")]
-fn known_issue_a_woken_database_scans_no_legacy_column() {
-    let writer = Writer::new("CREATE TABLE t (at timestamp UNIQUE)");
-    writer.translate_search();
-    // The engine keeps them only in memory.
-    writer.results.take();
-    assert!(
-        writer.translate_search().1.is_empty(),
-        "a new writer scans the column again"
-    );
 }
 
 #[test]

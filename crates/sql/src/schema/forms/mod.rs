@@ -3,6 +3,8 @@
 //! Translated statements write only stored forms. So if no row has another form, and no default or trigger
 //! can write one, the column keeps that property and needs no conversion.
 
+mod assumptions;
+mod record;
 mod scans;
 mod writers;
 
@@ -11,6 +13,9 @@ use std::collections::{HashMap, HashSet};
 
 use tenure_protocol::SqlError;
 
+pub(crate) use self::assumptions::render_assumption;
+pub use self::record::{FormRecord, STORED_FORMS_STAMP, ScanResult};
+use self::scans::Scan;
 use self::writers::Definitions;
 use super::definition::ForeignKey;
 use super::{Namespace, Relation, Schema, StoredObject};
@@ -67,16 +72,37 @@ impl Schema<'_> {
         if let Some(forms) = cache.borrow().get(column) {
             return Ok(*forms);
         }
+        let forms = self.search_forms(column, true)?;
+        cache.borrow_mut().insert(column.clone(), forms);
+        Ok(forms)
+    }
+
+    /// Unless `includes_computed_forms`, the result covers only the rows of `column` and of its sources.
+    fn search_forms(
+        &self,
+        column: &StoredColumn,
+        includes_computed_forms: bool,
+    ) -> Result<Forms, SqlError> {
         let definitions = self.get_definitions()?;
+        let mut scan = Scan::new(self.source, definitions, column)?;
         let (mut pending, mut visited) = (vec![Step::Classify(column.clone())], HashSet::new());
         let mut forms = Forms::Stored;
         while let Some(step) = pending.pop().filter(|_| forms != Forms::Arbitrary) {
             match step {
                 Step::Classify(target) if visited.insert(target.clone()) => {
+                    if let Some(recorded_forms) = scan
+                        .find_recorded_forms(&target)
+                        .filter(|_| includes_computed_forms)
+                    {
+                        forms = forms.max(recorded_forms);
+                        continue;
+                    }
                     let mut sources = Vec::new();
                     let written_forms = definitions.classify_writers(&target, &mut sources);
                     sources.retain(|it| *it != target);
-                    forms = forms.max(written_forms);
+                    if includes_computed_forms {
+                        forms = forms.max(written_forms);
+                    }
                     if definitions.is_table_column(&target) {
                         let is_permanent = written_forms == Forms::Stored && sources.is_empty();
                         pending.push(Step::Scan {
@@ -91,10 +117,14 @@ impl Schema<'_> {
                 Step::Scan {
                     target,
                     is_permanent,
-                } => forms = forms.max(self.scan_column(&target, is_permanent)?),
+                } => forms = forms.max(scan.scan_column(&target, is_permanent)?),
             }
         }
-        cache.borrow_mut().insert(column.clone(), forms);
+        scan.finish(if includes_computed_forms {
+            forms
+        } else {
+            Forms::Arbitrary
+        })?;
         Ok(forms)
     }
 
@@ -179,7 +209,7 @@ impl Schema<'_> {
             .is_some_and(|it| it.is_legacy))
     }
 
-    pub(super) fn has_legacy_relation(&self) -> Result<bool, SqlError> {
+    pub(crate) fn has_legacy_relation(&self) -> Result<bool, SqlError> {
         Ok(!self.get_definitions()?.is_empty())
     }
 

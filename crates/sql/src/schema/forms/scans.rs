@@ -2,10 +2,11 @@
 
 use tenure_protocol::SqlError;
 
-use super::StoredColumn;
+use super::writers::Definitions;
+use super::{FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 use crate::functions::{CLASSIFY_FORM_FUNCTION, Forms};
 use crate::quoting::quote_name;
-use crate::schema::{Schema, get_text};
+use crate::schema::{Schema, SchemaSource, get_text};
 
 /// The engine keeps the result of each part, so a statement that times out loses at most this many rows.
 const ROWS_PER_PART: usize = 50_000;
@@ -22,16 +23,72 @@ const TABLE_QUERY: &str = "SELECT rootpage, sql, \
 impl Schema<'_> {
     /// Returns whether no column needs a scan.
     pub(crate) fn has_only_stored_forms(&self) -> Result<bool, SqlError> {
-        Ok(self.source.find_scan_result("")?.is_some())
+        Ok(self.source.read_form_record()?.tag == STORED_FORMS_STAMP)
+    }
+}
+
+/// Reads the rows of `root`, and of the columns that it copies.
+pub(super) struct Scan<'a> {
+    source: &'a dyn SchemaSource,
+    definitions: &'a Definitions,
+    root: &'a StoredColumn,
+    record: FormRecord,
+    /// The columns that had several parts, each with its forms if no definition can add any.
+    large_columns: Vec<(StoredColumn, Option<Forms>)>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(
+        source: &'a dyn SchemaSource,
+        definitions: &'a Definitions,
+        root: &'a StoredColumn,
+    ) -> Result<Self, SqlError> {
+        Ok(Self {
+            source,
+            definitions,
+            root,
+            record: source.read_form_record()?,
+            large_columns: Vec::new(),
+        })
+    }
+
+    /// The result includes the forms that `column` can get from definitions and other columns.
+    pub fn find_recorded_forms(&self, column: &StoredColumn) -> Option<Forms> {
+        let results = self.record.list_results(self.definitions.schema_checksum);
+        let is_match = |it: &&ScanResult| {
+            Some(it.column_number) == self.definitions.find_column_number(column)
+        };
+        Some(Forms::from_code(
+            results.iter().find(is_match)?.is_listed.into(),
+        ))
+    }
+
+    /// A short scan is not recorded, which leaves the record's few entries to the long ones.
+    pub fn finish(self, root_forms: Forms) -> Result<(), SqlError> {
+        let results = self.large_columns.iter().filter_map(|(column, forms)| {
+            let (column, forms) = match forms {
+                Some(forms) => (column, *forms),
+                None if root_forms == Forms::Stored => (column, root_forms),
+                None => (self.root, root_forms),
+            };
+            (forms != Forms::Arbitrary).then_some(ScanResult {
+                schema_checksum: self.definitions.schema_checksum,
+                column_number: self.definitions.find_column_number(column)?,
+                is_listed: forms == Forms::Listed,
+            })
+        });
+        self.source.finish_scan(self.root, results.collect())
     }
 
     /// With `is_permanent`, nothing can write another form to `column`, so the result outlasts the schema.
-    pub(super) fn scan_column(
-        &self,
+    pub fn scan_column(
+        &mut self,
         column: &StoredColumn,
         is_permanent: bool,
     ) -> Result<Forms, SqlError> {
-        let rows = self.query_rows(TABLE_QUERY, &[&column.relation_name, &column.name])?;
+        let rows = self
+            .source
+            .query_rows(TABLE_QUERY, &[&column.relation_name, &column.name])?;
         let Some([root_page, sql, leads_index, has_rowid_name]) = rows.first().map(Vec::as_slice)
         else {
             return Ok(Forms::Arbitrary);
@@ -39,18 +96,17 @@ impl Schema<'_> {
         let name = quote_name(&column.name);
         let identity = format!(
             "{:x} {} {:x} {name}",
-            self.get_definitions()?.table_names_checksum,
+            self.definitions.table_names_checksum,
             root_page.get_integer()?,
             crc32fast::hash(get_text(sql).as_bytes())
         );
-        if let Some(code) =
-            self.source
-                .find_scan_result(if is_permanent { &identity } else { "" })?
-        {
+        if self.record.tag == STORED_FORMS_STAMP {
+            return Ok(Forms::Stored);
+        } else if is_permanent && let Some(code) = self.source.find_scan_result(&identity)? {
             return Ok(Forms::from_code(code));
         }
         let table = self
-            .get_definitions()?
+            .definitions
             .find_relation(column.namespace, &column.relation_name)
             .and_then(|(_, table)| table);
         let has_rowid = table.is_some_and(|it| it.has_rowid) && has_rowid_name.get_integer()? != 0;
@@ -58,15 +114,24 @@ impl Schema<'_> {
             true => Some(format!("{name} COLLATE BINARY")),
             false => has_rowid.then(|| "_rowid_".to_owned()),
         };
-        let code = self.scan_in_parts(column, key)?;
+        let (code, is_large) = self.scan_in_parts(column, key)?;
+        if is_large {
+            self.large_columns
+                .push((column.clone(), is_permanent.then(|| Forms::from_code(code))));
+        }
         if is_permanent {
             self.source.save_scan_result(&identity, code)?;
         }
         Ok(Forms::from_code(code))
     }
 
-    /// Reads `column` in the order of `key`, or without one in a single part.
-    fn scan_in_parts(&self, column: &StoredColumn, key: Option<String>) -> Result<i64, SqlError> {
+    /// Reads `column` in the order of `key`, or without one in a single part. Returns the code of its forms, and
+    /// whether it has [`ROWS_PER_PART`] rows.
+    fn scan_in_parts(
+        &self,
+        column: &StoredColumn,
+        key: Option<String>,
+    ) -> Result<(i64, bool), SqlError> {
         let form = format!(
             "{CLASSIFY_FORM_FUNCTION}({}, {})",
             quote_name(&column.name),
@@ -78,21 +143,29 @@ impl Schema<'_> {
             key.as_ref()
                 .map_or("1".to_owned(), |it| format!("{it} >= -9e999")),
         );
+        let mut is_large = false;
         while let Some(key) = &key {
-            let rows = self.source.scan_table(&format!(
+            let rows = self.source.scan_table(self.root, &format!(
                 "SELECT ifnull(max(form), 0), count(*), iif(typeof(max(k)) = 'text', 'CAST(x''' || hex(max(k)) || ''' AS TEXT)', quote(max(k))) \
                  FROM (SELECT {form} AS form, {key} AS k FROM {table} WHERE {condition} ORDER BY 2 LIMIT {ROWS_PER_PART})"
             ))?;
             code = code.max(rows[0][0].get_integer()?);
+            if rows[0][1].get_integer()? < ROWS_PER_PART as i64
+                || Forms::from_code(code) == Forms::Arbitrary
+            {
+                return Ok((code, is_large));
+            }
+            is_large = true;
             match get_text(&rows[0][2]) {
-                _ if rows[0][1].get_integer()? < ROWS_PER_PART as i64 => return Ok(code),
                 literal if literal.len() > MAX_KEY_LITERAL_SIZE => break,
                 literal => condition = format!("{key} > +{literal}"),
             }
         }
-        let rows = self.source.scan_table(&format!(
-            "SELECT ifnull(max({form}), 0) FROM {table} WHERE {condition}"
-        ))?;
-        Ok(code.max(rows[0][0].get_integer()?))
+        let rows = self.source.scan_table(
+            self.root,
+            &format!("SELECT ifnull(max({form}), 0), count(*) FROM {table} WHERE {condition}"),
+        )?;
+        is_large |= rows[0][1].get_integer()? >= ROWS_PER_PART as i64;
+        Ok((code.max(rows[0][0].get_integer()?), is_large))
     }
 }

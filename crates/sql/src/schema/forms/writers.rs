@@ -43,6 +43,11 @@ pub(super) struct Definitions {
     pub legacy_views: Vec<Relation>,
     /// Covers the names of the legacy tables in schema order, so it changes when one takes another's name.
     pub table_names_checksum: u32,
+    /// See [`super::ScanResult`].
+    pub schema_checksum: u32,
+    /// In schema order.
+    legacy_table_names: Vec<String>,
+    column_numbers: OnceCell<HashMap<StoredColumn, usize>>,
 }
 
 /// Classifies the expressions of one definition that yield values for `target`.
@@ -65,14 +70,22 @@ impl Definitions {
         {
             return Self::default();
         }
-        let table_names = String::from_iter(
-            relations
-                .iter()
-                .filter(|it| {
-                    it.kind != ObjectKind::View && it.is_legacy() && !it.name.starts_with("sqlite_")
-                })
-                .map(|it| quote_name(&it.name)),
-        );
+        let tables = Vec::from_iter(relations.iter().filter(|it| {
+            it.kind != ObjectKind::View
+                && it.is_legacy()
+                && !it.name.starts_with("sqlite_")
+                && it.namespace == Namespace::Main
+        }));
+        let table_names = String::from_iter(tables.iter().map(|it| quote_name(&it.name)));
+        let legacy_table_names = tables.iter().map(|it| it.name.clone()).collect();
+        let legacy_triggers = triggers
+            .iter()
+            .filter(|it| TriggerDefinition::parse_stored(&it.sql).is_none());
+        let mut hasher = crc32fast::Hasher::new();
+        tables
+            .into_iter()
+            .chain(legacy_triggers)
+            .for_each(|it| hasher.update(it.sql.as_bytes()));
         let entries = relations.into_iter().map(|it| {
             (
                 (it.namespace, it.name.to_ascii_lowercase()),
@@ -84,7 +97,25 @@ impl Definitions {
             triggers,
             legacy_views: Vec::new(),
             table_names_checksum: crc32fast::hash(table_names.as_bytes()),
+            schema_checksum: hasher.finalize(),
+            legacy_table_names,
+            column_numbers: OnceCell::new(),
         }
+    }
+
+    /// See [`super::ScanResult`].
+    pub fn find_column_number(&self, column: &StoredColumn) -> Option<usize> {
+        let numbers = self.column_numbers.get_or_init(|| {
+            let tables = (self.legacy_table_names.iter())
+                .filter_map(|name| self.find_relation(Namespace::Main, name)?.1);
+            let columns = tables.flat_map(|table| {
+                (table.columns.iter().filter(|it| it.is_legacy)).filter_map(|it| {
+                    StoredColumn::new(Namespace::Main, &table.name, &it.name, it.data_type)
+                })
+            });
+            columns.zip(1..).collect()
+        });
+        numbers.get(column).copied()
     }
 
     pub fn is_empty(&self) -> bool {
@@ -201,7 +232,7 @@ impl Definitions {
         self.list_qualified_columns(object, None, name)
     }
 
-    fn list_qualified_columns(
+    pub fn list_qualified_columns(
         &self,
         object: &StoredObject,
         qualifier: Option<&str>,
