@@ -19,7 +19,7 @@ election may. One of 60,000 random schedules then adopted an older term's record
 **Within the handoff.** Both faults before that renewal still stopped the database, because the candidate's term lay between two of
 the writer's. The writer now skips a term that it has never sent to the candidate. It also skips one whose candidate says, as it exits,
 that it has not won, which needs cluster version 4. The candidate itself must not count the recovering vote: the writer may have thawed and
-committed on the other two acceptors. If the candidate dies with the final LSN, it may have committed too, and the wait is necessary.
+committed on the other two acceptors. If the candidate dies with the final LSN, it may have committed too, and [the wait is necessary](bug-candidate-lost-during-recovery.md).
 
 An independent tester of that fix (a model) found that it missed an acceptor that was still away at the renewal, in a handoff or a
 replacement. Its vote was too new to count, and the writer waited for the third. It now asks for one more term

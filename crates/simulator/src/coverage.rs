@@ -55,7 +55,9 @@ define_events! {
     Deleted,
 
     HandoffPostponed,
+    HandoffTermRequested,
     HandoffTermIssued,
+    RestartedInHandoff,
     HandoffTermVoided,
     Frozen,
     /// A drain ended without a final LSN.

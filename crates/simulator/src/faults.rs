@@ -4,6 +4,7 @@
 //! Only one running acceptor at a time lacks data that it once had. Another may be destroyed as well,
 //! which exceeds the fault model: a log may then wait forever, but must stay safe.
 
+mod handoff;
 mod identity;
 
 use std::cell::Cell;
@@ -46,6 +47,8 @@ pub enum FaultKind {
     SplitCluster,
     /// A candidate serves briefly, unknown to its predecessor and the controllers, and then dies.
     LoseServingCandidate,
+    /// In a handoff, an acceptor restarts on an outdated disk while the writer cannot reach another.
+    RestartInHandoff,
     /// Cuts a gateway off from the controllers until they revoke it.
     IsolateGateway,
     /// Delays or loses the packets between a node and some others, for long enough to be noticed.
@@ -75,6 +78,7 @@ impl FaultKind {
         Self::Partition,
         Self::SplitCluster,
         Self::LoseServingCandidate,
+        Self::RestartInHandoff,
         Self::IsolateGateway,
         Self::SlowLinks,
         Self::BreakConnection,
@@ -146,6 +150,16 @@ pub fn inject_after_event(event: Event) {
         && draw_bool(30)
     {
         return lose_serving_candidate(get_current_node());
+    }
+    if matches!(event, HandoffTermRequested | FinalStateReceived)
+        && cluster.is_active()
+        && cluster
+            .scenario
+            .faults
+            .contains(&FaultKind::RestartInHandoff)
+        && draw_bool(20)
+    {
+        return handoff::restart_acceptor(get_current_node(), event);
     }
     let can_pause = cluster.is_active() && cluster.scenario.faults.contains(&FaultKind::Pause);
     if event == LateReadFinished && can_pause && draw_bool(30) {

@@ -13,37 +13,41 @@ use super::Writer;
 /// A candidate gets its term only from this writer, with the final LSN.
 #[derive(Clone, Debug, Default)]
 pub(super) struct CandidateTerms {
-    unsent_terms: BTreeSet<Term>,
+    /// The requests for a handoff term under the held term. Each issues at most one.
+    request_count: u64,
+    /// The terms that have been sent under the held term.
+    sent_terms: BTreeSet<Term>,
     /// The highest term that has been sent, and its recipient.
     last_sent: Option<(Term, WriterId)>,
 }
 
 impl CandidateTerms {
-    pub fn record_grant(&mut self, term: Term) {
-        if self.last_sent.is_none_or(|(sent_term, _)| sent_term < term) {
-            self.unsent_terms.insert(term);
-        }
+    pub fn record_request(&mut self) {
+        self.request_count += 1;
     }
 
     pub fn record_send(&mut self, term: Term, candidate: WriterId) {
-        self.unsent_terms.remove(&term);
+        self.sent_terms.insert(term);
         self.last_sent = self.last_sent.max(Some((term, candidate)));
+    }
+
+    /// Returns the terms between `held_term` and its renewal that no candidate has received, or ever will.
+    ///
+    /// The catalog never names a replaced writer again, so the renewal proves that this writer has
+    /// requested all terms in between, even those whose grants were lost.
+    pub fn take_unsent_terms(&mut self, held_term: Term, renewed_term: Term) -> Vec<Term> {
+        let request_count = std::mem::take(&mut self.request_count);
+        let sent_terms = std::mem::take(&mut self.sent_terms);
+        let skipped = held_term.next().0..renewed_term.0;
+        if skipped.end - skipped.start > request_count {
+            return Vec::new();
+        }
+        let terms = skipped.map(Term);
+        terms.filter(|term| !sent_terms.contains(term)).collect()
     }
 }
 
 impl Writer {
-    /// A term below the held one was requested under an earlier one, so this writer never sends it.
-    /// The two grants can arrive in either order.
-    pub(super) fn mark_unsent_terms_unused(&mut self) {
-        if let Some(proposer) = &mut self.proposer {
-            let unsent_terms = &mut self.candidate_terms.unsent_terms;
-            let later_terms = unsent_terms.split_off(&proposer.get_grant().term);
-            for term in std::mem::replace(unsent_terms, later_terms) {
-                proposer.mark_term_unused(term);
-            }
-        }
-    }
-
     /// Returns what a candidate tells its predecessor at [`Action::Exit`](super::Action::Exit).
     pub fn build_exit_message(&self, version: ClusterVersion) -> CandidateMessage {
         // `flush` sets `won_term` before it sends the first announcement.

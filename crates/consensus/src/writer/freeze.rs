@@ -154,6 +154,12 @@ impl Writer {
                 self.handle_candidate_failed(candidate, reason, now);
             }
             Stage::Thawing { final_lsn, reason } if commit_lsn > *final_lsn => {
+                // A renewal clears `handoff.term`, so the thaw record has defeated this candidate.
+                if let CandidateTerm::Issued(grant) = &handoff.term
+                    && let Some(proposer) = &mut self.proposer
+                {
+                    proposer.mark_term_unused(grant.term);
+                }
                 let reason = std::mem::take(reason);
                 self.fail_handoff(reason, now);
             }

@@ -277,10 +277,6 @@ impl Writer {
         grant: Option<TermGrant>,
         now: Timestamp,
     ) {
-        if let Some(grant) = &grant {
-            self.candidate_terms.record_grant(grant.term);
-            self.mark_unsent_terms_unused();
-        }
         if self.get_held_term() == Some(held_term)
             && let Some(handoff) = self.get_handoff_to(candidate)
             && let CandidateTerm::Requested = handoff.term
@@ -351,6 +347,7 @@ impl Writer {
             CandidateTerm::None if !is_start_committed => {}
             CandidateTerm::None => {
                 handoff.term = CandidateTerm::Requested;
+                self.candidate_terms.record_request();
                 let request = WriterRequest::IssueHandoffTerm {
                     held_term,
                     candidate: handoff.candidate.id,

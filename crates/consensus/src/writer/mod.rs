@@ -466,8 +466,10 @@ impl Writer {
             self.renewal = Renewal::Unneeded;
             self.actions
                 .push_back(Action::ConnectAcceptors(grant.membership.clone()));
+            for term in (self.candidate_terms).take_unsent_terms(proposer.get_term(), grant.term) {
+                proposer.mark_term_unused(term);
+            }
             proposer.start_reelection(grant);
-            self.mark_unsent_terms_unused();
             self.handle_handoff_term_voided(now);
         }
     }

@@ -140,11 +140,65 @@ fn writer_renews_past_a_term_whose_grant_arrives_after_the_renewal() {
 }
 
 #[test]
-#[should_panic(expected = "the writer waits for the third acceptor")]
-fn known_issue_writer_renews_past_a_term_whose_grant_is_lost() {
+fn writer_renews_past_a_term_whose_grant_is_lost() {
     let mut cluster = Cluster::start();
     renew_before_handoff_grant(&mut cluster);
     cluster.advance_time(Duration::from_secs(5));
     let is_served = cluster.is_served(OLD, 2, Work::Write);
+    assert!(is_served, "the writer waits for the third acceptor");
+}
+
+#[test]
+fn writer_renews_past_the_term_of_a_lost_candidate_after_a_thaw() {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    cluster.advance_time(PAST_ELECTION_TIMEOUT);
+    assert!(cluster.is_served(OLD, 1, Work::Write));
+    restart_acceptor(&mut cluster);
+    cluster.grant_term(OLD);
+    assert!(cluster.is_served(OLD, 2, Work::Write));
+}
+
+/// The candidate is lost with the final LSN, and the writer renews. With `has_committed`, the candidate
+/// first commits on `a` and `c`, and `a` restarts on an outdated disk.
+fn lose_candidate_and_restart_acceptor(has_committed: bool) -> Cluster {
+    let mut cluster = Cluster::start();
+    cluster.begin_handoff(None);
+    cluster.grant_term(OLD);
+    if has_committed {
+        let writer = cluster.hosts[OLD].writer.clone();
+        let acceptor = cluster.acceptors[0].clone();
+        cluster.down_acceptor = Some("b".into());
+        cluster.deliver_final_state();
+        cluster.hosts[NEW].writer.append_record("record".into());
+        cluster.run_until_idle();
+        assert!(cluster.hosts[NEW].writer.get_commit_lsn() > writer.get_commit_lsn());
+        cluster.hosts[NEW].writer.fail("its node died".into());
+        // The candidate's message to its predecessor is lost.
+        cluster.hosts[OLD].writer = writer;
+        cluster.hosts[OLD].is_engine_closed = false;
+        cluster.acceptors[0] = acceptor;
+    }
+    restart_acceptor(&mut cluster);
+    cluster.advance_time(PAST_ELECTION_TIMEOUT);
+    cluster.grant_term(OLD);
+    cluster.advance_time(Duration::from_secs(5));
+    cluster
+}
+
+#[test]
+fn writer_waits_for_the_only_acceptor_with_a_lost_candidates_commit() {
+    let [unused, mut used] = [false, true].map(lose_candidate_and_restart_acceptor);
+    assert_eq!(unused.acceptors[..2], used.acceptors[..2]);
+    assert_eq!(used.hosts[OLD].writer.get_won_term(), Some(Term(1)));
+    assert!(!used.is_served(OLD, 1, Work::Write));
+}
+
+#[test]
+#[should_panic(expected = "the writer waits for the third acceptor")]
+fn known_issue_writer_renews_past_a_candidate_that_is_lost_with_the_final_lsn() {
+    let mut cluster = lose_candidate_and_restart_acceptor(false);
+    let is_served = cluster.is_served(OLD, 1, Work::Write);
     assert!(is_served, "the writer waits for the third acceptor");
 }

@@ -238,6 +238,9 @@ impl HostedWriter {
             Action::InstallTransaction(..) => Event::LateTransactionMoved,
             Action::AppendThawRecord => Event::ThawRecordAppended,
             Action::CallController(WriterRequest::ReportLost { .. }) => Event::WriterGaveUp,
+            Action::CallController(WriterRequest::IssueHandoffTerm { .. }) => {
+                Event::HandoffTermRequested
+            }
             Action::CallController(WriterRequest::ListSessions) => Event::LeasesVerified,
             Action::CallController(WriterRequest::ReportServing { .. }) => {
                 match std::mem::replace(&mut observed.has_served, true) {
