@@ -5,9 +5,13 @@ for each row, row 200 had a value that another session committed after the first
 
 **Cause.** Such a portal is hashed for 64 unread rows, and any cursor for 8 million. A fetch past the last digest passed unchecked.
 
-**Fix.** Once the snapshot has moved, such a fetch gets `40001`. No query takes a predicted lock beside such a portal, so a transaction that only reads keeps its snapshot.
-An earlier attempt hashed all rows, which made a lock after `fetchrow` on 2 million rows take 5.5 s.
+**Fix.** The portal keeps its first snapshot open. Its next fetch hashes the whole result there and at the transaction's version, on another connection.
+A portal that follows a write, a `PRAGMA` or a temp object is hashed whole at once, since that connection could not reproduce it. A fetch past 8 million
+rows gets `40001`. No query takes a predicted lock beside such a portal, so a transaction that only reads keeps its snapshot.
 
-**Cost.** The conflict can be false. On a busy database, a loop that writes with a fetch size of 1 can fail at every retry, and needs a larger size or `DECLARE`.
+**Failed attempts.** Hashing all rows at the move made a lock after `fetchrow` on 2 million rows take 5.5 s. Failing every fetch past the 64 rows made
+loops fail at each retry on a busy database. It also missed a transaction that became exclusive without a replay.
 
-**Test.** `portal_with_a_fetch_size_of_one_sees_no_later_commit` in `crates/engine/tests/engine/private_pages.rs`.
+**Cost.** The second fetch runs the query twice, and an unfetched portal retains old page versions until it closes.
+
+**Test.** `crates/engine/tests/engine/single_row_portals.rs`.

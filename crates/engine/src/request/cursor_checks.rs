@@ -7,23 +7,38 @@
 //! A gateway declares a cursor by opening it for no rows and closing it in the next step. The first fetch
 //! opens it again under the same id.
 
-use tenure_protocol::SqlError;
-use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step};
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
+use tenure_protocol::{Revision, SessionId, SqlError};
 
 use super::RunningRequest;
 use super::replay::{ReplayBase, is_transient};
-use crate::pages::Snapshot;
+use crate::pages::{ReadSet, Snapshot};
+use crate::session::Session;
 use crate::trace::{Inputs, TraceOptions};
-use crate::transaction::{Cursor, CursorCheck, LoggedStep, Phase, Transaction};
+use crate::transaction::{
+    Cursor, CursorCheck, DeferredBase, LoggedStep, Phase, StepLog, Transaction, Workspace,
+};
 
 /// Ends the hashing of an endless query. The buffer of a cursor holds fewer rows.
 const MAX_UNREAD_ROW_COUNT: u64 = 8 << 20;
-/// The same for a portal that was opened for one row. Drivers do that to ignore all further rows.
+/// The same for a portal that was opened for one row, until its next fetch. Drivers open such a portal
+/// to ignore all further rows.
 const MAX_IGNORED_ROW_COUNT: u64 = 64;
 /// A transaction with a larger cursor goes without its predicted locks.
 const MAX_PREDICTING_ROW_COUNT: u64 = 20_000;
+/// Hashes a cursor's rows outside its transaction. No gateway has this incarnation.
+const HASHING_SESSION: SessionId = SessionId {
+    gateway: Revision(0),
+    sequence: 1,
+};
 
 impl Transaction {
+    /// Returns the index of the check that must be completed before the fetch `step`.
+    pub(super) fn find_deferred_check(&self, step: &Step) -> Option<usize> {
+        let (index, _) = self.find_cursor_check(step)?;
+        (self.cursor_checks[index].deferred_base.is_some()).then_some(index)
+    }
+
     /// Returns the index of the check of the cursor that `step` reads, and how many rows it requests.
     fn find_cursor_check(&self, step: &Step) -> Option<(usize, RowLimit)> {
         let (limit, is_declared) = match step {
@@ -93,6 +108,7 @@ impl Transaction {
                     digests: Vec::new(),
                     random_query_pages: None,
                     unchanged_row_count: None,
+                    deferred_base: None,
                 });
             }
         }
@@ -168,17 +184,16 @@ impl RunningRequest<'_> {
         else {
             return Ok(true);
         };
+        let is_deferred = self.can_defer_hashing(&logged.step);
         let check = &self.get_transaction()?.cursor_checks[index];
-        let max_row_count = match &logged.step {
-            Step::Execute(Execution {
-                row_limit: Some(RowLimit { row_count: 1, .. }),
-                ..
-            }) if check.fetched_row_count == 1 => MAX_IGNORED_ROW_COUNT,
-            _ => MAX_UNREAD_ROW_COUNT,
+        let is_deferred = is_deferred && check.fetched_row_count == 1;
+        let max_row_count = match is_deferred {
+            true => MAX_IGNORED_ROW_COUNT,
+            false => MAX_UNREAD_ROW_COUNT,
         };
         let last_part_start = (check.digests.last())
             .map_or(check.fetched_row_count + max_row_count, |(start, _)| *start);
-        let is_predicting = self.is_predicting;
+        let (is_predicting, store) = (self.is_predicting, &self.shared.store);
         let max_part_start = if is_predicting {
             last_part_start.min(2 * MAX_PREDICTING_ROW_COUNT)
         } else {
@@ -211,10 +226,81 @@ impl RunningRequest<'_> {
         if check.digests.is_empty() {
             check.digests = digests;
             check.random_query_pages = is_random.then(|| snapshot.take_step_pages()).flatten();
+            let version = snapshot.get_version();
+            check.deferred_base =
+                (is_deferred && first_unhashed_row.is_some()).then(|| DeferredBase {
+                    version,
+                    snapshot: Some(Snapshot::open(store, version, ReadSet::default())),
+                });
         } else {
             check.unchanged_row_count = unchanged_row_count.or(first_unhashed_row);
         }
         Ok(true)
+    }
+
+    /// Returns whether `step` opens a portal for one row, whose result another session can reproduce.
+    fn can_defer_hashing(&mut self, step: &Step) -> bool {
+        let pragmas = self.task.state.get().pragmas;
+        matches!(step, Step::Execute(it) if it.row_limit.is_some_and(|limit| limit.row_count == 1))
+            && self.id != HASHING_SESSION
+            && self.session.temp_objects.is_none()
+            && !self.may_depend_on_writes(step)
+            && (self.get_log()).is_some_and(|log| log.initial_state.pragmas == pragmas)
+    }
+
+    /// Compares all rows of the check at `index`, at its `deferred_base` and at the transaction's version.
+    /// An error leaves the transaction unchanged.
+    pub(super) async fn complete_deferred_check(&mut self, index: usize) -> Result<(), SqlError> {
+        let (shared, current_version) = (self.shared, self.get_snapshot_version());
+        let transaction = self.get_transaction()?;
+        let mut check = transaction.cursor_checks[index].clone();
+        let (Some(base), Some(log)) = (check.deferred_base.take(), &transaction.log) else {
+            let last_part_start = check.digests.last().map(|(start, _)| *start);
+            check.unchanged_row_count = check.unchanged_row_count.or(last_part_start);
+            transaction.cursor_checks[index] = check;
+            return Ok(());
+        };
+        let (step_index, logged) = (check.step_index, log.steps[check.step_index].clone());
+        let log = StepLog::new(log.initial_state, log.digest_key);
+        check.digests.clear();
+        // Requests that each hold one slot and wait for another would deadlock.
+        (self.session.connection.iter_mut()).for_each(|it| it.release_pool_slot());
+        let mut reader = Self::new(
+            shared,
+            HASHING_SESSION,
+            self.task.clone(),
+            Session::default(),
+        );
+        let state = self.task.state.replace(log.initial_state);
+        let snapshots = [base.version, current_version]
+            .map(|version| Snapshot::open(&shared.store, version, ReadSet::default()));
+        let compare = async {
+            reader.begin_transaction(TransactionMode::ReadOnly).await?;
+            let transaction = reader.get_transaction()?;
+            (transaction.log, transaction.cursor_checks) = (Some(log), vec![check]);
+            for snapshot in &snapshots {
+                let workspace = Workspace {
+                    snapshot: Some(snapshot.clone()),
+                    ..Workspace::default()
+                };
+                reader.session.replace_workspace(shared, workspace);
+                reader
+                    .compare_cursor_rows(step_index, &logged, false)
+                    .await?;
+            }
+            Ok(reader.get_transaction()?.cursor_checks.remove(0))
+        };
+        let result: Result<_, SqlError> = compare.await;
+        self.task.state.set(state);
+        let transaction = self.get_transaction()?;
+        transaction.cursor_checks[index] = result?;
+        if let (Some(snapshot), Some(pages)) = (
+            &transaction.workspace.snapshot,
+            snapshots[1].take_step_pages(),
+        ) {
+            snapshot.add_reads(&pages);
+        }
+        Ok(())
     }
 
     /// Returns [`CursorCheck::digests`], whether the query draws random values, and the index of the first

@@ -187,14 +187,23 @@ impl<'a> RunningRequest<'a> {
             },
         };
         let (ticket, wait_time) = shared.tickets.borrow_mut().take_saved_ticket(id).unzip();
-        Ok(Some(Self {
+        let mut running_request = Self::new(shared, id, task, session);
+        running_request.lock_timeout_ms = request.timeouts.lock_ms;
+        running_request.can_observe_data = request.steps.iter().any(can_observe_data);
+        running_request.ticket = ticket;
+        running_request.suspended_wait_time = wait_time.unwrap_or_default();
+        Ok(Some(running_request))
+    }
+
+    fn new(shared: &'a Shared, id: SessionId, task: Rc<Task>, session: Session) -> Self {
+        Self {
             shared,
             id,
             task,
             session,
             outputs: OutputBuffer::default(),
-            lock_timeout_ms: request.timeouts.lock_ms,
-            can_observe_data: request.steps.iter().any(can_observe_data),
+            lock_timeout_ms: 0,
+            can_observe_data: true,
             has_committed: false,
             can_defer_misses: false,
             is_lock_missing: false,
@@ -203,10 +212,10 @@ impl<'a> RunningRequest<'a> {
             is_predicting: false,
             is_declaring: false,
             output_row_count: 0,
-            ticket,
-            suspended_wait_time: wait_time.unwrap_or_default(),
+            ticket: None,
+            suspended_wait_time: Duration::ZERO,
             is_finished: false,
-        }))
+        }
     }
 
     /// Refuses state that the writer lacks, and discards state that the gateway does not know of.

@@ -178,6 +178,9 @@ impl RunningRequest<'_> {
             {
                 return self.run_step(step, sink).await;
             }
+            if let Some(index) = self.get_transaction()?.find_deferred_check(step) {
+                Box::pin(self.complete_deferred_check(index)).await?;
+            }
             self.check_cursor_rows(step)?;
             let defers_misses = miss_count < MAX_DEFERRED_MISS_COUNT && self.is_cheap_to_undo();
             self.task.set_miss_deferral(defers_misses);

@@ -10,6 +10,8 @@ mod workspace;
 mod write_index;
 mod write_set;
 
+use std::rc::Rc;
+
 use serde::{Deserialize, Serialize};
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{CursorId, StateId};
@@ -20,7 +22,7 @@ pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
 pub use self::write_set::{GeneratedRowids, WriteSet, WriteSummary};
 use crate::connection::InsertForm;
 use crate::locks::{Fingerprint, LockTarget};
-use crate::pages::QueryPages;
+use crate::pages::{QueryPages, Snapshot, Version};
 
 /// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +64,17 @@ pub struct CursorCheck {
     pub random_query_pages: Option<QueryPages>,
     /// Present if the result at the current snapshot may differ after this many rows.
     pub unchanged_row_count: Option<u64>,
+    /// Present if `digests` covers only the first rows, and the next fetch must hash the others.
+    pub deferred_base: Option<DeferredBase>,
+}
+
+/// The version at which a cursor was opened.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeferredBase {
+    pub version: Version,
+    /// Keeps the pages of `version` readable.
+    #[serde(skip)]
+    pub snapshot: Option<Rc<Snapshot>>,
 }
 
 pub struct Transaction {

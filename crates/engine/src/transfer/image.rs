@@ -204,6 +204,14 @@ impl<'a> TransactionImage<'a> {
         for check in &mut transaction.cursor_checks {
             (check.random_query_pages.iter_mut())
                 .for_each(|pages| convert_version(&mut pages.version));
+            if let Some(base) = &mut check.deferred_base {
+                convert_version(&mut base.version);
+                base.snapshot = Some(Snapshot::open(
+                    &shared.store,
+                    base.version,
+                    ReadSet::default(),
+                ));
+            }
         }
         match self.workspace {
             Some(image) => {

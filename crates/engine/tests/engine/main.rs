@@ -37,6 +37,7 @@ mod rebuilds;
 mod replays;
 mod rowids;
 mod session_state;
+mod single_row_portals;
 mod streaming;
 mod support;
 mod temp_triggers;
