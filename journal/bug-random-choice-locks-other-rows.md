@@ -14,5 +14,7 @@
   `skip_locked_with_a_random_condition_returns_each_row_that_it_locks` in `crates/engine/tests/engine/lock_coverage.rs`.
 - **Cursors:** `DECLARE` draws no value, so it locked the whole range. It is now exempt from the comparison, and the first fetch uses
   its seed (`random_cursor_locks_only_the_row_that_it_returns` in `private_pages.rs`).
-- **Open:** Such a query inside a write with random values draws other values than the listing. It falls back
-  to the key range, or to `55P03` (`known_issue_random_write_can_skip_locked_rows_under_a_random_condition`).
+- **Regression:** Such a query inside a write with random values draws other values than the listing. It fell back to the key range, or
+  to `55P03`. The translator now lets a locked row pass each random term of the `WHERE` that reads no other row, so the values no longer matter,
+  also in a validation. With any other random term, such a write selects among its locked rows, and can change fewer than it has locked, as in the
+  last release. The tests are `random_writes_skip_locked_rows_under_a_random_condition` and the one after it.

@@ -59,6 +59,9 @@ pub struct Inputs {
     /// The value in `sqlite_sequence` that its `setval` replaced.
     #[serde(with = "FieldSince::<4>")]
     pub replaced_id: Option<i64>,
+    /// `locked_rows` has every row that was available, from which random values choose the locked ones.
+    #[serde(with = "FieldSince::<4>")]
+    pub has_unlocked_rows: bool,
 }
 
 impl Inputs {

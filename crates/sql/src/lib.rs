@@ -78,8 +78,8 @@ pub use session_state::{
 };
 pub use split::split_statements;
 pub use table_scan::{
-    CAN_LOCK_ROW_FUNCTION, Comparison, KeyCondition, LockingClause, Operand, RowAccess, TableScan,
-    WaitPolicy,
+    CAN_LOCK_ROW_FUNCTION, Comparison, IS_ROW_CHOSEN_FUNCTION, KeyCondition, LockingClause,
+    Operand, RowAccess, TableScan, WaitPolicy,
 };
 pub use template::{Literals, Template};
 pub use translate::{ParameterSource, Translation, is_definition, translate};

@@ -6,6 +6,8 @@ use crate::Value;
 
 /// `tenure_can_lock_row(table, rowid)` is false for a row that `SKIP LOCKED` skips.
 pub const CAN_LOCK_ROW_FUNCTION: &str = "tenure_can_lock_row";
+/// `tenure_is_row_chosen(table, rowid)` is true for a row that `SKIP LOCKED` has locked for the statement.
+pub const IS_ROW_CHOSEN_FUNCTION: &str = "tenure_is_row_chosen";
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RowAccess {

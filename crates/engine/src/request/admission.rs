@@ -58,6 +58,8 @@ pub(super) struct Admission {
     pub needs_same_random_values: bool,
     /// An attempt drew other random values than those queries, so they cannot list its rows.
     pub has_unpredictable_rows: bool,
+    /// The same under `SKIP LOCKED`, which then selects from the rows that its query has locked.
+    pub selects_only_locked_rows: bool,
     /// The row locks that its locking clauses have added. No client has relied on them yet.
     pub clause_locks: FxHashMap<RowKey, LockMode>,
     /// What the last attempt turned out to need.

@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use rustc_hash::FxHashSet;
 use tenure_protocol::statement::Execution;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{ClusterVersion, SqlError, SqlState};
 use tenure_sql::{LockingClause, WaitPolicy};
 
 use super::RunningRequest;
@@ -23,6 +23,8 @@ const MAX_LOCKED_ROW_COUNT: usize = 10_000;
 const MAX_DATABASE_LOCK_COUNT: usize = 50_000;
 /// A query that reads more of its transaction's writes locks only their key range.
 const MAX_REREAD_ROW_COUNT: usize = 64;
+/// Adds [`crate::trace::Inputs::has_unlocked_rows`].
+const UNLOCKED_ROWS_VERSION: ClusterVersion = ClusterVersion(4);
 
 /// The result of a locking clause's query.
 struct ClauseRows {
@@ -209,9 +211,12 @@ impl RunningRequest<'_> {
             Some(Rc::new(SkipFilter {
                 inserted_rows: inserted_rows?.clone(),
                 locked_rows,
+                has_unlocked_rows: false,
                 available_rows: Some(Vec::new()).into(),
             }))
         };
+        let can_list_available_rows = !admission.selects_only_locked_rows
+            && self.shared.store.storage.get_cluster_version() >= UNLOCKED_ROWS_VERSION;
         let (connection, task) = self.get_connection();
         let mut run_query = async |filter| {
             task.skipping_locker.set(Some(locker));
@@ -231,7 +236,10 @@ impl RunningRequest<'_> {
         };
         let mut available_rows = None;
         // The statement skips every other row, which can shift the random values of a condition.
-        if random_size > 0 && clause.wait_policy == WaitPolicy::SkipLocked {
+        if can_list_available_rows
+            && random_size > 0
+            && clause.wait_policy == WaitPolicy::SkipLocked
+        {
             let sort_rows = |mut rows: Vec<RowKey>| {
                 rows.sort_unstable();
                 rows
@@ -244,9 +252,6 @@ impl RunningRequest<'_> {
                 != expected
             {
                 available_rows = filter.and_then(|filter| filter.available_rows.take());
-                if available_rows.is_none() {
-                    return Ok(None);
-                }
             }
         }
         Ok(Some(ClauseRows {
@@ -346,6 +351,7 @@ impl RunningRequest<'_> {
         }
         admission.clause_inputs.time_us = self.task.replace_step_time_us(None);
         admission.clause_inputs.locked_rows = locked_rows.filter(|_| skips_rows);
+        admission.clause_inputs.has_unlocked_rows = admission.needs_same_random_values;
         admission.needs_same_random_values |= admission.clause_inputs.locked_rows.is_none();
         (admission.clause_inputs.locked_rows.iter_mut()).for_each(|rows| rows.sort_unstable());
         Ok(Readiness::Ready)

@@ -76,7 +76,10 @@ impl RunningRequest<'_> {
             && !admission.is_declaration
             && random_sizes.any(|size| ![0, footprint.random_size].contains(size))
         {
-            admission.has_unpredictable_rows = true;
+            match footprint.inputs.locked_rows {
+                Some(_) => admission.selects_only_locked_rows = true,
+                None => admission.has_unpredictable_rows = true,
+            }
             return Ok(Verdict::Retry);
         }
         let mut requests = match plan.is_read_only {

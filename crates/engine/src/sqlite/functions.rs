@@ -16,6 +16,7 @@ use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::scalar_calls::register_function;
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
 use crate::coroutine::{report_failure, with_current_task};
+use crate::task::Task;
 
 /// Marks text as JSON, so that an enclosing JSON function does not quote it.
 const JSON_SUBTYPE: u32 = b'J' as u32;
@@ -72,18 +73,28 @@ pub(super) fn register_functions(
     // another meaning, which these cannot reproduce, so SQLite refuses them there.
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
     connection.create_scalar_function(CHOOSE_ROWID_FUNCTION, 2, flags, choose_rowid)?;
-    connection.create_scalar_function(tenure_sql::CAN_LOCK_ROW_FUNCTION, 2, flags, |context| {
-        load_arguments(context)?;
-        // An outer join has found no row.
-        let Some(rowid) = context.get(1)? else {
-            return Ok(Some(true));
-        };
-        let row = crate::locks::RowKey {
-            table: crate::locks::TableKey::new(context.get_raw(0).as_bytes().unwrap_or_default()),
-            rowid,
-        };
-        Ok(with_current_task(|task| task.can_lock_row(row)))
-    })?;
+    for (name, check_row) in [
+        (
+            tenure_sql::CAN_LOCK_ROW_FUNCTION,
+            Task::can_lock_row as fn(&Task, _) -> bool,
+        ),
+        (tenure_sql::IS_ROW_CHOSEN_FUNCTION, Task::is_row_chosen),
+    ] {
+        connection.create_scalar_function(name, 2, flags, move |context| {
+            load_arguments(context)?;
+            // An outer join has found no row.
+            let Some(rowid) = context.get(1)? else {
+                return Ok(Some(name == tenure_sql::CAN_LOCK_ROW_FUNCTION));
+            };
+            let row = crate::locks::RowKey {
+                table: crate::locks::TableKey::new(
+                    context.get_raw(0).as_bytes().unwrap_or_default(),
+                ),
+                rowid,
+            };
+            Ok(with_current_task(|task| check_row(task, row)))
+        })?;
+    }
     connection.create_scalar_function(tenure_sql::COUNT_MATCH_FUNCTION, 1, flags, |context| {
         load_arguments(context)?;
         with_current_task(|task| task.match_count.update(|count| count + 1));

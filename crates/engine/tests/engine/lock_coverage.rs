@@ -625,14 +625,38 @@ async fn listed_and_unlisted_clauses_on_one_range_do_not_deadlock() {
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "55P03")]
-async fn known_issue_random_write_can_skip_locked_rows_under_a_random_condition() {
+async fn random_writes_skip_locked_rows_under_a_random_condition() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 1000).await;
+    let [mut first, mut second] = fixture.connect();
+    for value in ["random()::text", "(SELECT gen_random_uuid()::text)"] {
+        let claim = format!(
+            "BEGIN;; UPDATE job SET state = {value} WHERE id IN (SELECT id FROM job WHERE state = 'new' \
+             AND random() < 0.3 ORDER BY random() LIMIT 30 FOR UPDATE SKIP LOCKED) RETURNING id"
+        );
+        let mut ids = BTreeSet::from_iter(first.query(&claim).await);
+        ids.extend(second.query(&claim).await);
+        assert_eq!(ids.len(), 60, "{value}");
+        hand_off(&fixture, [&mut first, &mut second]);
+        second.query("COMMIT").await;
+        first.query("COMMIT").await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_write_changes_only_locked_rows_if_its_condition_reads_another_table() {
     let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1000)
         .await
         .connect();
-    holder.query(&format_row_lock(1)).await;
-    other.query("BEGIN;; UPDATE job SET state = random()::text WHERE id IN \
-             (SELECT id FROM job WHERE random() < 0.3 ORDER BY random() LIMIT 30 FOR UPDATE SKIP LOCKED)").await;
+    other.query(&format_row_lock(1)).await;
+    let claim = "BEGIN;; UPDATE job SET state = random()::text WHERE id IN (SELECT id FROM job \
+        WHERE random() < (SELECT count(*) / 4.0 FROM account) ORDER BY random() LIMIT 30 \
+        FOR UPDATE SKIP LOCKED) RETURNING id";
+    let ids = holder.query(claim).await;
+    let free_ids = other
+        .query("SELECT id FROM job FOR UPDATE SKIP LOCKED")
+        .await;
+    assert_eq!(free_ids.len(), 970);
+    assert!(!ids.is_empty() && !ids.iter().any(|id| free_ids.contains(id)));
 }
 
 #[tokio::test(start_paused = true)]

@@ -96,7 +96,7 @@ impl Resolver<'_> {
         if select.is_distinct || select.group_keys.is_some() {
             tables.obstacle = Some("a query with DISTINCT, GROUP BY or an aggregate");
         }
-        let mut conditions = Vec::new();
+        let (mut conditions, mut chosen_conditions) = (Vec::new(), Vec::new());
         for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut) {
             let relation = self.sources[source].relation.clone();
             match (origin, &relation.kind) {
@@ -117,6 +117,9 @@ impl Resolver<'_> {
                         continue;
                     };
                     let operands = [Expression::from_text(&relation.name), rowid.clone()];
+                    let syntax = &["tenure_is_row_chosen(", ", ", ")"];
+                    let is_chosen = Expression::from_syntax(syntax, operands.clone(), Type::Bool);
+                    chosen_conditions.push((source, is_chosen));
                     let syntax = &["tenure_can_lock_row(", ", ", ")"];
                     conditions.push(Expression::from_syntax(syntax, operands, Type::Bool));
                     tables.rowids.push(rowid);
@@ -125,6 +128,9 @@ impl Resolver<'_> {
             }
         }
         if wait_policy == WaitPolicy::SkipLocked && !conditions.is_empty() {
+            if let Some(filter) = &mut select.filter {
+                exempt_chosen_rows(filter, &chosen_conditions);
+            }
             let terms = select.filter.take().into_iter().chain(conditions).collect();
             select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
         }
@@ -201,6 +207,27 @@ impl Resolver<'_> {
             self.row_access.locking_clauses.push(clause);
         }
         Ok(())
+    }
+}
+
+/// Lets the rows that `SKIP LOCKED` has locked pass each random term of `filter`, which would draw other
+/// values than when it chose them. `chosen_conditions` tells those rows for each locked table. A term
+/// that reads any other row must still be evaluated.
+fn exempt_chosen_rows(filter: &mut Expression, chosen_conditions: &[(SourceId, Expression)]) {
+    if filter.kind == ExpressionKind::And {
+        return (filter.operands.iter_mut())
+            .for_each(|it| exempt_chosen_rows(it, chosen_conditions));
+    }
+    let is_random =
+        |part: &Expression| matches!(&part.kind, ExpressionKind::Call(it) if it.is_random());
+    let reads_only =
+        |source| !filter.contains(|it| it.as_column().is_some_and(|it| it.source != source));
+    if filter.contains(is_random)
+        && !filter.has_subquery()
+        && let Some((_, is_chosen)) = chosen_conditions.iter().find(|(it, _)| reads_only(*it))
+    {
+        *filter =
+            Expression::from_terms(ExpressionKind::Or, vec![is_chosen.clone(), filter.clone()]);
     }
 }
 
