@@ -13,8 +13,9 @@ Found by an independent tester of [the fix for rolled-back ids](bug-rollback-rei
 
 **Cost.** A schema change in a transaction reads `sqlite_sequence` twice, and `setval` once.
 
-**Open.** An id from a table that its transaction has renamed is freed by the rollback. By reading, so is a trigger's copy after `ROLLBACK TO`, or
-after a rollback that directly follows a handoff.
+**Later fixes.** The rollback of a rename dropped the new name's floor, and now gives it to the old name. A trigger's copy was still freed by `ROLLBACK TO`,
+or by a rollback right after a handoff, so a query of a row that the insert's trigger wrote now counts as showing the ids. That reserves them, as
+a query of the inserted row does. Raising the floors at `ROLLBACK TO` would have renumbered the ids before the savepoint.
 
-**Test.** The first six of `CASES`, `open_setval_frees_no_id_that_another_session_gets_meanwhile` and
-`known_issue_id_of_a_renamed_table_is_not_reissued_after_a_rollback` in `crates/engine/tests/engine/id_floors.rs`.
+**Test.** `CASES`, `open_setval_frees_no_id_that_another_session_gets_meanwhile` and
+`id_in_a_triggers_copy_is_not_reissued` in `crates/engine/tests/engine/id_floors.rs`.

@@ -40,6 +40,8 @@ struct StoredFloors {
     floors: FloorMap,
     /// The schema change has given these names other sequences, whose floors must end with it.
     redefined_tables: Vec<TableKey>,
+    /// The old and the new name of a table that it has renamed.
+    renamed_table: Option<(TableKey, TableKey)>,
 }
 
 /// What tells whether a schema change has replaced a table's sequence.
@@ -51,6 +53,13 @@ pub struct SequenceState {
 }
 
 impl SequenceState {
+    /// Returns a table with a sequence whose name is not in `other`.
+    fn find_missing_table(&self, other: &Self) -> Option<TableKey> {
+        (self.definitions.keys().copied()).find(|table| {
+            !other.definitions.contains_key(table) && self.get_max_id(table).is_some()
+        })
+    }
+
     fn get_max_id(&self, table: &TableKey) -> Option<i64> {
         parse_max_id(self.definitions.get(table)?)
     }
@@ -109,6 +118,7 @@ impl IdFloors {
         let floors = std::mem::take(&mut self.active);
         self.stored.push(StoredFloors {
             redefined_tables: Vec::new(),
+            renamed_table: None,
             session,
             savepoint_count,
             floors,
@@ -120,10 +130,11 @@ impl IdFloors {
         let is_undone =
             |it: &mut StoredFloors| it.session == session && it.savepoint_count >= savepoint_count;
         while let Some(stored) = self.stored.pop_if(is_undone) {
+            let renamed_floor = (stored.renamed_table).map(|(old, new)| (old, self.get_floor(new)));
             for table in stored.redefined_tables {
                 self.active.remove(&table);
             }
-            for (table, id) in stored.floors {
+            for (table, id) in stored.floors.into_iter().chain(renamed_floor) {
                 self.raise_floor(table, id);
             }
         }
@@ -147,6 +158,7 @@ impl IdFloors {
                 .filter(|table| old.get_max_id(table) != new.get_max_id(table));
             let reset_tables = iter_changed_tables(&old.values, &new.values);
             (stored.redefined_tables).extend(reset_tables.chain(retyped_tables));
+            stored.renamed_table = old.find_missing_table(new).zip(new.find_missing_table(old));
         }
     }
 

@@ -57,7 +57,10 @@ impl Session {
     }
 
     pub fn has_uncommitted_temp_writes(&self) -> bool {
-        (self.connection.as_deref()).is_some_and(Connection::has_uncommitted_temp_writes)
+        (self.connection.as_deref()).is_some_and(|it| {
+            it.has_uncommitted_temp_writes()
+                && (it.temp.has_objects || it.temp.may_have_new_objects)
+        })
     }
 
     /// Returns whether SQLite holds pages of the snapshot, which therefore cannot move.

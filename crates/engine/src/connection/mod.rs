@@ -133,6 +133,7 @@ impl Connection {
         self.pending_violations = PendingViolations::default();
         self.discard_uncommitted_schema();
         self.has_uncommitted_schema = false;
+        self.temp.may_have_new_objects = false;
         if std::mem::take(&mut self.has_deferred_keys) {
             (self.plans, self.templates) = Default::default();
         }

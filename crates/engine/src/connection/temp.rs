@@ -23,6 +23,8 @@ pub struct TempState {
     export: Option<TempCopy>,
     /// Cleared when the session gives the new state an id.
     pub is_changed: bool,
+    /// The open transaction may have created an object.
+    pub may_have_new_objects: bool,
 }
 
 impl Connection {
@@ -50,7 +52,27 @@ impl Connection {
             page_count,
             export: None,
             is_changed: true,
+            may_have_new_objects: self.temp.may_have_new_objects,
         };
+    }
+
+    /// Runs the schema change `change`, and notes whether it leaves a temp object. SQLite also opens the
+    /// temp database for writing to alter a table of the main one.
+    pub fn track_temp_objects<T>(
+        &mut self,
+        change: impl FnOnce(&mut Self) -> Result<T, SqlError>,
+    ) -> Result<T, SqlError> {
+        let had_objects = std::mem::replace(&mut self.temp.may_have_new_objects, true);
+        let output = change(self)?;
+        let find_object = |connection: &rusqlite::Connection| {
+            connection
+                .prepare("SELECT 1 FROM sqlite_temp_schema")?
+                .exists([])
+        };
+        self.temp.may_have_new_objects = had_objects
+            || self.has_uncommitted_temp_writes()
+                && self.handle.run_trusted(find_object).unwrap_or(true);
+        Ok(output)
     }
 
     /// Drops the temp objects within the open transaction.

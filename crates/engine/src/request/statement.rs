@@ -206,6 +206,7 @@ impl RunningRequest<'_> {
             }
             if changes_schema {
                 connection.begin_schema_change();
+                return connection.track_temp_objects(|it| function(it, task));
             }
             function(connection, task)
         };

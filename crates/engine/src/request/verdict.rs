@@ -196,6 +196,9 @@ impl RunningRequest<'_> {
             };
             (reads.chain(writes.iter().map(|write| LockTarget::Row(write.row))))
                 .any(|target| target.get_table() == Some(table) && earlier.has_insert_in(&target))
+                || (admission.read_targets.iter().cloned())
+                    .chain(writes.iter().map(|write| LockTarget::Row(write.row)))
+                    .any(|target| earlier.has_id_copy_in(table, &target))
         };
         let earlier_tables = earlier
             .get_unreserved_tables()

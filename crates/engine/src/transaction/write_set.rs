@@ -50,6 +50,8 @@ pub struct WriteSummary {
     unreserved_tables: Vec<(TableKey, GeneratedRowids)>,
     /// A statement has read a rowid of those tables, and may have copied it anywhere.
     has_exposed_rowid: bool,
+    /// Pairs of a table and one into which a trigger may have copied its generated ids.
+    id_copies: Vec<(TableKey, TableKey)>,
     has_changed_row: bool,
     generated_ids: BTreeMap<TableKey, GeneratedIds>,
     has_rollback: bool,
@@ -72,7 +74,20 @@ impl WriteSet {
             );
         }
         let table_use = traits.table_use.as_deref();
+        let mut id_copies = Vec::new();
+        if let Some((target, others)) = table_use.and_then(|it| it.written_tables.split_first()) {
+            // Showing the ids of a trigger's insert delays other inserts, so only such a copy does that.
+            let has_inserts =
+                |table: &TableKey| unreserved_tables.iter().any(|(it, _)| it == table);
+            for source in footprint.generated_ids.keys() {
+                let copies = others
+                    .iter()
+                    .filter(|it| *it != source && (source == target || has_inserts(it)));
+                id_copies.extend(copies.map(|copy| (*source, *copy)));
+            }
+        }
         let summary = WriteSummary {
+            id_copies,
             size: rows.iter().map(RowWrite::get_size).sum(),
             has_changed_row: rows.iter().any(|write| !write.is_insert),
             undone_ranges: Vec::new(),
@@ -103,6 +118,7 @@ impl WriteSet {
         add_distinct(&mut all.tables, step.tables);
         add_distinct(&mut all.cleared_tables, step.cleared_tables);
         add_distinct(&mut all.unreserved_tables, step.unreserved_tables);
+        add_distinct(&mut all.id_copies, step.id_copies);
         all.has_exposed_rowid |= step.has_exposed_rowid && !all.unreserved_tables.is_empty();
         all.has_changed_row |= step.has_changed_row;
         all.size += step.size;
@@ -215,6 +231,12 @@ impl WriteSet {
 
     pub fn has_exposed_rowid(&self) -> bool {
         self.summary.has_exposed_rowid
+    }
+
+    /// Returns whether `target` covers a write of a trigger that may have copied an id of `table`.
+    pub fn has_id_copy_in(&self, table: TableKey, target: &LockTarget) -> bool {
+        (target.get_table()).is_some_and(|copy| self.summary.id_copies.contains(&(table, copy)))
+            && self.has_write_in(&target.extend_to_smaller_rowids())
     }
 
     pub fn has_insert_in(&self, target: &LockTarget) -> bool {

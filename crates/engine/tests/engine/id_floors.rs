@@ -50,6 +50,14 @@ const CASES: &[(&str, &str)] = &[
     ),
     ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
     (
+        "BEGIN; ALTER TABLE t RENAME TO u; INSERT INTO u DEFAULT VALUES RETURNING id; ROLLBACK; NEXT",
+        "1 2",
+    ),
+    (
+        "NEXT; BEGIN; SAVEPOINT s; ALTER TABLE t RENAME TO u; ALTER TABLE u RENAME TO v; INSERT INTO v DEFAULT VALUES RETURNING id; DROP TABLE v; ROLLBACK TO s; NEXT",
+        "1 2 3",
+    ),
+    (
         "BEGIN; ALTER TABLE t ADD x bigint; NEXT; ROLLBACK; NEXT",
         "1 2",
     ),
@@ -149,11 +157,7 @@ async fn sequences_give_the_values_of_postgresql_through_handoffs() {
             for sql in script.replace("NEXT", INSERT).split("; ") {
                 client.database.set_concurrency_control(mode);
                 rows.extend(client.query(sql).await);
-                // An uncommitted rename writes to the temp schema, and so postpones a handoff.
-                if has_handoffs
-                    && !script.contains("TEMP")
-                    && !script.contains("BEGIN; ALTER TABLE")
-                {
+                if has_handoffs && !script.contains("TEMP") {
                     hand_off(&fixture, [&mut client]);
                 }
             }
@@ -286,16 +290,26 @@ async fn open_setval_frees_no_id_that_another_session_gets_meanwhile() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the id was issued again")]
-async fn known_issue_id_of_a_renamed_table_is_not_reissued_after_a_rollback() {
-    let [mut client] = Fixture::create(SCHEMA).await.connect();
-    let sql =
-        "BEGIN;; ALTER TABLE t RENAME TO u;; INSERT INTO u DEFAULT VALUES RETURNING id;; ROLLBACK";
-    assert_ne!(
-        client.query(sql).await,
-        client.query(INSERT).await,
-        "the id was issued again"
-    );
+async fn id_in_a_triggers_copy_is_not_reissued() {
+    const CREATE_COPY: &str = "CREATE TABLE audit(item int);; \
+        CREATE TRIGGER copy_id AFTER INSERT ON t BEGIN INSERT INTO audit VALUES (new.id); END";
+    for (mode, table) in MODES.into_iter().flat_map(|it| [(it, "t"), (it, "u")]) {
+        for (has_handoff, end) in [(false, "ROLLBACK TO s"), (true, "ROLLBACK")] {
+            let fixture =
+                Fixture::create(&format!("{SCHEMA};; {CREATE_TRIGGER};; {CREATE_COPY}")).await;
+            fixture.database.set_concurrency_control(mode);
+            let [mut client] = fixture.connect();
+            let sql = format!(
+                "BEGIN;; SAVEPOINT s;; INSERT INTO {table} DEFAULT VALUES;; SELECT item FROM audit"
+            );
+            assert_eq!(client.query(&sql).await, ["1"]);
+            if has_handoff {
+                hand_off(&fixture, [&mut client]);
+            }
+            let ids = client.query(&format!("{end};; {INSERT}")).await;
+            assert_eq!(ids, ["2"], "{mode:?}, {table}: {end}");
+        }
+    }
 }
 
 #[tokio::test]

@@ -474,7 +474,11 @@ async fn claim_past_the_row_lock_budget_locks_only_its_rows() {
 
 #[tokio::test(start_paused = true)]
 async fn skip_locked_with_a_random_condition_returns_each_row_that_it_locks() {
-    for order in ["ORDER BY random()", "ORDER BY id DESC"] {
+    for order in [
+        "ORDER BY random()",
+        "ORDER BY id DESC",
+        "* (SELECT 1) ORDER BY random()",
+    ] {
         let fixture = create_jobs(ConcurrencyControl::Hybrid, 1000).await;
         let [mut first, mut second, mut other] = fixture.connect();
         let claim = format!(
