@@ -79,8 +79,8 @@ pub(super) struct Admission {
     pub wait_time: Duration,
     /// How many rows a write may lock one by one. It is the same for all attempts.
     pub row_lock_budget: Option<usize>,
-    /// It has locked inserts while another session held the write lock, and has not waited for that yet.
-    has_unconfirmed_insert_lock: bool,
+    /// It has taken a lock while another session held the write lock, and has not waited for that yet.
+    has_unconfirmed_lock: bool,
     round_count: usize,
 }
 
@@ -311,7 +311,7 @@ impl RunningRequest<'_> {
             self.acquire_lock(request).await?;
         }
         drop(self.acquire_write_lock().await?);
-        admission.has_unconfirmed_insert_lock = false;
+        admission.has_unconfirmed_lock = false;
         admission.required_lsn = self.shared.store.get_head().content_lsn;
         // The previous holder has probably changed the rows. An attempt at the old snapshot would be
         // discarded, after fetching superseded pages while it holds the locks.
@@ -324,7 +324,7 @@ impl RunningRequest<'_> {
         requests: &mut [LockRequest],
         admission: &mut Admission,
     ) -> bool {
-        let (locks, mut has_new_lock) = (self.shared.get_locks(), false);
+        let (locks, mut has_new_lock) = (self.shared.get_locks(), admission.has_unconfirmed_lock);
         for request in requests.iter_mut() {
             if let Some(table) =
                 (request.target.get_table()).filter(|_| admission.locks_whole_tables)
@@ -340,12 +340,8 @@ impl RunningRequest<'_> {
         if has_new_lock {
             admission.required_lsn = self.shared.store.get_head().content_lsn;
         }
-        let must_wait = (has_new_lock || admission.has_unconfirmed_insert_lock)
-            && self.shared.write_lock.get_holder().is_some();
-        admission.has_unconfirmed_insert_lock = must_wait
-            && requests
-                .iter()
-                .any(|it| matches!(it.target, LockTarget::Inserts(_)));
+        let must_wait = has_new_lock && self.shared.write_lock.get_holder().is_some();
+        admission.has_unconfirmed_lock = must_wait;
         (requests.iter()).all(|request| locks.try_acquire(self.id, request)) && !must_wait
     }
 

@@ -100,3 +100,32 @@ async fn ordered_locking_clauses_do_not_deadlock_over_a_new_row() {
         assert_eq!([first_rows, second_rows], [["a", "m", "z"]; 2]);
     }
 }
+
+#[tokio::test]
+async fn returned_row_waits_for_a_running_write_that_has_passed_it() {
+    let fixture = Fixture::create(&format_filled_table("item", 2)).await;
+    let [mut client, mut other] = fixture.connect();
+    other
+        .query(
+            "CREATE TRIGGER delay AFTER UPDATE ON item WHEN new.id = 2 BEGIN \
+        SELECT count(*) FROM generate_series(1, 2000000); END",
+        )
+        .await;
+    client
+        .query("BEGIN;; INSERT INTO item(id) VALUES (3)")
+        .await;
+    let session = other.id;
+    let increment = async {
+        while !fixture.database.holds_write_lock(session) {
+            tokio::task::yield_now().await;
+        }
+        for _ in 0..5 {
+            tokio::task::yield_now().await;
+        }
+        client
+            .query("UPDATE item SET value = value + 1 WHERE id = 1 RETURNING value;; COMMIT")
+            .await
+    };
+    let (_, values) = futures::join!(other.query("UPDATE item SET value = 10"), increment);
+    assert_eq!(values, ["11"]);
+}
