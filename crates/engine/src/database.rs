@@ -11,7 +11,8 @@ use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
 
 use crate::connection::ConnectionPool;
 use crate::locks::{
-    LockMode, LockTable, LockTarget, Predictions, ReleaseHistory, Tickets, WriteLock,
+    LockMode, LockTable, LockTarget, Predictions, ReleaseHistory, SuspendedWaits, Tickets,
+    WriteLock,
 };
 use crate::pages::{PageCache, PageStore, Version};
 use crate::request::{commit_all_floors, execute_batch, execute_request};
@@ -36,6 +37,7 @@ pub(crate) struct Shared {
     pub write_lock: Rc<WriteLock>,
     pub concurrency_control: Cell<ConcurrencyControl>,
     pub tickets: RefCell<Tickets>,
+    pub suspended_waits: RefCell<SuspendedWaits>,
     pub predictions: RefCell<Predictions>,
     pub advisory_releases: RefCell<ReleaseHistory>,
     pub rowid_sequences: RowidSequences,
@@ -71,6 +73,15 @@ impl Shared {
     pub fn release_schema_lock(&self, session: SessionId, mode: LockMode) {
         (self.get_locks()).release_lock(session, &LockTarget::Schema, mode);
         self.end_unused_sequences();
+    }
+
+    pub fn mark_resumed(&self, session: SessionId) {
+        self.suspended_waits.borrow_mut().mark_resumed(session);
+    }
+
+    /// Returns whether `session` may hold a lock whose waiter has not resumed since a freeze.
+    pub fn has_suspended_waiter(&self, session: SessionId) -> bool {
+        self.suspended_waits.borrow_mut().must_delay(session)
     }
 
     fn end_unused_sequences(&self) {
@@ -125,6 +136,7 @@ impl Database {
                 write_lock: Rc::default(),
                 concurrency_control: Cell::new(config.concurrency_control),
                 tickets: RefCell::default(),
+                suspended_waits: RefCell::default(),
                 predictions: RefCell::new(Predictions::from_hints(&image.writer_hints)),
                 advisory_releases: RefCell::default(),
                 rowid_sequences: RowidSequences::default(),
@@ -180,6 +192,7 @@ impl Database {
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
         self.shared.tickets.borrow_mut().take_saved_ticket(session);
+        self.shared.mark_resumed(session);
         self.shared.predictions.borrow_mut().remove_session(session);
     }
 

@@ -10,6 +10,7 @@ use tenure_protocol::{Lsn, SessionId};
 
 use crate::Database;
 use crate::database::Shared;
+use crate::locks::{LockMode, LockTarget};
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task};
 use crate::transfer::TransferMethod;
@@ -161,6 +162,7 @@ impl Database {
         self.shared.is_frozen.set(true);
         self.shared.get_locks().set_frozen(true);
         self.shared.frozen_head.set(self.shared.store.get_head());
+        self.record_suspended_waits();
         let mut late_readers = Vec::new();
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             match (self.choose_freeze_action(session, slot), slot) {
@@ -174,6 +176,19 @@ impl Database {
         }
         self.shared.late_readers.replace(late_readers.clone());
         Ok(late_readers)
+    }
+
+    fn record_suspended_waits(&self) {
+        let (locks, write_lock) = (self.shared.get_locks(), &self.shared.write_lock);
+        let (mut waiters, mut holders) = locks.list_waiters_and_holders();
+        // Only an exclusive transaction keeps the write lock through a freeze.
+        if let Some(holder) = write_lock.get_holder()
+            && locks.holds_lock(holder, &LockTarget::Schema, LockMode::Write)
+        {
+            waiters.extend(write_lock.list_waiters());
+            holders.push(holder);
+        }
+        (self.shared.suspended_waits.borrow_mut()).record_freeze(waiters, holders);
     }
 
     /// Serves requests again, from this writer's copies of the transactions.

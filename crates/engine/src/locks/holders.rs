@@ -48,6 +48,10 @@ impl Holders {
         (self.entries[self.find_entries(session)].iter()).any(|holder| holder.mode == mode)
     }
 
+    pub fn is_predicted(&self, session: SessionId) -> bool {
+        (self.entries[self.find_entries(session)].iter()).any(|holder| holder.is_predicted)
+    }
+
     /// Returns whether a session other than `session` holds the lock in conflict with `mode`.
     pub fn has_conflict(&self, session: SessionId, mode: LockMode) -> bool {
         let is_held_by_other = |held: LockMode| {

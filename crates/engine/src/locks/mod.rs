@@ -14,6 +14,7 @@ mod predictions;
 mod queue;
 mod range_index;
 mod release_history;
+mod suspended_waits;
 mod table;
 mod target;
 mod ticket;
@@ -24,6 +25,7 @@ pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
 pub use key::Key;
 pub use predictions::{Fingerprint, Predictions, ReadContext};
 pub use release_history::ReleaseHistory;
+pub use suspended_waits::SuspendedWaits;
 pub use table::{HeldLock, LockTable, WaitOutcome};
 #[cfg(test)]
 pub use target::COMPARISON_COUNT;

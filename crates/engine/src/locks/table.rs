@@ -5,7 +5,7 @@ use std::future::poll_fn;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 use tenure_protocol::version::FieldSince;
 use tenure_protocol::{SessionId, SqlError};
@@ -125,6 +125,33 @@ impl LockTable {
     /// Returns whether another session waits for a row or range that `session` has locked.
     pub fn is_awaited(&self, session: SessionId) -> bool {
         self.0.borrow().is_awaited(session)
+    }
+
+    /// Returns the sessions that wait for a lock, and the holders of those locks. It leaves out the holders
+    /// of predicted locks, which would expire while they are delayed.
+    pub fn list_waiters_and_holders(&self) -> (Vec<SessionId>, Vec<SessionId>) {
+        let state = self.0.borrow();
+        let (waiters, targets): (_, FxHashSet<_>) = (state.owners.iter())
+            .filter_map(|(session, owner)| Some((*session, owner.awaited_target.as_ref()?)))
+            .unzip();
+        let holders = targets
+            .into_iter()
+            .flat_map(|target| state.locks[target].holders.iter());
+        let has_predicted_lock = |session: &SessionId| {
+            let targets = state.owners[session]
+                .held_targets
+                .iter()
+                .take(MAX_SEARCHED_LOCK_COUNT);
+            (targets.filter_map(|target| state.locks.get(target)))
+                .any(|lock| lock.holders.is_predicted(*session))
+        };
+        (
+            waiters,
+            holders
+                .map(|it| it.session)
+                .filter(|it| !has_predicted_lock(it))
+                .collect(),
+        )
     }
 
     pub fn count_locks(&self) -> usize {

@@ -28,6 +28,14 @@ impl WriteLock {
         self.holder.get()
     }
 
+    pub fn list_waiters(&self) -> Vec<SessionId> {
+        self.waiters
+            .borrow()
+            .keys()
+            .map(|(_, session)| *session)
+            .collect()
+    }
+
     pub fn try_acquire(self: &Rc<Self>, session: SessionId) -> Option<WriteGuard> {
         self.holder.get().is_none().then(|| {
             self.holder.set(Some(session));

@@ -93,6 +93,7 @@ pub fn execute_batch(
     batch.run_commits(requests, &commit_indexes, &mut completions);
     let mut complete_statement = |statement: &BatchedStatement<'_>, reply| {
         (shared.tickets.borrow_mut()).take_saved_ticket(statement.session);
+        shared.mark_resumed(statement.session);
         completions[statement.index] = Some(Completion {
             reply,
             gate_lsn: Some(shared.store.get_head().lsn),

@@ -42,7 +42,7 @@ struct BatchedCommit<'a> {
 
 /// Returns whether `request` only commits a small transaction, which needs a replay and no lock.
 pub(super) fn is_batchable_commit(shared: &Shared, id: SessionId, request: &Request) -> bool {
-    if !matches!(request.steps[..], [Step::Commit]) {
+    if !matches!(request.steps[..], [Step::Commit]) || shared.has_suspended_waiter(id) {
         return false;
     }
     let sessions = shared.sessions.borrow();

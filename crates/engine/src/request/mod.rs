@@ -257,6 +257,9 @@ impl<'a> RunningRequest<'a> {
         sink: &mut impl OutputSink,
     ) -> Result<Option<usize>, SqlError> {
         self.check_state(&request.state)?;
+        if self.shared.has_suspended_waiter(self.id) && self.session.has_state() {
+            Box::pin(self.wait_for_suspended_waiters()).await;
+        }
         if self.session.transaction.is_some() {
             self.update_priority();
         }
@@ -350,6 +353,7 @@ impl<'a> RunningRequest<'a> {
     }
 
     fn finish_step(&mut self, step: &Step, result: Result<(), SqlError>) -> Result<(), SqlError> {
+        self.shared.mark_resumed(self.id);
         if result.is_ok() && !self.session.advisory_locks.is_empty() {
             self.update_advisory_scopes(step);
         }

@@ -27,6 +27,7 @@ impl RunningRequest<'_> {
             return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
         }
         self.session.release_connection(self.shared);
+        self.shared.mark_resumed(self.id);
         let acquisition = Box::pin(locks.wait_for_lock(self.id, request, self.get_ticket()));
         let result = self.wait_within_lock_timeout(acquisition).await;
         self.update_priority();
@@ -41,6 +42,14 @@ impl RunningRequest<'_> {
             Err(_) if request.purpose == LockPurpose::Prediction => Ok(true),
             Err(error) => Err(error),
         }
+    }
+
+    /// Lets the sessions that waited for this one's locks at a freeze join their queues again. The first
+    /// step reports any interrupt.
+    pub(super) async fn wait_for_suspended_waiters(&self) {
+        self.publish_mobility();
+        let resumption = self.shared.suspended_waits.borrow().wait_for_resumption();
+        let _ = self.task.wait(resumption).await;
     }
 
     pub(super) fn update_priority(&self) {
@@ -79,6 +88,11 @@ impl RunningRequest<'_> {
             return Ok(guard);
         }
         self.session.release_connection(self.shared);
+        if (self.shared.write_lock.get_holder())
+            .is_some_and(|it| self.shared.has_suspended_waiter(it))
+        {
+            self.shared.mark_resumed(self.id);
+        }
         let acquisition = self.shared.write_lock.acquire(self.id, self.get_ticket());
         self.wait_within_lock_timeout(acquisition).await
     }

@@ -186,6 +186,7 @@ impl TransactionExporter {
                 transactions,
                 advisory_locks,
                 tickets: shared.tickets.borrow().clone(),
+                suspended_waits: shared.suspended_waits.borrow().clone(),
                 id_floors: shared.task_context.id_floors.borrow().clone(),
                 rowid_sequences: shared.rowid_sequences.clone(),
                 predictions: shared.predictions.borrow().clone(),

@@ -81,6 +81,7 @@ impl Database {
             session.advisory_locks = locks;
         }
         shared.tickets.replace(part.tickets);
+        shared.suspended_waits.replace(part.suspended_waits);
         shared.task_context.id_floors.replace(part.id_floors);
         shared
             .rowid_sequences

@@ -29,7 +29,7 @@ use self::workspace::WorkspaceDelta;
 use crate::EngineError;
 use crate::database::Shared;
 use crate::id_floors::IdFloors;
-use crate::locks::{AdvisoryLocks, Predictions, ReleaseHistory, Tickets};
+use crate::locks::{AdvisoryLocks, Predictions, ReleaseHistory, SuspendedWaits, Tickets};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
 use crate::rowids::RowidSequences;
 
@@ -72,6 +72,8 @@ struct FinalPart<'a> {
     advisory_releases: Option<ReleaseHistory>,
     #[serde(with = "FieldSince::<4>")]
     id_floors: IdFloors,
+    #[serde(with = "FieldSince::<4>")]
+    suspended_waits: SuspendedWaits,
 }
 
 /// A transaction whose read outlasted the freeze.

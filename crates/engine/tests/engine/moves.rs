@@ -348,27 +348,35 @@ async fn hand_off_waiters(fixture: &Fixture, [holder, first, second]: [&mut Clie
         fixture.database.try_freeze().unwrap();
         futures::future::join_all(requests).await;
     }
-    hand_off(fixture, [&mut *holder, first, second]);
-    holder.query(SELECT_FIRST).await;
+    hand_off(fixture, [holder, first, second]);
 }
 
-#[tokio::test]
-#[should_panic(expected = "the later waiter got the lock first")]
-async fn known_issue_waiter_keeps_its_turn_until_it_resumes() {
-    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
-    let [mut holder, mut first, mut second] = fixture.connect();
-    let sql = format!("{INCREMENT} RETURNING value");
-    holder.query(LOCK_FIRST).await;
-    hand_off_waiters(&fixture, [&mut holder, &mut first, &mut second], &sql).await;
-    let resume_after_release = async {
-        holder.query("ROLLBACK").await;
-        tokio::time::sleep(Duration::from_millis(10)).await;
-        first.query(&sql).await
-    };
-    let mut second_result = pin!(second.query(&sql));
-    assert_blocked(second_result.as_mut()).await;
-    let (_, first_result) = tokio::join!(second_result, resume_after_release);
-    assert_eq!(first_result, ["11"], "the later waiter got the lock first");
+#[tokio::test(start_paused = true)]
+async fn waiter_keeps_its_turn_unless_it_resumes_after_the_timeout() {
+    for holder_sql in [LOCK_FIRST, "BEGIN IMMEDIATE"] {
+        for (delay_ms, expected) in [(10, "11"), (10_000, "12")] {
+            let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+            let [mut holder, mut first, mut second] = fixture.connect();
+            let sql = format!("{INCREMENT} RETURNING value");
+            holder.query(holder_sql).await;
+            hand_off_waiters(&fixture, [&mut holder, &mut first, &mut second], &sql).await;
+            let run_after = async |delay_ms, client: &mut Client, sql: &str| {
+                tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+                (client.id, client.query(sql).await.concat())
+            };
+            let expected = (first.id, expected.to_owned());
+            let requests = FuturesUnordered::from_iter([
+                run_after(1, &mut second, &sql),
+                run_after(5, &mut holder, "ROLLBACK"),
+                run_after(delay_ms, &mut first, &sql),
+            ]);
+            let results: Vec<_> = requests.collect().await;
+            assert!(
+                results.contains(&expected),
+                "{holder_sql}, {delay_ms} ms: {results:?}"
+            );
+        }
+    }
 }
 
 #[tokio::test]
@@ -379,6 +387,7 @@ async fn waiters_keep_their_order_whichever_resumes_first() {
         let sql = format!("{INCREMENT} RETURNING value");
         holder.query(holder_sql).await;
         hand_off_waiters(&fixture, [&mut holder, &mut first, &mut second], &sql).await;
+        holder.query(SELECT_FIRST).await;
         let resume = async |client: &mut Client| (client.id, client.query(&sql).await.concat());
         let expected = [(first.id, "11".to_owned()), (second.id, "12".to_owned())];
         let requests = FuturesUnordered::from_iter([resume(&mut second), resume(&mut first)]);
