@@ -2,18 +2,19 @@
 //!
 //! A statement normally locks each row that it shows. Where it cannot list them, its key range is
 //! *unlisted*, and conflicts with every row lock and every other unlisted range that may overlap it.
+//! Its [`RangeRows`] can rule out an overlap.
 
 use rustc_hash::FxHashMap;
 use tenure_protocol::SessionId;
 
 use super::holders::Holder;
 use super::table::TableState;
-use super::{LockMode, LockRequest, LockTarget, TableKey};
+use super::{LockMode, LockRequest, LockTarget, RangeRows, TableKey};
 
 /// More ranges of one session and table overlap everything, so that the time of a search is bounded.
 const MAX_COMPARED_RANGE_COUNT: usize = 1000;
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum RangeStatus {
     /// Its holder waits for overlapping locks. Meanwhile it delays only the sessions that have no lock
     /// on the table, so it neither starves nor deadlocks with those that it waits for.
@@ -21,39 +22,55 @@ pub enum RangeStatus {
     Granted,
 }
 
-type SessionRanges = FxHashMap<(LockTarget, LockMode), RangeStatus>;
+type SessionRanges = FxHashMap<(LockTarget, LockMode, RangeStatus), RangeRows>;
 
 #[derive(Default)]
 pub(super) struct UnlistedRanges(FxHashMap<SessionId, FxHashMap<TableKey, SessionRanges>>);
 
 impl UnlistedRanges {
-    pub fn is_granted(&self, session: SessionId, target: &LockTarget, mode: LockMode) -> bool {
-        let find_status = || {
-            self.0
-                .get(&session)?
-                .get(&target.get_table()?)?
-                .get(&(target.clone(), mode))
-        };
-        find_status() == Some(&RangeStatus::Granted)
+    pub fn find_granted_rows(
+        &self,
+        session: SessionId,
+        target: &LockTarget,
+        mode: LockMode,
+    ) -> Option<&RangeRows> {
+        let ranges = self.0.get(&session)?.get(&target.get_table()?)?;
+        ranges.get(&(target.clone(), mode, RangeStatus::Granted))
+    }
+
+    fn is_granted(&self, session: SessionId, request: &LockRequest) -> bool {
+        (self.find_granted_rows(session, &request.target, request.mode))
+            .is_some_and(|rows| rows.contains_all(&request.rows))
+    }
+
+    pub fn count_stored_rowids(&self) -> usize {
+        let ranges = self.0.values().flat_map(FxHashMap::values);
+        ranges
+            .flat_map(FxHashMap::values)
+            .map(RangeRows::count_stored_rowids)
+            .sum()
     }
 
     /// A granted range keeps its status until [`Self::remove_session`].
     pub fn set_status(
         &mut self,
         session: SessionId,
-        target: &LockTarget,
-        mode: LockMode,
+        request: &LockRequest,
         status: Option<RangeStatus>,
     ) {
-        let Some(table) = (target.get_table()).filter(|_| !self.is_granted(session, target, mode))
+        let Some(table) =
+            (request.target.get_table()).filter(|_| !self.is_granted(session, request))
         else {
             return;
         };
         let ranges = self.0.entry(session).or_default().entry(table).or_default();
-        match status {
-            Some(status) => ranges.insert((target.clone(), mode), status),
-            None => ranges.remove(&(target.clone(), mode)),
-        };
+        let create_key = |status| (request.target.clone(), request.mode, status);
+        ranges.remove(&create_key(RangeStatus::Pending));
+        if let Some(status) = status {
+            (ranges.entry(create_key(status)))
+                .and_modify(|rows| rows.add_rows(&request.rows))
+                .or_insert_with(|| request.rows.clone());
+        }
     }
 
     pub fn remove_session(&mut self, session: SessionId) {
@@ -96,11 +113,15 @@ impl TableState {
         };
         let other_sessions = (self.unlisted_ranges.0.iter()).filter(|(other, _)| is_other(other));
         for ranges in other_sessions.filter_map(|(_, tables)| tables.get(&table)) {
-            for ((target, mode), status) in ranges {
+            for ((target, mode, status), rows) in ranges {
                 if mode.conflicts_with(request.mode)
                     && (ranges.len() > MAX_COMPARED_RANGE_COUNT
                         || target.may_overlap(&request.target))
                     && is_conflict(target)
+                    && match &request.target {
+                        LockTarget::Row(row) => rows.contains_rowid(row.rowid),
+                        _ => rows.intersects(&request.rows),
+                    }
                     && (*status == RangeStatus::Granted || !has_lock_on_table())
                 {
                     return Some(target);
@@ -110,7 +131,7 @@ impl TableState {
         request.is_unlisted.then_some(())?;
         let other_owners = self.owners.iter().filter(|(other, _)| is_other(other));
         (other_owners.flat_map(|(_, owner)| &owner.held_targets)).find(|target| {
-            matches!(target, LockTarget::Row(_))
+            matches!(target, LockTarget::Row(row) if request.rows.contains_rowid(row.rowid))
                 && request.target.may_overlap(target)
                 && is_conflict(target)
         })
@@ -124,7 +145,7 @@ impl TableState {
     ) -> bool {
         let (target, mode) = (&request.target, request.mode);
         if request.is_unlisted {
-            return !self.unlisted_ranges.is_granted(session, target, mode)
+            return !self.unlisted_ranges.is_granted(session, request)
                 && self
                     .find_overlapping_target(session, request, &[])
                     .is_some();

@@ -15,7 +15,9 @@ use super::expiry::WriteDelay;
 use super::overlap::{RangeStatus, UnlistedRanges};
 use super::queue::Lock;
 use super::range_index::RangeIndex;
-use super::{LockMode, LockPurpose, LockRequest, LockTarget, RowWrite, TableKey, Ticket};
+use super::{
+    LockMode, LockPurpose, LockRequest, LockTarget, RangeRows, RowWrite, TableKey, Ticket,
+};
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 
 /// Only this many of a session's locks are searched for waiters, so that the time is bounded.
@@ -39,7 +41,7 @@ pub struct HeldLock {
     mode: LockMode,
     is_predicted: bool,
     #[serde(with = "FieldSince::<4>")]
-    is_unlisted: bool,
+    unlisted_rows: Option<RangeRows>,
 }
 
 /// A session that holds or awaits a lock.
@@ -158,6 +160,11 @@ impl LockTable {
         self.0.borrow().locks.len()
     }
 
+    /// Counts the rowids in the [`RangeRows`] of all unlisted ranges.
+    pub fn count_range_rowids(&self) -> usize {
+        self.0.borrow().unlisted_ranges.count_stored_rowids()
+    }
+
     pub fn count_locks_of(&self, session: SessionId) -> usize {
         (self.0.borrow().owners.get(&session)).map_or(0, |owner| owner.held_targets.len())
     }
@@ -214,7 +221,7 @@ impl LockTable {
                 lock.try_grant(session, mode, is_predicted)
             });
         if is_granted && request.is_unlisted {
-            (state.unlisted_ranges).set_status(session, target, mode, Some(RangeStatus::Granted));
+            (state.unlisted_ranges).set_status(session, request, Some(RangeStatus::Granted));
         }
         is_granted
     }
@@ -258,12 +265,7 @@ impl LockTable {
             fn set_status(&self, status: Option<RangeStatus>) {
                 let Self(table, session, request) = *self;
                 if request.is_unlisted {
-                    (table.0.borrow_mut().unlisted_ranges).set_status(
-                        session,
-                        &request.target,
-                        request.mode,
-                        status,
-                    );
+                    (table.0.borrow_mut().unlisted_ranges).set_status(session, request, status);
                 }
             }
         }
@@ -514,19 +516,24 @@ impl LockTable {
                 (state.locks.get(target).into_iter()).flat_map(|lock| lock.holders.iter());
             let holders =
                 holders.filter(|it| it.session == session && !(it.is_predicted && is_expired));
+            let find_rows = |mode| {
+                (state.unlisted_ranges)
+                    .find_granted_rows(session, target, mode)
+                    .cloned()
+            };
             held_locks.extend(holders.map(|holder| HeldLock {
                 target: target.clone(),
                 mode: holder.mode,
                 is_predicted: holder.is_predicted,
-                is_unlisted: (state.unlisted_ranges).is_granted(session, target, holder.mode),
+                unlisted_rows: find_rows(holder.mode),
             }));
             // An exclusive lock that is not unlisted may be the only entry for a shared one that is.
-            if (state.unlisted_ranges).is_granted(session, target, LockMode::Shared) {
+            if let Some(rows) = find_rows(LockMode::Shared) {
                 held_locks.push(HeldLock {
                     target: target.clone(),
                     mode: LockMode::Shared,
                     is_predicted: false,
-                    is_unlisted: true,
+                    unlisted_rows: Some(rows),
                 });
             }
         }
@@ -547,9 +554,12 @@ impl LockTable {
                 }
                 true
             });
-            if held.is_unlisted {
-                let status = Some(RangeStatus::Granted);
-                (state.unlisted_ranges).set_status(session, &held.target, held.mode, status);
+            if let Some(rows) = held.unlisted_rows {
+                let request = LockRequest {
+                    rows,
+                    ..LockRequest::new(held.target, held.mode, LockPurpose::LockingClause)
+                };
+                (state.unlisted_ranges).set_status(session, &request, Some(RangeStatus::Granted));
             }
             let owner = state.get_owner(session);
             owner.was_deadlocked = was_deadlocked;

@@ -5,7 +5,7 @@ use std::rc::Rc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{AdvisoryKey, Key};
+use super::{AdvisoryKey, Key, RangeRows};
 
 #[cfg(test)]
 thread_local! {
@@ -109,6 +109,8 @@ pub struct LockRequest {
     pub purpose: LockPurpose,
     /// `target` is a range whose rows have no locks of their own.
     pub is_unlisted: bool,
+    /// The rows of an unlisted range that conflict with other locks.
+    pub rows: RangeRows,
 }
 
 /// An insert, update or deletion of one row.
@@ -133,6 +135,7 @@ impl LockRequest {
             mode,
             purpose,
             is_unlisted: false,
+            rows: RangeRows::default(),
         }
     }
 

@@ -54,6 +54,8 @@ pub(super) struct Admission {
     pub clause_inputs: Inputs,
     /// For each locking clause, how many random bytes its query drew. `None` if its rows are unlisted.
     pub clause_random_sizes: Vec<Option<usize>>,
+    /// The rows of the clauses that have too many for a lock on each, by the clause's index.
+    pub large_clause_rows: FxHashMap<usize, Vec<RowKey>>,
     /// It selects the rows of those queries only if it draws the same random values.
     pub needs_same_random_values: bool,
     /// An attempt drew other random values than those queries, so they cannot list its rows.

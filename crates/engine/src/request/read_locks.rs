@@ -12,13 +12,18 @@ use super::admission::{Admission, Readiness};
 use super::replay::is_transient;
 use crate::connection::{Plan, ScanTarget};
 use crate::locks::{
-    Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, ReadContext, RowKey, TableKey,
+    Fingerprint, LockMode, LockPurpose, LockRequest, LockTarget, RangeRows, ReadContext, RowKey,
+    TableKey,
 };
 use crate::task::SkipFilter;
 use crate::trace::TraceOptions;
 
 /// A locking clause or a write with more rows locks their key range instead.
 const MAX_LOCKED_ROW_COUNT: usize = 10_000;
+/// The range of a locking clause with more rows includes every row that its filters do not rule out.
+const MAX_RANGE_ROW_COUNT: usize = 250_000;
+/// The same for the ranges of all sessions together. Each row takes 8 bytes.
+const MAX_DATABASE_RANGE_ROW_COUNT: usize = 1_000_000;
 /// Large writes add no row locks beyond this. Each takes about 500 bytes, and 1 µs of a freeze.
 const MAX_DATABASE_LOCK_COUNT: usize = 50_000;
 /// A query that reads more of its transaction's writes locks only their key range.
@@ -92,6 +97,7 @@ impl RunningRequest<'_> {
                 }
             }
         }
+        admission.large_clause_rows.clear();
         // The holder of a clause's range may be waiting for the rows in it.
         let must_wait = |request: &LockRequest| {
             request.purpose == LockPurpose::LockingClause
@@ -157,7 +163,16 @@ impl RunningRequest<'_> {
             WaitPolicy::NoWait if scan.is_unique => return Err(create_unavailable_error(clause)),
             WaitPolicy::NoWait => false,
         };
-        let request = LockRequest::new(scan.target.clone(), mode, LockPurpose::LockingClause);
+        let mut request = LockRequest::new(scan.target.clone(), mode, LockPurpose::LockingClause);
+        if let Some(rows) = admission.large_clause_rows.get(&index)
+            && !matches!(scan.target, LockTarget::Row(_))
+            && locks.count_range_rowids() + rows.len() <= MAX_DATABASE_RANGE_ROW_COUNT
+        {
+            let rows = rows
+                .iter()
+                .filter(|row| Some(row.table) == scan.target.get_table());
+            request.rows = RangeRows::from(Some(rows.map(|row| row.rowid).collect()));
+        }
         Ok(is_needed
             .then(|| request.with_unlisted_rows(admission.clause_random_sizes[index].is_none())))
     }
@@ -206,6 +221,10 @@ impl RunningRequest<'_> {
             return Ok(None);
         }
         let clause = &statement.0.translation.row_access.locking_clauses[index];
+        let max_row_count = match clause.wait_policy {
+            WaitPolicy::Wait => MAX_RANGE_ROW_COUNT,
+            _ => MAX_LOCKED_ROW_COUNT,
+        };
         let locker = (self.id, get_clause_mode(clause));
         let create_filter = |locked_rows| {
             Some(Rc::new(SkipFilter {
@@ -223,7 +242,7 @@ impl RunningRequest<'_> {
             task.skip_filter.replace(filter);
             (task.trace).start(admission.clause_inputs.clone(), TraceOptions::default());
             let result =
-                (connection.query_clause_rows(task, statement, index, MAX_LOCKED_ROW_COUNT)).await;
+                (connection.query_clause_rows(task, statement, index, max_row_count)).await;
             let footprint = task.trace.finish();
             admission.clause_inputs.random_seed = footprint.inputs.random_seed;
             task.skipping_locker.set(None);
@@ -284,6 +303,7 @@ impl RunningRequest<'_> {
         let inserted_rows = skips_rows.then(|| workspace.write_set.get_inserted_rows());
         let is_inserted = |row: &RowKey| inserted_rows.as_ref().is_some_and(|it| it.contains(row));
         admission.clause_random_sizes = vec![None; clauses.len()];
+        admission.large_clause_rows.clear();
         admission.needs_same_random_values = false;
         self.task.replace_step_time_us(None);
         for (index, clause) in clauses.iter().enumerate() {
@@ -299,6 +319,13 @@ impl RunningRequest<'_> {
                 random_size,
                 available_rows,
             } = match selection.await {
+                Ok(Some(selected)) if selected.rows.len() > MAX_LOCKED_ROW_COUNT => {
+                    if selected.random_size == 0 {
+                        admission.large_clause_rows.insert(index, selected.rows);
+                    }
+                    locked_rows = None;
+                    continue;
+                }
                 Ok(Some(selected)) => selected,
                 Err(error) if is_transient(&error) => return Err(error),
                 Ok(None)

@@ -544,11 +544,9 @@ async fn locks_count_against_the_memory_of_the_node() {
     panic!("50,000 locks fit in 16 MiB");
 }
 
-/// An unlisted range conflicts with each row lock that its rowid comparisons do not rule out.
-#[tokio::test(start_paused = true)]
-#[should_panic(expected = "clauses without a common row deadlock")]
-async fn known_issue_large_locking_clauses_on_different_rows_do_not_deadlock() {
-    let [mut first, mut second] = create_jobs(ConcurrencyControl::Hybrid, 20_010)
+/// Each of two transactions locks one row, and then its half of `job_count` rows.
+async fn lock_both_halves(job_count: u64) {
+    let [mut first, mut second] = create_jobs(ConcurrencyControl::Hybrid, job_count)
         .await
         .connect();
     first
@@ -561,10 +559,34 @@ async fn known_issue_large_locking_clauses_on_different_rows_do_not_deadlock() {
         second.try_query("SELECT id FROM job WHERE state = 'old' FOR UPDATE"),
     );
     let states = [first_result, second_result].map(|result| result.err().map(|error| error.state));
-    assert!(
-        !states.contains(&Some(SqlState::DEADLOCK_DETECTED)),
-        "clauses without a common row deadlock"
-    );
+    assert_eq!(states, [None; 2], "clauses without a common row deadlock");
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_locking_clauses_on_different_rows_do_not_deadlock() {
+    lock_both_halves(20_010).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "clauses without a common row deadlock")]
+async fn known_issue_clauses_past_the_rowid_limit_do_not_deadlock() {
+    lock_both_halves(500_010).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn large_clauses_on_one_range_exclude_exactly_their_rows_through_a_handoff() {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 30_030).await;
+    let [mut holder, mut other] = fixture.connect();
+    let format_lock =
+        |remainder| format!("SELECT id FROM job WHERE id % 3 = {remainder} FOR UPDATE");
+    let claim = "SELECT id FROM job WHERE id <= 3 FOR UPDATE SKIP LOCKED";
+    holder.timeouts.lock_ms = 1000;
+    holder.query(&format!("BEGIN;; {}", format_lock(0))).await;
+    assert_eq!(other.query(claim).await, ["1", "2"]);
+    holder.query(&format_lock(1)).await;
+    hand_off(&fixture, [&mut holder, &mut other]);
+    assert_eq!(other.query(&format!("BEGIN;; {claim}")).await, ["2"]);
+    holder.expect_error(&format_lock(2), UNAVAILABLE).await;
 }
 
 #[tokio::test(start_paused = true)]
