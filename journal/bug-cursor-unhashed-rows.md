@@ -10,7 +10,8 @@ A portal that follows a write, a `PRAGMA` or a temp object is hashed whole at on
 rows gets `40001`. No query takes a predicted lock beside such a portal, so a transaction that only reads keeps its snapshot.
 
 **Failed attempts.** Hashing all rows at the move made a lock after `fetchrow` on 2 million rows take 5.5 s. Failing every fetch past the 64 rows made
-loops fail at each retry on a busy database. It also missed a transaction that became exclusive without a replay.
+loops fail at each retry on a busy database. Two more testers (models) found that it also failed a lone
+session, and missed a transaction that became exclusive without a replay.
 
 **Cost.** The second fetch runs the query twice, and an unfetched portal retains old page versions until it closes.
 

@@ -13,7 +13,8 @@ Found by an independent tester of [the fix for rolled-back ids](bug-rollback-rei
 
 **Cost.** A schema change in a transaction reads `sqlite_sequence` twice, and `setval` once.
 
-**Later fixes.** The rollback of a rename dropped the new name's floor, and now gives it to the old name. A trigger's copy was still freed by `ROLLBACK TO`,
+**Later fixes.** The rollback of a rename dropped the new name's floor, and now gives it to the old name. So does that of a wider id type, which an independent
+tester of the core (a model) found, if the old type holds the floor. A trigger's copy was still freed by `ROLLBACK TO`,
 or by a rollback right after a handoff, so a query of a row that the insert's trigger wrote now counts as showing the ids. That reserves them, as
 a query of the inserted row does. Raising the floors at `ROLLBACK TO` would have renumbered the ids before the savepoint.
 

@@ -40,8 +40,17 @@ struct StoredFloors {
     floors: FloorMap,
     /// The schema change has given these names other sequences, whose floors must end with it.
     redefined_tables: Vec<TableKey>,
-    /// The old and the new name of a table that it has renamed.
-    renamed_table: Option<(TableKey, TableKey)>,
+    /// Those of them that continue an earlier sequence.
+    continued_sequences: Vec<ContinuedSequence>,
+}
+
+/// A sequence whose table has got another name or id type.
+#[derive(Clone, Serialize, Deserialize)]
+struct ContinuedSequence {
+    old_table: TableKey,
+    new_table: TableKey,
+    /// A floor from here on would exhaust the old sequence.
+    old_max_id: i64,
 }
 
 /// What tells whether a schema change has replaced a table's sequence.
@@ -118,7 +127,7 @@ impl IdFloors {
         let floors = std::mem::take(&mut self.active);
         self.stored.push(StoredFloors {
             redefined_tables: Vec::new(),
-            renamed_table: None,
+            continued_sequences: Vec::new(),
             session,
             savepoint_count,
             floors,
@@ -130,11 +139,15 @@ impl IdFloors {
         let is_undone =
             |it: &mut StoredFloors| it.session == session && it.savepoint_count >= savepoint_count;
         while let Some(stored) = self.stored.pop_if(is_undone) {
-            let renamed_floor = (stored.renamed_table).map(|(old, new)| (old, self.get_floor(new)));
+            let continued_floors =
+                Vec::from_iter(stored.continued_sequences.iter().filter_map(|it| {
+                    let floor = self.get_floor(it.new_table);
+                    (floor < it.old_max_id).then_some((it.old_table, floor))
+                }));
             for table in stored.redefined_tables {
                 self.active.remove(&table);
             }
-            for (table, id) in stored.floors.into_iter().chain(renamed_floor) {
+            for (table, id) in stored.floors.into_iter().chain(continued_floors) {
                 self.raise_floor(table, id);
             }
         }
@@ -154,11 +167,28 @@ impl IdFloors {
     /// Takes the states before and after the change that followed [`Self::mark_stored`].
     pub fn record_redefinitions(&mut self, old: &SequenceState, new: &SequenceState) {
         if let Some(stored) = self.stored.last_mut() {
-            let retyped_tables = iter_changed_tables(&old.definitions, &new.definitions)
-                .filter(|table| old.get_max_id(table) != new.get_max_id(table));
+            let retyped_tables: Vec<_> = iter_changed_tables(&old.definitions, &new.definitions)
+                .filter(|table| old.get_max_id(table) != new.get_max_id(table))
+                .copied()
+                .collect();
             let reset_tables = iter_changed_tables(&old.values, &new.values);
-            (stored.redefined_tables).extend(reset_tables.chain(retyped_tables));
-            stored.renamed_table = old.find_missing_table(new).zip(new.find_missing_table(old));
+            (stored.redefined_tables).extend(reset_tables.chain(&retyped_tables));
+            let renamed_table = old.find_missing_table(new).zip(new.find_missing_table(old));
+            for (old_table, new_table) in retyped_tables
+                .iter()
+                .map(|it| (*it, *it))
+                .chain(renamed_table)
+            {
+                if let (Some(old_max_id), Some(_)) =
+                    (old.get_max_id(&old_table), new.get_max_id(&new_table))
+                {
+                    stored.continued_sequences.push(ContinuedSequence {
+                        old_table,
+                        new_table,
+                        old_max_id,
+                    });
+                }
+            }
         }
     }
 

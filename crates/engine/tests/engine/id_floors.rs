@@ -50,6 +50,10 @@ const CASES: &[(&str, &str)] = &[
     ),
     ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
     (
+        "NEXT; BEGIN; ALTER TABLE t ALTER id TYPE bigint; NEXT; ROLLBACK; NEXT",
+        "1 2 3",
+    ),
+    (
         "BEGIN; ALTER TABLE t RENAME TO u; INSERT INTO u DEFAULT VALUES RETURNING id; ROLLBACK; NEXT",
         "1 2",
     ),
