@@ -21,5 +21,6 @@ has changed or has over 20,000 rows (`query_beside_an_unchanged_cursor_takes_a_p
 **Test.** `portal_of_a_table_creation_runs_only_at_its_execution` and the two tests after it in `tests/drivers/cursors.rs`, and the last two in
 `crates/engine/tests/engine/private_pages.rs`.
 
-**Open.** Outside `BEGIN`, a query still takes its snapshot at `Execute` (`test_known_issue_portal_outside_a_block_sees_no_later_commit`). No fix
-was attempted: an autocommit query would become a transaction whenever TCP splits its messages.
+**Outside `BEGIN`,** a query still took its snapshot at `Execute`. It is now declared at a `Flush` that follows its `Bind`, since only that tells the client
+of the `Bind`. Declaring it at `Bind` would make an autocommit query a transaction whenever TCP splits its messages
+(`test_portal_outside_a_block_sees_no_later_commit`).

@@ -252,8 +252,7 @@ def test_pool_loses_no_update_through_handoffs_and_replacements(database: Databa
         assert connection.execute("SELECT n FROM counter").fetchone() == (commit_count,)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError)
-def test_known_issue_portal_outside_a_block_sees_no_later_commit(
+def test_portal_outside_a_block_sees_no_later_commit(
     database: Database, connection: Connection
 ) -> None:
     with (

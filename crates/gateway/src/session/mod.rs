@@ -245,6 +245,7 @@ impl Session {
             Message::Flush if matches!(self.client.peek_message(), Some((SYNC_TAG, _))) => Ok(()),
             Message::Flush => {
                 self.check_unnamed_statement();
+                self.declare_implicit_portals();
                 self.run_batch().await?;
                 self.flush_output().await
             }

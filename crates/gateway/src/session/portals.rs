@@ -215,6 +215,22 @@ impl Session {
         }
     }
 
+    /// Precedes a `Flush`, which outside a block is how a client learns of a `Bind` before its `Execute`.
+    pub(super) fn declare_implicit_portals(&mut self) {
+        if self.transaction.is_block() {
+            return;
+        }
+        let is_undeclared = |_: &SmolStr, portal: &mut Portal| {
+            portal.progress == Progress::Bound
+                && portal.is_query()
+                && portal.declared_cursor.is_none()
+        };
+        for (name, mut portal) in Vec::from_iter(self.portals.extract_if(is_undeclared)) {
+            self.push_declaration(&mut portal);
+            self.portals.insert(name, portal);
+        }
+    }
+
     /// Adds a step that only fixes the transaction's snapshot, and restarts its idle timeout.
     pub(super) fn push_empty_step(&mut self) {
         let step = Step::CloseCursor(CursorId::UNUSED);
