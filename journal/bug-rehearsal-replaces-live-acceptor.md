@@ -6,6 +6,7 @@
 
 **Cause.** The rehearsal appended its own acceptor's address to the [store's record](bug-restore-counts-restarted-replaced-acceptor.md).
 
-**Fix.** A restore that ignores the backup's nodes continues the record only for an acceptor with logs.
+**Fix.** At first, a rehearsal continued the record only for an acceptor with logs. Now the next restore
+[ignores all of its records](bug-rehearsal-outlasts-restore.md).
 
 **Test.** `rehearsal_on_the_live_store_replaces_no_acceptor` in `tests/recovery`.

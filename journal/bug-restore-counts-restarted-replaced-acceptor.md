@@ -17,7 +17,6 @@ restore also counts the backup's address as a former one.
 first election has copied the commit.
 
 **Cost and limits.** A catalog field and messages of cluster version 4. A restore takes at least 2 s. A current disk that returns to a
-former address while the catalog is lost is refused, and the error has the override. A replacement that is down during the restore goes
-unnoticed if it had the same address, or joined before version 4, or if the store never took its record.
+former address while the catalog is lost is refused, and the error has the override. Addresses alone [missed some replacements](bug-restore-counts-replaced-disk.md).
 
 **Tests.** `tests/recovery/replaced_acceptors.rs`.

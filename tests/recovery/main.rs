@@ -3,6 +3,7 @@
 #[path = "../support/mod.rs"]
 mod support;
 
+mod abandoned_rehearsals;
 mod access_records;
 mod added_nodes;
 mod backups;

@@ -9,7 +9,7 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::{PortRange, TestCluster, get_sqlstate, wait_for_value, wait_until};
+use crate::support::{PortRange, TestCluster, wait_until};
 
 pub async fn start_rehearsal(live: &TestCluster, store_path: &Path) -> TestCluster {
     let (store, backup) = (store_path.to_str().unwrap(), get_backup_path(live));
@@ -190,29 +190,4 @@ async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted
         directory.exists(),
         "the skipped database's objects are deleted"
     );
-}
-
-#[tokio::test]
-#[should_panic(expected = "the rehearsal's password is in effect")]
-async fn known_issue_restore_undoes_the_password_reset_of_a_rehearsal_on_its_store() {
-    let live = start_cluster(&["--page-servers", "1"]).await;
-    let ledger = Ledger::create(&live, "ledger").await;
-    ledger.stop(&live).await;
-    create_backup(&live).await;
-    live.kill_node("page-server-1").await;
-    let rehearsal = start_rehearsal(&live, &get_store_path(&live)).await;
-    let response = rehearsal
-        .post("/v1/databases/ledger/password", json!({}))
-        .await;
-    response.expect_status(200);
-    drop(rehearsal);
-    wipe_nodes(&live, "controller").await;
-    live.start_node("page-server-1");
-    restore_backup(&live, ACCEPTORS).await;
-    let is_refused = wait_for_value("the password is checked", async || {
-        let result = live.try_connect(&ledger.database, 0).await;
-        let is_refused = get_sqlstate(&result) == Some("28P01");
-        (is_refused || result.is_ok()).then_some(is_refused)
-    });
-    assert!(!is_refused.await, "the rehearsal's password is in effect");
 }

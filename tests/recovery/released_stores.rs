@@ -10,7 +10,7 @@ use crate::released_upgrade::RELEASED_TENURE;
 use crate::support::{TENURE, TestCluster, wait_until};
 use crate::upgrades::replace_process;
 
-async fn start_released_cluster() -> TestCluster {
+pub async fn start_released_cluster() -> TestCluster {
     let arguments = [
         "--no-restart",
         "--compute",

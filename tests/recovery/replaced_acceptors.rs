@@ -6,8 +6,9 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
+use crate::released_stores::start_released_cluster;
 use crate::start_cluster;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TENURE, TestCluster, wait_until};
 
 const SURVIVORS: &str = "acceptor-1,acceptor-3";
 const REPLACEMENT_ERROR: &str = "was replaced by a process at";
@@ -21,20 +22,50 @@ async fn lose_catalog_after_replacement() -> (TestCluster, Ledger) {
     cluster.pause_node("acceptor-1");
     cluster.start_duplicate("acceptor-1", "replacement", |_| {});
     wait_for_log(&cluster, "replacement", "every log counts").await;
-    let session = ledger.connect(&cluster).await;
+    commit_and_lose_catalog(&cluster, &mut ledger).await;
+    (cluster, ledger)
+}
+
+async fn commit_and_lose_catalog(cluster: &TestCluster, ledger: &mut Ledger) {
+    let session = ledger.connect(cluster).await;
     cluster.kill_node("acceptor-3").await;
     ledger.insert_rows(&session, 2).await;
-    let path = get_store_path(&cluster).join("acceptors/acceptor-1");
-    wait_until("the address is recorded", async || path.exists()).await;
     for id in ["acceptor-2", "compute-small-1"] {
         cluster.kill_node(id).await;
     }
-    wipe_nodes(&cluster, "controller").await;
+    wipe_nodes(cluster, "controller").await;
     for id in ["acceptor-3", "compute-small-1"] {
         cluster.start_node(id);
     }
     cluster.wait_for_node_state("compute-small-1", "up").await;
-    (cluster, ledger)
+}
+
+/// Restarts acceptor-1 at the same address on its other disk, which is empty at first.
+async fn swap_disks(cluster: &TestCluster) {
+    cluster.kill_node("acceptor-1").await;
+    let path = cluster.get_node("acceptor-1").data_dir.unwrap();
+    let [other_path, temporary_path] = ["other", "tmp"].map(|it| path.with_extension(it));
+    fs::create_dir_all(&other_path).unwrap();
+    fs::rename(&path, &temporary_path).unwrap();
+    fs::rename(&other_path, &path).unwrap();
+    fs::rename(&temporary_path, &other_path).unwrap();
+    cluster.start_node("acceptor-1");
+}
+
+async fn lose_catalog_after_disk_swap(cluster: &TestCluster) -> Ledger {
+    let mut ledger = Ledger::create(cluster, "ledger").await;
+    create_backup(cluster).await;
+    swap_disks(cluster).await;
+    wait_for_second_recovery(cluster, "acceptor-1").await;
+    commit_and_lose_catalog(cluster, &mut ledger).await;
+    ledger
+}
+
+async fn wait_for_second_recovery(cluster: &TestCluster, name: &str) {
+    wait_until("the replacement has caught up", async || {
+        cluster.read_log(name).matches("every log counts").count() >= 2
+    })
+    .await;
 }
 
 async fn expect_refusal(cluster: &TestCluster, expected: &str) {
@@ -79,12 +110,80 @@ async fn restore_refuses_two_processes_with_one_id() {
 }
 
 #[tokio::test]
+async fn restore_refuses_a_replaced_disk_at_the_same_address() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = lose_catalog_after_disk_swap(&cluster).await;
+    swap_disks(&cluster).await;
+    expect_refusal(&cluster, REPLACEMENT_ERROR).await;
+    swap_disks(&cluster).await;
+    cluster.wipe_node("acceptor-2");
+    cluster.start_node("acceptor-2");
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn replacement_gets_no_commit_until_the_store_has_its_record() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let id = serde_json::from_value(cluster.get_database("ledger").await["id"].clone()).unwrap();
+    let session = ledger.connect(&cluster).await;
+    cluster.kill_node("page-server-1").await;
+    // A restart on the same disk needs no store.
+    cluster.kill_node("acceptor-2").await;
+    cluster.wait_for_node_state("acceptor-2", "down").await;
+    cluster.start_node("acceptor-2");
+    cluster.wait_for_node_state("acceptor-2", "up").await;
+    swap_disks(&cluster).await;
+    wait_for_node_list(&cluster, "acceptor-1: waiting for this disk to be recorded").await;
+    ledger.insert_rows(&session, 2).await;
+    assert_eq!(
+        get_log_status(&cluster, "acceptor-1", id).await.flush_lsn.0,
+        0
+    );
+    cluster.start_node("page-server-1");
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+    cluster.kill_node("acceptor-3").await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_a_disk_that_was_replaced_before_the_upgrade() {
+    let mut cluster = start_released_cluster().await;
+    Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    swap_disks(&cluster).await;
+    wait_for_second_recovery(&cluster, "acceptor-1").await;
+    kill_all_nodes(&cluster).await;
+    cluster.install_executable(TENURE);
+    (cluster.manifest.nodes.iter()).for_each(|node| cluster.start_node(&node.id));
+    wait_until("the cluster is upgraded", async || {
+        cluster
+            .run_cli(&["cluster", "upgrade"])
+            .await
+            .status
+            .success()
+    })
+    .await;
+    let path = get_store_path(&cluster).join("acceptors/acceptor-1");
+    wait_until("the disk is recorded", async || path.exists()).await;
+    wipe_nodes(&cluster, "controller").await;
+    swap_disks(&cluster).await;
+    expect_refusal(&cluster, REPLACEMENT_ERROR).await;
+}
+
+#[tokio::test]
 #[should_panic(expected = "Databases from the backup")]
-async fn known_issue_restore_refuses_a_replaced_acceptor_without_a_record() {
-    let (cluster, _) = lose_catalog_after_replacement().await;
-    fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
-    cluster.kill_duplicate("replacement");
-    cluster.restart_node("acceptor-1").await;
+async fn known_issue_restore_refuses_a_replaced_disk_before_cluster_version_4() {
+    let mut cluster = start_released_cluster().await;
+    lose_catalog_after_disk_swap(&cluster).await;
+    cluster.install_executable(TENURE);
+    let nodes = cluster.manifest.nodes.iter();
+    for node in nodes.filter(|node| node.role != "controller" && node.id != "acceptor-2") {
+        cluster.restart_node(&node.id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    swap_disks(&cluster).await;
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
 }
 
@@ -133,8 +232,7 @@ async fn restore_refuses_an_acceptor_that_was_replaced_during_an_earlier_restore
     cluster.start_duplicate("acceptor-1", "replacement", |_| {});
     cluster.wait_for_node_state("acceptor-1", "up").await;
     restore_backup(&cluster, ACCEPTORS).await;
-    let path = get_store_path(&cluster).join("acceptors/acceptor-1");
-    wait_until("the address is recorded", async || path.exists()).await;
+    wait_for_second_recovery(&cluster, "replacement").await;
     create_backup(&cluster).await;
     cluster.kill_duplicate("replacement");
     wipe_nodes(&cluster, "controller").await;

@@ -12,7 +12,7 @@ use tenure_node::SyncTimer;
 use tenure_protocol::messages::append::AcceptorMessage;
 use tenure_protocol::{DatabaseId, NodeId, Revision};
 use tenure_rpc::Sender;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 
 use crate::journal::{Batch, Position};
 use crate::services::ChangeSet;
@@ -55,6 +55,9 @@ pub struct Acceptor {
     pub is_write_blocked: Cell<bool>,
     /// Set until a directory that started empty has caught up.
     pub is_disk_new: Cell<bool>,
+    pub disk_id: u64,
+    /// False while the disk may lack its [record](crate::disk_record).
+    pub may_serve_writers: watch::Sender<bool>,
     /// The newest registration of this process.
     pub node_incarnation: Cell<Revision>,
     /// For a log that is created now. The node has forgotten no term that was issued after it.
@@ -73,7 +76,13 @@ impl Log {
 }
 
 impl Acceptor {
-    pub fn new(id: NodeId, incarnation: Revision, store: Store, replayed: ReplayedLogs) -> Self {
+    pub fn new(
+        id: NodeId,
+        disk_id: u64,
+        incarnation: Revision,
+        store: Store,
+        replayed: ReplayedLogs,
+    ) -> Self {
         let logs = replayed
             .into_iter()
             .map(|(database, replayed)| (database, Log::new(incarnation, replayed.0, replayed.1)));
@@ -92,6 +101,8 @@ impl Acceptor {
             recovery_finished: Notify::new(),
             is_write_blocked: Cell::new(false),
             is_disk_new: Cell::new(false),
+            disk_id,
+            may_serve_writers: watch::Sender::new(false),
             node_incarnation: incarnation.into(),
             incarnation: incarnation.into(),
             sync_timer: SyncTimer::default(),

@@ -71,19 +71,22 @@ async fn fetch_own_cluster_id(
     is_own_catalog.then_some(catalog)
 }
 
-fn format_cluster_id(id: u64) -> String {
+pub fn format_id(id: u64) -> String {
     let checksum = crc32fast::hash(&id.to_le_bytes());
     format!("{FORMAT_VERSION} {id:016x} {checksum:08x}\n")
 }
 
 /// Returns `None` if the file is missing or damaged.
 pub fn read_cluster_id(directory: &Path) -> Option<u64> {
-    let text = fs::read_to_string(directory.join(FILE_NAME)).ok()?;
+    parse_id(&fs::read_to_string(directory.join(FILE_NAME)).ok()?)
+}
+
+pub fn parse_id(text: &str) -> Option<u64> {
     let id = u64::from_str_radix(text.split(' ').nth(1)?, 16).ok()?;
-    (text == format_cluster_id(id)).then_some(id)
+    (text == format_id(id)).then_some(id)
 }
 
 fn write_cluster_id(directory: &Path, id: u64) -> std::io::Result<()> {
     mark_incomplete(directory)?;
-    replace_file(directory, FILE_NAME, &format_cluster_id(id))
+    replace_file(directory, FILE_NAME, &format_id(id))
 }

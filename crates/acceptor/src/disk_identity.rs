@@ -56,11 +56,15 @@ pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
 /// Names a directory that an earlier release wrote. Its logs may be listed for a peer as well, so they
 /// do not prove the id. The cluster's upgrade does, since each node must have started under its own.
 pub async fn record_id_after_upgrade(node: &Node, directory: &Path) {
+    wait_for_upgrade(node).await;
+    let (directory, id) = (directory.to_owned(), node.get_peer().id.clone());
+    let _ = tokio::task::spawn_blocking(move || record_node_id(&directory, &id)).await;
+}
+
+pub async fn wait_for_upgrade(node: &Node) {
     while node.get_secret().get_cluster_version() < ClusterVersion(4) {
         tokio::time::sleep(VERSION_POLL_INTERVAL).await;
     }
-    let (directory, id) = (directory.to_owned(), node.get_peer().id.clone());
-    let _ = tokio::task::spawn_blocking(move || record_node_id(&directory, &id)).await;
 }
 
 pub fn mark_complete(directory: &Path) {

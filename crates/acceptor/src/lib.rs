@@ -11,6 +11,7 @@ mod acceptor;
 mod cluster_id;
 mod compaction;
 mod disk_identity;
+mod disk_record;
 mod group_sync;
 mod journal;
 mod obsolete_logs;
@@ -95,7 +96,14 @@ pub async fn serve_acceptor(options: Options) -> Result<Infallible, Error> {
         result = register_acceptor(&node, &options.data_dir, log_epoch) => result?,
         never = refuse_connections(&mut listener) => match never {},
     };
-    let acceptor = Rc::new(Acceptor::new(id, registration.incarnation, store, logs));
+    let disk_id = disk_record::ensure_disk_id(&options.data_dir);
+    let acceptor = Rc::new(Acceptor::new(
+        id,
+        disk_id,
+        registration.incarnation,
+        store,
+        logs,
+    ));
     acceptor
         .is_disk_new
         .set(!disk_identity::is_complete(&options.data_dir));
@@ -164,7 +172,8 @@ async fn follow_catalog(
             let is_verified = registration.is_cluster_verified;
             let is_trustable = is_verified && disk_identity::is_complete(directory);
             // Another catalog would know other databases under the same ids.
-            let ((), has_unlisted_log) = tokio::join!(
+            let ((), (), has_unlisted_log) = tokio::join!(
+                disk_record::admit_writers(acceptor, node),
                 recovery::recover_logs(acceptor, node, is_trustable),
                 async { is_verified && obsolete_logs::remove_obsolete_logs(acceptor, node).await },
             );
@@ -175,6 +184,7 @@ async fn follow_catalog(
             node.set_recovering(false);
             tokio::join!(
                 tombstones::forget_tombstones(acceptor, node),
+                disk_record::record_disk(acceptor, node),
                 obsolete_logs::retry_removal(acceptor, node, has_unlisted_log),
                 async {
                     if is_id_confirmed {
@@ -184,11 +194,12 @@ async fn follow_catalog(
             )
         };
         tokio::select! {
-            (never, (), ()) = recover => match never {},
+            (never, (), (), ()) = recover => match never {},
             () = node.wait_until_superseded(registration.incarnation) => {}
             () = node.wait_for_other_cluster(|| !acceptor.state.borrow().logs.is_empty()) => {}
         }
         node.set_recovering(true);
+        acceptor.may_serve_writers.send_replace(false);
         let log_epoch = (acceptor.state.borrow().logs.iter())
             .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
             .max();

@@ -271,18 +271,25 @@ impl Handler {
                     storage.list_access_records().await?,
                 ));
             }
-            PageServerRequest::ReadAccessRecord(id) => {
-                return Ok(match storage.read_access_record(id).await? {
+            PageServerRequest::ReadAccessRecord((id, before)) => {
+                return Ok(match storage.read_access_record(id, before).await? {
                     Ok(record) => PageServerResponse::AccessRecord(record.map(Box::new)),
                     Err(revision) => PageServerResponse::CorruptAccessRecord(revision),
                 });
             }
-            PageServerRequest::WriteAcceptorAddresses((id, addresses)) => {
-                storage.write_acceptor_addresses(&id, &addresses).await?
+            PageServerRequest::WriteAcceptorRecord((id, record)) => {
+                storage.write_acceptor_record(&id, &record).await?
             }
-            PageServerRequest::ReadAcceptorAddresses(id) => {
-                let addresses = storage.read_acceptor_addresses(&id).await?;
-                return Ok(PageServerResponse::AcceptorAddresses(addresses));
+            PageServerRequest::ReadAcceptorRecord((id, before)) => {
+                let record = storage.read_acceptor_record(&id, before).await?;
+                return Ok(PageServerResponse::AcceptorRecord(record));
+            }
+            PageServerRequest::WriteRehearsalEpochs(epochs) => {
+                storage.write_rehearsal_epochs(&epochs).await?
+            }
+            PageServerRequest::ReadRehearsalEpochs(()) => {
+                let epochs = storage.read_rehearsal_epochs().await?;
+                return Ok(PageServerResponse::RehearsalEpochs(epochs));
             }
             PageServerRequest::WriteTermRecord((id, position)) => {
                 storage.write_term_record(id, position).await?

@@ -22,7 +22,9 @@ pub async fn serve_control(acceptor: &Acceptor, incoming: Incoming) {
         if is_other_cluster
             && !matches!(
                 request,
-                AcceptorRequest::Fence { .. } | AcceptorRequest::DescribeRecord(_)
+                AcceptorRequest::Fence { .. }
+                    | AcceptorRequest::DescribeRecord(_)
+                    | AcceptorRequest::DescribeDisk(())
             )
         {
             request_refused.notify_one();
@@ -62,6 +64,7 @@ async fn handle_request(acceptor: &Acceptor, request: AcceptorRequest) -> Accept
             acceptor.sync_journal().await;
             AcceptorResponse::Fenced(logs)
         }
+        AcceptorRequest::DescribeDisk(()) => AcceptorResponse::Disk(acceptor.describe_disk()),
         AcceptorRequest::DescribeRecord((database, lsn)) => {
             let status = describe_record(acceptor, database, lsn).await;
             status.map_or(AcceptorResponse::Done, AcceptorResponse::Record)

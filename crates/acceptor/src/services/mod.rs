@@ -40,6 +40,7 @@ pub async fn serve_connection(
 ) -> Result<(), JournalError> {
     let service = incoming.get_service();
     let Err(error) = match service {
+        ServiceKind::Append if !acceptor.wait_for_disk_record().await => return Ok(()),
         ServiceKind::Append => append::serve_appends(&acceptor, incoming).await,
         ServiceKind::LogFeed => feed::serve_feed(&acceptor, incoming).await,
         ServiceKind::AcceptorControl => {

@@ -63,6 +63,7 @@ impl Catalog {
                 let deleted = databases.filter(|database| !self.logs.contains_key(database));
                 ControllerResponse::ObsoleteLogs(deleted.collect())
             }
+            ControllerRequest::RecordAcceptorDisk(_) => ControllerResponse::Done,
             request => panic!("an acceptor sent {request:?}"),
         }
     }

@@ -130,16 +130,9 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         apply_step(step).await?;
     }
 
-    let inventory = controller.collect_inventory(epoch, &acceptors, &store);
+    let inventory = controller.collect_inventory(epoch, &acceptors, &store, &backup);
     let (inventory, fenced_acceptors) = inventory.await?;
-    (controller.restore_acceptor_addresses(
-        epoch,
-        &store,
-        &inventory,
-        &backup,
-        body.ignore_backup_nodes,
-    ))
-    .await?;
+    (controller.restore_acceptor_records(epoch, &store, &inventory, &backup)).await?;
     // Nobody learns this password. The retention is the longest, since the real one is unknown.
     let template = json!({"name": "recovered", "retention_ms": RETENTION_RANGE_MS.end()});
     let template = serde_json::from_value(template).map_err(ApiError::unavailable)?;
@@ -164,6 +157,9 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         };
         controller.propose_command(command).await?;
     }
+    let ignores_nodes = body.ignore_backup_nodes;
+    (controller.update_rehearsal_records(&store, &inventory, &databases, epoch, ignores_nodes))
+        .await?;
     controller.check_no_late_acceptor(&fenced_acceptors)?;
     apply_step(RestoreStep::Finish {
         fenced_acceptors: fenced_acceptors.clone(),

@@ -3,18 +3,29 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use smol_str::SmolStr;
-use tenure_protocol::{ClusterVersion, NodeId, Role};
+use tenure_protocol::messages::acceptor_control::DiskStatus;
+use tenure_protocol::messages::page_server::AcceptorRecord;
+use tenure_protocol::{ClusterVersion, NodeId, Revision, Role};
 
-use super::Catalog;
+use super::{Catalog, CatalogError, Effect, Outcome};
 
-const MAX_ADDRESS_COUNT: usize = 16;
+/// The most addresses, and the most disks, in one record.
+const MAX_HISTORY_LENGTH: usize = 16;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct AcceptorRecords {
     /// The acceptors that were running during a failed restore. Its repetition waits for them.
     pub required_ids: BTreeSet<NodeId>,
-    /// The addresses of each acceptor that has had several, the current one last.
-    pub addresses: BTreeMap<NodeId, Vec<SmolStr>>,
+    /// The leader copies these to the object store.
+    pub by_node: BTreeMap<NodeId, AcceptorRecord>,
+    /// The acceptors whose disk has replaced another, until the object store has their record.
+    pub unrecorded_ids: BTreeSet<NodeId>,
+}
+
+impl AcceptorRecords {
+    pub fn get_disk_id(&self, id: &NodeId) -> Option<u64> {
+        self.by_node.get(id)?.disk_ids.last().copied()
+    }
 }
 
 impl Catalog {
@@ -33,25 +44,69 @@ impl Catalog {
             return;
         }
         if registration.peer.address != previous_address {
-            (self.acceptor_records.addresses.entry(id.clone())).or_insert(vec![previous_address]);
+            let record = self.acceptor_records.by_node.entry(id.clone()).or_default();
+            move_to_end(&mut record.addresses, previous_address);
         }
         self.append_current_address(id);
     }
 
-    /// `addresses` are those that the lost catalog recorded in the object store.
-    pub(super) fn restore_addresses(&mut self, id: NodeId, addresses: Vec<SmolStr>) {
-        (self.acceptor_records.addresses).insert(id.clone(), addresses);
+    pub(super) fn set_acceptor_disk(
+        &mut self,
+        id: NodeId,
+        incarnation: Revision,
+        disk: DiskStatus,
+    ) -> Outcome {
+        let node = (self.nodes.get(&id)).filter(|node| node.incarnation == incarnation);
+        let has_databases = node.ok_or(CatalogError::Stale)?.database_count > 0;
+        let records = &mut self.acceptor_records;
+        let is_replacement = match records.get_disk_id(&id) {
+            Some(previous_id) if previous_id == disk.id => return Ok(Effect::Done),
+            Some(_) => true,
+            // The previous disk may have been down since before cluster version 4.
+            None => disk.is_new && has_databases,
+        };
+        if is_replacement {
+            records.unrecorded_ids.insert(id.clone());
+        }
+        let record = records.by_node.entry(id.clone()).or_default();
+        record.revision = self.revision;
+        move_to_end(&mut record.disk_ids, disk.id);
+        self.append_current_address(&id);
+        Ok(Effect::Done)
+    }
+
+    /// The object store has the record of `id` at `revision`.
+    pub(super) fn finish_acceptor_record(&mut self, id: &NodeId, revision: Revision) -> Outcome {
+        let records = &mut self.acceptor_records;
+        if (records.by_node.get(id)).is_none_or(|record| record.revision != revision) {
+            return Err(CatalogError::Stale);
+        }
+        records.unrecorded_ids.remove(id);
+        Ok(Effect::Done)
+    }
+
+    /// `record` is what the lost catalog left in the object store.
+    pub(super) fn restore_acceptor_record(&mut self, id: NodeId, mut record: AcceptorRecord) {
+        record.revision = self.revision;
+        self.acceptor_records.by_node.insert(id.clone(), record);
         self.append_current_address(&id);
     }
 
     fn append_current_address(&mut self, id: &NodeId) {
         if self.has_registered_in_epoch(id)
-            && let Some(addresses) = self.acceptor_records.addresses.get_mut(id)
+            && let Some(record) = self.acceptor_records.by_node.get_mut(id)
         {
             let address = self.nodes[id].get_peer().address;
-            addresses.retain(|it| *it != address);
-            addresses.push(address);
-            addresses.drain(..addresses.len().saturating_sub(MAX_ADDRESS_COUNT));
+            if record.addresses.last() != Some(&address) {
+                record.revision = self.revision;
+                move_to_end(&mut record.addresses, address);
+            }
         }
     }
+}
+
+fn move_to_end<T: PartialEq>(history: &mut Vec<T>, current: T) {
+    history.retain(|it| *it != current);
+    history.push(current);
+    history.drain(..history.len().saturating_sub(MAX_HISTORY_LENGTH));
 }

@@ -1,5 +1,6 @@
 //! What can be proposed to the catalog, and what it answers.
 
+use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::{
@@ -33,6 +34,13 @@ pub enum Command {
     Restore(Epoch, RestoreStep),
     /// A restore has seen these acceptors running, so its repetition must wait for them.
     RequireAcceptors(Vec<NodeId>),
+    SetAcceptorDisk {
+        node: NodeId,
+        incarnation: Revision,
+        disk: DiskStatus,
+    },
+    /// The object store has the acceptor's record of this revision.
+    FinishAcceptorRecord(NodeId, Revision),
     /// Replaces the pins of a branch that a restore has skipped, and that therefore has no entry.
     SetSkippedPins {
         database: DatabaseId,

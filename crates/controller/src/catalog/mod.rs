@@ -131,6 +131,14 @@ impl Catalog {
                 build,
             } => self.set_build(&node, incarnation, build),
             _ if self.is_restoring() => Err(CatalogError::Restoring),
+            Command::SetAcceptorDisk {
+                node,
+                incarnation,
+                disk,
+            } => self.set_acceptor_disk(node, incarnation, disk),
+            Command::FinishAcceptorRecord(node, revision) => {
+                self.finish_acceptor_record(&node, revision)
+            }
             Command::RaiseVersion(version) => self.raise_version(version),
             Command::RecordUsage(reports) => {
                 self.record_usage(reports);

@@ -5,9 +5,8 @@
 //! can have issued. The databases stay aside until the last command, so that nothing is started or
 //! deleted on the strength of half a catalog. See `journal/catalog-restore.md`.
 
-use smol_str::SmolStr;
 use tenure_protocol::messages::controller::{ControllerRequest, Registration};
-use tenure_protocol::messages::page_server::BorrowedObject;
+use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
 use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
 
 use super::editor::{EditResult, Editor};
@@ -30,8 +29,8 @@ pub enum RestoreStep {
         is_draining: bool,
     },
     AddDatabases(Vec<RestoredDatabase>),
-    /// The addresses that the object store has for an acceptor.
-    SetAcceptorAddresses(NodeId, Vec<SmolStr>),
+    /// The addresses and disks that the object store has for an acceptor.
+    SetAcceptorRecord(NodeId, AcceptorRecord),
     /// Every acceptor other than these counts as gone.
     Finish {
         fenced_acceptors: Vec<NodeId>,
@@ -149,8 +148,8 @@ impl Catalog {
             (RestoreStep::AddDatabases(databases), Some(restored)) if is_current => {
                 restored.extend(databases);
             }
-            (RestoreStep::SetAcceptorAddresses(id, addresses), Some(_)) if is_current => {
-                self.restore_addresses(id, addresses);
+            (RestoreStep::SetAcceptorRecord(id, record), Some(_)) if is_current => {
+                self.restore_acceptor_record(id, record);
             }
             (RestoreStep::Finish { fenced_acceptors }, Some(_)) if is_current => {
                 let mut restored = self.clone();

@@ -1,7 +1,7 @@
 //! Keeps a restore from counting an acceptor's replaced disk instead of its replacement.
 //!
 //! The previous process cannot know that it was replaced, and the backup may be older than that. So
-//! the leader records each change of an acceptor's address in the object store.
+//! the leader records each acceptor's addresses and disks in the object store.
 
 use std::collections::BTreeMap;
 use std::convert::Infallible;
@@ -9,8 +9,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tenure_protocol::messages::controller::{ControllerRequest, Refusal};
-use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
-use tenure_protocol::{Epoch, Peer, Role};
+use tenure_protocol::messages::page_server::{
+    AcceptorRecord, PageServerRequest, PageServerResponse,
+};
+use tenure_protocol::{Epoch, NodeId, Peer, Revision, Role};
 
 use super::inventory::iter_peers;
 use super::{Controller, InventoryError, StoreEndpoint};
@@ -19,30 +21,56 @@ use crate::planner::Inventory;
 use crate::requests::RequestError;
 
 const RECORD_INTERVAL: Duration = Duration::from_millis(250);
+/// The next attempt may choose another page server.
+const WRITE_TIMEOUT: Duration = Duration::from_secs(10);
 
-pub(super) async fn record_addresses(controller: Arc<Controller>) -> Infallible {
-    let mut recorded = BTreeMap::new();
+pub(super) async fn record_acceptors(controller: Arc<Controller>) -> Infallible {
+    let mut recorded_revisions = BTreeMap::new();
     loop {
         tokio::time::sleep(RECORD_INTERVAL).await;
-        let changes = controller.read_catalog(|catalog| {
-            let entries = catalog.get_acceptor_records().addresses.iter();
-            let changed = entries.filter(|(id, addresses)| recorded.get(*id) != Some(*addresses));
-            Vec::from_iter(changed.map(|(id, addresses)| (id.clone(), addresses.clone())))
-        });
-        for change in changes {
-            let Some(store) = controller.choose_store_endpoint() else {
-                break;
-            };
-            let request = PageServerRequest::WriteAcceptorAddresses(change.clone());
-            match controller.query_store(&store, request, |_| Some(())).await {
-                Ok(()) => recorded.extend([change]),
-                Err(error) => tracing::debug!(%error, "cannot record an acceptor's address"),
+        let mut records = controller.read_catalog(|it| it.get_acceptor_records().by_node.clone());
+        records.retain(|id, record| recorded_revisions.get(id) != Some(&record.revision));
+        for (id, record) in records {
+            let revision = record.revision;
+            match tokio::time::timeout(WRITE_TIMEOUT, controller.record_acceptor(&id, record)).await
+            {
+                Ok(Ok(())) => _ = recorded_revisions.insert(id, revision),
+                result => tracing::debug!(?result, "cannot record acceptor {id}"),
             }
         }
     }
 }
 
 impl Controller {
+    async fn record_acceptor(
+        self: &Arc<Self>,
+        id: &NodeId,
+        record: AcceptorRecord,
+    ) -> Result<(), InventoryError> {
+        let store = (self.choose_store_endpoint()).ok_or(InventoryError::NoPageServer)?;
+        let command = Command::FinishAcceptorRecord(id.clone(), record.revision);
+        let request = PageServerRequest::WriteAcceptorRecord((id.clone(), record));
+        self.query_store(&store, request, |_| Some(())).await?;
+        if self.read_catalog(|it| it.get_acceptor_records().unrecorded_ids.contains(id)) {
+            self.propose_command(command).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn read_acceptor_record(
+        &self,
+        store: &StoreEndpoint,
+        id: &NodeId,
+        before: Revision,
+    ) -> Result<AcceptorRecord, InventoryError> {
+        let extract_record = |response| match response {
+            PageServerResponse::AcceptorRecord(record) => Some(record),
+            _ => None,
+        };
+        let request = PageServerRequest::ReadAcceptorRecord((id.clone(), before));
+        self.query_store(store, request, extract_record).await
+    }
+
     /// During a restore, no process takes an acceptor's id from another, and none is told that it
     /// is superseded: the order of their registrations does not show which has the current disk.
     pub(super) fn check_sole_process(
@@ -79,47 +107,42 @@ impl Controller {
         }
     }
 
-    /// Copies the recorded addresses to the catalog. Fails if an acceptor with logs in `inventory`,
-    /// or one that waits to register, is at a former address.
-    pub async fn restore_acceptor_addresses(
+    /// Copies the acceptors' records to the catalog. Fails if an acceptor of `inventory` has a former
+    /// disk, or if one with logs, or one that waits to register, is at a former address.
+    pub async fn restore_acceptor_records(
         self: &Arc<Self>,
         epoch: Epoch,
         store: &StoreEndpoint,
         inventory: &Inventory,
         backup: &Catalog,
-        is_rehearsal: bool,
     ) -> Result<(), InventoryError> {
         if !self.read_catalog(Catalog::has_acceptor_records) {
             return Ok(());
         }
         let nodes = self.read_catalog(|catalog| catalog.get_nodes().clone());
         for peer in Vec::from_iter(iter_peers(nodes.iter(), Role::Acceptor)) {
-            let extract_addresses = |response| match response {
-                PageServerResponse::AcceptorAddresses(addresses) => Some(addresses),
-                _ => None,
-            };
-            let request = PageServerRequest::ReadAcceptorAddresses(peer.id.clone());
-            let mut addresses = self.query_store(store, request, extract_addresses).await?;
+            let before = inventory.get_record_limit();
+            let mut record = self.read_acceptor_record(store, &peer.id, before).await?;
             // No catalog has seen the change if the acceptor joined the empty one.
-            if addresses.is_empty() {
+            if record.addresses.is_empty() {
                 let previous = backup.get_nodes().get(&peer.id).map(|node| node.get_peer());
-                addresses.extend(previous.filter(|it| *it != peer).map(|it| it.address));
+                (record.addresses).extend(previous.filter(|it| *it != peer).map(|it| it.address));
             }
-            let Some((current, former)) = addresses.split_last() else {
-                continue;
-            };
-            let has_logs = (inventory.logs.values().flatten()).any(|(id, _)| *id == peer.id);
-            let mut processes = self.refusals.list_peers(Role::Acceptor);
-            processes.extend(has_logs.then(|| peer.clone()));
-            processes.retain(|it| it.id == peer.id && former.contains(&it.address));
-            if let Some(process) = processes.pop() {
-                return Err(InventoryError::ReplacedAcceptor(process, current.clone()));
+            if let Some((current, former)) = record.addresses.split_last() {
+                let mut processes = self.refusals.list_peers(Role::Acceptor);
+                processes.extend(
+                    inventory
+                        .find_acceptor_epoch(&peer.id)
+                        .map(|_| peer.clone()),
+                );
+                processes.retain(|it| it.id == peer.id && former.contains(&it.address));
+                processes
+                    .extend((inventory.has_former_disk(&peer.id, &record)).then(|| peer.clone()));
+                if let Some(process) = processes.pop() {
+                    return Err(InventoryError::ReplacedAcceptor(process, current.clone()));
+                }
             }
-            // A rehearsal's own acceptor replaces none of the backup's cluster.
-            if is_rehearsal && !has_logs {
-                continue;
-            }
-            let step = RestoreStep::SetAcceptorAddresses(peer.id, addresses);
+            let step = RestoreStep::SetAcceptorRecord(peer.id, record);
             self.propose_command(Command::Restore(epoch, step)).await?;
         }
         Ok(())

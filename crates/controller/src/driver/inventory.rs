@@ -8,7 +8,9 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use rand::seq::IteratorRandom;
 use smol_str::SmolStr;
-use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, FencedLog};
+use tenure_protocol::messages::acceptor_control::{
+    AcceptorRequest, AcceptorResponse, DiskStatus, FencedLog,
+};
 use tenure_protocol::messages::page_server::{AccessRecord, PageServerRequest, PageServerResponse};
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
 use tenure_protocol::{
@@ -63,9 +65,9 @@ pub(crate) enum InventoryError {
     )]
     DuplicateAcceptor(Peer, SmolStr),
     #[error(
-        "{id} at {address} was replaced by a process at {1}, and may lack commits. Stop it, start the \
-         replacement, and repeat the restore. Only if it has the newest disk that is left, remove the \
-         store's object `acceptors/{id}` instead",
+        "the disk of {id} at {address} may lack commits, since it was replaced by a process at {1}. Stop it, \
+         start the replacement, and repeat the restore. Only if it is the newest disk that is left, remove \
+         `acceptors/{id}/` from the object store instead",
         address = .0.address, id = .0.id
     )]
     ReplacedAcceptor(Peer, SmolStr),
@@ -169,6 +171,7 @@ impl Controller {
         epoch: Epoch,
         required_acceptors: &[NodeId],
         store: &StoreEndpoint,
+        backup: &Catalog,
     ) -> Result<(Inventory, Vec<NodeId>), InventoryError> {
         let deadline = Instant::now() + NODE_TIMEOUT;
         let fence_required = async |id: NodeId| loop {
@@ -212,6 +215,15 @@ impl Controller {
             fenced_acceptors.push(id);
         }
         self.wait_for_registration(&store.page_server.id).await?;
+        if self.read_catalog(Catalog::has_acceptor_records) {
+            for id in &fenced_acceptors {
+                inventory
+                    .disks
+                    .insert(id.clone(), self.describe_disk(id).await?);
+            }
+            self.find_abandoned_epoch(store, backup, &mut inventory)
+                .await?;
+        }
         self.recover_bundles(store).await?;
         self.read_object_store(store, &mut inventory).await?;
         if self.read_catalog(Catalog::get_version) >= ClusterVersion(4) {
@@ -219,6 +231,16 @@ impl Controller {
             self.describe_uploaded_records(&mut inventory).await?;
         }
         Ok((inventory, fenced_acceptors))
+    }
+
+    async fn describe_disk(&self, id: &NodeId) -> Result<DiskStatus, InventoryError> {
+        match self
+            .call_acceptor(id, AcceptorRequest::DescribeDisk(()))
+            .await
+        {
+            Some(AcceptorResponse::Disk(disk)) => Ok(disk),
+            _ => Err(InventoryError::SilentAcceptor(id.clone())),
+        }
     }
 
     async fn describe_uploaded_records(
@@ -309,7 +331,8 @@ impl Controller {
             (self.query_databases(store, ids, build_request, extract_database)).await?;
         if self.read_catalog(Catalog::has_access_records) {
             let ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
-            let build_request = PageServerRequest::ReadAccessRecord;
+            let before = inventory.get_record_limit();
+            let build_request = |id| PageServerRequest::ReadAccessRecord((id, before));
             let records =
                 (self.query_databases(store, ids, build_request, extract_access_record)).await?;
             for (id, record) in records {
@@ -330,7 +353,7 @@ impl Controller {
         store: &StoreEndpoint,
         id: DatabaseId,
     ) -> Result<Result<Option<Box<AccessRecord>>, Revision>, InventoryError> {
-        let request = PageServerRequest::ReadAccessRecord(id);
+        let request = PageServerRequest::ReadAccessRecord((id, Revision(u64::MAX)));
         self.query_store(store, request, extract_access_record)
             .await
     }
@@ -362,6 +385,14 @@ impl Controller {
                 database: database.id,
                 version: inventory.get_index(database.id).map(|index| index.version),
             }));
+        self.write_to_store(store, requests).await
+    }
+
+    pub(super) async fn write_to_store(
+        &self,
+        store: &StoreEndpoint,
+        requests: Vec<PageServerRequest>,
+    ) -> Result<(), InventoryError> {
         stream::iter(requests)
             .map(|request| self.query_store(store, request, |_| Some(())))
             .buffer_unordered(MAX_CONCURRENT_CALL_COUNT)

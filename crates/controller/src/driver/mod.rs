@@ -13,6 +13,7 @@ mod monitor;
 mod orphans;
 mod reconciler;
 mod refusals;
+mod rehearsals;
 mod requests;
 mod restore_records;
 mod scaling;
@@ -144,7 +145,7 @@ impl Controller {
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
                 tasks.spawn(collector::run_collections(Arc::clone(self)));
                 tasks.spawn(orphans::run_sweeps(Arc::clone(self)));
-                tasks.spawn(acceptor_identity::record_addresses(Arc::clone(self)));
+                tasks.spawn(acceptor_identity::record_acceptors(Arc::clone(self)));
                 tasks.spawn(term_records::record_terms(Arc::clone(self)));
                 tasks.spawn(gauges::update_gauges(Arc::clone(self)));
                 tasks.spawn(wakes::admit_wakes(Arc::clone(self)));
@@ -290,6 +291,8 @@ impl Controller {
             | Command::BindObjectStore(_)
             | Command::SetSkippedPins { .. }
             | Command::RequireAcceptors(_)
+            | Command::SetAcceptorDisk { .. }
+            | Command::FinishAcceptorRecord(..)
             | Command::SetBuild { .. } => {}
         }
     }

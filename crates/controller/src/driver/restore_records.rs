@@ -55,7 +55,7 @@ impl Controller {
         &self,
         store: &StoreEndpoint,
         ids: Vec<DatabaseId>,
-        build_request: fn(DatabaseId) -> PageServerRequest,
+        build_request: impl Fn(DatabaseId) -> PageServerRequest,
         extract_result: fn(PageServerResponse) -> Option<T>,
     ) -> Result<BTreeMap<DatabaseId, T>, InventoryError> {
         let query_database = |id: DatabaseId| {

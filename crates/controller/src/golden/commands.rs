@@ -7,9 +7,10 @@
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
 use tenure_protocol::messages::usage::*;
 use tenure_protocol::*;
 
@@ -192,7 +193,12 @@ impl CommandGenerator {
             }]),
             6 if self.version >= ClusterVersion(4) => {
                 let id = self.generate_registration().peer.id;
-                RestoreStep::SetAcceptorAddresses(id, vec!["former:1".into()])
+                let record = AcceptorRecord {
+                    revision: Revision(1),
+                    addresses: vec!["former:1".into()],
+                    disk_ids: vec![1],
+                };
+                RestoreStep::SetAcceptorRecord(id, record)
             }
             4..7 => RestoreStep::AddNode {
                 registration: self.generate_registration(),
@@ -212,6 +218,21 @@ impl CommandGenerator {
         Some(match self.draw_below(23) {
             1 if self.version >= ClusterVersion(4) && self.draw_below(4) == 0 => {
                 Command::RequireAcceptors(vec![node])
+            }
+            2 if self.version >= ClusterVersion(4) => {
+                match catalog.get_acceptor_records().by_node.get(&node) {
+                    Some(record) if self.draw_bool() => {
+                        Command::FinishAcceptorRecord(node, record.revision)
+                    }
+                    _ => Command::SetAcceptorDisk {
+                        node,
+                        incarnation,
+                        disk: DiskStatus {
+                            id: self.draw_below(3),
+                            is_new: self.draw_bool(),
+                        },
+                    },
+                }
             }
             0..2 => Command::Register(self.generate_registration()),
             2..6 => {

@@ -9,10 +9,10 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use tenure_protocol::messages::acceptor_control::{FencedLog, RecordStatus};
+use tenure_protocol::messages::acceptor_control::{DiskStatus, FencedLog, RecordStatus};
 use tenure_protocol::messages::append::LogPosition;
 use tenure_protocol::messages::page_server::{
-    AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
+    AcceptorRecord, AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::messages::usage::DataSize;
 use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Seal, Term};
@@ -37,9 +37,74 @@ pub struct Inventory {
     pub term_records: BTreeMap<DatabaseId, LogPosition>,
     /// What each most advanced log has at the end LSN of the index, if it still has that record.
     pub records_at_index_end: BTreeMap<DatabaseId, RecordStatus>,
+    /// The disk of each fenced acceptor.
+    pub disks: BTreeMap<NodeId, DiskStatus>,
+    /// Whether any of them has logs or a recorded disk, unlike those of a rehearsal.
+    pub has_original_acceptor: bool,
+    /// In ascending order.
+    pub rehearsal_epochs: Vec<Epoch>,
+    /// The epoch in which a rehearsal took the store from these acceptors.
+    pub abandoned_epoch: Option<Epoch>,
 }
 
 impl Inventory {
+    /// Returns the revision from which the store's records do not count.
+    pub fn get_record_limit(&self) -> Revision {
+        (self.abandoned_epoch).map_or(Revision(u64::MAX), |epoch| epoch.build_revision(0))
+    }
+
+    /// Returns the newest epoch of `backup` or of any log. A later one ran without these acceptors.
+    pub fn find_newest_epoch(&self, backup: &Catalog) -> Epoch {
+        let epochs = self
+            .logs
+            .values()
+            .flatten()
+            .map(|(_, log)| get_log_epoch(log));
+        epochs.fold(backup.get_revision().get_epoch(), Ord::max)
+    }
+
+    /// Returns the newest epoch of the logs of `acceptor`, if it has any.
+    pub fn find_acceptor_epoch(&self, acceptor: &NodeId) -> Option<Epoch> {
+        let logs = self
+            .logs
+            .values()
+            .flatten()
+            .filter(|(id, _)| id == acceptor);
+        logs.map(|(_, log)| get_log_epoch(log)).max()
+    }
+
+    /// A disk that `record` lacks is from before cluster version 4, unless it has never counted, or
+    /// joined a later epoch on another copy of the store.
+    pub fn has_former_disk(&self, acceptor: &NodeId, record: &AcceptorRecord) -> bool {
+        let epoch = self.find_acceptor_epoch(acceptor);
+        let has_earlier_logs = epoch.is_some_and(|epoch| epoch <= record.revision.get_epoch());
+        match (self.disks.get(acceptor), record.disk_ids.split_last()) {
+            (Some(disk), Some((&current_id, former_ids))) if disk.id != current_id => {
+                former_ids.contains(&disk.id)
+                    || (current_id != 0 && !disk.is_new && has_earlier_logs)
+            }
+            _ => false,
+        }
+    }
+
+    /// Fails if a rehearsal has extended or deleted a database that has no log to show that.
+    fn check_not_rehearsed(&self, id: DatabaseId, entry: Option<&Database>) -> Result<(), Damage> {
+        let (Some(epoch), Some(index)) = (self.abandoned_epoch, self.get_index(id)) else {
+            return Ok(());
+        };
+        let is_changed = match self.tombstones.contains(&id) {
+            true => index.version.0.get_epoch() >= epoch,
+            false => {
+                index.end_epoch >= epoch
+                    && index.end_lsn > entry.map_or(Lsn::ZERO, Database::get_last_sealed_lsn)
+            }
+        };
+        match is_changed && id.get_epoch() < epoch {
+            true => Err(Damage::ChangedByRehearsal),
+            false => Ok(()),
+        }
+    }
+
     /// Returns the logs that have not been removed, the most advanced first.
     pub fn list_logs(&self, id: DatabaseId) -> Vec<&(NodeId, FencedLog)> {
         let mut logs = Vec::from_iter(self.logs.get(&id).into_iter().flatten());
@@ -149,6 +214,11 @@ pub enum Damage {
          that they ran on. To keep this one's data instead, restore with empty acceptors"
     )]
     ConflictingCommit,
+    #[error(
+        "it has two histories: a rehearsal on this object store has changed or deleted it. To keep \
+         that change, restore with empty acceptors"
+    )]
+    ChangedByRehearsal,
 }
 
 /// A database that `backup` does not know gets the settings of `template`, and its name followed by
@@ -182,9 +252,10 @@ pub fn plan_restoration(
         }
         let (newest_log, index) = (logs.first().map(|(_, log)| log), inventory.get_index(id));
         let is_deleted = entry.is_some_and(|entry| entry.lifecycle == Lifecycle::Deleted);
-        let result = match newest_log.filter(|_| !is_deleted) {
+        let result = match newest_log {
+            _ if is_deleted => Ok(()),
             Some(log) => epochs.check_same_history(log, index, inventory.tombstones.contains(&id)),
-            None => Ok(()),
+            None => inventory.check_not_rehearsed(id, entry),
         };
         let result = result.and_then(|()| match evaluate_deletion(id, entry, inventory) {
             Some(RestoredLog::MarkedDeleted)
@@ -366,18 +437,15 @@ fn evaluate_log(
 #[derive(Clone, Copy)]
 struct KnownEpochs {
     backup: Epoch,
-    /// The newest epoch of the backup or of any log. A later one ran without these acceptors.
     newest: Epoch,
 }
 
 impl KnownEpochs {
     fn new(backup: &Catalog, inventory: &Inventory) -> Self {
-        let backup = backup.get_revision().get_epoch();
-        let logs = inventory.logs.values().flatten();
-        let newest = logs
-            .map(|(_, log)| get_log_epoch(log))
-            .fold(backup, Ord::max);
-        Self { backup, newest }
+        Self {
+            backup: backup.get_revision().get_epoch(),
+            newest: inventory.find_newest_epoch(backup),
+        }
     }
 
     /// `log` is the database's most advanced one.

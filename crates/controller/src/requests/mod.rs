@@ -2,6 +2,7 @@
 //!
 //! Raft, the network and the clock are behind [`Leader`], so the simulator runs this code too.
 
+mod acceptor_disks;
 mod candidate_check;
 mod error;
 mod object_store;
@@ -135,6 +136,9 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
                     })
                 }
             })
+        }
+        ControllerRequest::RecordAcceptorDisk((node, incarnation, disk)) => {
+            acceptor_disks::record_disk(leader, node, incarnation, disk).await
         }
         ControllerRequest::FindObsoleteLogs(mut logs) => {
             leader.read_catalog(|it| logs.retain(|(id, term)| it.is_log_obsolete(*id, *term)));

@@ -1,5 +1,6 @@
-//! Stores each database's newest [`AccessRecord`], as `access/<database id>/<revision>`.
+//! Stores each database's newest [`AccessRecord`] of each epoch, as `access/<database id>/<revision>`.
 
+use std::ops::RangeBounds;
 use std::sync::Arc;
 
 use object_store::PutMode;
@@ -31,7 +32,10 @@ impl Storage {
             .start_write(id, path, contents.into(), PutMode::Overwrite)?)
         .await??;
         self.check_owner().await?;
-        self.delete_access_records(id, record.revision).await
+        // A restore that undoes this epoch needs the record of the one before.
+        let epoch_start = record.revision.get_epoch().build_revision(0);
+        self.delete_access_records(id, epoch_start..record.revision)
+            .await
     }
 
     pub async fn list_access_records(&self) -> Result<Vec<DatabaseId>, StorageError> {
@@ -42,8 +46,10 @@ impl Storage {
     pub async fn read_access_record(
         &self,
         id: DatabaseId,
+        before: Revision,
     ) -> Result<Result<Option<AccessRecord>, Revision>, StorageError> {
-        let Some(revision) = self.list_access_revisions(id).await?.into_iter().max() else {
+        let revisions = self.list_revisions(get_access_prefix(id)).await?;
+        let Some(revision) = revisions.into_iter().filter(|it| *it < before).max() else {
             return Ok(Ok(None));
         };
         let path = get_path(id, revision);
@@ -58,12 +64,15 @@ impl Storage {
     pub(super) async fn delete_access_records(
         &self,
         id: DatabaseId,
-        before: Revision,
+        range: impl RangeBounds<Revision>,
     ) -> Result<(), StorageError> {
-        let revisions = self.list_access_revisions(id).await?.into_iter();
+        let revisions = self
+            .list_revisions(get_access_prefix(id))
+            .await?
+            .into_iter();
         let paths = Vec::from_iter(
             revisions
-                .filter(|it| *it < before)
+                .filter(|it| range.contains(it))
                 .map(|it| get_path(id, it)),
         );
         match paths.is_empty() {
@@ -72,9 +81,12 @@ impl Storage {
         }
     }
 
-    async fn list_access_revisions(&self, id: DatabaseId) -> Result<Vec<Revision>, StorageError> {
+    pub(super) async fn list_revisions(
+        &self,
+        prefix: String,
+    ) -> Result<Vec<Revision>, StorageError> {
         let parse_revision = |name: &str| name.parse().ok().map(Revision);
-        self.list_names(get_access_prefix(id), parse_revision).await
+        self.list_names(prefix, parse_revision).await
     }
 }
 

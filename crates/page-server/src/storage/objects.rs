@@ -325,8 +325,7 @@ impl Storage {
         paths.push(get_creation_marker_path(database));
         paths.extend(list_record_paths(database));
         self.delete_paths(paths).await?;
-        self.delete_access_records(database, Revision(u64::MAX))
-            .await?;
+        self.delete_access_records(database, ..).await?;
         self.delete_staged_files(database, None).await?;
         self.delete_empty_directories(database).await;
         Ok(())

@@ -1,10 +1,11 @@
 //! Small objects that only a restore reads. Each repeats a fact that its backup may be too old for.
 //!
 //! ```text
-//! acceptors/<node id>       the acceptor's addresses, the current one last
-//! branches/<database id>    the ancestors' objects that the branch's first index refers to
-//! names/<database id>       the name of a deleted database, which outlasts the removal of its tombstone
-//! terms/<database id>       a term that an acceptor missed, and an LSN at or after its start
+//! acceptors/<node id>/<revision>    the acceptor's addresses and disks
+//! branches/<database id>            the ancestors' objects that the branch's first index refers to
+//! names/<database id>               the name of a deleted database, which outlasts the removal of its tombstone
+//! rehearsals                        the epochs that a rehearsal has started
+//! terms/<database id>               a term that an acceptor missed, and an LSN at or after its start
 //! ```
 
 use std::collections::BTreeSet;
@@ -13,11 +14,11 @@ use std::sync::Arc;
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::PutMode;
 use object_store::path::Path;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use smol_str::SmolStr;
 use tenure_protocol::messages::append::LogPosition;
-use tenure_protocol::messages::page_server::BorrowedObject;
-use tenure_protocol::{DatabaseId, NodeId};
+use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
+use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
 
 use super::Storage;
 use super::envelope::{Envelope, encode_envelope};
@@ -25,25 +26,52 @@ use crate::StorageError;
 
 const BRANCH_PREFIX: &str = "branches";
 const NAME_PREFIX: &str = "names";
+const REHEARSALS_NAME: &str = "rehearsals";
 const MAGIC: &[u8; 4] = b"TNRR";
 const FORMAT_VERSION: u16 = 1;
 const MAX_CONCURRENT_READ_COUNT: usize = 32;
 
 impl Storage {
-    pub async fn write_acceptor_addresses(
+    /// The revision is in the name, so that a late write replaces no newer record.
+    pub async fn write_acceptor_record(
         &self,
         id: &NodeId,
-        addresses: &[SmolStr],
+        record: &AcceptorRecord,
     ) -> Result<(), StorageError> {
-        self.check_owner().await?;
-        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &addresses).into();
-        (self.with_reserve())
-            .write_object(&get_acceptor_path(id), contents, PutMode::Overwrite)
-            .await
+        (self.write_cluster_record(&get_acceptor_path(id, record.revision), record)).await
     }
 
-    pub async fn read_acceptor_addresses(&self, id: &NodeId) -> Result<Vec<SmolStr>, StorageError> {
-        self.read_record(&get_acceptor_path(id)).await
+    pub async fn read_acceptor_record(
+        &self,
+        id: &NodeId,
+        before: Revision,
+    ) -> Result<AcceptorRecord, StorageError> {
+        let revisions = self.list_revisions(get_acceptor_prefix(id)).await?;
+        match revisions.into_iter().filter(|it| *it < before).max() {
+            Some(revision) => self.read_record(&get_acceptor_path(id, revision)).await,
+            None => Ok(AcceptorRecord::default()),
+        }
+    }
+
+    pub async fn write_rehearsal_epochs(&self, epochs: &[Epoch]) -> Result<(), StorageError> {
+        (self.write_cluster_record(&REHEARSALS_NAME.into(), &epochs)).await
+    }
+
+    pub async fn read_rehearsal_epochs(&self) -> Result<Vec<Epoch>, StorageError> {
+        self.read_record(&REHEARSALS_NAME.into()).await
+    }
+
+    /// Returns once every later restore will find `record`.
+    async fn write_cluster_record(
+        &self,
+        path: &Path,
+        record: &impl Serialize,
+    ) -> Result<(), StorageError> {
+        self.check_owner().await?;
+        let contents = encode_envelope(MAGIC, FORMAT_VERSION, record).into();
+        let storage = self.with_reserve();
+        (storage.write_object(path, contents, PutMode::Overwrite)).await?;
+        self.check_owner().await
     }
 
     pub async fn write_branch_record(
@@ -131,8 +159,20 @@ impl Storage {
     }
 }
 
-fn get_acceptor_path(id: &NodeId) -> Path {
-    Path::from_iter(["acceptors", id.as_str()])
+/// An object's path would escape some characters of `id`, and a directory's listing would not.
+fn get_acceptor_prefix(id: &NodeId) -> String {
+    let escape_byte = |byte: u8| match byte.is_ascii_alphanumeric() || b"-_.:".contains(&byte) {
+        true => char::from(byte).to_string(),
+        false => format!("={byte:02x}"),
+    };
+    format!(
+        "acceptors/{}",
+        String::from_iter(id.as_str().bytes().map(escape_byte))
+    )
+}
+
+fn get_acceptor_path(id: &NodeId, revision: Revision) -> Path {
+    format!("{}/{revision}", get_acceptor_prefix(id)).into()
 }
 
 fn get_branch_path(id: DatabaseId) -> Path {

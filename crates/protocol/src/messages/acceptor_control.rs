@@ -42,6 +42,18 @@ pub enum AcceptorRequest {
     /// A restore compares the record with the uploaded one.
     #[serde(with = "VariantSince::<4>")]
     DescribeRecord((DatabaseId, Lsn)),
+    /// A restore compares the disk with the one that the object store has recorded.
+    #[serde(with = "VariantSince::<4>")]
+    DescribeDisk(()),
+}
+
+/// An acceptor's data directory.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    /// Random, or 0 if the directory has no space for one.
+    pub id: u64,
+    /// Whether it started empty, and has not caught up since.
+    pub is_new: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,4 +91,6 @@ pub enum AcceptorResponse {
     Done,
     #[serde(with = "VariantSince::<4>")]
     Record(RecordStatus),
+    #[serde(with = "VariantSince::<4>")]
+    Disk(DiskStatus),
 }

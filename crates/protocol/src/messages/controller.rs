@@ -7,7 +7,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::acceptor_control::CatalogLog;
+use super::acceptor_control::{CatalogLog, DiskStatus};
 use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus};
 use crate::service::define_service;
@@ -131,6 +131,10 @@ pub enum ControllerRequest {
     /// Pages through the awake databases that follow this id, for a check of the object store.
     #[serde(with = "VariantSince::<4>")]
     ListReleasedLsns(Option<DatabaseId>),
+    /// Names the disk of an acceptor's incarnation. If it replaces another disk, the answer is
+    /// [`ControllerError::Unavailable`] until the object store has recorded that.
+    #[serde(with = "VariantSince::<4>")]
+    RecordAcceptorDisk((NodeId, Revision, DiskStatus)),
 }
 
 /// A reading of the monotonic clock of one controller process, while it leads in the Raft `term`.

@@ -169,13 +169,14 @@ pub enum PageServerRequest {
     WriteAccessRecord(Box<AccessRecord>),
     #[serde(with = "VariantSince::<4>")]
     ListAccessRecords(()),
+    /// Returns the newest record before the revision.
     #[serde(with = "VariantSince::<4>")]
-    ReadAccessRecord(DatabaseId),
-    /// Records the addresses that an acceptor has had, the current one last.
+    ReadAccessRecord((DatabaseId, Revision)),
     #[serde(with = "VariantSince::<4>")]
-    WriteAcceptorAddresses((NodeId, Vec<SmolStr>)),
+    WriteAcceptorRecord((NodeId, AcceptorRecord)),
+    /// Returns the newest record before the revision.
     #[serde(with = "VariantSince::<4>")]
-    ReadAcceptorAddresses(NodeId),
+    ReadAcceptorRecord((NodeId, Revision)),
     #[serde(with = "VariantSince::<4>")]
     ListBranchRecords(()),
     /// Returns what `CreateBranch` returned, even if the branch has lost its index.
@@ -189,6 +190,20 @@ pub enum PageServerRequest {
     WriteTermRecord((DatabaseId, LogPosition)),
     #[serde(with = "VariantSince::<4>")]
     ReadTermRecord(DatabaseId),
+    /// Replaces the list of the epochs that a rehearsal has started.
+    #[serde(with = "VariantSince::<4>")]
+    WriteRehearsalEpochs(Vec<Epoch>),
+    #[serde(with = "VariantSince::<4>")]
+    ReadRehearsalEpochs(()),
+}
+
+/// The addresses and disks that an acceptor has had as of `revision`, the current ones last. The
+/// object store has it in this encoding.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AcceptorRecord {
+    pub revision: Revision,
+    pub addresses: Vec<SmolStr>,
+    pub disk_ids: Vec<u64>,
 }
 
 /// Who may log in to a database as of `revision`. The object store has it in this encoding.
@@ -324,11 +339,13 @@ pub enum PageServerResponse {
     #[serde(with = "VariantSince::<4>")]
     CorruptAccessRecord(Revision),
     #[serde(with = "VariantSince::<4>")]
-    AcceptorAddresses(Vec<SmolStr>),
+    AcceptorRecord(AcceptorRecord),
     #[serde(with = "VariantSince::<4>")]
     UndeletedNames(Vec<(DatabaseId, String)>),
     #[serde(with = "VariantSince::<4>")]
     TermRecord(LogPosition),
+    #[serde(with = "VariantSince::<4>")]
+    RehearsalEpochs(Vec<Epoch>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

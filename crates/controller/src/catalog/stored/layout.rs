@@ -1,9 +1,10 @@
 //! The stored layout of every type. A released tag or field order never changes, and the order of a
 //! type's own declaration has no effect on it.
 
+use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::{
     Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role,
@@ -35,6 +36,8 @@ store_enums! {
         30 since 4 => SetDiskFull { node, is_full },
         31 since 4 => SetSkippedPins { database, borrowed_objects },
         40 since 4 => RequireAcceptors(ids),
+        41 since 4 => SetAcceptorDisk { node, incarnation, disk },
+        42 since 4 => FinishAcceptorRecord(node, revision),
     }
     DatabaseCommand {
         0 => UpdateSettings(patch),
@@ -80,7 +83,7 @@ store_enums! {
         1 => AddNode { registration, is_draining },
         2 => AddDatabases(databases),
         3 => Finish { fenced_acceptors },
-        4 since 4 => SetAcceptorAddresses(id, addresses),
+        4 since 4 => SetAcceptorRecord(id, record),
     }
     RestoredLog { 0 => Uploaded(lsn), 1 => Open, 2 => Deleted, 3 => MarkedDeleted }
 
@@ -114,7 +117,9 @@ store_structs! {
         clock_steps since 4,
         acceptor_records since 4,
     }
-    AcceptorRecords { required_ids, addresses }
+    AcceptorRecords { required_ids, by_node, unrecorded_ids }
+    AcceptorRecord { revision, addresses, disk_ids }
+    DiskStatus { id, is_new }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }
 

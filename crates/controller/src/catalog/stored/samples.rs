@@ -6,9 +6,10 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU32;
 use std::time::Duration;
 
+use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::handoff::PhaseDurations;
-use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport};
+use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::*;
 
@@ -29,7 +30,9 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_link_faults", Command::SetLinkFaults(vec![("c1".into(), build_link_faults())])),
         ("set_skipped_pins", Command::SetSkippedPins { database: DatabaseId(113), borrowed_objects: vec![BORROWED_OBJECT] }),
         ("require_acceptors", Command::RequireAcceptors(vec!["a1".into()])),
-        ("restore_acceptor_addresses", Command::Restore(Epoch(1), RestoreStep::SetAcceptorAddresses("a1".into(), vec!["host:1".into()]))),
+        ("restore_acceptor_record", Command::Restore(Epoch(1), RestoreStep::SetAcceptorRecord("a1".into(), build_acceptor_record()))),
+        ("set_acceptor_disk", Command::SetAcceptorDisk { node: "a1".into(), incarnation: Revision(116), disk: DiskStatus { id: 117, is_new: true } }),
+        ("finish_acceptor_record", Command::FinishAcceptorRecord("a1".into(), Revision(118))),
         ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
@@ -142,7 +145,8 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
             Catalog {
                 acceptor_records: AcceptorRecords {
                     required_ids: ["a1".into()].into(),
-                    addresses: [("a2".into(), vec!["host:1".into(), "host:2".into()])].into(),
+                    by_node: [("a2".into(), build_acceptor_record())].into(),
+                    unrecorded_ids: ["a3".into()].into(),
                 },
                 ..Catalog::default()
             },
@@ -153,6 +157,14 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
             build_catalog_with_access_record(),
         ),
     ]
+}
+
+fn build_acceptor_record() -> AcceptorRecord {
+    AcceptorRecord {
+        revision: Revision(119),
+        addresses: vec!["host:1".into(), "host:2".into()],
+        disk_ids: vec![120, 121],
+    }
 }
 
 fn build_suspended_catalog() -> Catalog {

@@ -1,0 +1,26 @@
+# A restore counted a replaced disk that had no record
+
+**Found by** an independent tester of the restore fixes (a model).
+
+**Symptom.** An acceptor's previous disk took part in a restore while its replacement was down, and a commit whose other copy
+was gone was lost.
+
+**Cause.** The store [recorded only changes of address](bug-restore-counts-restarted-replaced-acceptor.md), in the background.
+That missed a replacement at the same address, one from before the upgrade, and one that voted while the store was down.
+
+**Fix.** Each data directory has a random `disk.id`. From cluster version 4 the store has every acceptor's ids, and a disk that
+replaces another serves no writer until it is among them. A restore refuses a former disk, and an unknown one that has counted.
+Each record has its revision in its name, so a late write hides no newer one.
+
+**Wrong guess.** An unknown disk is not always older: it may have joined a restore on another copy of the store. An existing test
+showed that, and the epoch of the disk's logs tells the two apart.
+
+**Cost.** While no page server can write to the store, an acceptor on a new disk stays `recovering`. A restart on the same disk
+needs one more call to the leader, and no store. Each new leader writes one object for each acceptor. A current disk that loses its
+`disk.id` while the catalog is lost is refused, and the error has the override.
+
+**Still open.** A catalog that is lost before version 4 leaves no record. The last release needs no new term for a replacement, so
+the surviving disks, the store and the backup can be the same as if it had never happened. Refusing would also refuse every
+restore of such a cluster that has lost one acceptor.
+
+**Tests.** `tests/recovery/replaced_acceptors.rs`.
