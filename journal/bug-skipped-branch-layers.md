@@ -10,8 +10,15 @@ With its index put back, every read got 58030.
 **Fix.** The catalog keeps a skipped branch's pins, from its index and the backup, until it is restored or has a
 tombstone. Later backups carry them. That missed a branch with neither a readable
 index nor an entry in the backup. So a branch also writes its pins to `branches/<id>`, by which a restore finds it and reports it as
-damaged. A branch of an earlier release has no such object, and needs a backup that is newer than it.
+damaged.
 
-**Cost.** One PUT for each branch. A command and a catalog field in cluster version 4. A restore into a catalog of version 3 refuses to skip a branch.
+A branch of an earlier release gets that object when a page server of this build first joins. If its index is lost before, the restore
+reports every unknown database that has a directory but no index and is no import. A skipped one with unknown pins gets a wildcard pin
+on each older database, which keeps the objects of earlier epochs. Listing those objects instead would not fit one command.
+
+**Limit.** If the store loses every trace of such a branch before that, and no acceptor has its log, nothing shows that it existed.
+
+**Cost.** One PUT for each branch, and one GET for each database at the upgrade. The wildcard keeps garbage and deleted data until the
+skipped database is given up. An interrupted first upload whose acceptors are lost now needs `--skip-damaged`. A command and a catalog field in cluster version 4. A restore into a catalog of version 3 refuses to skip a branch.
 
 **Test.** `tests/recovery/skipped_branches.rs`.

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use crate::access_records::{assert_last_database_has_name, delete_name_twice};
 use crate::disasters::*;
 use crate::ledger::Ledger;
@@ -55,4 +57,24 @@ async fn lost_database_of_the_last_release_keeps_no_page_server_out() {
     fs::remove_dir_all(directory).unwrap();
     replace_process(&cluster, "page-server-1", None).await;
     expect_success(&cluster, &["db", "delete", "ledger", "--yes"]).await;
+}
+
+#[tokio::test]
+async fn restore_names_a_branch_of_the_last_release_that_has_lost_its_only_object() {
+    let mut cluster = start_released_cluster().await;
+    Ledger::create(&cluster, "ancestor")
+        .await
+        .stop(&cluster)
+        .await;
+    create_backup(&cluster).await;
+    cluster
+        .create_database("branch", json!({"ancestor": {"name": "ancestor"}}))
+        .await;
+    let directory = get_object_directory(&cluster, "branch").await;
+    upgrade_page_server(&mut cluster, "created", 2).await;
+    fs::remove_dir_all(directory).unwrap();
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    expect_restore_failure(&cluster, "but no index").await;
 }

@@ -91,7 +91,15 @@ async fn branch_without_index_or_backup_entry_keeps_the_layers_of_its_ancestor()
 
 #[tokio::test]
 async fn tombstone_of_a_skipped_branch_releases_the_layers_of_its_ancestor() {
-    let branch = skip_branch(PinSource::Backup).await;
+    assert_tombstone_releases_layers(skip_branch(PinSource::Backup).await).await;
+}
+
+#[tokio::test]
+async fn tombstone_of_a_branch_with_unknown_ancestors_releases_their_layers() {
+    assert_tombstone_releases_layers(skip_branch(PinSource::None).await).await;
+}
+
+async fn assert_tombstone_releases_layers(branch: SkippedBranch) {
     let tombstone_directory = get_store_path(&branch.cluster).join("deleted");
     fs::write(
         tombstone_directory.join(branch.directory.file_name().unwrap()),
@@ -109,7 +117,6 @@ async fn tombstone_of_a_skipped_branch_releases_the_layers_of_its_ancestor() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the skipped branch's layers were deleted")]
-async fn known_issue_earlier_releases_branch_without_index_keeps_its_layers() {
+async fn earlier_releases_branch_without_index_keeps_its_layers() {
     assert_branch_is_restorable(skip_branch(PinSource::None).await).await;
 }

@@ -302,6 +302,11 @@ impl Handler {
                 let ids = storage.list_branch_records().await?;
                 return Ok(PageServerResponse::StoredIds(Vec::from_iter(ids)));
             }
+            PageServerRequest::FindImports(ids) => {
+                return Ok(PageServerResponse::StoredIds(
+                    storage.find_imports(ids).await?,
+                ));
+            }
             PageServerRequest::ReadBranchRecord(id) => {
                 let objects = storage.read_branch_record(id).await?;
                 return Ok(PageServerResponse::Branched(objects));

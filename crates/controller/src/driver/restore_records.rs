@@ -19,6 +19,12 @@ impl Controller {
     ) -> Result<(), InventoryError> {
         let request = PageServerRequest::ListBranchRecords(());
         let mut ids = self.list_stored_ids(store, request).await?;
+        // An earlier release wrote no record for a branch.
+        let mut unexplained_ids = inventory.list_unexplained_ids();
+        let request = PageServerRequest::FindImports(unexplained_ids.clone());
+        let import_ids = self.list_stored_ids(store, request).await?;
+        unexplained_ids.retain(|id| !import_ids.contains(id));
+        ids.extend(unexplained_ids);
         ids.retain(|id| inventory.get_index(*id).is_none() && !inventory.tombstones.contains(id));
         let extract_objects = |response| match response {
             PageServerResponse::Branched(objects) => Some(objects),

@@ -29,7 +29,8 @@ pub struct Inventory {
     pub access_records: BTreeMap<DatabaseId, AccessRecord>,
     /// The revision of each database's newest access record, if that is corrupt.
     pub corrupt_access_records: BTreeMap<DatabaseId, Revision>,
-    /// What each branch with neither a readable index nor a tombstone borrowed at its creation.
+    /// What each branch with neither a readable index nor a tombstone borrowed at its creation. The
+    /// list is empty for a database that may be a branch, but has no readable record.
     pub unindexed_branches: BTreeMap<DatabaseId, Vec<BorrowedObject>>,
     /// The databases that were deleted before cluster version 4, and whose tombstones are removed.
     pub undeleted_names: BTreeMap<DatabaseId, String>,
@@ -127,6 +128,19 @@ impl Inventory {
 
     pub fn get_uploaded_lsn(&self, id: DatabaseId) -> Lsn {
         self.get_index(id).map_or(Lsn::ZERO, |index| index.end_lsn)
+    }
+
+    /// Returns the stored databases that have no index, tombstone or log record.
+    pub fn list_unexplained_ids(&self) -> Vec<DatabaseId> {
+        let is_unexplained = |id: &DatabaseId| {
+            self.stored_databases[id] == StoredDatabase::NoIndex
+                && !self.tombstones.contains(id)
+                && self
+                    .list_logs(*id)
+                    .iter()
+                    .all(|(_, log)| log.position.lsn == Lsn::ZERO)
+        };
+        Vec::from_iter(self.stored_databases.keys().copied().filter(is_unexplained))
     }
 
     /// Returns whether the operator has removed the tombstone of `id`.
@@ -318,6 +332,7 @@ pub fn plan_restoration(
 }
 
 /// A damaged index may be outdated or absent, so the pins in `backup` and in the branch's record count too.
+/// A database with none of the three may be a branch of any older one.
 fn collect_skipped_pins(
     restoration: &Restoration,
     backup: &Catalog,
@@ -327,9 +342,15 @@ fn collect_skipped_pins(
     for &DamagedDatabase { id, .. } in &restoration.damaged_databases {
         let in_index = inventory.get_index(id).map(|it| &it.borrowed_objects);
         let in_store = in_index.or(inventory.unindexed_branches.get(&id));
+        let in_store = in_store.filter(|objects| in_index.is_some() || !objects.is_empty());
         let in_backup = backup.get_entry(id).map(|it| &it.history.borrowed_objects);
         let objects = pins.entry(id).or_default();
         objects.extend(in_store.into_iter().chain(in_backup).flatten().cloned());
+        if objects.is_empty() && in_store.or(in_backup).is_none() {
+            let owners = inventory.stored_databases.range(..id);
+            let nonce = BorrowedObject::WILDCARD_NONCE;
+            objects.extend(owners.map(|(&owner, _)| BorrowedObject { owner, nonce }));
+        }
         objects.sort_by_key(|object| (object.owner, object.nonce));
         objects.dedup();
     }

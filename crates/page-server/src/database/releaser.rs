@@ -157,9 +157,8 @@ impl Shared {
                 .delete_staged_files(id, Some(garbage.orphan_version))
                 .await?;
         }
-        let is_pinned = |object: &ObjectId| {
-            pins.is_branch_pending || pins.nonces.binary_search(&object.nonce).is_ok()
-        };
+        let is_pinned =
+            |object: &ObjectId| pins.is_branch_pending || storage.is_pinned(object, &pins.nonces);
         let (pinned, unpinned): (FxHashSet<_>, FxHashSet<_>) =
             garbage.objects.iter().copied().partition(is_pinned);
         storage.delete_objects(id, &unpinned).await?;

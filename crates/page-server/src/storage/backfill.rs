@@ -1,7 +1,9 @@
-//! Adds the creation markers and name records that earlier releases did not write.
+//! Adds the creation markers, branch records and name records that earlier releases did not write.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+
+use tenure_protocol::messages::page_server::StoredDatabase;
 
 use super::Storage;
 use super::inventory::{CREATION_MARKER_PREFIX, get_tombstone_path};
@@ -31,6 +33,12 @@ impl Storage {
                 let name = String::from_utf8_lossy(&contents);
                 self.write_name_record(id, name.trim_end()).await?;
             } else {
+                if let StoredDatabase::Indexed(index) = self.describe_database(id).await?
+                    && !index.borrowed_objects.is_empty()
+                {
+                    self.write_branch_record(id, &index.borrowed_objects)
+                        .await?;
+                }
                 self.ensure_creation_marker(id).await?;
             }
         }

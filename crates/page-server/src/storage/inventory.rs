@@ -102,6 +102,24 @@ impl Storage {
         })
     }
 
+    /// Only an import writes a layer without an upload generation.
+    pub async fn find_imports(
+        &self,
+        ids: Vec<DatabaseId>,
+    ) -> Result<Vec<DatabaseId>, StorageError> {
+        let mut import_ids = Vec::new();
+        for id in ids {
+            let objects = self.list_objects(id).await?;
+            if objects
+                .iter()
+                .any(|it| it.version.generation == Revision::ZERO)
+            {
+                import_ids.push(id);
+            }
+        }
+        Ok(import_ids)
+    }
+
     /// Copies the index `version`, or the empty one, to the first generation of `epoch`. An index
     /// that an uploader of an earlier epoch has yet to write then sorts below it.
     pub async fn fence_database(

@@ -14,6 +14,7 @@ use object_store::path::Path;
 use object_store::{ObjectStoreExt, PutMode};
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::{CatalogId, DatabaseId, Revision, StoreOwner};
 use tokio::task::JoinHandle;
 
@@ -312,6 +313,17 @@ impl Storage {
         self.sync_deletions(&paths).await
     }
 
+    /// `pinned_nonces` are in ascending order.
+    pub fn is_pinned(&self, object: &ObjectId, pinned_nonces: &[u64]) -> bool {
+        let epoch = object.version.generation.get_epoch();
+        pinned_nonces.binary_search(&object.nonce).is_ok()
+            || (pinned_nonces.first() == Some(&BorrowedObject::WILDCARD_NONCE)
+                && self
+                    .owner
+                    .as_ref()
+                    .is_none_or(|it| epoch < it.owner.catalog.epoch))
+    }
+
     /// Deletes all of `database` but the objects with the ascending `pinned_nonces`.
     pub async fn delete_database(
         &self,
@@ -320,7 +332,7 @@ impl Storage {
     ) -> Result<(), StorageError> {
         let (indexes, mut parts) =
             tokio::try_join!(self.list_indexes(database), self.list_parts(database))?;
-        parts.retain(|part| pinned_nonces.binary_search(&part.object.nonce).is_err());
+        parts.retain(|part| !self.is_pinned(&part.object, pinned_nonces));
         let mut paths = list_paths(database, &indexes, &parts);
         paths.push(get_creation_marker_path(database));
         paths.extend(list_record_paths(database));

@@ -195,6 +195,9 @@ pub enum PageServerRequest {
     WriteRehearsalEpochs(Vec<Epoch>),
     #[serde(with = "VariantSince::<4>")]
     ReadRehearsalEpochs(()),
+    /// Returns those of the databases that have objects of an import.
+    #[serde(with = "VariantSince::<4>")]
+    FindImports(Vec<DatabaseId>),
 }
 
 /// The addresses and disks that an acceptor has had as of `revision`, the current ones last. The
@@ -283,6 +286,11 @@ pub struct StoredIndex {
 pub struct BorrowedObject {
     pub owner: DatabaseId,
     pub nonce: u64,
+}
+
+impl BorrowedObject {
+    /// Stands for all objects that the owner wrote before the current epoch.
+    pub const WILDCARD_NONCE: u64 = 0;
 }
 
 /// The objects that a database must not delete, because its branches refer to them.
