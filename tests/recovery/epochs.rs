@@ -176,23 +176,37 @@ async fn writer_of_a_lost_cluster_creates_no_log_on_the_acceptors_of_another() {
 
 #[tokio::test]
 async fn restore_ignores_the_discarded_records_of_the_only_surviving_acceptor() {
-    assert_discarded_records_are_ignored(true, true).await;
+    assert_discarded_records_are_ignored(NextTerm::UploadedTransaction).await;
 }
 
 #[tokio::test]
 async fn restore_ignores_discarded_records_after_a_term_without_a_transaction() {
-    assert_discarded_records_are_ignored(false, true).await;
+    assert_discarded_records_are_ignored(NextTerm::Uploaded).await;
+}
+
+#[tokio::test]
+async fn restore_ignores_discarded_records_before_the_next_upload() {
+    assert_discarded_records_are_ignored(NextTerm::Recorded).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "left: {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 10")]
-async fn known_issue_restore_ignores_discarded_records_before_the_next_upload() {
-    assert_discarded_records_are_ignored(false, false).await;
+async fn known_issue_restore_ignores_the_discarded_records_of_an_unrecorded_election() {
+    assert_discarded_records_are_ignored(NextTerm::Unrecorded).await;
+}
+
+/// What the object store has of the term that discards the records.
+#[derive(Clone, Copy, PartialEq)]
+enum NextTerm {
+    UploadedTransaction,
+    Uploaded,
+    Recorded,
+    Unrecorded,
 }
 
 /// Only acceptor-1 has four records, which the next term discards. Then only acceptor-1 survives.
-/// The parameters describe that next term.
-async fn assert_discarded_records_are_ignored(has_transaction: bool, is_uploaded: bool) {
+async fn assert_discarded_records_are_ignored(next_term: NextTerm) {
+    let has_transaction = next_term == NextTerm::UploadedTransaction;
     let cluster = start_cluster(&[]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
@@ -233,12 +247,18 @@ async fn assert_discarded_records_are_ignored(has_transaction: bool, is_uploaded
         has_transaction || path.exists()
     })
     .await;
-    if is_uploaded {
+    if matches!(
+        next_term,
+        NextTerm::UploadedTransaction | NextTerm::Uploaded
+    ) {
         ledger.stop(&cluster).await;
     }
 
     cluster.kill_node("compute-small-1").await;
     wipe_nodes(&cluster, "controller").await;
+    if next_term == NextTerm::Unrecorded {
+        fs::remove_file(path).unwrap();
+    }
     for id in lost_ids {
         cluster.kill_node(id).await;
         cluster.wipe_node(id);

@@ -291,12 +291,12 @@ impl Handler {
                 let epochs = storage.read_rehearsal_epochs().await?;
                 return Ok(PageServerResponse::RehearsalEpochs(epochs));
             }
-            PageServerRequest::WriteTermRecord((id, position)) => {
-                storage.write_term_record(id, position).await?
+            PageServerRequest::WriteTermRecord((id, history)) => {
+                storage.write_term_record(id, history).await?
             }
             PageServerRequest::ReadTermRecord(id) => {
-                let position = storage.read_term_record(id).await?;
-                return Ok(PageServerResponse::TermRecord(position));
+                let history = storage.read_term_record(id).await?;
+                return Ok(PageServerResponse::TermRecord(history));
             }
             PageServerRequest::ListBranchRecords(()) => {
                 let ids = storage.list_branch_records().await?;

@@ -25,6 +25,8 @@ pub async fn serve_control(acceptor: &Acceptor, incoming: Incoming) {
                 AcceptorRequest::Fence { .. }
                     | AcceptorRequest::DescribeRecord(_)
                     | AcceptorRequest::DescribeDisk(())
+                    | AcceptorRequest::GetLogExtent(_)
+                    | AcceptorRequest::TruncateFencedLog(_)
             )
         {
             request_refused.notify_one();
@@ -63,6 +65,25 @@ async fn handle_request(acceptor: &Acceptor, request: AcceptorRequest) -> Accept
             let logs = fence_logs(acceptor, term);
             acceptor.sync_journal().await;
             AcceptorResponse::Fenced(logs)
+        }
+        AcceptorRequest::GetLogExtent(database) => {
+            let found = (acceptor.state.borrow().logs.get(&database)).map(|log| {
+                (
+                    log.machine.get_metadata().log.clone(),
+                    log.stored.get_newest_entry(),
+                )
+            });
+            let Some((extent, entry)) = found else {
+                return AcceptorResponse::Done;
+            };
+            acceptor.wait_until_synced(entry).await;
+            AcceptorResponse::LogExtent(extent)
+        }
+        AcceptorRequest::TruncateFencedLog((database, term, lsn)) => {
+            let ((), entry) =
+                acceptor.update_log(database, |log| (log.truncate_fenced_log(term, lsn), ()));
+            acceptor.wait_until_synced(entry).await;
+            AcceptorResponse::Done
         }
         AcceptorRequest::DescribeDisk(()) => AcceptorResponse::Disk(acceptor.describe_disk()),
         AcceptorRequest::DescribeRecord((database, lsn)) => {

@@ -149,6 +149,16 @@ impl AcceptorLog {
         self.update_metadata(|metadata| metadata.promised_term = term)
     }
 
+    /// Drops the uncommitted records after `lsn`, which a restore knows to be discarded. Does nothing
+    /// unless `fence_term` is the newest promise.
+    #[must_use]
+    pub fn truncate_fenced_log(&mut self, fence_term: Term, lsn: Lsn) -> Option<JournalEntry> {
+        if fence_term != self.metadata.promised_term {
+            return None;
+        }
+        self.update_metadata(|it| it.discard_records_after(lsn.max(it.log.commit_lsn)))
+    }
+
     /// Ends recovery on the operator's word that the disk is current. If it is not, acknowledged
     /// commits can be lost.
     pub fn trust_disk(&mut self) {

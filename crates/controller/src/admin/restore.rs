@@ -146,6 +146,7 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
     } = restoration;
     report_damage(&damaged_databases, body.skip_damaged)?;
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
+    (controller.truncate_logs(epoch, &inventory, &databases)).await?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());
     for step in Vec::from_iter(steps.flat_map(|step| step.chunks(DATABASES_PER_STEP))) {
         apply_step(RestoreStep::AddDatabases(step.to_vec())).await?;

@@ -279,7 +279,7 @@ impl Controller {
             .ok()
     }
 
-    async fn call_acceptor(
+    pub(super) async fn call_acceptor(
         &self,
         id: &NodeId,
         request: AcceptorRequest,

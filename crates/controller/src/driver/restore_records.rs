@@ -34,18 +34,7 @@ impl Controller {
         inventory.unindexed_branches =
             (self.query_databases(store, ids, build_request, extract_objects)).await?;
 
-        let mut ids = Vec::from_iter(inventory.logs.keys().copied());
-        ids.retain(|id| {
-            let mut logs = inventory.logs[id].iter();
-            logs.any(|(_, log)| log.position.lsn > inventory.get_uploaded_lsn(*id))
-        });
-        let extract_position = |response| match response {
-            PageServerResponse::TermRecord(position) => Some(position),
-            _ => None,
-        };
-        let build_request = PageServerRequest::ReadTermRecord;
-        inventory.term_records =
-            (self.query_databases(store, ids, build_request, extract_position)).await?;
+        self.find_discarded_records(store, inventory).await?;
 
         let extract_names = |response| match response {
             PageServerResponse::UndeletedNames(names) => Some(names),

@@ -1,24 +1,28 @@
 //! Records in the object store each election that an acceptor may have missed.
 //!
 //! That acceptor may keep records that the election discarded. Should only its disk survive, a
-//! restore needs this record to ignore them, unless the new term has uploaded a commit of its own.
+//! restore needs this record to drop them.
 
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::future::select_ok;
 use futures::{StreamExt, stream};
-use tenure_protocol::DatabaseId;
-use tenure_protocol::messages::append::LogPosition;
+use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
+use tenure_protocol::messages::append::{LogExtent, TermHistory};
 use tenure_protocol::messages::controller::WriterRequest;
-use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
+use tenure_protocol::{DatabaseId, Epoch, NodeId};
 
-use super::Controller;
-use crate::catalog::{Catalog, Database, DatabaseCommand};
+use super::{Controller, InventoryError, StoreEndpoint};
+use crate::catalog::{Database, DatabaseCommand, RestoredDatabase};
+use crate::planner::Inventory;
 use crate::requests::fetch_head_lsn;
 
-/// It keeps these writes out of the failovers themselves.
-const RECORD_DELAY: Duration = Duration::from_secs(3);
+const RECORD_INTERVAL: Duration = Duration::from_millis(250);
+const STORE_RETRY_DELAY: Duration = Duration::from_secs(1);
+const ACCEPTOR_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_CONCURRENT_WRITE_COUNT: usize = 16;
 
 pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
@@ -42,8 +46,8 @@ pub(super) async fn record_terms(controller: Arc<Controller>) -> Infallible {
     });
     controller.reelected_ids.lock().extend(ids);
     loop {
+        tokio::time::sleep(RECORD_INTERVAL).await;
         let ids = std::mem::take(&mut *controller.reelected_ids.lock());
-        tokio::time::sleep(RECORD_DELAY).await;
         let record_or_requeue = |id| async move {
             if controller.record_term(id).await.is_none() {
                 controller.reelected_ids.lock().insert(id);
@@ -71,13 +75,96 @@ impl Controller {
             return Some(());
         }
         let store = self.choose_store_endpoint()?;
-        let get_term = |_: &Catalog, database: &Database| match database.get_assignment() {
-            Some(assignment) => (assignment.serving_term).filter(|it| *it == assignment.grant.term),
-            None => database.get_seal().map(|seal| seal.term),
+        let history = self.fetch_committed_history(id).await?;
+        let request = PageServerRequest::WriteTermRecord((id, history));
+        let result = self.query_store(&store, request, |_| Some(())).await;
+        if result.is_err() {
+            tokio::time::sleep(STORE_RETRY_DELAY).await;
+        }
+        result.ok()
+    }
+
+    /// Returns `None` until the start of the newest term is committed.
+    async fn fetch_committed_history(self: &Arc<Self>, id: DatabaseId) -> Option<TermHistory> {
+        let database = self
+            .read_database(id, |_, database| database.clone())
+            .ok()?;
+        let Some(assignment) = database.get_assignment() else {
+            return database.get_seal().map(TermHistory::from);
         };
-        let term = self.read_database(id, get_term).ok()??;
-        let lsn = fetch_head_lsn(self, id).await?;
-        let request = PageServerRequest::WriteTermRecord((id, LogPosition { term, lsn }));
-        self.query_store(&store, request, |_| Some(())).await.ok()
+        let term = (assignment.serving_term).filter(|it| *it == assignment.grant.term)?;
+        fetch_head_lsn(self, id).await?;
+        // The writer's answer may have been for a later term.
+        (self.read_database(id, |_, it| it.newest_term) == Ok(database.newest_term))
+            .then_some(())?;
+        let fetch_history = |acceptor: NodeId| {
+            Box::pin(async move {
+                let history = self
+                    .fetch_log_extent(&acceptor, id)
+                    .await
+                    .map(|it| it.history);
+                history.filter(|it| it.get_newest().term == term).ok_or(())
+            })
+        };
+        let fetches = Vec::from_iter(database.iter_acceptors().cloned().map(fetch_history));
+        let result = tokio::time::timeout(ACCEPTOR_TIMEOUT, select_ok(fetches)).await;
+        Some(result.ok()?.ok()?.0)
+    }
+
+    async fn fetch_log_extent(&self, acceptor: &NodeId, id: DatabaseId) -> Option<LogExtent> {
+        match self
+            .call_acceptor(acceptor, AcceptorRequest::GetLogExtent(id))
+            .await?
+        {
+            AcceptorResponse::LogExtent(extent) => Some(extent),
+            _ => None,
+        }
+    }
+
+    /// `inventory` must have its logs and indexes. It changes no acceptor.
+    pub(super) async fn find_discarded_records(
+        &self,
+        store: &StoreEndpoint,
+        inventory: &mut Inventory,
+    ) -> Result<(), InventoryError> {
+        let mut ids = Vec::from_iter(inventory.logs.keys().copied());
+        ids.retain(|id| {
+            let mut logs = inventory.logs[id].iter();
+            logs.any(|(_, log)| log.position.lsn > inventory.get_uploaded_lsn(*id))
+        });
+        let extract_history = |response| match response {
+            PageServerResponse::TermRecord(history) => Some(history),
+            _ => None,
+        };
+        let build_request = PageServerRequest::ReadTermRecord;
+        for (id, history) in
+            (self.query_databases(store, ids, build_request, extract_history)).await?
+        {
+            for acceptor in inventory.list_outdated_holders(id, &history) {
+                let Some(extent) = self.fetch_log_extent(&acceptor, id).await else {
+                    return Err(InventoryError::SilentAcceptor(acceptor));
+                };
+                inventory.omit_discarded_records(acceptor, id, extent, &history);
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes the discarded records of `databases` from the acceptors that `epoch` has fenced.
+    pub async fn truncate_logs(
+        &self,
+        epoch: Epoch,
+        inventory: &Inventory,
+        databases: &[RestoredDatabase],
+    ) -> Result<(), InventoryError> {
+        for (acceptor, id, lsn) in &inventory.truncations {
+            let request = AcceptorRequest::TruncateFencedLog((*id, epoch.get_first_term(), *lsn));
+            if databases.iter().any(|database| database.id == *id)
+                && self.call_acceptor(acceptor, request).await.is_none()
+            {
+                return Err(InventoryError::SilentAcceptor(acceptor.clone()));
+            }
+        }
+        Ok(())
     }
 }

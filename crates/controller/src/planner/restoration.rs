@@ -10,12 +10,12 @@ use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_protocol::messages::acceptor_control::{DiskStatus, FencedLog, RecordStatus};
-use tenure_protocol::messages::append::LogPosition;
+use tenure_protocol::messages::append::{LogExtent, LogPosition, TermHistory};
 use tenure_protocol::messages::page_server::{
     AcceptorRecord, AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::messages::usage::DataSize;
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Seal, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Term};
 
 use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
 
@@ -34,8 +34,8 @@ pub struct Inventory {
     pub unindexed_branches: BTreeMap<DatabaseId, Vec<BorrowedObject>>,
     /// The databases that were deleted before cluster version 4, and whose tombstones are removed.
     pub undeleted_names: BTreeMap<DatabaseId, String>,
-    /// A position of each log that passes its index. No record of an earlier term follows it.
-    pub term_records: BTreeMap<DatabaseId, LogPosition>,
+    /// The logs whose records after the LSN were discarded by a recorded election. `logs` omits those.
+    pub truncations: Vec<(NodeId, DatabaseId, Lsn)>,
     /// What each most advanced log has at the end LSN of the index, if it still has that record.
     pub records_at_index_end: BTreeMap<DatabaseId, RecordStatus>,
     /// The disk of each fenced acceptor.
@@ -120,10 +120,34 @@ impl Inventory {
         (self.records_at_index_end.get(&id)).filter(|record| record.timestamp_us != expected)
     }
 
-    /// Until the store has its LSN, a log of an earlier term may have the only copy of commits.
-    fn find_uploaded_term(&self, id: DatabaseId) -> Option<Seal> {
-        let LogPosition { term, lsn } = *self.term_records.get(&id)?;
-        (self.get_uploaded_lsn(id) >= lsn).then_some(Seal { term, lsn })
+    /// Returns the acceptors whose log of `id` passes its index, and has missed the newest term of `history`.
+    pub fn list_outdated_holders(&self, id: DatabaseId, history: &TermHistory) -> Vec<NodeId> {
+        let term = history.get_newest().term;
+        let logs = self.list_logs(id).into_iter().filter(|(_, log)| {
+            log.position.term < term
+                && log.position.lsn > self.get_uploaded_lsn(id)
+                && get_log_epoch(log) == id.get_term_epoch(term)
+        });
+        logs.map(|(acceptor, _)| acceptor.clone()).collect()
+    }
+
+    /// Ends the log `extent` of `acceptor` where it leaves `history`.
+    pub fn omit_discarded_records(
+        &mut self,
+        acceptor: NodeId,
+        id: DatabaseId,
+        mut extent: LogExtent,
+        history: &TermHistory,
+    ) {
+        let lsn = extent.find_resume_lsn(history);
+        let mut logs = self.logs.get_mut(&id).into_iter().flatten();
+        if lsn < extent.flush_lsn
+            && let Some((_, log)) = logs.find(|(holder, _)| *holder == acceptor)
+        {
+            extent.flush_lsn = lsn;
+            log.position = extent.get_position();
+            self.truncations.push((acceptor, id, lsn));
+        }
     }
 
     pub fn get_uploaded_lsn(&self, id: DatabaseId) -> Lsn {
@@ -255,8 +279,7 @@ pub fn plan_restoration(
         }
         let mut logs = inventory.list_logs(id);
         // These records were discarded by a later term, whose acceptors may all be lost.
-        let seal = entry.and_then(Database::get_last_seal);
-        for seal in seal.into_iter().chain(inventory.find_uploaded_term(id)) {
+        if let Some(seal) = entry.and_then(Database::get_last_seal) {
             let is_discarded = |log: &FencedLog| {
                 log.position.term < seal.term
                     && log.position.lsn > seal.lsn

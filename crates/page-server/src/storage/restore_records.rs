@@ -5,7 +5,7 @@
 //! branches/<database id>            the ancestors' objects that the branch's first index refers to
 //! names/<database id>               the name of a deleted database, which outlasts the removal of its tombstone
 //! rehearsals                        the epochs that a rehearsal has started
-//! terms/<database id>               a term that an acceptor missed, and an LSN at or after its start
+//! terms/<database id>               the log's terms as of an election that an acceptor may have missed
 //! ```
 
 use std::collections::BTreeSet;
@@ -16,7 +16,7 @@ use object_store::PutMode;
 use object_store::path::Path;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tenure_protocol::messages::append::LogPosition;
+use tenure_protocol::messages::append::TermHistory;
 use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
 use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
 
@@ -97,15 +97,14 @@ impl Storage {
     pub async fn write_term_record(
         self: &Arc<Self>,
         id: DatabaseId,
-        LogPosition { term, lsn }: LogPosition,
+        history: TermHistory,
     ) -> Result<(), StorageError> {
-        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &(term, lsn)).into();
+        let contents = encode_envelope(MAGIC, FORMAT_VERSION, &history).into();
         (self.start_write(id, get_term_path(id), contents, PutMode::Overwrite)?).await?
     }
 
-    pub async fn read_term_record(&self, id: DatabaseId) -> Result<LogPosition, StorageError> {
-        let (term, lsn) = self.read_record(&get_term_path(id)).await?;
-        Ok(LogPosition { term, lsn })
+    pub async fn read_term_record(&self, id: DatabaseId) -> Result<TermHistory, StorageError> {
+        self.read_record(&get_term_path(id)).await
     }
 
     /// The tombstone of `id` must exist. Does nothing once the deletion of the objects has begun.

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::append::LogPosition;
+use super::append::{LogExtent, LogPosition};
 use crate::service::define_service;
 use crate::version::VariantSince;
 use crate::{DatabaseId, Lsn, NodeId, Revision, Seal, Term};
@@ -45,6 +45,11 @@ pub enum AcceptorRequest {
     /// A restore compares the disk with the one that the object store has recorded.
     #[serde(with = "VariantSince::<4>")]
     DescribeDisk(()),
+    #[serde(with = "VariantSince::<4>")]
+    GetLogExtent(DatabaseId),
+    /// Drops the uncommitted records after the LSN, if the log is still fenced at the term.
+    #[serde(with = "VariantSince::<4>")]
+    TruncateFencedLog((DatabaseId, Term, Lsn)),
 }
 
 /// An acceptor's data directory.
@@ -93,4 +98,6 @@ pub enum AcceptorResponse {
     Record(RecordStatus),
     #[serde(with = "VariantSince::<4>")]
     Disk(DiskStatus),
+    #[serde(with = "VariantSince::<4>")]
+    LogExtent(LogExtent),
 }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
-use super::append::LogPosition;
+use super::append::TermHistory;
 use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
@@ -185,9 +185,9 @@ pub enum PageServerRequest {
     /// Names the databases that were deleted without an access record, and now have no tombstone.
     #[serde(with = "VariantSince::<4>")]
     ListUndeletedNames(()),
-    /// Records that the log has no record of an earlier term after this LSN.
+    /// Records the terms of a log, the newest of which has committed its start.
     #[serde(with = "VariantSince::<4>")]
-    WriteTermRecord((DatabaseId, LogPosition)),
+    WriteTermRecord((DatabaseId, TermHistory)),
     #[serde(with = "VariantSince::<4>")]
     ReadTermRecord(DatabaseId),
     /// Replaces the list of the epochs that a rehearsal has started.
@@ -351,7 +351,7 @@ pub enum PageServerResponse {
     #[serde(with = "VariantSince::<4>")]
     UndeletedNames(Vec<(DatabaseId, String)>),
     #[serde(with = "VariantSince::<4>")]
-    TermRecord(LogPosition),
+    TermRecord(TermHistory),
     #[serde(with = "VariantSince::<4>")]
     RehearsalEpochs(Vec<Epoch>),
 }
