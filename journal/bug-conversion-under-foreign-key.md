@@ -1,11 +1,13 @@
-# A legacy column with other forms cannot be converted under a foreign key
+# A legacy column with other forms could not be converted under a foreign key
 
 **Found by** an independent tester of the SQL fixes (a model).
 
-**Symptom.** `ALTER COLUMN ... TYPE` fails with `23503`, on the parent and on the child.
+**Symptom.** `ALTER COLUMN ... TYPE` failed with `23503`, on the parent and on the child.
 
-**Cause.** SQLite matches keys by their form, and the statement converts only one side.
+**Cause.** SQLite matches a key by its form, and the statement converted only one end.
 
-**Fix.** None was tried. The statement changes nothing, and works once the key is dropped.
+**Fix.** It first copies each linked table with that column in its stored form. The column stays legacy, and the copy runs no trigger or action.
 
-**Tests.** `known_issue_columns_with_other_forms_can_be_converted_under_a_foreign_key`, in the suite `sql`.
+**Cost.** All those tables must fit one transaction. A view, trigger or legacy check on a linked column fails the statement with `0A000`, since it could tell the forms apart.
+
+**Test.** `columns_with_other_forms_can_be_converted_under_a_foreign_key` in the suite `sql`.

@@ -9,6 +9,7 @@ one table to those of another, and both have the same next column.
 
 **Cost.** A trigger with an explicit list of that shape is refused too, until it is created again.
 
-**Left.** A column that was added under deaca46 with a different name in each table is not noticed. That text equals a common explicit list, which would be refused too.
+**Different names.** deaca46 marks an added column, so the trigger is also refused if both tables have gained equally many. Copying a table removes those
+marks. The stored schema then equals that of a common explicit list, so no rule can refuse only the `*`, and that case is left.
 
-**Tests.** `an_earlier_releases_star_refuses_an_added_column` and `an_earlier_releases_star_that_lacks_a_column_is_refused` in the suite `sql`.
+**Tests.** `an_earlier_releases_star_*` in the suite `sql`.

@@ -23,5 +23,6 @@ An import that leaves only stored forms says so [in the header](bug-rollback-add
 A column with other forms loses [some uses of its indexes](../docs/schema.md#legacy-objects).
 
 **Left.** SQLite enforces foreign keys on the forms as they are. A statement [writes the parent's form](bug-legacy-form-regressions.md), and a trigger does not.
+With that lookup in its stored text, the trigger failed once the parent was dropped.
 
-**Tests.** `legacy_forms.rs` and `stored_values.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.
+**Tests.** `legacy_forms.rs`, `stored_values.rs` and the generated `legacy_oracle.rs` in the suite `sql`, and `legacy_forms.rs` in the suite `storage`.

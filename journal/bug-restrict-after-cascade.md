@@ -4,18 +4,23 @@
 
 **Cause.** SQLite runs a row's foreign key actions from the newest key to the oldest, each with all its consequences.
 
-**Fix.** PostgreSQL runs cascades breadth first. So a `DELETE` follows each path of cascades to a `RESTRICT` key before it deletes anything,
-and fails for a child that no shorter path removes. It does so only if an equally long or longer path reaches that child's table.
-A patch to SQLite also checks a row's `RESTRICT` keys before its other actions, which covers updates and the rows that a trigger deletes.
-The first fix checked only the keys to the statement's own table, and missed a cascade through the child's other parent.
+**Fix.** PostgreSQL runs cascades breadth first. So before a `DELETE`, or a change of a key, a recursive query computes the depth of each action and check,
+and fails for a child whose check comes first. It is generated only if the schema allows that order. This also covers `NO ACTION`, which SQLite checks at the statement's end.
+A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
+
+**Failed attempts.**
+
+- Checking only the keys to the statement's own table missed a cascade through the child's other parent.
+- One join for each path had to stop at 10 keys, and saw one row of the statement at a time.
+- With the check in a trigger's stored text, the trigger failed with `42P01` once the child's table was dropped.
 
 **Rejected.** Comparing all deleted parents and children would fail the common deletion of a tenant whose items restrict its categories, which PostgreSQL allows.
+The depth at which SQLite deletes a row is not that of its shortest path, so a hook cannot replace the query.
 
-**Cost.** Translating a `DELETE` scans `sqlite_schema` once more, and such a `DELETE` reads those paths twice. For paths of equal length PostgreSQL's
-result depends on the age of the keys, which is not stored, so Tenure fails.
+**Cost.** Such a write reads the affected rows two or three times. A deletion that deaca46 allowed under `NO ACTION` can fail.
 
-**Left.** `NO ACTION` is checked at the statement's end. Checking it like `RESTRICT` would fail every tie, including those that PostgreSQL allows.
-Paths of over 10 keys, cascades of updates and a trigger's `DELETE` keep SQLite's order between different parents.
+**Left.** A write inside a trigger keeps SQLite's order between different parents. For paths of equal length PostgreSQL's result depends on the age of the keys,
+which is stored only within one table: `NO ACTION` allowed 26 of 724 generated writes that PostgreSQL failed, and failed none of the 276 others.
 
-**Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL, including the expected results of
-the three `restrict_applies_*` tests in the suite `sql`. The generator failed on 3 of its first 70 seeds before the fix, and on none of 2,000 after it.
+**Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL. `restrictions.rs` in the suite `engine` has the exemptions,
+and `stored_values.rs` in the suite `sql` the first cases.

@@ -58,3 +58,54 @@ async fn a_deletion_that_postgres_restricts_fails() {
     .await;
     assert!(restricted_count.into_inner() > 0);
 }
+
+/// Tenure may succeed alone, if the result depends on the age of keys in different tables.
+#[tokio::test]
+async fn no_action_allows_each_write_that_postgres_allows() {
+    #[rustfmt::skip]
+    const ACTIONS: Grammar = &[("action", &["CASCADE", "CASCADE", "CASCADE", "CASCADE", "SET NULL", "NO ACTION", "NO ACTION"])];
+    run_jobs(get_seeds(), |seed, sessions, _| {
+        let mut random = SmallRng::seed_from_u64(seed);
+        sessions.reset();
+        let mut setup = vec![
+            "CREATE TABLE t0 (id int PRIMARY KEY)".to_owned(),
+            "INSERT INTO t0 VALUES (1), (2)".to_owned(),
+        ];
+        // Keys on the id make an update cascade, and end each other's references.
+        let (event, columns, write) = match seed % 2 {
+            0 => ("DELETE", ["a", "b"], "DELETE FROM t0 WHERE {condition}"),
+            _ => (
+                "UPDATE",
+                ["id", "id"],
+                "UPDATE t0 SET id = id + 10 WHERE {condition}",
+            ),
+        };
+        for index in 1..=4 {
+            let keys = columns.map(|name| {
+                let action = expand_rules(ACTIONS, "{action}", &mut random);
+                format!(
+                    "FOREIGN KEY ({name}) REFERENCES {{parent{index}}} ON {event} {}",
+                    if name == "id" {
+                        action.replace("SET NULL", "CASCADE")
+                    } else {
+                        action
+                    }
+                )
+            });
+            setup.push(format!(
+                "CREATE TABLE t{index} (id int PRIMARY KEY, a int, b int, {})",
+                keys.join(", ")
+            ));
+            setup.push(format!("INSERT INTO t{index} VALUES {{rows}}"));
+        }
+        let mut run_rule = |rule: &str| {
+            let statement = Statement::new(expand_rules(GRAMMAR, rule, &mut random));
+            let (expected, actual) = sessions.run_statement(&statement, Protocol::Simple);
+            [expected, actual].map(|outcome| outcome.is_ok())
+        };
+        assert!(setup.iter().all(|rule| run_rule(rule) == [true; 2]));
+        let [expected, actual] = run_rule(write);
+        assert!(actual || !expected, "seed {seed}: only Tenure fails");
+    })
+    .await;
+}

@@ -122,6 +122,8 @@ pub struct Task {
     pub raised_ids: RefCell<FloorMap>,
     /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
     pub match_count: Cell<u64>,
+    /// Set during a write under `PRAGMA defer_foreign_keys`.
+    pub defers_foreign_keys: Cell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even if the private pages are dropped.
     pub has_changed_table_option: Cell<bool>,
     /// Bounds the size of the values that one instruction can process.
@@ -173,6 +175,7 @@ impl Task {
             sequence_writes: RefCell::default(),
             raised_ids: RefCell::default(),
             match_count: Cell::new(0),
+            defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),
             step_time_us: Cell::new(None),
             interrupt: Cell::new(None),

@@ -32,3 +32,46 @@ INSERT INTO c VALUES (1, 1, NULL), (2, 6, NULL), (3, 3, 3), (NULL, 4, NULL);
 DELETE FROM g WHERE id = 1;
 DELETE FROM g WHERE id = 2;
 DELETE FROM g WHERE id > 2;
+
+-- NO ACTION is checked before a longer cascade, and before a newer key to the same row.
+CREATE TABLE users (id int PRIMARY KEY);
+CREATE TABLE posts (id numeric PRIMARY KEY, author int REFERENCES users ON DELETE CASCADE);
+CREATE TABLE notes (author int REFERENCES users, owner int REFERENCES users ON DELETE CASCADE, post numeric REFERENCES posts ON DELETE CASCADE);
+ALTER TABLE notes ADD editor int REFERENCES users;
+ALTER TABLE notes ADD reader int REFERENCES users DEFERRABLE INITIALLY DEFERRED;
+INSERT INTO users SELECT generate_series FROM generate_series(1, 5);
+INSERT INTO posts SELECT id, id FROM users;
+INSERT INTO notes VALUES (1, NULL, 1.0, NULL, NULL), (2, 2, NULL, NULL, NULL), (NULL, 3, 3, 3, NULL), (NULL, NULL, 4, NULL, 4);
+DELETE FROM users WHERE id = 1;
+DELETE FROM users WHERE id = 2;
+WITH w (n) AS (VALUES (2)) DELETE FROM users USING w WHERE id > n RETURNING id;
+TABLE notes;
+
+-- A check that is 20 keys away, and children that the statement itself deletes.
+CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE CASCADE, link int REFERENCES tree);
+CREATE TABLE c (a int REFERENCES tree ON DELETE RESTRICT, b int REFERENCES tree ON DELETE CASCADE);
+INSERT INTO tree SELECT n, nullif(n - 1, 0), CASE n WHEN 25 THEN 20 END FROM generate_series(1, 30) n;
+DELETE FROM tree WHERE id = 1;
+INSERT INTO tree VALUES (31, 20);
+INSERT INTO c VALUES (31, 30);
+DELETE FROM tree WHERE id IN (1, 25);
+DELETE FROM c;
+DELETE FROM tree WHERE id IN (1, 25);
+
+-- An update reaches a child's column through a longer cascade.
+CREATE TABLE g (id int PRIMARY KEY, n int);
+CREATE TABLE p (g int REFERENCES g ON UPDATE CASCADE, id int, PRIMARY KEY (g, id));
+CREATE TABLE q (id int PRIMARY KEY REFERENCES g ON UPDATE CASCADE);
+CREATE TABLE r (id int PRIMARY KEY REFERENCES q ON UPDATE CASCADE);
+CREATE TABLE c (g int REFERENCES r ON UPDATE CASCADE, p int, FOREIGN KEY (g, p) REFERENCES p ON UPDATE RESTRICT);
+INSERT INTO g VALUES (1), (2);
+INSERT INTO p VALUES (1, 1), (2, 1);
+INSERT INTO q VALUES (1), (2);
+INSERT INTO r VALUES (1), (2);
+INSERT INTO c VALUES (1, NULL), (2, 1);
+UPDATE g SET id = id, n = 1;
+UPDATE g AS x SET id = x.id + 10;
+INSERT INTO g VALUES (2) ON CONFLICT (id) DO UPDATE SET id = excluded.id + 10;
+UPDATE g SET id = v.n FROM (VALUES (1, 5), (2, 6)) v (id, n) WHERE v.id = g.id;
+UPDATE g SET id = 11 WHERE id = 1;
+TABLE c;

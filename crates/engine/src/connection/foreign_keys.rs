@@ -126,7 +126,10 @@ impl Connection {
         write: impl FnOnce(&Self) -> Result<Progress, SqlError>,
     ) -> Result<Progress, SqlError> {
         let write = |connection: &Self| {
-            write(connection).inspect_err(|error| allow_partial_commit(task, plan, error))
+            task.defers_foreign_keys.set(defers_all);
+            let result = write(connection);
+            task.defers_foreign_keys.set(false);
+            result.inspect_err(|error| allow_partial_commit(task, plan, error))
         };
         let has_modes = !self.pending_violations.modes.is_empty() && !self.handle.is_autocommit();
         let lookups =

@@ -35,6 +35,7 @@ mod private_pages;
 mod ranking;
 mod rebuilds;
 mod replays;
+mod restrictions;
 mod rowids;
 mod session_state;
 mod single_row_portals;

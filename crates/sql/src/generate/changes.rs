@@ -52,15 +52,18 @@ impl Generator<'_> {
                 sql += &self.render_target("DELETE", " FROM", &change.target);
                 let mut condition = self.render_list(filter);
                 if let Some(check) = restriction_check {
-                    condition =
-                        self.render_key_filter(source, &condition, &format!("coalesce({check}, "));
+                    let (names, query) = self.render_key_query(source, &condition, "(");
+                    condition = format!(
+                        "({names}) IN (WITH tenure_matches AS MATERIALIZED ({query}) SELECT * FROM tenure_matches WHERE {check} IS NULL)"
+                    );
                 }
                 if *counts_matches {
-                    condition = self.render_key_filter(
+                    let (names, query) = self.render_key_query(
                         source,
                         &condition,
                         &format!("{COUNT_MATCH_FUNCTION}("),
                     );
+                    condition = format!("({names}) IN ({query})");
                 }
                 append_clause(&mut sql, "WHERE", &condition);
             }
@@ -73,13 +76,18 @@ impl Generator<'_> {
         sql
     }
 
-    /// Selects the matches' keys first, and passes each through the call that `call_prefix` opens.
-    fn render_key_filter(&self, source: SourceId, condition: &str, call_prefix: &str) -> String {
+    /// Returns the key's columns, and a query for the matches' keys that passes each through the call that `call_prefix` opens.
+    fn render_key_query(
+        &self,
+        source: SourceId,
+        condition: &str,
+        call_prefix: &str,
+    ) -> (String, String) {
         let table = &self.sources[source].relation;
         let key = table
             .get_primary_key()
-            .filter(|key| !table.has_rowid && !key.column_indexes.is_empty());
-        let indexes = key.map_or(&[ROWID_INDEX][..], |key| &key.column_indexes);
+            .filter(|key| !table.has_rowid && !key.plain_column_indexes.is_empty());
+        let indexes = key.map_or(&[ROWID_INDEX][..], |key| &key.plain_column_indexes);
         let names = self.render_column_names(source, indexes);
         let (first, rest) = names.split_at(self.render_column_names(source, &indexes[..1]).len());
         let mut query = format!(
@@ -87,7 +95,7 @@ impl Generator<'_> {
             self.render_relation_name(source)
         );
         append_clause(&mut query, "WHERE", condition);
-        format!("({names}) IN ({query})")
+        (names, query)
     }
 
     /// The target has no alias, which SQLite supports neither in a trigger nor in `RETURNING`.
@@ -260,7 +268,12 @@ impl Generator<'_> {
         let key_assignment = self.render_legacy_key_assignment(source, &mut assignments);
         let others = assignments.iter().map(|assignment| {
             let names = self.render_column_names(source, &assignment.column_indexes);
-            let value = self.render_assigned_value(source, assignment);
+            let mut value = self.render_assigned_value(source, assignment);
+            if let Some(check) = &assignment.restriction_check {
+                let old = self.render_reference(crate::tree::ColumnReference { source, index: assignment.column_indexes[0] });
+                // With `OFFSET`, SQLite evaluates the value only once.
+                value = format!("(SELECT coalesce(iif({old} IS tenure_value, NULL, {check}), tenure_value) FROM (SELECT {value} AS tenure_value LIMIT -1 OFFSET 0))");
+            }
             match assignment.column_indexes.len() {
                 1 => format!("{names} = {value}"),
                 _ => format!("({names}) = {value}"),

@@ -46,6 +46,9 @@ impl Generator<'_> {
         let Some(column) = self.find_legacy_column(value) else {
             return sql;
         };
+        if column.has_converting_index && self.find_forms(column) != Forms::Stored {
+            return render_stored_form(&sql, column.data_type.without_modifier());
+        }
         let needs_scan = column.is_indexed
             || self.stored_in.is_some()
             || may_join && column.data_type != Type::Bool

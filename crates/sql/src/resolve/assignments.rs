@@ -57,6 +57,7 @@ impl Resolver<'_> {
                 assignments.push(Assignment {
                     column_indexes,
                     value,
+                    restriction_check: None,
                 });
                 continue;
             }
@@ -74,6 +75,7 @@ impl Resolver<'_> {
                 assignments.push(Assignment {
                     column_indexes: vec![index],
                     value,
+                    restriction_check: self.find_restriction_check(target, Some(index))?,
                 });
             }
         }

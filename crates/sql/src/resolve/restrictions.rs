@@ -1,177 +1,384 @@
-//! Checks `ON DELETE RESTRICT` before another key's action can remove the referencing rows.
+//! Checks `RESTRICT` and `NO ACTION` keys before another key's action can remove the referencing rows.
 //!
-//! SQLite runs the actions of a deletion depth first, and PostgreSQL breadth first. So in PostgreSQL a child
-//! escapes a `RESTRICT` key only through an action that is fewer keys away from the statement's rows.
+//! SQLite runs actions depth first, and PostgreSQL breadth first. So in PostgreSQL a child escapes a check only through
+//! an action that is fewer keys away from the statement's rows. A recursive query computes those depths before the write.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::BTreeSet;
 
 use tenure_protocol::SqlState;
 
 use super::{Resolver, Result};
 use crate::ddl::render_error;
+use crate::portable::list_readable_names;
 use crate::quoting::quote_name;
-use crate::schema::get_text;
-use crate::tree::SourceId;
+use crate::schema::definition::{TableDefinition, join_items};
+use crate::schema::key_actions::{Key, KeyEvent, MAX_EVENT_DEPTH};
+use crate::schema::{Relation, Schema};
+use crate::tree::{ROWID_NAMES, SourceId};
 
-/// Has one row for each column of each key that has a delete action.
-const KEYS_QUERY: &str = r#"SELECT lower(t.name), k.id, lower(k."table"), on_delete, lower("from"), p.name
-    FROM {schema}.sqlite_master t, pragma_foreign_key_list(t.name, ?1) k, pragma_table_xinfo(k."table", ?1) p
-    WHERE t.type = 'table' AND on_delete <> 'NO ACTION' AND (SELECT * FROM pragma_foreign_keys)
-        AND ifnull(p.name = "to" COLLATE NOCASE, p.pk = seq + 1)
-    ORDER BY 1, 2"#;
+/// Returns the client's `PRAGMA defer_foreign_keys`.
+pub const ARE_KEYS_DEFERRED_FUNCTION: &str = "tenure_are_keys_deferred";
 
-/// These bound the text for keys that form cycles or many paths. SQLite's own check covers the rest.
-const MAX_PATH_LENGTH: usize = 10;
-const MAX_PATH_COUNT: usize = 1000;
-const MAX_CHECK_SIZE: usize = 256 << 10;
+/// A set operation has at most 500 terms. A write that involves more actions has only SQLite's own checks.
+const MAX_ACTION_COUNT: usize = 490;
 
-struct Key<'a> {
-    child: &'a str,
-    parent: &'a str,
-    action: &'a str,
-    /// Pairs of the child's and the parent's column.
-    columns: Vec<(&'a str, &'a str)>,
-}
+/// The index of an event that checks a key, and those of the events whose actions can remove its children.
+type Check = (usize, Vec<usize>);
 
-/// Cascading keys from the statement's table on, and then any key.
-type Path<'a> = Vec<&'a Key<'a>>;
-
-impl Key<'_> {
-    /// Returns whether the action of this key can end a row's reference through `other`.
-    fn removes_reference(&self, other: &Self) -> bool {
-        let is_shared = |(name, _): &(&str, &str)| other.columns.iter().any(|it| it.0 == *name);
-        self.child == other.child
-            && (self.action == "CASCADE"
-                || self.action != "RESTRICT" && self.columns.iter().any(is_shared))
-    }
+struct CheckBuilder<'a> {
+    schema: Schema<'a>,
+    table: &'a Relation,
+    is_deletion: bool,
+    events: Vec<KeyEvent<'a>>,
 }
 
 impl Resolver<'_> {
-    /// Returns the SQLite expression that fails if such a key restricts a row of `target`, and is else NULL.
-    pub(super) fn find_restriction_check(&self, target: SourceId) -> Result<Option<String>> {
+    /// Returns the SQLite expression that fails if such a key forbids a write to `target`, and is else NULL.
+    ///
+    /// With `column_index`, that column changes in the current row. Otherwise the rows are deleted whose rowids or
+    /// primary keys are in `tenure_matches`.
+    pub(super) fn find_restriction_check(
+        &self,
+        target: SourceId,
+        column_index: Option<usize>,
+    ) -> Result<Option<String>> {
+        let table = &*self.sources[target].relation;
+        let is_key = |index: usize| {
+            table
+                .unique_keys
+                .iter()
+                .any(|it| it.column_indexes.contains(&index))
+        };
         // A stored definition would outlast the key.
-        if self.stored_in.is_some() {
+        if self.stored_in.is_some() || !column_index.is_none_or(is_key) {
             return Ok(None);
         }
-        let table = &self.sources[target].relation;
-        let schema = table.namespace.get_sqlite_name();
-        let filter = format!(
-            "SELECT 1 FROM {schema}.sqlite_master WHERE type = 'table' AND instr(lower(sql), 'restrict') LIMIT 1"
-        );
-        if self.schema.query_rows(&filter, &[])?.is_empty() {
+        let column = column_index.map(|it| table.columns[it].name.to_ascii_lowercase());
+        let builder = CheckBuilder {
+            schema: self.schema,
+            table,
+            is_deletion: column.is_none(),
+            events: self.schema.list_key_events(
+                table.namespace,
+                &table.name.to_ascii_lowercase(),
+                column.as_deref(),
+            )?,
+        };
+        let checks = builder.list_checks()?;
+        if checks.is_empty()
+            || self.schema.query_rows("PRAGMA foreign_keys", &[])?[0][0].get_integer()? == 0
+        {
             return Ok(None);
         }
-        let rows = self
+        builder.render_checks(&checks)
+    }
+}
+
+impl CheckBuilder<'_> {
+    /// Omits the checks that every removing action precedes.
+    fn list_checks(&self) -> Result<Vec<Check>> {
+        let mut checks = Vec::new();
+        for (index, check) in self
+            .events
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.list_changes().is_empty())
+        {
+            let removals = Vec::from_iter(
+                (0..self.events.len()).filter(|it| self.events[*it].removes_reference(check.key)),
+            );
+            let can_follow = removals.iter().map(|it| &self.events[*it]).any(|it| {
+                it.max_depth > check.min_depth
+                    || it.max_depth == check.min_depth && render_precedence(check, it.key).is_some()
+            });
+            if can_follow
+                && (check.get_action() == "RESTRICT" || self.is_immediate(check.key)?)
+                && !self.may_trigger_change(&check.key.child)?
+            {
+                checks.push((index, removals));
+            }
+        }
+        Ok(checks)
+    }
+
+    /// A legacy key has SQLite's meaning, in which `NO ACTION` waits for the end of the statement.
+    fn is_immediate(&self, key: &Key) -> Result<bool> {
+        let objects = self.schema.list_objects_in(
+            self.table.namespace,
+            "type = 'table' AND lower(name) = ?1",
+            &[&key.child],
+        )?;
+        let table = objects
+            .first()
+            .and_then(|it| TableDefinition::parse_stored(&it.sql).ok()?);
+        let mut keys = table
+            .iter()
+            .flat_map(|it| &it.constraints)
+            .filter_map(|it| it.get_foreign_key());
+        Ok(keys
+            .nth_back(key.id as usize)
+            .is_some_and(|it| !it.is_deferrable)
+            && table.as_ref().is_some_and(|it| !it.is_legacy))
+    }
+
+    /// Such a trigger could remove the children of a key in time.
+    fn may_trigger_change(&self, table: &str) -> Result<bool> {
+        let triggers = self
             .schema
-            .query_rows(&KEYS_QUERY.replace("{schema}", schema), &[schema])?;
-        let keys = Vec::from_iter(rows.chunk_by(|left, right| left[..2] == right[..2]).map(
-            |rows| {
-                Key {
-                    child: get_text(&rows[0][0]),
-                    parent: get_text(&rows[0][2]),
-                    action: get_text(&rows[0][3]),
-                    columns: rows
-                        .iter()
-                        .map(|row| (get_text(&row[4]), get_text(&row[5])))
-                        .collect(),
+            .list_objects("type = 'trigger' AND instr(lower(sql), ?1)", &[table])?;
+        let is_written = |name: &str| {
+            self.table.name.eq_ignore_ascii_case(name)
+                || self
+                    .events
+                    .iter()
+                    .any(|it| it.key.child.eq_ignore_ascii_case(name))
+        };
+        Ok(triggers
+            .iter()
+            .filter(|it| is_written(&it.table_name))
+            .any(|it| {
+                let body_offset = it.sql.to_ascii_lowercase().find("begin").unwrap_or(0);
+                list_readable_names(&it.sql[body_offset..]).contains(table)
+            }))
+    }
+
+    fn render_checks(&self, checks: &[Check]) -> Result<Option<String>> {
+        let mut used = BTreeSet::from_iter(
+            checks
+                .iter()
+                .flat_map(|(index, removals)| removals.iter().chain([index]))
+                .copied(),
+        );
+        let mut used_count = 0;
+        while std::mem::replace(&mut used_count, used.len()) < used.len() {
+            for (index, event) in self.events.iter().enumerate().rev() {
+                if event.successors.iter().any(|it| used.contains(it)) {
+                    used.insert(index);
                 }
-            },
-        ));
-        let root = table.name.to_ascii_lowercase();
-        let (paths, mut branches) = (list_paths(&keys, &root), String::new());
+            }
+        }
+        if used.len() - checks.len() > MAX_ACTION_COUNT {
+            return Ok(None);
+        }
         let error = render_error(
             SqlState::FOREIGN_KEY_VIOLATION,
             "FOREIGN KEY constraint failed",
         );
-        for path in &paths {
-            let key = path[path.len() - 1];
-            // The statement itself may delete a child in its own table.
-            if key.action != "RESTRICT" || key.child == root || branches.len() > MAX_CHECK_SIZE {
-                continue;
-            }
-            let removals = paths
-                .iter()
-                .filter(|it| it[it.len() - 1].removes_reference(key));
-            let (earlier, later): (Vec<_>, Vec<_>) = removals.partition(|it| it.len() < path.len());
-            if !later.is_empty() {
-                let child = format!("{schema}.{} AS tenure_child", quote_name(key.child));
-                let exclusions =
-                    String::from_iter(earlier.iter().map(|it| {
-                        format!(" WHEN EXISTS ({}) THEN 0", render_path(it, schema, None))
-                    }));
-                let query = render_path(path, schema, Some(child));
-                branches += &format!(
-                    " WHEN EXISTS ({query} AND CASE{exclusions} WHEN 1 THEN 1 END) THEN {error}"
-                );
-            }
+        let mut sql = format!(
+            "({} SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL",
+            self.render_events(&used)?
+        );
+        for check in checks {
+            sql += &format!(
+                " WHEN EXISTS ({}) THEN {error}",
+                self.render_violations(check)?
+            );
         }
-        Ok((!branches.is_empty()).then(|| format!("CASE{branches} END")))
+        Ok(Some(sql + " END)"))
     }
-}
 
-/// Returns the paths from the table `root` that can lead to the child of a `RESTRICT` key, shortest first.
-fn list_paths<'a>(keys: &'a [Key<'a>], root: &str) -> Vec<Path<'a>> {
-    let (mut parents, mut references) = (HashMap::<_, Vec<_>>::new(), HashMap::<_, Vec<_>>::new());
-    for key in keys {
-        parents.entry(key.child).or_default().push(key.parent);
-        references.entry(key.parent).or_default().push(key);
-    }
-    let mut pending = Vec::from_iter(
-        keys.iter()
-            .filter(|it| it.action == "RESTRICT")
-            .map(|it| it.child),
-    );
-    let mut ancestors = HashSet::new();
-    while let Some(name) = pending.pop() {
-        ancestors.insert(name);
-        pending.extend(parents.remove(name).into_iter().flatten());
-    }
-    let list_steps = |name: &str| {
-        references
-            .get(name)
-            .into_iter()
-            .flatten()
-            .filter(|it| ancestors.contains(it.child))
-    };
-    let (mut paths, mut index) = (Vec::from_iter(list_steps(root).map(|key| vec![*key])), 0);
-    while let Some(path) = paths
-        .get(index)
-        .filter(|_| paths.len() < MAX_PATH_COUNT)
-        .cloned()
-    {
-        let key = path[path.len() - 1];
-        if key.action == "CASCADE" && path.len() < MAX_PATH_LENGTH {
-            paths.extend(list_steps(key.child).map(|next| [&path[..], &[*next]].concat()));
-        }
-        index += 1;
-    }
-    paths
-}
-
-/// Returns a query for the rows that link the statement's row with `tenure_child`, which `child` may define.
-fn render_path(path: &[&Key<'_>], schema: &str, child: Option<String>) -> String {
-    let (mut tables, mut conditions) = (Vec::new(), Vec::new());
-    let mut parent_alias = quote_name(path[0].parent);
-    for (index, key) in path.iter().enumerate() {
-        let mut alias = "tenure_child".to_owned();
-        if index + 1 < path.len() {
-            alias = format!("tenure_link{index}");
-            tables.push(format!("{schema}.{} AS {alias}", quote_name(key.child)));
-        }
-        conditions.extend(key.columns.iter().map(|(name, parent_name)| {
+    /// Defines `tenure_events`, with the index, depth and parent's key of each occurrence of a `used` event.
+    fn render_events(&self, used: &BTreeSet<usize>) -> Result<String> {
+        let width = used
+            .iter()
+            .map(|it| self.events[*it].key.columns.len())
+            .max()
+            .unwrap_or(0);
+        // Yields the events at `indexes` for each `row`.
+        let render_term = |indexes: &[usize],
+                           depth: &str,
+                           row: &str,
+                           tables: &str,
+                           condition: &str| {
+            let fields = join_items((0..width).map(|position| {
+                let branches = String::from_iter(indexes.iter().map(|index| {
+                    match self.events[*index].key.columns.get(position) {
+                        Some((_, name)) => format!(" WHEN {index} THEN {row}.{}", quote_name(name)),
+                        None => format!(" WHEN {index} THEN NULL"),
+                    }
+                }));
+                format!("CASE tenure_next.column1{branches} END")
+            }));
+            let values = join_items(indexes.iter().map(|index| format!("({index})")));
             format!(
-                "{parent_alias}.{} = {alias}.{}",
-                quote_name(parent_name),
-                quote_name(name)
+                "SELECT tenure_next.column1, {depth}, {fields} FROM {tables}(VALUES {values}) AS tenure_next WHERE {condition}"
             )
-        }));
-        parent_alias = alias;
+        };
+        let first_indexes = Vec::from_iter(
+            used.iter()
+                .copied()
+                .filter(|it| self.events[*it].min_depth == 0),
+        );
+        let mut terms = vec![match self.render_match_test(&self.table.name)? {
+            Some(test) => render_term(
+                &first_indexes,
+                "0",
+                "tenure_row",
+                &format!("{} CROSS JOIN ", self.render_table(&self.table.name)),
+                &test,
+            ),
+            None => render_term(&first_indexes, "0", &quote_name(&self.table.name), "", "1"),
+        }];
+        for &index in used {
+            let event = &self.events[index];
+            let successors = Vec::from_iter(
+                event
+                    .successors
+                    .iter()
+                    .copied()
+                    .filter(|it| used.contains(it)),
+            );
+            if !successors.is_empty() {
+                let (tables, mut condition) = self.render_children(index)?;
+                condition += &format!(" AND tenure_events.depth < {MAX_EVENT_DEPTH}");
+                condition.extend(
+                    self.render_match_test(&event.key.child)?
+                        .map(|it| format!(" AND NOT {it}")),
+                );
+                terms.push(render_term(
+                    &successors,
+                    "tenure_events.depth + 1",
+                    "tenure_row",
+                    &(tables + " CROSS JOIN "),
+                    &condition,
+                ));
+            }
+        }
+        let names = join_items((0..width).map(|position| format!("key{position}")));
+        Ok(format!(
+            "WITH RECURSIVE tenure_events (event, depth, {names}) AS MATERIALIZED ({})",
+            terms.join(" UNION ")
+        ))
     }
-    tables.extend(child);
-    let keyword = if tables.is_empty() { "" } else { " FROM " };
-    format!(
-        "SELECT 1{keyword}{} WHERE {}",
-        tables.join(" CROSS JOIN "),
-        conditions.join(" AND ")
-    )
+
+    /// Returns a query for the children whose first event is the check. Only that has an odd rank.
+    fn render_violations(&self, (index, removals): &Check) -> Result<String> {
+        let check = &self.events[*index];
+        let identity = self.list_identity_columns(&check.key.child)?;
+        let outputs = join_items(
+            identity
+                .iter()
+                .enumerate()
+                .map(|(position, it)| format!("{it} AS id{position}")),
+        );
+        let (tables, mut condition) = self.render_children(*index)?;
+        condition.extend(
+            self.render_match_test(&check.key.child)?
+                .map(|it| format!(" AND NOT {it}")),
+        );
+        let mut terms = vec![format!(
+            "SELECT {outputs}, tenure_events.depth * 4 + 1 AS rank FROM {tables} WHERE {condition}"
+        )];
+        for &index in removals {
+            let (tables, condition) = self.render_children(index)?;
+            let is_later = render_precedence(check, self.events[index].key).unwrap_or("0".into());
+            terms.push(format!("SELECT {outputs}, tenure_events.depth * 4 + iif({is_later}, 2, 0) FROM {tables} WHERE {condition}"));
+        }
+        let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
+        Ok(format!(
+            "SELECT 1 FROM ({}) GROUP BY {names} HAVING min(rank) % 2",
+            terms.join(" UNION ALL ")
+        ))
+    }
+
+    /// Returns the `FROM` and `WHERE` clauses that pair each occurrence of the event at `index` with its children.
+    fn render_children(&self, index: usize) -> Result<(String, String)> {
+        let key = self.events[index].key;
+        let parent = self.find_table(&key.parent)?;
+        let mut condition = format!("tenure_events.event = {index}");
+        for (position, (name, parent_name)) in key.columns.iter().enumerate() {
+            condition += &format!(
+                " AND tenure_row.{} = tenure_events.key{position}",
+                quote_name(name)
+            );
+            let column = parent
+                .iter()
+                .flat_map(|it| &it.columns)
+                .find(|it| it.name.eq_ignore_ascii_case(parent_name));
+            let collation = column.and_then(|it| {
+                it.collation
+                    .as_deref()
+                    .or(it.data_type.get_collation().filter(|_| !it.is_legacy))
+            });
+            condition += &format!(" COLLATE {}", quote_name(collation.unwrap_or("BINARY")));
+        }
+        Ok((
+            format!("tenure_events CROSS JOIN {}", self.render_table(&key.child)),
+            condition,
+        ))
+    }
+
+    /// Returns the condition that the statement itself deletes `tenure_row`, if it deletes from `table`.
+    fn render_match_test(&self, table: &str) -> Result<Option<String>> {
+        if !self.is_deletion || !self.table.name.eq_ignore_ascii_case(table) {
+            return Ok(None);
+        }
+        Ok(Some(format!(
+            "({}) IN tenure_matches",
+            join_items(self.list_identity_columns(table)?)
+        )))
+    }
+
+    /// Returns the rowid or else the primary key of `tenure_row`, which belongs to `table`.
+    fn list_identity_columns(&self, table: &str) -> Result<Vec<String>> {
+        let table = self.find_table(table)?;
+        let columns = table.as_ref().map_or(&[][..], |it| &it.columns);
+        let names = match table
+            .as_ref()
+            .filter(|it| !it.has_rowid)
+            .and_then(|it| it.get_primary_key())
+        {
+            Some(key) => Vec::from_iter(
+                key.plain_column_indexes
+                    .iter()
+                    .map(|it| &*columns[*it].name),
+            ),
+            None => Vec::from_iter(
+                ROWID_NAMES
+                    .into_iter()
+                    .find(|name| !columns.iter().any(|it| it.name.eq_ignore_ascii_case(name))),
+            ),
+        };
+        Ok(names
+            .iter()
+            .map(|name| format!("tenure_row.{}", quote_name(name)))
+            .collect())
+    }
+
+    fn find_table(&self, name: &str) -> Result<Option<std::sync::Arc<Relation>>> {
+        let name = crate::identifier::Identifier {
+            text: name.to_owned(),
+            ignores_case: true,
+        };
+        self.schema.find_relation(Some(self.table.namespace), &name)
+    }
+
+    fn render_table(&self, name: &str) -> String {
+        format!(
+            "{}.{} AS tenure_row",
+            self.table.namespace.get_sqlite_name(),
+            quote_name(name)
+        )
+    }
+}
+
+/// Returns the condition under which `check` precedes the action of `key` at the same depth, unless it never does.
+///
+/// PostgreSQL goes by the order of the parent rows, and then by the age of the keys. Where that is unknown, `RESTRICT`
+/// comes first and `NO ACTION` last.
+fn render_precedence(check: &KeyEvent<'_>, key: &Key) -> Option<String> {
+    if check.get_action() == "RESTRICT" {
+        return Some("1".into());
+    }
+    (check.key.parent == key.parent && check.key.id > key.id).then_some(())?;
+    let terms: Option<Vec<_>> =
+        Option::from_iter(check.key.columns.iter().map(|(name, parent_name)| {
+            let (other_name, _) = key.columns.iter().find(|it| it.1 == *parent_name)?;
+            Some(format!(
+                "tenure_row.{} = tenure_row.{}",
+                quote_name(name),
+                quote_name(other_name)
+            ))
+        }));
+    Some(terms?.join(" AND "))
 }

@@ -8,6 +8,7 @@ mod constraint_mode;
 pub(crate) mod definition;
 mod foreign_keys;
 mod forms;
+pub(crate) mod key_actions;
 mod legacy_view;
 mod load;
 mod outdated;
@@ -15,7 +16,7 @@ mod relation;
 mod sequences;
 mod stored_name;
 
-use std::cell::RefCell;
+use std::cell::{OnceCell, RefCell};
 use std::collections::HashMap;
 use std::fmt;
 use std::sync::Arc;
@@ -91,6 +92,8 @@ pub struct SchemaCache {
     unloaded_objects: RefCell<Option<HashMap<String, Vec<StoredObject>>>>,
     outdated: outdated::OutdatedCache,
     forms: forms::FormCache,
+    /// For each [`Namespace`].
+    keys: [OnceCell<key_actions::KeysByParent>; 2],
 }
 
 impl SchemaCache {

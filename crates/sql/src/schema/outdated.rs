@@ -209,7 +209,8 @@ impl Schema<'_> {
     }
 
     /// Returns whether an `INSERT ... SELECT` in the trigger `sql` copies the leading columns of one table to those
-    /// of another, and the next column of both has the same name. It may have been a `*` that preceded that column.
+    /// of another, and the next column of both has the same name, or both have gained equally many further columns.
+    /// It may have been a `*` that preceded those.
     fn omits_added_column(&self, sql: &str) -> Result<bool, SqlError> {
         let mut cursor = Cursor::for_stored(sql);
         while cursor.advance().is_some() {
@@ -227,15 +228,23 @@ impl Schema<'_> {
                 && let Some(omitted) = columns.next()
                 && let Ok(query) = cursor.take_until(&[";"])
             {
-                let tokens = Vec::from_iter(Lexer::for_stored(sql));
+                let (tokens, omitted_count) =
+                    (Vec::from_iter(Lexer::for_stored(sql)), columns.count() + 1);
                 for [_, name] in tokens.array_windows().filter(|[keyword, name]| {
                     keyword.is_any(&["ON", "FROM", "JOIN"]) && name.kind == Kind::QuotedName
                 }) {
                     if let Some(source) = self
                         .find_sqlite_relation(&unquote_text(name.text))?
                         .filter(|it| it.name != target.name)
-                        && let Some(index) = source.find_column(&omitted.name)
-                        && may_have_star(query, &source.columns[..index])
+                        && source.columns.iter().enumerate().any(|(index, it)| {
+                            let is_added_to_both = it.is_added
+                                && omitted.is_added
+                                && source.columns.len() - index == omitted_count;
+                            (it.matches_name(&omitted.name) || is_added_to_both)
+                                && may_have_star(query, &source.columns[..index])
+                                && (it.matches_name(&omitted.name)
+                                    || !may_have_star(query, &source.columns[..=index]))
+                        })
                     {
                         return Ok(true);
                     }

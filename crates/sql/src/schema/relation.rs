@@ -9,6 +9,7 @@ use super::definition::{
 use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::identifier::{Identifier, LookupName};
 use crate::portable::list_readable_names;
+use crate::quoting::quote_name;
 use crate::types::Type;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -52,12 +53,16 @@ pub struct Column {
     pub data_type: Type,
     /// A column that is added to a legacy table is not legacy itself.
     pub is_legacy: bool,
+    /// `ADD COLUMN` added it, and the table has not been copied since or is legacy.
+    pub is_added: bool,
     /// The `numeric(p, s)` that a legacy column declares, which each written value must fit.
     pub declared_numeric: Option<Type>,
     /// Present if the column may hold a value in another form than the stored form of `data_type`.
     pub origin: Option<Arc<StoredColumn>>,
     /// It has an `origin`, and an index names it or it belongs to a view.
     pub is_indexed: bool,
+    /// An index converts it to its stored form, in an expression or a condition.
+    pub has_converting_index: bool,
     pub is_not_null: bool,
     /// An operand in SQLite's dialect.
     pub default_sql: Option<String>,
@@ -118,9 +123,11 @@ impl Column {
             data_type,
             is_legacy: false,
             ignores_case: false,
+            is_added: false,
             declared_numeric: None,
             origin: None,
             is_indexed: false,
+            has_converting_index: false,
             is_not_null: false,
             default_sql: None,
             generation: Generation::None,
@@ -251,15 +258,19 @@ impl Relation {
                 translated_expressions
                     .extend(index.iter_expressions_mut().map(|it| it.sql.clone()));
             }
-            let indexed_names = list_readable_names(&String::from_iter(
-                indexes.clone().map(|it| it.render_target() + "\n"),
-            ));
+            let index_sql = String::from_iter(indexes.clone().map(|it| it.render_target() + "\n"));
+            let indexed_names = list_readable_names(&index_sql);
             for column in columns.iter_mut().filter(|it| it.is_legacy) {
                 column.set_origin(
                     namespace,
                     &table.name,
                     indexed_names.contains(&column.name.to_ascii_lowercase()),
                 );
+                column.has_converting_index = column.is_indexed
+                    && index_sql.contains(&crate::generate::render_stored_form(
+                        &quote_name(&column.name),
+                        column.data_type,
+                    ));
             }
         }
         Self {
@@ -327,6 +338,7 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
         let is_rowid = rowid_index == Some(index);
         Column {
             is_legacy: column.is_legacy,
+            is_added: column.is_added || table.is_legacy && !column.is_legacy,
             declared_numeric: (column.data_type == Type::LegacyNumeric)
                 .then(|| column.type_name.resolve_type().ok())
                 .flatten()

@@ -245,13 +245,15 @@ pub(crate) enum Action {
         filter: Option<Expression>,
         /// A cascade can delete a matching row before the statement does, and SQLite would not count it.
         counts_matches: bool,
-        /// An expression in SQLite's dialect that must yield NULL for each match, before any is deleted.
+        /// An expression in SQLite's dialect that must yield NULL before any of `tenure_matches` is deleted.
         restriction_check: Option<String>,
     },
 }
 
 #[derive(Debug)]
 pub(crate) struct Assignment {
+    /// An expression in SQLite's dialect that must yield NULL for a row in which the column changes.
+    pub restriction_check: Option<String>,
     /// Several if `value` is a subquery with as many columns.
     pub column_indexes: Vec<usize>,
     pub value: Expression,

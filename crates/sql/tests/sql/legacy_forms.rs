@@ -422,20 +422,6 @@ fn a_parents_form_cannot_defeat_a_legacy_check() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   23503")]
-fn known_issue_columns_with_other_forms_can_be_converted_under_a_foreign_key() {
-    check_steps(
-        &format!(
-            "{DATE_PARENT}; CREATE TABLE c (at timestamp REFERENCES p); INSERT INTO c SELECT at FROM p"
-        ),
-        &[(
-            "ALTER TABLE p ALTER at TYPE timestamp; ALTER TABLE c ALTER at TYPE timestamp",
-            "",
-        )],
-    );
-}
-
-#[test]
 fn a_new_foreign_key_cannot_cascade_a_form_that_a_view_would_miss() {
     let database = create_legacy_database(
         "PRAGMA foreign_keys = ON; CREATE TABLE p (at timestamp PRIMARY KEY); CREATE TABLE c (at timestamp UNIQUE);
@@ -447,4 +433,45 @@ fn a_new_foreign_key_cannot_cascade_a_form_that_a_view_would_miss() {
     assert_eq!(get_outcome(&database, sql), "0A000");
     let sql = format!("DROP TRIGGER g; DROP VIEW IF EXISTS v; {sql}");
     assert_eq!(get_outcome(&database, &sql), "1");
+}
+
+#[test]
+fn columns_with_other_forms_can_be_converted_under_a_foreign_key() {
+    let schema = "PRAGMA foreign_keys = ON; CREATE TABLE log (n int);
+        CREATE TABLE p (at timestamp PRIMARY KEY, up timestamp REFERENCES p);
+        CREATE TABLE c (id integer PRIMARY KEY AUTOINCREMENT, At timestamp UNIQUE REFERENCES p ON DELETE CASCADE ON UPDATE SET NULL);
+        CREATE TABLE d (at timestamp REFERENCES c (at) ON DELETE CASCADE, other timestamp REFERENCES p, n int); CREATE INDEX i ON d (other);
+        CREATE TRIGGER g AFTER DELETE ON d BEGIN INSERT INTO log VALUES (old.n); END;
+        INSERT INTO p VALUES ('2024-05-06', '2024-05-06'); INSERT INTO c SELECT 5, at FROM p; INSERT INTO d SELECT at, at, 7 FROM p";
+    let changes = [
+        "p ALTER at",
+        "c ALTER at",
+        "d ALTER other",
+        "p ALTER up TYPE timestamp, ALTER at",
+    ]
+    .map(|it| format!("ALTER TABLE {it} TYPE timestamp"));
+    for first in &changes {
+        #[rustfmt::skip]
+        check_steps(schema, &[
+            (first, ""),
+            ("PRAGMA foreign_key_check", ""),
+            ("SELECT id, quote(d.other), (SELECT count(*) FROM log) FROM c JOIN d INDEXED BY i ON c.at = d.other", "5|'2024-05-06 00:00:00'|0"),
+            (&changes.join("; "), ""),
+            ("INSERT INTO d (other) VALUES ('2024-05-07')", "23503"),
+            ("DELETE FROM p; TABLE log", "7"),
+        ]);
+    }
+    let schema = format!("{schema}; CREATE VIEW v AS SELECT n FROM d WHERE other = '2024-05-06'");
+    check_steps(&schema, &[(&changes[0], "0A000"), ("TABLE v", "7")]);
+}
+
+#[test]
+#[should_panic(expected = "actual:   23503")]
+fn known_issue_a_trigger_writes_the_form_of_the_parent() {
+    let sql = "CREATE TABLE e (at timestamp); CREATE TRIGGER g AFTER INSERT ON e BEGIN INSERT INTO c VALUES (new.at); END;
+        INSERT INTO e VALUES ('2024-05-06')";
+    check_steps(
+        &format!("{DATE_PARENT}; CREATE TABLE c (at timestamp REFERENCES p)"),
+        &[(sql, "")],
+    );
 }

@@ -162,3 +162,29 @@ fn known_issue_a_partial_index_serves_a_column_with_other_forms() {
          CREATE UNIQUE INDEX i ON t (k) WHERE valid_to = '9999-12-31 00:00:00'",
 &[("SELECT k FROM t INDEXED BY i WHERE k = 5 AND valid_to = '9999-12-31 00:00:00'", "5")]);
 }
+
+#[test]
+fn a_new_partial_or_expression_index_serves_a_column_with_other_forms() {
+    let writer = Writer::new(
+        "CREATE TABLE t (k int, at datetime, b boolean); INSERT INTO t VALUES (5, '9999-12-31', 't'), (5, '2024-05-06', 0)",
+    );
+    for (keys, condition) in [
+        ("(k) WHERE at = '9999-12-31'", "k = 5 AND at = '9999-12-31'"),
+        ("(k) WHERE at > '2025-01-01'", "k = 5 AND at > '2025-01-01'"),
+        ("(k) WHERE b", "k = 5 AND b"),
+        ("((at::date))", "at::date = '9999-12-31'"),
+        (
+            "(date_trunc('month', at))",
+            "date_trunc('month', at) = '9999-12-01'",
+        ),
+    ] {
+        let query = format!("SELECT k FROM t WHERE {condition}");
+        let plan = get_outcome(
+            &writer.database,
+            &format!("CREATE INDEX i ON t {keys}; EXPLAIN QUERY PLAN {query}"),
+        );
+        assert!(plan.contains("INDEX i ("), "{keys}: {plan}");
+        assert_eq!(get_outcome(&writer.database, &query), "5");
+        writer.database.run_script("DROP INDEX i").unwrap();
+    }
+}

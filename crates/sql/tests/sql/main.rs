@@ -12,6 +12,7 @@ mod inference;
 mod legacy_assumptions;
 mod legacy_forms;
 mod legacy_numbers;
+mod legacy_oracle;
 mod legacy_scans;
 mod plans;
 mod portable;

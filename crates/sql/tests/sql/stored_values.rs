@@ -348,8 +348,7 @@ fn queries_on_an_indexed_legacy_column_copy_no_rows() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_restrict_applies_before_a_distant_cascade() {
+fn restrict_applies_before_a_distant_cascade() {
     let chain = String::from_iter((1..=11).map(|index| format!("CREATE TABLE q{index} (id int PRIMARY KEY REFERENCES q{} ON DELETE CASCADE); INSERT INTO q{index} VALUES (1);", index - 1)));
     let sql = format!("CREATE TABLE q0 (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES q0 ON DELETE CASCADE);
         INSERT INTO q0 VALUES (1); INSERT INTO p VALUES (1); {chain}
@@ -361,8 +360,7 @@ fn known_issue_restrict_applies_before_a_distant_cascade() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_no_action_applies_before_a_later_cascade() {
+fn no_action_applies_before_a_later_cascade() {
     let database = Database::new("PRAGMA foreign_keys = ON; CREATE TABLE p (id int PRIMARY KEY);
         CREATE TABLE c (a int REFERENCES p, b int REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1)");
     check_cases(&[("DELETE FROM p", "23503")], |sql| {

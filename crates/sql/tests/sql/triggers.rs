@@ -208,8 +208,34 @@ fn an_earlier_releases_star_that_lacks_a_column_is_refused() {
 }
 
 #[test]
+fn an_earlier_releases_star_is_refused_if_the_added_names_differ() {
+    let (tables, trigger) =
+        EARLIER_ARCHIVE.split_at(EARLIER_ARCHIVE.find("CREATE TRIGGER").unwrap());
+    for (changes, is_usable) in [
+        (
+            "ALTER TABLE live ADD note text; ALTER TABLE archive ADD last_note text",
+            false,
+        ),
+        (
+            "ALTER TABLE live ADD note text, ADD n int; ALTER TABLE archive ADD reason text",
+            true,
+        ),
+        (
+            "ALTER TABLE live ADD note text; DROP TABLE archive; CREATE TABLE archive (a int, b int, reason text)",
+            true,
+        ),
+    ] {
+        let database = crate::database::Database::new(&format!("{tables}{changes}"));
+        database.connection.execute_batch(trigger).unwrap();
+        let result =
+            tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
+        assert_eq!(result.is_ok(), is_usable, "{changes}");
+    }
+}
+
+#[test]
 #[should_panic(expected = "the trigger omits a column")]
-fn known_issue_an_earlier_releases_star_is_refused_if_the_added_names_differ() {
+fn known_issue_an_earlier_releases_star_is_refused_after_its_tables_were_copied() {
     let database = crate::database::Database::new("");
     let schema = format!(
         "{EARLIER_ARCHIVE}; ALTER TABLE live ADD note text; ALTER TABLE archive ADD last_note text"
@@ -218,4 +244,15 @@ fn known_issue_an_earlier_releases_star_is_refused_if_the_added_names_differ() {
     let result =
         tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
     assert!(result.is_err(), "the trigger omits a column");
+}
+
+#[test]
+#[should_panic(expected = "expected: 23503")]
+fn known_issue_restrict_applies_before_a_cascade_in_a_trigger() {
+    let sql = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
+        CREATE TABLE q (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE); CREATE TABLE e (n int);
+        CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES q ON DELETE CASCADE);
+        CREATE TRIGGER t AFTER INSERT ON e BEGIN DELETE FROM g; END;
+        INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO q VALUES (1); INSERT INTO c VALUES (1, 1); INSERT INTO e VALUES (1)";
+    check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
 }

@@ -13,6 +13,7 @@ mod drop_column;
 mod foreign_keys;
 mod identity;
 mod legacy_keys;
+mod linked_forms;
 mod rebuild;
 mod rename;
 mod retype;

@@ -33,6 +33,19 @@ impl TableEditor<'_, '_> {
     /// Every `USING` expression reads the row as it was before any of `changes`.
     pub(super) fn change_types(&mut self, changes: Vec<TypeChange>) -> Result<(), SqlError> {
         let old_relation = self.build_relation();
+        let names = Vec::from_iter(changes.iter().map(|it| it.column_name.clone()));
+        for change in &changes {
+            let index = self.get_column_index(&change.column_name)?;
+            if let Some(origin) = &old_relation.columns[index].origin
+                && change
+                    .type_name
+                    .resolve_type()
+                    .is_ok_and(|it| it.without_modifier() == origin.data_type)
+                && self.script.schema.find_forms(origin)? != crate::functions::Forms::Stored
+            {
+                self.convert_linked_forms(index, &names)?;
+            }
+        }
         let changes = changes
             .into_iter()
             .map(|change| self.change_type(change, &old_relation));
@@ -47,7 +60,7 @@ impl TableEditor<'_, '_> {
     }
 
     /// Returns the column's index.
-    fn change_type(
+    pub(super) fn change_type(
         &mut self,
         change: TypeChange,
         old_relation: &Relation,
@@ -125,7 +138,7 @@ impl TableEditor<'_, '_> {
     }
 
     /// Translates again each expression of the table that was typed with the column's old type.
-    fn translate_dependents(
+    pub(super) fn translate_dependents(
         &mut self,
         index: usize,
         old_relation: &Relation,
