@@ -257,3 +257,17 @@ async fn stored_state_survives_a_stop_and_a_stale_statement_does_not_block_a_han
         assert_eq!(get_answer(&client, query).await, expected);
     }
 }
+
+#[tokio::test]
+async fn discard_temp_drops_a_table_of_its_own_query() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    for script in [
+        "CREATE TEMP TABLE items AS SELECT 1 AS n; DISCARD TEMP",
+        "BEGIN; CREATE TEMP TABLE items AS SELECT 1 AS n; COMMIT; DISCARD TEMP",
+    ] {
+        client.batch_execute(script).await.unwrap();
+        let row_count = get_answer(&client, "SELECT count(*) FROM items").await;
+        assert_eq!(row_count, "0", "{script}");
+    }
+}

@@ -9,6 +9,19 @@ SELECT a FROM t;
 DISCARD TEMP;
 SELECT a FROM t;
 
+-- DISCARD TEMP drops the session's first temp table in the transaction that created it.
+CREATE TABLE t AS SELECT 'permanent' AS a;
+BEGIN;
+CREATE TEMP TABLE t AS SELECT 'temp' AS a;
+DISCARD TEMP;
+SELECT a AS in_block FROM t;
+COMMIT;
+SELECT a FROM t;
+BEGIN READ ONLY;
+SELECT a FROM t;
+DISCARD TEMP;
+COMMIT;
+
 -- An argument of EXECUTE sees no column of the statement.
 CREATE TABLE tags (name text, n int);
 INSERT INTO tags VALUES ('name', 1), ('size', 2);

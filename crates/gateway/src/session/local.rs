@@ -252,7 +252,11 @@ impl Session {
     }
 
     fn discard_temp_objects(&mut self) {
-        if self.state.temp_objects.is_some() {
+        // The state names temp objects only once the reply to their commit has arrived.
+        if self.state.temp_objects.is_some()
+            || self.state.transaction.is_some()
+            || !self.batch.steps.is_empty()
+        {
             self.push_transactional_step(Step::DiscardTempObjects, StepOutput::Discard, true);
         }
     }
