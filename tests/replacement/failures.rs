@@ -146,3 +146,19 @@ fn successor_refuses_another_transfer_version() {
         "{response}"
     );
 }
+
+#[tokio::test]
+async fn old_process_reports_success_while_it_still_counts_a_moved_session() {
+    let (cluster, database) = crate::start_shop().await;
+    let client = cluster.connect(&database).await;
+    crate::wait_for_session_count(&cluster, 1).await;
+    let failpoint = cluster.arm_failpoint("gateway-exported-session");
+    replace_gateway(&cluster).await;
+    failpoint.wait_until_reached().await;
+    assert_eq!(
+        query_integer(&client, "SELECT count(*) FROM items")
+            .await
+            .unwrap(),
+        3
+    );
+}

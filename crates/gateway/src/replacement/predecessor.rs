@@ -127,7 +127,11 @@ impl Attempt<'_> {
         let (mut lowest_count, mut progressed_at) = (u32::MAX, started_at);
         loop {
             let is_empty = !process.has_connections();
-            let remaining_session_count = process.config.session_counter.get_count();
+            // A session that has moved releases its connection before it leaves the count.
+            let remaining_session_count = match is_empty {
+                true => 0,
+                false => process.config.session_counter.get_count(),
+            };
             let report = Request::ReportSessionCount(remaining_session_count);
             await_response(channel.call(&report, Vec::new()), RESPONSE_TIMEOUT).await?;
             if remaining_session_count < lowest_count {

@@ -31,13 +31,14 @@ impl Session {
         match send.await {
             Ok(Some(relay_socket)) => self.handle.spawn_relay(self.client.relay_to(relay_socket)),
             // After a response that cannot be decoded, the successor may be using the socket.
-            Ok(None) | Err(ReplacementError::Malformed(_)) => {}
+            Ok(None) | Err(ReplacementError::Malformed(_)) => drop(self.client),
             Err(ReplacementError::Closed) => return Some(self),
             Err(error) => {
                 tracing::warn!(%error, "a session cannot move, and stays with this process");
                 return Some(self);
             }
         }
+        tenure_node::wait_at_failpoint("gateway-exported-session").await;
         None
     }
 
