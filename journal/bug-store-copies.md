@@ -21,7 +21,6 @@ every trim. The first version wrote the marker at every retry of the first index
 
 **Cost and limits:** One HEAD and one PUT in a database's life. A join takes a LIST, a GET and a call to each acceptor for every awake
 database. A page server does not join while one that is up does
-not answer it, or while no acceptor of an awake database answers. Still undetected: a block-level
-snapshot swapped in under a running page server; and a current copy beside a paused page server, until that one answers.
+not answer it, or while no acceptor of an awake database answers. [A rollback of the volume](bug-store-rollback.md) was fixed later.
 
 **Tests:** `tests/recovery/store_copies.rs` and `crates/page-server/tests/page_server/verification.rs`.

@@ -1,7 +1,7 @@
 //! No page server writes to a copy of the object store, and damage is not taken for a copy.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
 
@@ -85,20 +85,55 @@ async fn copy_that_replaces_the_store_of_a_running_page_server_is_refused() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the log was sealed")]
-async fn known_issue_volume_snapshot_under_a_running_page_server_is_refused() {
+async fn volume_snapshot_under_a_running_page_server_is_refused() {
     assert_swapped_store_is_refused(true).await;
 }
 
 /// In a snapshot of the volume, `owner` keeps its inode and modification time.
+fn link_owner(store_path: &Path, copy_path: &Path) {
+    fs::remove_file(copy_path.join("owner")).unwrap();
+    fs::hard_link(store_path.join("owner"), copy_path.join("owner")).unwrap();
+}
+
+#[tokio::test]
+async fn volume_snapshot_that_lacks_only_a_dead_page_servers_writes_is_refused() {
+    let cluster = start_cluster(&[]).await;
+    let (store_path, copy_path) = (get_store_path(&cluster), copy_store(&cluster, "copy"));
+    link_owner(&store_path, &copy_path);
+    cluster.kill_node("page-server-2").await;
+    cluster.wait_for_node_state("page-server-2", "down").await;
+    create_stopped_ledger(&cluster, "lost").await;
+    cluster.kill_node("page-server-1").await;
+    cluster.start_node("page-server-2");
+    cluster.wait_for_node_state("page-server-2", "up").await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    fs::rename(&store_path, cluster.get_data_path().join("original")).unwrap();
+    fs::rename(&copy_path, &store_path).unwrap();
+    tokio::select! {
+        () = ledger.stop(&cluster) => panic!("the log was sealed"),
+        () = wait_for_node_list(&cluster, REFUSAL) => {}
+    }
+    assert!(list_stored_ids(&store_path).is_empty());
+}
+
+#[tokio::test]
+async fn loss_of_the_last_uploaded_database_keeps_no_running_page_server_out() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_stopped_ledger(&cluster, "damaged").await;
+    let directory = get_object_directory(&cluster, "damaged").await;
+    fs::rename(directory, cluster.get_data_path().join("moved")).unwrap();
+    ledger.stop(&cluster).await;
+    ledger.assert_complete(&cluster).await;
+}
+
 async fn assert_swapped_store_is_refused(is_snapshot: bool) {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     let (store_path, copy_path) = (get_store_path(&cluster), copy_store(&cluster, "copy"));
     create_stopped_ledger(&cluster, "later").await;
     if is_snapshot {
-        fs::remove_file(copy_path.join("owner")).unwrap();
-        fs::hard_link(store_path.join("owner"), copy_path.join("owner")).unwrap();
+        link_owner(&store_path, &copy_path);
     }
     let original_path = cluster.get_data_path().join("original");
     fs::rename(&store_path, &original_path).unwrap();

@@ -15,6 +15,7 @@ use crate::registry::Registry;
 use crate::storage::Storage;
 use crate::validator::Validator;
 use crate::verifier::Verifier;
+use crate::write_exchange::WriteExchange;
 
 /// Uploads mostly wait for the object store, so many run at once.
 const MAX_UPLOAD_COUNT: usize = 16;
@@ -30,6 +31,7 @@ pub struct Context {
     pub feed: Feed,
     pub validator: Validator,
     pub verifier: Verifier,
+    pub write_exchange: Arc<WriteExchange>,
     pub registry: Registry,
     pub permits: Permits,
     pub bundle_writer: BundleWriter,

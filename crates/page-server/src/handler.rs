@@ -27,6 +27,7 @@ use crate::startup_image::build_startup_image;
 use crate::storage::{BundleId, OwnerObject};
 use crate::validator::Validator;
 use crate::verifier::Verifier;
+use crate::write_exchange::WriteExchange;
 
 /// A collection may have to delete thousands of objects.
 const COLLECTION_TIMEOUT: Duration = Duration::from_secs(25);
@@ -45,9 +46,11 @@ impl Handler {
         let (node, config) = (&server.node, server.config.clone());
         let storage = server.storage.with_owner(owner_object);
         let (shutdown_sender, shutdown) = Shutdown::create();
+        let write_exchange = Arc::new(WriteExchange::new(node, &storage, owner));
         let context = Arc::new(Context {
             feed: Feed::new(node.get_secret().clone()),
-            validator: Validator::start(node, &storage, owner, &shutdown),
+            validator: Validator::start(node, &storage, owner, &write_exchange, &shutdown),
+            write_exchange,
             verifier: Verifier::new(node, &storage, owner),
             owner,
             storage,

@@ -42,6 +42,7 @@ mod storage;
 mod store_copies;
 mod validator;
 mod verifier;
+mod write_exchange;
 
 pub use config::Config;
 pub use error::{Error, StorageError};

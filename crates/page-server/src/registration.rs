@@ -36,6 +36,7 @@ impl PageServer {
                 _ = wait_for_new_handler => {}
                 never = backfill_records(&context) => match never {},
                 never = context.storage.probe_writes() => match never {},
+                never = context.write_exchange.run_exchanges() => match never {},
                 () = context.verifier.wait_for_other_copy() => self.discard_handler(),
             }
         }

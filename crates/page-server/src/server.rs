@@ -186,7 +186,8 @@ impl PageServer {
         };
         let owner = object.owner;
         let is_current = (self.handler.borrow().as_ref())
-            .is_some_and(|handler| handler.context.storage.has_owner_object(&object));
+            .map(|handler| &handler.context.storage)
+            .is_some_and(|storage| storage.has_owner_object(&object) && !storage.has_lost_write());
         if !is_current {
             tracing::info!("the object store belongs to {}", owner.catalog);
             self.handler

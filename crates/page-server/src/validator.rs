@@ -1,5 +1,5 @@
-//! Confirms that generations are current and that the store has not changed its owner, with one
-//! call and one read for all that are waiting.
+//! Confirms that generations are current and that the store has neither changed its owner nor
+//! lost a write, with one round of requests for all that are waiting.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,6 +15,7 @@ use crate::StorageError;
 use crate::context::Shutdown;
 use crate::error::OwnershipError;
 use crate::storage::Storage;
+use crate::write_exchange::WriteExchange;
 
 const MAX_BATCH_SIZE: usize = 1024;
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(10), Duration::from_secs(2));
@@ -31,6 +32,7 @@ impl Validator {
         node: &Node,
         storage: &Arc<Storage>,
         owner: StoreOwner,
+        write_exchange: &Arc<WriteExchange>,
         shutdown: &Shutdown,
     ) -> Self {
         let (requests, receiver) = mpsc::channel(MAX_BATCH_SIZE);
@@ -38,6 +40,7 @@ impl Validator {
             node: node.clone(),
             controller: node.create_controller_client().with_catalog(owner.catalog),
             storage: Arc::clone(storage),
+            write_exchange: Arc::clone(write_exchange),
         };
         tokio::spawn(shutdown.clone().run_until(task.run_validations(receiver)));
         Self { requests }
@@ -61,6 +64,7 @@ struct ValidationTask {
     node: Node,
     controller: ControllerClient,
     storage: Arc<Storage>,
+    write_exchange: Arc<WriteExchange>,
 }
 
 impl ValidationTask {
@@ -90,9 +94,13 @@ impl ValidationTask {
         generations: &[(DatabaseId, Revision)],
     ) -> Result<Vec<Option<Pins>>, OwnershipError> {
         let request = ControllerRequest::ValidateGenerations(generations.to_vec());
-        match self.controller.call(&request).await? {
+        let validate = async { Ok(self.controller.call(&request).await?) };
+        match tokio::try_join!(validate, self.write_exchange.exchange_writes())?.0 {
             ControllerResponse::Validity(validity) if validity.len() == generations.len() => {
-                self.storage.check_owner().await?;
+                tokio::try_join!(
+                    self.storage.check_owner(),
+                    self.storage.check_recent_writes()
+                )?;
                 Ok(validity)
             }
             _ => Err(OwnershipError::Undecided),

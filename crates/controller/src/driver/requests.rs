@@ -55,6 +55,12 @@ impl Controller {
                     .map_err(RequestError::from)?;
                 if let ControllerRequest::ValidateGenerations(generations) = &request {
                     self.record_validations(generations);
+                } else if let ControllerRequest::ExchangeStoreWrites(report) = request {
+                    let mut writes = self.last_store_writes.lock();
+                    writes.extend(report);
+                    return Ok(ControllerResponse::StoreWrites(Vec::from_iter(
+                        writes.clone(),
+                    )));
                 }
                 return requests::answer_request(self, request).await;
             }

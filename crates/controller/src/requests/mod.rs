@@ -191,6 +191,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             result => result,
         },
         ControllerRequest::ReportRefusal(_) => unreachable!("the driver records refusals"),
+        ControllerRequest::ExchangeStoreWrites(_) => unreachable!("the driver records writes"),
         ControllerRequest::GetLeaderTime(()) => unreachable!("the server reads the clock"),
         ControllerRequest::ForwardAdminCall { .. } => {
             unreachable!("the server routes forwarded calls to the Admin API")

@@ -8,13 +8,14 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::future::try_join_all;
 use object_store::PutMode;
 use object_store::path::Path;
 use tenure_protocol::messages::page_server::{
-    StoreSample, StoreStatus, StoredDatabase, StoredIndex,
+    StoreSample, StoreStatus, StoreWrite, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::{DatabaseId, Epoch, Revision, StoreOwner};
 
@@ -200,11 +201,13 @@ impl Storage {
             self.sync_name(&path).await?;
         } else {
             // A catalog that has lost the store must not condemn a database of the new owner.
-            self.check_owner().await?;
+            tokio::try_join!(self.check_owner(), self.check_recent_writes())?;
+            let started_at = Some(Instant::now());
             let (storage, contents) = (self.with_reserve(), format!("{name}\n").into());
             storage
                 .write_object(&path, contents, PutMode::Overwrite)
                 .await?;
+            (self.confirm_write(StoreWrite::Tombstone(id), started_at)).await?;
         }
         self.check_owner().await
     }

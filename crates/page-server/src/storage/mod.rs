@@ -15,6 +15,7 @@ mod location;
 mod objects;
 mod owner_swap;
 mod ownership;
+mod recent_writes;
 mod reserve;
 mod restore_records;
 #[cfg(test)]
@@ -45,6 +46,7 @@ pub use location::{is_object_store_used, open_object_store};
 pub use objects::ObjectId;
 use objects::PartId;
 pub use ownership::{OwnerObject, RESTORE_POLL_INTERVAL};
+use recent_writes::RecentWrites;
 use upload_window::UploadWindow;
 use write_barrier::WriteBarrier;
 use write_health::WriteHealth;
@@ -127,6 +129,7 @@ pub struct Storage {
     disk_cache: Arc<DiskCache>,
     upload_window: Arc<UploadWindow>,
     write_health: Arc<WriteHealth>,
+    recent_writes: Arc<RecentWrites>,
     can_use_reserve: bool,
     /// The bytes of blocks that have arrived from the store.
     received_size: Arc<AtomicU64>,
@@ -162,6 +165,7 @@ impl Storage {
             disk_cache: Arc::new(disk_cache),
             upload_window: Arc::default(),
             write_health: Arc::default(),
+            recent_writes: Arc::default(),
             can_use_reserve: false,
             received_size: Arc::default(),
         }))
@@ -173,6 +177,7 @@ impl Storage {
             owner: Some(owner),
             write_barrier: Arc::default(),
             write_health: Arc::default(),
+            recent_writes: Arc::default(),
             ..self.clone()
         })
     }

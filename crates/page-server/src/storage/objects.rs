@@ -7,6 +7,7 @@
 
 use std::fmt;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
@@ -22,6 +23,7 @@ use super::Storage;
 use super::directory::{SYNC_CHUNK_SIZE, list_file_names, write_large_file};
 use super::envelope::{Envelope, encode_envelope};
 use super::inventory::get_creation_marker_path;
+use super::recent_writes::describe_index_write;
 use super::restore_records::list_record_paths;
 use crate::StorageError;
 use crate::index::{Index, IndexVersion};
@@ -83,7 +85,7 @@ impl fmt::Display for ObjectId {
 }
 
 impl IndexVersion {
-    fn get_path(&self, database: DatabaseId) -> Path {
+    pub(super) fn get_path(&self, database: DatabaseId) -> Path {
         format!("{database}/indexes/{self}").into()
     }
 
@@ -189,12 +191,21 @@ impl Storage {
         index: &Index,
     ) -> Result<(), StorageError> {
         let bytes = encode_index(index);
+        self.check_recent_writes().await?;
         if index.version.sequence == 1 {
             self.ensure_creation_marker(database).await?;
         }
-        let path = index.version.get_path(database);
+        self.record_index_attempt(database, index.version);
+        let (path, started_at) = (index.version.get_path(database), Instant::now());
         self.start_write(database, path, bytes.into(), PutMode::Create)?
-            .await?
+            .await??;
+        let write = describe_index_write(database, index.version);
+        let result = self.confirm_write(write, Some(started_at)).await;
+        if result.is_err() && self.has_lost_write() {
+            // It may refer to lost layers, and would make an outdated store appear current.
+            self.delete_index(database, index.version).await?;
+        }
+        result
     }
 
     /// Returns whether the store has exactly `index`, which a write that reported a failure may have
@@ -206,7 +217,11 @@ impl Storage {
     ) -> Result<bool, StorageError> {
         let path = index.version.get_path(database);
         match self.read_object(&path).await {
-            Ok(bytes) if bytes == encode_index(index) => self.sync_name(&path).await.map(|()| true),
+            Ok(bytes) if bytes == encode_index(index) => {
+                self.sync_name(&path).await?;
+                let write = describe_index_write(database, index.version);
+                self.confirm_write(write, None).await.map(|()| true)
+            }
             Err(error) if !error.is_not_found() => Err(error),
             _ => Ok(false),
         }
@@ -235,6 +250,10 @@ impl Storage {
         contents: Bytes,
         mode: PutMode,
     ) -> Result<(), StorageError> {
+        // On S3 the check takes a round trip, so only indexes and tombstones wait for it.
+        if self.object_directory.is_some() {
+            self.check_recent_writes().await?;
+        }
         let size = contents.len();
         {
             let mut usage = self.usage.lock();

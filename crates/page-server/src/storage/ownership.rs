@@ -45,7 +45,7 @@ impl Storage {
         self.owner.as_ref() == Some(object)
     }
 
-    /// Returns once [`Self::check_owner`] has found another owner object, on any clone.
+    /// Returns once [`Self::check_owner`] has found another owner object or a write is lost, on any clone.
     pub async fn wait_for_owner_mismatch(&self) {
         self.owner_mismatch.notified().await;
     }

@@ -5,10 +5,12 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Instant;
 
 use bytes::{BufMut, Bytes};
 use object_store::PutMode;
 use tenure_protocol::DatabaseId;
+use tenure_protocol::messages::page_server::StoreWrite;
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
@@ -36,6 +38,7 @@ pub struct ObjectWriter {
     cached_pointers: Option<Vec<BlockPointer>>,
     part_count: u32,
     pending_writes: VecDeque<JoinHandle<Result<(), StorageError>>>,
+    started_at: Instant,
     is_finished: bool,
 }
 
@@ -60,6 +63,7 @@ impl Storage {
             cached_pointers: None,
             part_count: 0,
             pending_writes: VecDeque::new(),
+            started_at: Instant::now(),
             is_finished: false,
         }
     }
@@ -99,6 +103,17 @@ impl ObjectWriter {
         self.write_part()?;
         self.wait_for_writes(0)?;
         self.is_finished = true;
+        let ObjectId {
+            owner,
+            version,
+            nonce,
+        } = self.object;
+        let write = StoreWrite::Layer {
+            database: owner,
+            version: (version.generation, version.sequence),
+            nonce,
+        };
+        self.storage.record_write(write, Some(self.started_at));
         Ok(self.object)
     }
 

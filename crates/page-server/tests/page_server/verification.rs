@@ -1,11 +1,14 @@
 //! A page server writes only to a store that it has verified, and verifies a write that reports a failure.
 
+use object_store::ObjectStoreExt;
+use tenure_protocol::Lsn;
 use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::PageServerRequest;
 
+use crate::support::reference::Reference;
 use crate::support::server::TestServer;
 use crate::support::store::WriteFault;
-use crate::support::{Cluster, DATABASE, create_config};
+use crate::support::{Cluster, DATABASE, create_config, wait_until};
 
 async fn write_tombstone(server: &TestServer) -> Result<(), String> {
     let request = PageServerRequest::WriteTombstone {
@@ -53,4 +56,33 @@ async fn fence_of_a_restore_succeeds_although_the_response_to_its_write_is_lost(
     };
     server.call(request).await.unwrap();
     assert_eq!(server.store.get_counters().fault_count, 1);
+}
+
+#[tokio::test]
+async fn rollback_during_the_write_of_an_index_trims_nothing() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(50));
+    server.store.set_write_fault(WriteFault::Suspend("indexes"));
+    let roll_back_store = async {
+        server.store.wait_for_fault().await;
+        for path in cluster.list_objects("7/layers").await {
+            cluster.store.delete(&path).await.unwrap();
+        }
+        server.store.set_write_fault(WriteFault::None);
+        wait_until("the page server reports the rollback", async || {
+            server
+                .list_notices()
+                .concat()
+                .contains("replaced by a copy")
+        })
+        .await;
+    };
+    tokio::select! {
+        Ok(()) = server.flush_database(generation, Lsn(50)) => panic!("a lost layer was confirmed"),
+        () = roll_back_store => {}
+    }
+    assert_eq!(cluster.get_max_trim_lsn(), Lsn::ZERO);
+    assert_eq!(cluster.list_objects("7/indexes").await, []);
 }

@@ -9,7 +9,7 @@ use smol_str::SmolStr;
 
 use super::acceptor_control::{CatalogLog, DiskStatus};
 use super::handoff::PhaseDurations;
-use super::page_server::{Pins, StoreStatus};
+use super::page_server::{Pins, StoreStatus, StoreWrite};
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
 use crate::{
@@ -135,6 +135,9 @@ pub enum ControllerRequest {
     /// [`ControllerError::Unavailable`] until the object store has recorded that.
     #[serde(with = "VariantSince::<4>")]
     RecordAcceptorDisk((NodeId, Revision, DiskStatus)),
+    /// Reports a page server's last write to the object store, if it has made any.
+    #[serde(with = "VariantSince::<4>")]
+    ExchangeStoreWrites(Option<(NodeId, StoreWrite)>),
 }
 
 /// A reading of the monotonic clock of one controller process, while it leads in the Raft `term`.
@@ -271,6 +274,9 @@ pub enum ControllerResponse {
     /// In id order, the LSN through which each log was sealed or trimmed. Empty after the last page.
     #[serde(with = "VariantSince::<4>")]
     ReleasedLsns(Vec<(DatabaseId, Lsn)>),
+    /// The last write that each page server has reported to this controller.
+    #[serde(with = "VariantSince::<4>")]
+    StoreWrites(Vec<(NodeId, StoreWrite)>),
 }
 
 /// What tells the catalog's object store from a copy of it.

@@ -376,3 +376,18 @@ pub enum PageServerError {
     #[error("storage failed: {0}")]
     Storage(String),
 }
+
+/// An object that a page server has written. It stays until a newer index or a tombstone exists.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum StoreWrite {
+    Layer {
+        database: DatabaseId,
+        version: (Revision, u64),
+        nonce: u64,
+    },
+    Index {
+        database: DatabaseId,
+        version: (Revision, u64),
+    },
+    Tombstone(DatabaseId),
+}

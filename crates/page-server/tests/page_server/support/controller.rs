@@ -85,6 +85,9 @@ fn answer_request(
             evidence: state.evidence.clone(),
         }),
         ControllerRequest::ListReleasedLsns(_) => Ok(ControllerResponse::ReleasedLsns(Vec::new())),
+        ControllerRequest::ExchangeStoreWrites(_) => {
+            Ok(ControllerResponse::StoreWrites(Vec::new()))
+        }
         request => panic!("a page server sent {request:?}"),
     }
 }
