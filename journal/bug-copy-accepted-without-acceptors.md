@@ -10,6 +10,6 @@
 
 **Rejected.** Joining, and checking again later: other databases would write to the copy meanwhile.
 
-**Cost.** While all acceptors of one awake database are down, no page server joins. An empty acceptor with one of their ids ends the wait.
+**Cost.** While all acceptors of one awake database were down, no page server joined, which [a later fix](bug-one-log-keeps-page-servers-out.md) ended.
 
 **Test.** `page_server_waits_for_expired_acceptors_to_check_its_store` in `tests/recovery`.

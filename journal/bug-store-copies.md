@@ -21,6 +21,7 @@ every trim. The first version wrote the marker at every retry of the first index
 
 **Cost and limits:** One HEAD and one PUT in a database's life. A join takes a LIST, a GET and a call to each acceptor for every awake
 database. A page server does not join while one that is up does
-not answer it, or while no acceptor of an awake database answers. [A rollback of the volume](bug-store-rollback.md) was fixed later.
+not answer it, or while a database is awake and no acceptor answers. [A rollback of the volume](bug-store-rollback.md) and
+[a current copy beside a paused page server](bug-copy-beside-silent-page-server.md) were fixed later.
 
 **Tests:** `tests/recovery/store_copies.rs` and `crates/page-server/tests/page_server/verification.rs`.

@@ -255,9 +255,8 @@ async fn new_leader_refuses_a_copy_that_lacks_one_trim() {
     assert_copy_without_one_trim_is_refused(true).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "the outdated copy was accepted")]
-async fn known_issue_copy_beside_a_paused_page_server_is_refused() {
+/// Returns the cluster, and the copy that page-server-1 refuses.
+async fn start_copy_beside_a_paused_page_server() -> (TestCluster, PathBuf) {
     let cluster = start_cluster(&[]).await;
     let copy_path = copy_store(&cluster, "copy");
     cluster.kill_node("page-server-1").await;
@@ -269,6 +268,54 @@ async fn known_issue_copy_beside_a_paused_page_server_is_refused() {
         set_flag(argv, "--object-store", copy_path.to_str().unwrap())
     });
     assert_copy_is_refused(&cluster, "uses another copy").await;
+    (cluster, copy_path)
+}
+
+#[tokio::test]
+async fn copy_beside_a_paused_page_server_is_refused() {
+    let (cluster, _) = start_copy_beside_a_paused_page_server().await;
+    restart_on_store(&cluster, "page-server-1", &get_store_path(&cluster)).await;
+    cluster.wait_for_node_state("page-server-1", "up").await;
+}
+
+#[tokio::test]
+async fn copy_beside_a_paused_page_server_is_accepted_with_the_record_that_its_notice_names() {
+    let (cluster, copy_path) = start_copy_beside_a_paused_page_server().await;
+    let record_path = wait_for_value("the notice names a record", async || {
+        let nodes = cluster.get("/v1/nodes").await.body.to_string();
+        nodes
+            .split('`')
+            .find(|it| it.starts_with("locations/"))
+            .map(|it| copy_path.join(it))
+    });
+    fs::write(record_path.await, "").unwrap();
+    cluster.wait_for_node_state("page-server-1", "up").await;
+}
+
+#[tokio::test]
+async fn only_a_copy_is_refused_while_all_acceptors_of_one_database_are_down() {
+    let cluster = start_cluster(&["--page-servers", "1", "--acceptors", "6"]).await;
+    let unreachable = Ledger::create(&cluster, "unreachable").await;
+    let _session = unreachable.connect(&cluster).await;
+    let copy_path = copy_store(&cluster, "copy");
+    let acceptors = cluster.get_database("unreachable").await["acceptors"].clone();
+    let acceptors: Vec<String> = serde_json::from_value(acceptors).unwrap();
+    for id in acceptors
+        .iter()
+        .map(String::as_str)
+        .chain(["page-server-1"])
+    {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    cluster.start_node_with("page-server-1", |argv| {
+        set_flag(argv, "--object-store", copy_path.to_str().unwrap())
+    });
+    assert_copy_is_refused(&cluster, "every acceptor of database").await;
+    restart_on_store(&cluster, "page-server-1", &get_store_path(&cluster)).await;
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    let mut ledger = create_stopped_ledger(&cluster, "ledger").await;
+    ledger.assert_complete(&cluster).await;
 }
 
 /// Only the acceptors know how far an awake database was trimmed.

@@ -11,6 +11,8 @@ const BUNDLES_PER_LAYER: u32 = 20;
 pub struct Config {
     /// The root of the object store, if it is a directory.
     pub object_directory: Option<PathBuf>,
+    /// The absolute path or the URL of the object store.
+    pub object_location: String,
     /// A database is uploaded once its records in memory reach this size in bytes.
     pub upload_size: usize,
     /// Every record is uploaded within this time, in a layer or in a bundle.
@@ -48,6 +50,7 @@ impl Default for Config {
     fn default() -> Self {
         Self {
             object_directory: None,
+            object_location: String::new(),
             // Its layer fits one part of an object.
             upload_size: 14 << 20,
             upload_interval: Duration::from_mins(1),

@@ -30,8 +30,8 @@ pub(crate) enum OwnershipError {
     #[error(transparent)]
     Refused(#[from] ControllerError),
     #[error(
-        "waiting for the controllers and acceptors to check the object store. Each awake database \
-         needs one of its acceptors, on an empty directory if their disks are lost"
+        "waiting for the controllers and acceptors to check the object store. An awake database \
+         needs a running acceptor, on an empty directory if their disks are lost"
     )]
     Undecided,
     #[error(
@@ -61,6 +61,16 @@ pub(crate) enum OwnershipError {
          store. Repair the link between the two"
     )]
     SilentPeer(NodeId),
+    #[error(
+        "the object store has been copied or moved, and {silent_node} is silent, so this page server \
+         cannot rule out that the cluster uses another copy. Correct --object-store, or bring that \
+         node back. Only if this store is current and no page server runs on another, create its \
+         empty object `{record_path}`"
+    )]
+    UnconfirmedCopy {
+        silent_node: String,
+        record_path: String,
+    },
     #[error(
         "the object store ignores If-None-Match, so page servers could overwrite each other's \
          objects. Use an S3 server that supports it"

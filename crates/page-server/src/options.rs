@@ -53,9 +53,14 @@ pub struct Options {
 
 impl Options {
     fn build_config(&self) -> Config {
+        let object_directory =
+            (!self.object_store.contains("://")).then(|| PathBuf::from(&self.object_store));
         Config {
-            object_directory: (!self.object_store.contains("://"))
-                .then(|| PathBuf::from(&self.object_store)),
+            object_location: match object_directory.as_ref().map(|path| path.canonicalize()) {
+                Some(Ok(path)) => path.display().to_string(),
+                _ => self.object_store.trim_end_matches('/').to_owned(),
+            },
+            object_directory,
             upload_size: (self.upload_size_mib as usize) << 20,
             upload_interval: Duration::from_millis(self.upload_interval_ms),
             idle_timeout: Duration::from_millis(self.idle_timeout_ms),

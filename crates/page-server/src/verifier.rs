@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::OwnershipError;
-use crate::storage::Storage;
+use crate::storage::{LocationStatus, Storage};
 use crate::store_copies::{
     PeerFilter, check_recent_changes, check_store_is_shared, check_uploads, wait_for_any_peer,
 };
@@ -123,6 +123,40 @@ impl Verifier {
         }
     }
 
+    /// A copy is accepted only if every node that could show it to be the wrong one has answered.
+    async fn check_location(
+        &self,
+        evidence: &StoreEvidence,
+        silent_peers: &[Peer],
+    ) -> Result<(), OwnershipError> {
+        let status = self.storage.read_location_status().await?;
+        let LocationStatus::Unrecorded {
+            record_path,
+            is_copy,
+        } = status
+        else {
+            return Ok(());
+        };
+        if is_copy && let Some(peer) = silent_peers.first() {
+            let silent_node = peer.id.to_string();
+            return Err(OwnershipError::UnconfirmedCopy {
+                silent_node,
+                record_path,
+            });
+        } else if is_copy && let Some(id) = evidence.unreachable_log {
+            let silent_node = format!("every acceptor of database {id}");
+            return Err(OwnershipError::UnconfirmedCopy {
+                silent_node,
+                record_path,
+            });
+        }
+        // A full store takes no record, and needs a page server to free its space.
+        if let Err(error) = self.storage.write_location_record(&record_path).await {
+            tracing::warn!(%error, "cannot record the object store's location");
+        }
+        Ok(())
+    }
+
     async fn run_checks(&self) -> Result<(), OwnershipError> {
         let status = StoreStatus::Owned(self.owner);
         let (_, evidence) = request_acceptance(&self.controller, status).await?;
@@ -140,6 +174,7 @@ impl Verifier {
         if let Some(peer) = silent_peers.iter().find(is_up) {
             return Err(OwnershipError::SilentPeer(peer.id.clone()));
         }
+        self.check_location(&evidence, &silent_peers).await?;
         self.storage.check_owner().await?;
         *self.silent_peers.lock() = silent_peers;
         self.is_verified.store(true, Ordering::SeqCst);

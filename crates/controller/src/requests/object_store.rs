@@ -48,6 +48,9 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
             recent_uploads,
             page_servers: iter_nodes().map(NodeEntry::get_peer).collect(),
             up_page_servers: up_nodes.map(|node| node.get_id().clone()).collect(),
+            unreachable_log: (catalog.iter_entries())
+                .find(|it| is_log_unreachable(catalog, it))
+                .map(|it| it.id),
             recent_deletions: list_recent_ids(catalog, |database| {
                 (database.history.deleted_at_us).filter(|_| !database.needs_tombstone())
             }),
@@ -57,6 +60,15 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
         catalog: id,
         evidence,
     })
+}
+
+/// Returns whether only other acceptors than those of the awake `database` are up. While none is, no
+/// database needs a page server, so the check of its store waits.
+fn is_log_unreachable(catalog: &Catalog, database: &Database) -> bool {
+    let nodes = catalog.get_nodes();
+    database.get_assignment().is_some()
+        && !database.acceptors.iter().any(|id| nodes[id].is_up())
+        && nodes.iter_role(Role::Acceptor).any(NodeEntry::is_up)
 }
 
 /// Returns the databases for which `get_time` returns the greatest values.
@@ -120,10 +132,12 @@ async fn fetch_released_lsns(
     let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
     let mut uploads = Vec::new();
     for (id, result) in ids.into_iter().zip(join_all(fetches).await) {
-        // Only a database that was deleted meanwhile needs no answer. Expired acceptors may return.
-        let lsn = result.or_else(|error| match read_database(leader, id, |_, _| Some(())) {
-            Some(()) => Err(error),
-            None => Ok(Lsn::ZERO),
+        let lsn = result.or_else(|error| {
+            leader.read_catalog(|catalog| match catalog.get_database(id) {
+                Some(it) if is_log_unreachable(catalog, it) => Ok(it.get_last_sealed_lsn()),
+                Some(_) => Err(error),
+                None => Ok(Lsn::ZERO),
+            })
         })?;
         uploads.push((id, lsn));
     }

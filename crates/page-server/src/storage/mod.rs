@@ -12,6 +12,7 @@ mod durability;
 mod envelope;
 mod inventory;
 mod location;
+mod location_records;
 mod objects;
 mod owner_swap;
 mod ownership;
@@ -43,6 +44,7 @@ use crate::{Config, Error, StorageError};
 pub use bundles::{BundleEntry, BundleId, LogRange};
 use disk_cache::DiskCache;
 pub use location::{is_object_store_used, open_object_store};
+pub use location_records::LocationStatus;
 pub use objects::ObjectId;
 use objects::PartId;
 pub use ownership::{OwnerObject, RESTORE_POLL_INTERVAL};
@@ -120,6 +122,7 @@ impl quick_cache::Weighter<BlockKey, Bytes> for BlockWeighter {
 pub struct Storage {
     object_store: Arc<dyn ObjectStore>,
     object_directory: Option<PathBuf>,
+    location: Arc<str>,
     /// The owner that the store must have, or `None` for any.
     owner: Option<OwnerObject>,
     owner_mismatch: Arc<Notify>,
@@ -161,6 +164,7 @@ impl Storage {
             usage: Arc::default(),
             write_barrier: Arc::default(),
             object_directory: config.object_directory.clone(),
+            location: config.object_location.as_str().into(),
             memory_cache: Arc::new(memory_cache),
             disk_cache: Arc::new(disk_cache),
             upload_window: Arc::default(),

@@ -291,6 +291,9 @@ pub struct StoreEvidence {
     /// The databases whose tombstones were written last.
     #[serde(with = "FieldSince::<4>")]
     pub recent_deletions: Vec<DatabaseId>,
+    /// An awake database whose trims are unknown, because all of its acceptors are down.
+    #[serde(with = "FieldSince::<4>")]
+    pub unreachable_log: Option<DatabaseId>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
