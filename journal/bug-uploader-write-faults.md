@@ -13,11 +13,12 @@ turn.
 That first fix missed an S3 server or proxy that refuses by size. So a failed write to S3 is also followed by a probe of its size, of
 which only a failure counts. A directory gets none, since in a full one it would take the space that a collection needs.
 
-**Open.** A store that accepts the probes and refuses the uploads, as by their path, still only causes a notice. From one page server,
-that looks like a fault of one database's objects, which would follow the uploads to the other.
+The second fix missed a policy by path. So that probe now has the failed write's path and the suffix `.tmp`, also in a directory that
+denies permission. If the store refuses one database's path to both page servers, both count as cut off from it until the repair, and
+the other databases' uploads stay where they are by then. Moving only that database was rejected: each move back would orphan a layer.
 
-**Cost.** Up to one probe a second while writes fail or are slow, with at most 2 MiB/s. It needs cluster version 4.
+**Cost.** Up to one probe a second while writes fail or are slow, with at most 2 MiB/s. It needs cluster version 4. A crash can leave a probe behind.
 
 **Tests.** `page_server_whose_writes_fail_stops_being_the_uploader`, `page_server_whose_writes_hang_stops_being_the_uploader`,
 `page_server_that_can_write_only_empty_objects_stops_being_the_uploader` and
-`known_issue_page_server_that_can_write_only_probes_stops_being_the_uploader` in `tests/storage`.
+`page_server_that_can_write_only_probes_stops_being_the_uploader` in `tests/storage`.

@@ -123,12 +123,16 @@ async fn page_server_that_can_write_only_empty_objects_stops_being_the_uploader(
 }
 
 #[tokio::test]
-#[should_panic(expected = "is still the uploader")]
-async fn known_issue_page_server_that_can_write_only_probes_stops_being_the_uploader() {
+async fn page_server_that_can_write_only_probes_stops_being_the_uploader() {
     // A stall of the S3 server can also move the uploads, so one success proves nothing.
     for _ in 0..3 {
         check_uploader_change(|request| (!request.contains("/probe-")).then_some(FORBIDDEN)).await;
     }
+}
+
+#[tokio::test]
+async fn page_server_that_cannot_write_indexes_stops_being_the_uploader() {
+    check_uploader_change(|request| request.contains("/indexes/").then_some(FORBIDDEN)).await;
 }
 
 async fn check_uploader_change(refusal: Refusal) {

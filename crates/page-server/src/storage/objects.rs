@@ -266,13 +266,7 @@ impl Storage {
             self.run_with_reserve(size, put).await?;
             self.sync_name(path).await
         };
-        // In a full directory, a probe would take the space that a collection needs.
-        let probe_size = if self.object_directory.is_some() {
-            0
-        } else {
-            size
-        };
-        let write = self.write_health.observe_write(probe_size, write);
+        let write = self.observe_write(path, size, write);
         self.upload_window.run_write(size, write).await?;
         self.check_root().await
     }
