@@ -1,13 +1,18 @@
-# A database with a damaged index cannot finish a stop
+# A database with a damaged index could not finish a stop
 
-**Found by** a model, as a remainder of [the stop with a damaged layer](bug-stop-needs-startup-image.md). It is open.
+**Found by** a model, as a remainder of [the stop with a damaged layer](bug-stop-needs-startup-image.md).
 
-**Symptom.** After a failover with a damaged index and layer, a stop and a suspension each get 503 after 20 s. Once the objects are
-put back, the stop finishes by itself, with every row.
+**Symptom.** After a failover with a damaged index and layer, a stop and a suspension each got 503 after 20 s.
 
 **Cause.** A stop ends by uploading the log, and an upload extends the current index.
 
-**Why it is open.** A seal states that the store has the whole log, and wakes and acceptor changes rely on that. Sealing without the
-upload could thus lose commits. A fix needs a new catalog state, stopped but unsealed, which was not attempted.
+**Fix.** The page server reports the damage, and the catalog defers the seal. The database then is `stopped`, accrues no awake time, and
+stays so through a failover. Once the index is put back, the log is uploaded and sealed. An outage of the store still gives 503.
 
-**Test.** `known_issue_database_with_a_damaged_index_can_be_stopped` in `tests/storage`, which also checks the rows after the repair.
+**Rejected.** A seal without the upload could lose commits, since wakes and acceptor changes rely on it. Removing the writer would leave
+restarted acceptors nothing to recover from.
+
+**Cost.** A catalog field, a command and a response in cluster version 4. The stopped writer keeps its node until the repair or the
+deletion, so a drain of that node waits for it.
+
+**Test.** `a_database_with_a_damaged_index_can_be_stopped` in `tests/storage`, which also checks the rows after the repair.

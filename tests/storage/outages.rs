@@ -327,14 +327,8 @@ async fn a_database_whose_writer_cannot_start_can_be_stopped() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the stop and the suspension timed out")]
-async fn known_issue_database_with_a_damaged_index_can_be_stopped() {
+async fn a_database_with_a_damaged_index_can_be_stopped() {
     let statuses = stop_damaged_database(&["layers", "indexes"]).await;
-    assert_ne!(
-        statuses,
-        [503, 503],
-        "the stop and the suspension timed out"
-    );
     assert_eq!(statuses, [200, 200]);
 }
 
@@ -380,6 +374,12 @@ async fn stop_damaged_database(directory_names: &[&str]) -> [u16; 2] {
     drop(client);
     let stop_status = send_request("stop").await.status;
     assert_eq!(is_stopped().await, stop_status == 200);
+    if let Some(node) = cluster.get_database("shop").await["node"].as_str() {
+        cluster.kill_node(node).await;
+        let has_failed_over = async || cluster.get_database("shop").await["node"] != node;
+        wait_until("the stopped writer has failed over", has_failed_over).await;
+        assert!(is_stopped().await);
+    }
     let suspension_status = send_request("suspend").await.status;
 
     for (path, contents) in objects {
@@ -387,6 +387,8 @@ async fn stop_damaged_database(directory_names: &[&str]) -> [u16; 2] {
     }
     send_request("resume").await.expect_status(200);
     wait_until("the database has stopped", is_stopped).await;
+    let is_sealed = async || cluster.get_database("shop").await["node"].is_null();
+    wait_until("the log is sealed", is_sealed).await;
     assert_eq!(count_stored_items(&cluster, &shop).await, row_count.get());
     [stop_status, suspension_status]
 }

@@ -8,7 +8,7 @@ use tenure_protocol::messages::page_server::{
     LogSource, PageServerError, PageServerRequest, PageServerResponse, ReadClass,
 };
 use tenure_protocol::page::StartupImage;
-use tenure_protocol::{DatabaseId, Lsn};
+use tenure_protocol::{ClusterVersion, DatabaseId, Lsn};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -174,7 +174,15 @@ impl Handler {
                 is_log_end,
             } => {
                 let database = self.open_for_upload(&source)?;
-                (database.flush(generation, lsn, context.config.wait_timeout)).await?;
+                let result = (database.flush(generation, lsn, context.config.wait_timeout)).await;
+                if result.is_err()
+                    && is_log_end
+                    && database.has_damaged_index()
+                    && context.node.get_secret().get_cluster_version() >= ClusterVersion(4)
+                {
+                    return Ok(PageServerResponse::DamagedIndex(()));
+                }
+                result?;
                 if is_log_end {
                     check_log_end(lsn, database.poll_progress().ingested_lsn)?;
                 }

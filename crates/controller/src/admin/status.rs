@@ -65,7 +65,7 @@ pub(super) struct DatabaseView {
 }
 
 pub(super) fn get_state(catalog: &Catalog, database: &Database) -> DatabaseState {
-    match database.get_assignment() {
+    match (database.get_assignment()).filter(|_| !database.is_seal_deferred()) {
         None if database.is_suspended => DatabaseState::Suspended,
         None => DatabaseState::Stopped,
         Some(assignment) if assignment.stop.is_some() || database.is_suspended => {

@@ -28,7 +28,12 @@ pub(super) async fn stop_database(
     NamedDatabase(id): NamedDatabase,
 ) -> ApiResult<Json<DatabaseView>> {
     controller.admit_call()?;
-    stop_writer(&controller, id, Instant::now() + STOP_TIMEOUT).await?;
+    let deadline = Instant::now() + STOP_TIMEOUT;
+    let is_deferred = |_: &Catalog, database: &Database| database.is_seal_deferred().then_some(());
+    tokio::select! {
+        result = stop_writer(&controller, id, deadline) => result?,
+        Ok(()) = controller.wait_until(id, deadline, "the writer to stop", is_deferred) => {}
+    }
     describe_database(&controller, id).await.map(Json)
 }
 

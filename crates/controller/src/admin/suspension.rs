@@ -23,7 +23,8 @@ pub(super) async fn suspend_database(
     let description = "the suspended database to stop. It refuses logins, and stops once every \
                        gateway has answered or been revoked and its log is uploaded";
     let is_settled = |_: &Catalog, database: &Database| {
-        (database.get_seal().is_some() || !database.is_suspended).then_some(())
+        (database.get_seal().is_some() || database.is_seal_deferred() || !database.is_suspended)
+            .then_some(())
     };
     let deadline = Instant::now() + STOP_TIMEOUT;
     controller

@@ -157,6 +157,10 @@ pub enum DatabaseCommand {
     SetSuspended(bool),
     /// The size of a new branch or import. Ignored once a writer has reported one.
     SetInitialPageCount(u32),
+    /// The writer has stopped, but the index is damaged, so the log cannot be uploaded.
+    DeferSeal {
+        stop: Revision,
+    },
 }
 
 pub type Outcome = Result<Effect, CatalogError>;

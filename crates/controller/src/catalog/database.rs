@@ -102,6 +102,9 @@ pub struct Candidate {
 pub struct Stop {
     pub id: Revision,
     pub is_wake_requested: bool,
+    /// The writer has stopped, and the seal waits for the repair of a damaged index. Until then the
+    /// database keeps a stopped writer, from which acceptors recover.
+    pub is_seal_deferred: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -259,6 +262,11 @@ impl Database {
             Lifecycle::Awake(assignment) => Some(assignment),
             Lifecycle::Stopped { .. } | Lifecycle::Deleted => None,
         }
+    }
+
+    pub fn is_seal_deferred(&self) -> bool {
+        let stop = self.get_assignment().and_then(|assignment| assignment.stop);
+        stop.is_some_and(|stop| stop.is_seal_deferred && !stop.is_wake_requested)
     }
 
     pub fn get_seal(&self) -> Option<Seal> {

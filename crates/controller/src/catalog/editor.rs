@@ -53,6 +53,7 @@ impl Editor<'_> {
                 newest_term,
                 lsn,
             } => self.seal_log(stop, newest_term, lsn)?,
+            DatabaseCommand::DeferSeal { stop } => self.defer_seal(stop)?,
             DatabaseCommand::WakeUnsealed { stop } => self.wake_unsealed(stop)?,
             DatabaseCommand::RequestHandoff(request) => self.request_handoff(request)?,
             DatabaseCommand::AdvanceHandoff => self.advance_handoff()?,

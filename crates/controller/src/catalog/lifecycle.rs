@@ -152,7 +152,10 @@ impl Editor<'_> {
             (_, None, Some(predecessor)) => predecessor,
             _ => writer,
         };
+        let id = self.revision;
+        let stop = old.stop.filter(|_| self.database.is_seal_deferred());
         let assignment = self.assign_writer()?;
+        assignment.stop = stop.map(|stop| Stop { id, ..stop });
         assignment.lost_writer = Some(lost_writer);
         if old.serving_term.is_none() {
             assignment.failed_start_count = old.failed_start_count.saturating_add(1);
@@ -175,6 +178,7 @@ impl Editor<'_> {
         assignment.stop.get_or_insert(Stop {
             id,
             is_wake_requested: false,
+            is_seal_deferred: false,
         });
         Ok(())
     }
@@ -202,6 +206,15 @@ impl Editor<'_> {
                 self.database = sealed;
             }
         }
+        Ok(())
+    }
+
+    pub(super) fn defer_seal(&mut self, stop: Revision) -> EditResult {
+        let stop = self.take_stop(stop)?;
+        self.get_assignment_mut()?
+            .stop
+            .insert(stop)
+            .is_seal_deferred = true;
         Ok(())
     }
 

@@ -55,7 +55,9 @@ impl Database {
     pub(super) fn compute_usage(&self, now: Duration) -> Usage {
         let mut usage = self.usage;
         let interval = now.saturating_sub(usage.updated_at);
-        if (self.get_assignment()).is_some_and(|assignment| assignment.serving_term.is_some()) {
+        if (self.get_assignment()).is_some_and(|assignment| assignment.serving_term.is_some())
+            && !self.is_seal_deferred()
+        {
             usage.awake_time += interval;
         }
         let page_count = usage.reported.data_size.map_or(0, |size| size.page_count);

@@ -343,6 +343,9 @@ impl CommandGenerator {
             7 => DatabaseCommand::MarkLost(writer?),
             8..11 => DatabaseCommand::FailOver(writer?),
             11 => DatabaseCommand::BeginStop(writer?),
+            12 if self.version >= ClusterVersion(4) && self.draw_bool() => {
+                DatabaseCommand::DeferSeal { stop: stop? }
+            }
             12 => DatabaseCommand::AbandonStop { stop: stop? },
             13..16 => DatabaseCommand::Seal {
                 stop: stop?,

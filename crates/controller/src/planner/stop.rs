@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tenure_protocol::messages::compute_control::{ComputeResponse, WriterCommand};
 use tenure_protocol::messages::gateway_control::{GatewayRequest, GatewayResponse};
-use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse};
 use tenure_protocol::{Lsn, Revision, Role};
 
 use super::pass::{Pass, Timer};
@@ -63,7 +63,7 @@ impl Pass<'_> {
     }
 
     fn flush_and_seal(&mut self, stop: Stop, lsn: Lsn) {
-        if self.flush_log(lsn) {
+        if self.flush_log(stop, lsn) {
             self.propose_command(DatabaseCommand::Seal {
                 stop: stop.id,
                 newest_term: self.database.newest_term,
@@ -77,7 +77,7 @@ impl Pass<'_> {
     }
 
     /// Returns whether everything through `lsn` is in the object store.
-    fn flush_log(&mut self, lsn: Lsn) -> bool {
+    fn flush_log(&mut self, stop: Stop, lsn: Lsn) -> bool {
         let Some(uploader) = &self.database.uploader else {
             return false;
         };
@@ -88,7 +88,14 @@ impl Pass<'_> {
             is_log_end: true,
         };
         let peer = self.nodes[&uploader.node].get_peer();
-        self.call_node(Revision::ZERO, Call::PageServer(peer, request))
-            .is_some()
+        let entry =
+            (self.planner.calls).declare_call(Revision::ZERO, Call::PageServer(peer, request));
+        let Some(Reply::PageServer(PageServerResponse::DamagedIndex(()))) = entry.get_reply()
+        else {
+            return entry.get_reply().is_some();
+        };
+        entry.schedule_retry(self.now);
+        self.propose_command(DatabaseCommand::DeferSeal { stop: stop.id });
+        false
     }
 }

@@ -191,6 +191,11 @@ impl Maintenance {
             metrics::counter!("tenure_page_server_maintenance_failures_total").increment(1);
         }
         failures.record_failure(self.database.describe_error(error));
-        self.database.state.lock().failure = Some(error.to_string());
+        let mut state = self.database.state.lock();
+        state.failure = Some(error.to_string());
+        state.is_index_damaged = matches!(
+            error,
+            StorageError::Corrupt(_) | StorageError::MissingIndex(_)
+        );
     }
 }

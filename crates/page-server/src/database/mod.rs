@@ -95,6 +95,11 @@ impl Database {
         self.state.lock().get_index_version()
     }
 
+    pub fn has_damaged_index(&self) -> bool {
+        let state = self.state.lock();
+        state.failure.is_some() && state.is_index_damaged
+    }
+
     /// A poll counts as demand for records, because a writer polls while it is ahead.
     pub fn poll_progress(&self) -> Progress {
         let mut state = self.state.lock();

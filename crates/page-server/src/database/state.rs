@@ -106,6 +106,8 @@ pub struct State {
     is_ingest_paused: bool,
     /// Why ingest or maintenance last failed, until either succeeds.
     pub failure: Option<String>,
+    /// Whether maintenance last failed for a corrupt or missing index.
+    pub is_index_damaged: bool,
     pub request_count: usize,
     /// The time of the last request or record. `Detach` clears it.
     pub used_at: Option<Instant>,
@@ -133,6 +135,7 @@ impl State {
             boundary_start_lsn: None,
             is_ingest_paused: false,
             failure: None,
+            is_index_damaged: false,
             request_count: 0,
             used_at: Some(now),
             is_busy: false,

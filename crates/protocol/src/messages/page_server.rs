@@ -354,6 +354,9 @@ pub enum PageServerResponse {
     TermRecord(TermHistory),
     #[serde(with = "VariantSince::<4>")]
     RehearsalEpochs(Vec<Epoch>),
+    /// A `Flush` with `is_log_end` has uploaded nothing, because the index is corrupt or missing.
+    #[serde(with = "VariantSince::<4>")]
+    DamagedIndex(()),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

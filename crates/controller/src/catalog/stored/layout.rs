@@ -62,6 +62,7 @@ store_enums! {
         19 => MarkDeleted(writer),
         20 since 3 => SetSuspended(is_suspended),
         21 => SetInitialPageCount(page_count),
+        30 since 4 => DeferSeal { stop },
     }
     WriterRequest {
         0 => RenewTerm { held_term, is_final_lsn_outstanding },
@@ -165,7 +166,7 @@ store_structs! {
     Membership { members, new_members }
     ConsumedSeal { seal, consumed_at }
     Seal { term, lsn }
-    Stop { id, is_wake_requested }
+    Stop { id, is_wake_requested, is_seal_deferred since 4 }
 
     Candidate { instance, grant, is_contested }
     HandoffRequest { requester, size, node, policy }

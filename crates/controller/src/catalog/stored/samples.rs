@@ -85,6 +85,7 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("fail_over", edit(Edit::FailOver(WriterId(11)))),
         ("begin_stop", edit(Edit::BeginStop(WriterId(12)))),
         ("abandon_stop", edit(Edit::AbandonStop { stop })),
+        ("defer_seal", edit(Edit::DeferSeal { stop })),
         ("seal", edit(Edit::Seal { stop, newest_term: term, lsn: Lsn(13) })),
         ("wake_unsealed", edit(Edit::WakeUnsealed { stop })),
 
@@ -463,6 +464,7 @@ fn build_assignment() -> Assignment {
         stop: Some(Stop {
             id: Revision(71),
             is_wake_requested: true,
+            is_seal_deferred: false,
         }),
     }
 }
