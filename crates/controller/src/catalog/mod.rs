@@ -37,6 +37,7 @@ use tenure_protocol::{
 };
 
 pub use acceptor_records::AcceptorRecords;
+pub use clock_steps::{ProposalTime, Uptime};
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
     SettingsPatch,
@@ -69,6 +70,8 @@ pub struct Catalog {
     usage_clock: Option<UsageClock>,
     /// The usage clock just before each forward step of the Unix time, oldest first.
     clock_steps: Vec<UsageClock>,
+    /// The reading that `usage_clock` last advanced to.
+    leader_uptime: Option<Uptime>,
     nodes: Nodes,
     databases: BTreeMap<DatabaseId, Database>,
     /// Omits deleted databases, whose entries remain until their data is removed.
@@ -158,9 +161,9 @@ impl Catalog {
 
     /// Sets the Unix time at which the next command was proposed. It labels handoffs for the
     /// operator, starts the grace period of a deletion, and advances the usage clock.
-    pub fn set_time(&mut self, time_us: u64) {
+    pub fn set_time(&mut self, time_us: u64, uptime: Option<Uptime>) {
         self.time_us = time_us;
-        self.advance_usage_clock(time_us);
+        self.advance_usage_clock(time_us, uptime);
     }
 
     /// Returns whether `command` would change the entry of `id` if it were applied now.

@@ -13,7 +13,7 @@ use super::{Catalog, Database};
 
 /// The leader proposes a command every few seconds. A larger step between the Unix times of two is
 /// an outage or a change of the system clock, and does not count.
-const MAX_CLOCK_STEP_US: u64 = 30_000_000;
+pub(super) const MAX_CLOCK_STEP_US: u64 = 30_000_000;
 
 /// The time for which the cluster has had a leader. It never goes backwards.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

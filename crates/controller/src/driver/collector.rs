@@ -20,7 +20,7 @@ use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use super::Controller;
-use crate::catalog::{Catalog, Command, Database, DatabaseCommand, HistoryCommand};
+use crate::catalog::{Catalog, Command, Database, DatabaseCommand, HistoryCommand, Uptime};
 use crate::planner::{Call, Reply};
 use crate::requests::{fetch_oldest_snapshot, fetch_released_lsn};
 
@@ -199,7 +199,13 @@ impl Controller {
         self.confirm_leadership().await.ok()?;
         let pinned_lsn = fetch_oldest_snapshot(self, id).await?;
         let read_entry = |catalog: &Catalog, database: &Database| {
-            let call = build_collection_call(catalog, database, pinned_lsn, released_lsn)?;
+            let call = build_collection_call(
+                catalog,
+                database,
+                pinned_lsn,
+                released_lsn,
+                self.get_uptime(),
+            )?;
             Some((
                 call,
                 database.history.clone(),
@@ -225,6 +231,7 @@ fn build_collection_call(
     database: &Database,
     pinned_lsn: Lsn,
     released_lsn: Lsn,
+    uptime: Uptime,
 ) -> Option<Call> {
     let uploader = database.uploader.as_ref()?;
     let node = &catalog.get_nodes()[&uploader.node];
@@ -240,7 +247,11 @@ fn build_collection_call(
         }),
         is_stopped: database.get_seal().is_some(),
         released_lsn,
-        leader_time_us: Some(catalog.get_retention_time_us(retention, get_unix_time_us())),
+        leader_time_us: Some(catalog.get_retention_time_us(
+            retention,
+            get_unix_time_us(),
+            Some(uptime),
+        )),
     };
     node.is_up()
         .then(|| Call::PageServer(node.get_peer(), request))

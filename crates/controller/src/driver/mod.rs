@@ -32,14 +32,15 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{DatabaseId, NodeId, Revision};
+use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Revision};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
 
 use crate::Options;
 use crate::catalog::{
-    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Nodes, RestoreStep,
+    Catalog, CatalogError, Command, Database, DatabaseCommand, Effect, Nodes, ProposalTime,
+    RestoreStep, Uptime,
 };
 use crate::planner::FailureDetector;
 use crate::raft::{Replica, ReplicaError};
@@ -205,6 +206,13 @@ impl Controller {
         Ok(self.replica.confirm_leadership().await?)
     }
 
+    fn get_uptime(&self) -> Uptime {
+        Uptime {
+            process_nonce: self.process_nonce,
+            elapsed: self.started_at.elapsed(),
+        }
+    }
+
     pub fn has_quorum(&self) -> bool {
         let confirmation_time = self.replica.get_quorum_confirmation_time();
         confirmation_time.is_some_and(|time| time.elapsed() < QUORUM_TIMEOUT)
@@ -227,7 +235,11 @@ impl Controller {
         let task = tokio::spawn(async move {
             let proposal = Proposal {
                 command: command.clone(),
-                time_us: get_unix_time_us(),
+                time: ProposalTime {
+                    time_us: get_unix_time_us(),
+                    // This replica must apply what the others decode.
+                    uptime: (version >= ClusterVersion(4)).then(|| controller.get_uptime()),
+                },
                 version,
             };
             let result = controller.replica.propose(proposal).await;

@@ -6,13 +6,12 @@ use tenure_node::get_build;
 use tenure_protocol::{ClusterVersion, Epoch, Revision};
 
 use crate::catalog::stored::{self, Stored};
-use crate::catalog::{Catalog, Command, Outcome, RestoreStep};
+use crate::catalog::{Catalog, Command, Outcome, ProposalTime, RestoreStep};
 use crate::raft::{Payload, StateMachine};
 
 pub struct Proposal {
     pub command: Command,
-    /// The Unix time of the proposal.
-    pub time_us: u64,
+    pub time: ProposalTime,
     /// The format to encode in. Applying a command does not depend on it.
     pub version: ClusterVersion,
 }
@@ -26,14 +25,14 @@ fn decode_stored<T: Stored>(bytes: &[u8]) -> io::Result<T> {
 
 impl Payload for Proposal {
     fn encode(&self) -> Vec<u8> {
-        stored::encode_value(&(self.command.clone(), self.time_us), self.version)
+        stored::encode_value(&(self.command.clone(), self.time), self.version)
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {
-        let (command, time_us) = decode_stored(bytes)?;
+        let (command, time) = decode_stored(bytes)?;
         Ok(Self {
             command,
-            time_us,
+            time,
             version: ClusterVersion::NEWEST,
         })
     }
@@ -54,7 +53,7 @@ impl StateMachine for Catalog {
     type Outcome = (Revision, Outcome);
 
     fn apply(&mut self, index: Revision, proposal: Proposal) -> Self::Outcome {
-        self.set_time(proposal.time_us);
+        self.set_time(proposal.time.time_us, proposal.time.uptime);
         let revision = self.get_revision().get_epoch().build_revision(index.0);
         (revision, Self::apply(self, revision, proposal.command))
     }

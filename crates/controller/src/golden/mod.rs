@@ -86,7 +86,7 @@ fn apply_random_commands(
             catalog.get_revision().next(),
             generator.generate_command(&catalog),
         );
-        catalog.set_time(time_us);
+        catalog.set_time(time_us, None);
         let mut unchanged = catalog.clone();
         unchanged
             .apply(revision, Command::SetHealth(Vec::new()))

@@ -61,7 +61,7 @@ fn only_a_writer_that_does_not_serve_is_abandoned() {
 fn a_step_of_the_clock_does_not_shorten_the_grace_period() {
     const DAY_US: u64 = 86_400_000_000;
     let mut script = Script::create_stopped();
-    script.catalog.set_time(10 * DAY_US);
+    script.catalog.set_time(10 * DAY_US, None);
     script
         .apply_command(Command::RecordUsage(Vec::new()))
         .unwrap();
@@ -70,8 +70,8 @@ fn a_step_of_the_clock_does_not_shorten_the_grace_period() {
         .edit_database(DatabaseCommand::MarkDeleted(None))
         .unwrap();
     for day in [12, 8, 10] {
-        script.catalog.set_time(day * DAY_US);
-        script.catalog.set_time(day * DAY_US + 5_000_000);
+        script.catalog.set_time(day * DAY_US, None);
+        script.catalog.set_time(day * DAY_US + 5_000_000, None);
     }
     let age = script.catalog.get_deletion_age(script.get_entry());
     assert_eq!(age, Some(Duration::from_secs(15)));

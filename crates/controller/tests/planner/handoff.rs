@@ -83,7 +83,7 @@ fn handoff_completes_on_the_candidates_report() {
         term: Term(2),
         phases: Some(PHASES),
     };
-    script.catalog.set_time(7);
+    script.catalog.set_time(7, None);
     script.send_writer_request(candidate, report).unwrap();
     let handoff = script.get_handoff();
     assert_eq!((handoff.requested_at_us, handoff.ended_at_us), (0, Some(7)));

@@ -75,7 +75,7 @@ fn repeated_and_late_reports_count_once_and_keep_the_newest_size() {
 fn awake_time_and_storage_follow_the_state_and_ignore_clock_steps() {
     let mut script = Script::create_running();
     let set_time = |script: &mut Script, unix_seconds: u64| {
-        script.catalog.set_time(unix_seconds * 1_000_000);
+        script.catalog.set_time(unix_seconds * 1_000_000, None);
         let usage = get_usage(script);
         (usage.awake_time.as_secs(), usage.page_time.as_secs())
     };

@@ -117,10 +117,13 @@ store_structs! {
         usage_clock since 2, skipped_pins since 4,
         clock_steps since 4,
         acceptor_records since 4,
+        leader_uptime since 4,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
     AcceptorRecord { revision, addresses, disk_ids }
     DiskStatus { id, is_new }
+    ProposalTime { time_us, uptime since 4 }
+    Uptime { process_nonce, elapsed }
     StoreOwner { catalog, store_id }
     CatalogId { cluster_id, epoch }
 

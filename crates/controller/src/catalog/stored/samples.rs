@@ -131,6 +131,10 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
                     elapsed: Duration::from_secs(114),
                     unix_time_us: 115,
                 }],
+                leader_uptime: Some(Uptime {
+                    process_nonce: 116,
+                    elapsed: Duration::from_secs(117),
+                }),
                 ..Catalog::default()
             },
         ),
@@ -283,6 +287,7 @@ fn build_catalog() -> Catalog {
         version: None,
         usage_clock: None,
         clock_steps: Vec::new(),
+        leader_uptime: None,
         skipped_pins: BTreeMap::new(),
         acceptor_records: AcceptorRecords::default(),
         store_id: None,

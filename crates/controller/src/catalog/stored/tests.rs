@@ -9,10 +9,13 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use tenure_golden::{assert_golden, get_golden_path};
 
 use super::*;
-use crate::catalog::{Catalog, Command, SettingsPatch};
+use crate::catalog::{Catalog, Command, ProposalTime, SettingsPatch};
 
 const NEWEST: ClusterVersion = ClusterVersion::NEWEST;
-const PROPOSAL_TIME_US: u64 = 1_700_000_000_000_000;
+const PROPOSAL_TIME: ProposalTime = ProposalTime {
+    time_us: 1_700_000_000_000_000,
+    uptime: None,
+};
 
 thread_local! {
     static ENCODED_VARIANTS: RefCell<BTreeSet<(&'static str, &'static str)>> = RefCell::default();
@@ -31,7 +34,7 @@ pub(crate) fn list_variants(value: &impl Stored) -> BTreeSet<(&'static str, &'st
 
 #[derive(Debug, PartialEq)]
 enum Sample {
-    LogEntry((Command, u64)),
+    LogEntry((Command, ProposalTime)),
     Snapshot(Catalog),
 }
 
@@ -55,7 +58,7 @@ fn iter_samples() -> impl Iterator<Item = (&'static str, Sample)> {
     let commands = samples::list_commands().into_iter();
     let catalogs = samples::list_catalogs().into_iter();
     commands
-        .map(|(name, command)| (name, Sample::LogEntry((command, PROPOSAL_TIME_US))))
+        .map(|(name, command)| (name, Sample::LogEntry((command, PROPOSAL_TIME))))
         .chain(catalogs.map(|(name, catalog)| (name, Sample::Snapshot(catalog))))
 }
 
