@@ -17,6 +17,7 @@ mod epochs;
 mod failed_restores;
 #[cfg(target_os = "linux")]
 mod full_disks;
+mod idle_connections;
 mod late_calls;
 mod ledger;
 mod node_identity;

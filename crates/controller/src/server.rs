@@ -71,9 +71,7 @@ pub async fn serve_controller(options: Options) -> Result<Infallible, Error> {
         never = rejoin::supervise_rejoin(&node, &controller.replica) => Ok(never),
         never = node.report_hung_syncs(controller.replica.get_sync_timer()) => Ok(never),
         never = serve_nodes(listener, &controller, api) => Ok(never),
-        result = admin::serve_api(admin_listener, tls_config, public_api) => {
-            Err(convert_admin_error(result.err().unwrap_or(std::io::ErrorKind::Other.into())))
-        }
+        never = admin::serve_api(admin_listener, tls_config, public_api) => Ok(never),
         reason = controller.replica.wait_for_failure() => Err(Error::Storage(reason)),
     }
 }

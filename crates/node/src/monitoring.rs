@@ -8,9 +8,8 @@ use axum::http::StatusCode;
 use axum::routing::get;
 use metrics_exporter_prometheus::{BuildError, PrometheusBuilder, PrometheusHandle};
 use tokio::net::TcpListener;
-use tokio::sync::oneshot;
 
-use crate::Node;
+use crate::{Node, serve_http};
 
 /// Every histogram measures seconds.
 const HISTOGRAM_BUCKETS: [f64; 12] = [
@@ -18,10 +17,8 @@ const HISTOGRAM_BUCKETS: [f64; 12] = [
 ];
 /// Samples are buffered until they are counted into buckets, which must not depend on a scrape.
 const UPKEEP_INTERVAL: Duration = Duration::from_secs(1);
-/// Lets a connection that has just been accepted send its request.
-const CLOSE_DELAY: Duration = Duration::from_millis(500);
 
-/// Serves until it is dropped. The open connections then close after [`CLOSE_DELAY`].
+/// Serves until it is dropped.
 pub(crate) async fn serve_monitoring(
     listener: TcpListener,
     recorder: PrometheusHandle,
@@ -48,14 +45,9 @@ pub(crate) async fn serve_monitoring(
             recorder.run_upkeep();
         }
     };
-    let (_drop_guard, dropped) = oneshot::channel::<()>();
-    let server = axum::serve(listener, routes).with_graceful_shutdown(async {
-        let _ = dropped.await;
-        tokio::time::sleep(CLOSE_DELAY).await;
-    });
     tokio::select! {
         () = run_upkeep => {}
-        result = server => tracing::error!(?result, "monitoring stopped"),
+        never = serve_http(listener, routes) => match never {},
     }
 }
 

@@ -1,5 +1,6 @@
 //! Serves the Admin API over HTTPS if the controller has a certificate, and otherwise over HTTP.
 
+use std::convert::Infallible;
 use std::io;
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -7,6 +8,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::serve::{Listener, ListenerExt};
+use tenure_node::{get_max_http_connection_count, serve_http};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinSet;
 use tokio::time::timeout;
@@ -22,17 +24,17 @@ pub(crate) async fn serve_api(
     listener: TcpListener,
     tls_config: Option<ServerConfig>,
     api: Router,
-) -> io::Result<()> {
+) -> Infallible {
     let listener = listener.tap_io(|socket| drop(socket.set_nodelay(true)));
     let Some(tls_config) = tls_config else {
-        return axum::serve(listener, api).await;
+        return serve_http(listener, api).await;
     };
     let listener = TlsListener {
         listener,
         acceptor: Arc::new(tls_config).into(),
         handshakes: JoinSet::new(),
     };
-    axum::serve(listener, api).await
+    serve_http(listener, api).await
 }
 
 /// Runs handshakes concurrently, so a slow client delays no other.
@@ -47,8 +49,9 @@ impl<L: Listener<Io = TcpStream, Addr = SocketAddr>> Listener for TlsListener<L>
     type Addr = SocketAddr;
 
     async fn accept(&mut self) -> (Self::Io, Self::Addr) {
+        let max_count = MAX_HANDSHAKE_COUNT.min(get_max_http_connection_count());
         loop {
-            let has_capacity = self.handshakes.len() < MAX_HANDSHAKE_COUNT;
+            let has_capacity = self.handshakes.len() < max_count;
             tokio::select! {
                 (socket, address) = self.listener.accept(), if has_capacity => {
                     let handshake = timeout(HANDSHAKE_TIMEOUT, self.acceptor.accept(socket));
