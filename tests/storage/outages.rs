@@ -374,6 +374,7 @@ async fn stop_damaged_database(directory_names: &[&str]) -> [u16; 2] {
     drop(client);
     let stop_status = send_request("stop").await.status;
     assert_eq!(is_stopped().await, stop_status == 200);
+    cluster.start_node(&node);
     if let Some(node) = cluster.get_database("shop").await["node"].as_str() {
         cluster.kill_node(node).await;
         let has_failed_over = async || cluster.get_database("shop").await["node"] != node;

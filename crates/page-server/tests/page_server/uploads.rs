@@ -329,8 +329,8 @@ async fn delete_waits_for_the_write_of_a_failed_import() {
     assert!(early_result.is_err(), "{early_result:?}");
     server.store.set_write_fault(WriteFault::None);
     deletion.await.unwrap();
-    // The other write is the tombstone.
-    assert_eq!(server.store.get_counters().write_count, 2);
+    // The other writes are the location record and the tombstone.
+    assert_eq!(server.store.get_counters().write_count, 3);
     assert_eq!(cluster.list_objects("7").await, []);
 }
 
@@ -380,6 +380,6 @@ async fn only_the_first_upload_of_a_generation_lists_objects() {
     }
     let has_one_index = async || cluster.list_objects("7/indexes").await.len() == 1;
     wait_until("the old indexes are deleted", has_one_index).await;
-    // The load, the uploader's start, its first index, and its search for orphans.
-    assert_eq!(server.store.get_counters().list_count, 4);
+    // The location records, the load, the uploader's start, its first index, and its search for orphans.
+    assert_eq!(server.store.get_counters().list_count, 5);
 }
