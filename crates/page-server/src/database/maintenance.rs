@@ -17,6 +17,7 @@ use crate::context::Context;
 use crate::index::{Index, IndexVersion};
 
 const RETRY_BACKOFF: Backoff = Backoff::new(Duration::from_millis(2), Duration::from_secs(4));
+const VALIDATION_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub async fn run_maintenance(
     context: Arc<Context>,
@@ -128,9 +129,23 @@ impl Maintenance {
                     self.record_failure(&mut failures, &error);
                     uploader.take_if(|_| matches!(error, StorageError::IndexConflict));
                     self.record_idleness(&mut uploader);
+                    if matches!(error, StorageError::ObjectStore(_)) {
+                        self.fence_stale_generation().await;
+                    }
                     backoff.wait().await;
                 }
             }
+        }
+    }
+
+    /// The retries of a replaced uploader would share a slow link with its successor, and time both out.
+    async fn fence_stale_generation(&self) {
+        if let Some(generation) = self.database.get_generation()
+            && let validation =
+                (self.context.validator).validate_generation(self.database.id, generation)
+            && let Ok(Ok(None)) = tokio::time::timeout(VALIDATION_TIMEOUT, validation).await
+        {
+            (self.database).update_state(|state| state.fence_generations_before(generation.next()));
         }
     }
 

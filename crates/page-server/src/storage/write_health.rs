@@ -19,6 +19,8 @@ use crate::StorageError;
 
 /// A write that takes longer may hang.
 const SLOW_WRITE_DURATION: Duration = Duration::from_secs(3);
+/// A probe that is not refused by then passes. On a slow link, its repetitions would time the uploads out.
+const SIZED_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each further multiple of this size delays the next probe by one `PROBE_INTERVAL`.
 const PROBE_SIZE_PER_INTERVAL: usize = 2 << 20;
@@ -83,46 +85,56 @@ impl Storage {
             loop {
                 size = size.max(health.failed_size.swap(0, Relaxed));
                 path = health.refused_path.lock().take().or(path);
-                let is_faulty = self.write_probes(nonce, path.as_ref(), size).await.is_err();
+                let probe_path = self.choose_probe_path(nonce, path.as_ref());
+                let is_faulty = self.write_probes(probe_path, size).await.is_err();
                 health.is_faulty.store(is_faulty, Relaxed);
                 if !is_faulty {
                     break;
                 }
                 sleep(get_probe_interval(size)).await;
             }
-            if let Err(error) = self.delete_probe(nonce).await {
-                tracing::debug!(%error, "cannot delete a probe");
-            }
             sleep(get_probe_interval(size)).await;
         }
     }
 
-    /// Writes an empty probe, which is a fault if it is slow, and then one of `size` bytes beside `path`.
-    async fn write_probes(
-        &self,
-        nonce: u64,
-        path: Option<&Path>,
-        size: usize,
-    ) -> Result<(), StorageError> {
+    fn choose_probe_path(&self, nonce: u64, refused_path: Option<&Path>) -> Path {
+        let is_deleted = |path: &Path| {
+            let id = path.parts().find_map(|part| parse_id(part.as_ref()));
+            id.is_some_and(|id| self.write_barrier.check_not_deleted(id).is_err())
+        };
+        match refused_path {
+            // No listing parses this name.
+            Some(path) if !is_deleted(path) => format!("{path}.tmp").into(),
+            _ => get_probe_path(nonce),
+        }
+    }
+
+    /// Writes an empty probe, which is a fault if it is slow, and then one of `size` bytes.
+    async fn write_probes(&self, path: Path, size: usize) -> Result<(), StorageError> {
         let write = async {
             self.check_owner().await?;
-            self.write_probe(nonce).await
+            self.object_store.put(&path, Default::default()).await?;
+            Ok::<_, StorageError>(())
         };
         run_write(write, || self.write_health.is_faulty.store(true, Relaxed)).await?;
-        let Some(path) = path else {
-            return Ok(());
+        let result = match size {
+            0 => Ok(()),
+            _ => tokio::spawn(self.clone().write_sized_probe(path.clone(), size)).await?,
         };
-        let is_deleted = |id| self.write_barrier.check_not_deleted(id).is_err();
-        let path = match path.parts().find_map(|it| parse_id(it.as_ref())) {
-            Some(id) if is_deleted(id) => get_probe_path(nonce),
-            // No listing parses this name.
-            _ => format!("{path}.tmp").into(),
-        };
-        self.object_store.put(&path, vec![0; size].into()).await?;
         if let Err(error) = self.delete_paths(vec![path]).await {
             tracing::debug!(%error, "cannot delete a probe");
         }
-        Ok(())
+        Ok(result?)
+    }
+
+    /// The caller must not cancel it.
+    async fn write_sized_probe(self, path: Path, size: usize) -> object_store::Result<()> {
+        let write = async {
+            let put = self.object_store.put(&path, vec![0; size].into());
+            let result = timeout(SIZED_PROBE_TIMEOUT, put).await;
+            result.map_or(Ok(()), |result| result.map(drop))
+        };
+        self.upload_window.run_write(size, write).await
     }
 }
 
@@ -134,4 +146,35 @@ fn is_permission_denied(error: &StorageError) -> bool {
     std::iter::successors(error.source(), |&error| error.source())
         .filter_map(|error| error.downcast_ref::<io::Error>())
         .any(|error| error.kind() == io::ErrorKind::PermissionDenied)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use object_store::memory::InMemory;
+    use object_store::throttle::{ThrottleConfig, ThrottledStore};
+
+    use super::*;
+    use crate::Config;
+    use crate::storage::PART_SIZE;
+
+    #[tokio::test(start_paused = true)]
+    async fn sized_probe_waits_for_an_upload_and_passes_on_a_slow_link() {
+        let config = ThrottleConfig {
+            wait_put_per_call: Duration::from_hours(1),
+            ..ThrottleConfig::default()
+        };
+        let store = Arc::new(ThrottledStore::new(InMemory::new(), config));
+        let directory = tempfile::tempdir().unwrap();
+        let storage = Storage::open(store, directory.path(), &Config::default()).unwrap();
+        let (started_at, upload_duration) = (tokio::time::Instant::now(), Duration::from_secs(20));
+        let upload = storage.upload_window.run_write(PART_SIZE, async {
+            sleep(upload_duration).await;
+            Ok(())
+        });
+        let probe = Storage::clone(&storage).write_sized_probe(get_probe_path(0), PART_SIZE);
+        tokio::try_join!(upload, probe).unwrap();
+        assert_eq!(started_at.elapsed(), upload_duration + SIZED_PROBE_TIMEOUT);
+    }
 }

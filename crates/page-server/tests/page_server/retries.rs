@@ -5,6 +5,7 @@ use std::time::Duration;
 use object_store::ObjectStoreExt;
 use rand::prelude::*;
 use tenure_page_server::Config;
+use tenure_protocol::messages::page_server::PageServerError;
 use tenure_protocol::page::{PAGE_SIZE, ZERO_PAGE};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{DatabaseId, Lsn};
@@ -198,4 +199,15 @@ async fn a_collection_frees_a_full_store() {
     let lsn = reference.get_end_lsn();
     cluster.wait_for_trim(lsn).await;
     server.check_state(&reference, lsn).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_replaced_uploader_stops_repeating_a_failed_write() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(10));
+    server.store.set_write_fault(WriteFault::Fail("layers"));
+    let [generation, _] = [(); 2].map(|()| cluster.controller.issue_generation());
+    let result = server.flush_database(generation, Lsn(10)).await;
+    assert_eq!(result, Err(PageServerError::StaleGeneration(generation)));
 }
