@@ -50,3 +50,14 @@ async fn known_issue_cursor_on_locked_rows_sees_no_later_insert() {
     assert_outcomes(&holder, &[("INSERT INTO items (n) VALUES (2); COMMIT", "")]).await;
     assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
 }
+
+#[tokio::test]
+async fn fetch_from_a_missing_cursor_releases_the_locks_of_its_transaction() {
+    let (_cluster, client, holder) = declare_on_locked_row("FOR UPDATE NOWAIT").await;
+    assert_outcomes(
+        &holder,
+        &[("FETCH missing", "34000"), ("SELECT 1", "25P02")],
+    )
+    .await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
+}

@@ -64,6 +64,8 @@ pub(super) struct Admission {
     pub selects_only_locked_rows: bool,
     /// The row locks that its locking clauses have added. No client has relied on them yet.
     pub clause_locks: FxHashMap<RowKey, LockMode>,
+    /// What it adds to [`crate::transaction::Transaction::declared_locks`].
+    pub declared_locks: Vec<(LockTarget, LockMode)>,
     /// What the last attempt turned out to need.
     pub missing_locks: Vec<LockRequest>,
     pub missing_sequences: Vec<TableKey>,
@@ -322,7 +324,7 @@ impl RunningRequest<'_> {
 
     /// Returns false if [`Self::acquire_step_locks`] would wait.
     pub(super) fn try_acquire_step_locks(
-        &self,
+        &mut self,
         requests: &mut [LockRequest],
         admission: &mut Admission,
     ) -> bool {
@@ -336,7 +338,22 @@ impl RunningRequest<'_> {
                     && matches!(request.target, LockTarget::Row(_));
                 request.target = LockTarget::Table(table);
             }
-            has_new_lock |= !locks.holds_lock(self.id, &request.target, request.mode);
+            let is_new = !locks.holds_lock(self.id, &request.target, request.mode);
+            has_new_lock |= is_new;
+            if let Some(transaction) = &mut self.session.transaction
+                && !transaction.declared_locks.is_empty()
+            {
+                transaction.declared_locks.remove(&request.target);
+            }
+            if is_new
+                && admission.is_declaration
+                && request.purpose == LockPurpose::LockingClause
+                && !request.is_unlisted
+            {
+                admission
+                    .declared_locks
+                    .push((request.target.clone(), request.mode));
+            }
             admission.has_locks = true;
         }
         if has_new_lock {

@@ -158,10 +158,14 @@ impl RunningRequest<'_> {
             snapshot.get_version(),
             snapshot.copy_read_set(),
         );
-        let previous = Box::pin(self.replay_log(ReplayBase::SameVersion(base))).await?;
-        (self.get_transaction()?.cursor_checks.iter_mut())
-            .for_each(|check| check.is_active = !check.digests.is_empty());
-        Ok(previous.is_some())
+        let previous = Box::pin(self.replay_log(ReplayBase::SameVersion(base))).await;
+        (self
+            .session
+            .transaction
+            .iter_mut()
+            .flat_map(|it| &mut it.cursor_checks))
+        .for_each(|check| check.is_active = !check.digests.is_empty());
+        Ok(previous?.is_some())
     }
 
     /// Precedes the replay of the step `logged` at `step_index`. Returns false if the replay must end.

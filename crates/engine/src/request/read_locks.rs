@@ -289,7 +289,7 @@ impl RunningRequest<'_> {
     ) -> Result<Readiness, SqlError> {
         let (locks, id) = (self.shared.get_locks(), self.id);
         let clauses = &plan.translation.row_access.locking_clauses;
-        let mut locked_rows = Some(Vec::<RowKey>::new());
+        let (mut locked_rows, mut shared_rows) = (Some(Vec::<RowKey>::new()), Vec::new());
         admission.has_locks = true;
         if let Some(inputs) = self.get_transaction()?.find_declared_rows(execution) {
             admission.clause_inputs = inputs;
@@ -372,9 +372,30 @@ impl RunningRequest<'_> {
             }
             admission.clause_random_sizes[index] = Some(random_size);
             admission.needs_same_random_values |= available_rows.is_some();
+            if skips_rows && !clause.is_exclusive {
+                shared_rows.extend(&rows);
+            }
             let mut rows = available_rows.unwrap_or(rows);
             rows.retain(|row| !is_inserted(row));
             locked_rows.iter_mut().for_each(|all| all.extend(&rows));
+        }
+        // All clauses share one filter, which would let an exclusive one select the rows of a shared one.
+        for clause in clauses
+            .iter()
+            .filter(|it| it.is_exclusive && it.wait_policy == WaitPolicy::SkipLocked)
+        {
+            let is_unavailable = |row: &RowKey| {
+                clause
+                    .tables
+                    .iter()
+                    .any(|name| TableKey::new(name.as_bytes()) == row.table)
+                    && !locks.make_available(id, &LockTarget::Row(*row), LockMode::Exclusive)
+            };
+            if shared_rows.iter().any(is_unavailable) {
+                return Err(create_unavailable_error(clause).with_hint(
+                    "Use FOR SHARE and FOR UPDATE SKIP LOCKED on one table in separate statements.",
+                ));
+            }
         }
         admission.clause_inputs.time_us = self.task.replace_step_time_us(None);
         admission.clause_inputs.locked_rows = locked_rows.filter(|_| skips_rows);

@@ -171,6 +171,8 @@ impl RunningRequest<'_> {
             snapshot,
             ..Workspace::default()
         };
+        // The checks describe the cursors at the workspace's snapshot, and rely on its read set.
+        let cursor_checks = self.get_transaction()?.cursor_checks.clone();
         let previous = self.session.replace_workspace(self.shared, workspace);
         self.get_id_floors().restore_floors(self.id, 0);
         let state = self.task.state.replace(initial_state);
@@ -183,6 +185,9 @@ impl RunningRequest<'_> {
             return Ok(Some(previous));
         }
         self.task.state.set(state);
+        if let Some(transaction) = &mut self.session.transaction {
+            transaction.cursor_checks = cursor_checks;
+        }
         self.session.replace_workspace(self.shared, previous);
         result.map(|_| None)
     }

@@ -13,6 +13,7 @@ use super::admission::{Admission, Lookahead, is_replayable};
 use super::id_floors::publish_ids;
 use super::output::compute_digest;
 use super::verdict::Verdict;
+use super::waits::create_lock_timeout_error;
 use super::{RunningRequest, can_open_cursor};
 use crate::OutputSink;
 use crate::connection::{Connection, InsertForm};
@@ -119,6 +120,7 @@ impl RunningRequest<'_> {
             workspace: Workspace::default(),
             observed_reads: Vec::new(),
             cursor_checks: Vec::new(),
+            declared_locks: Default::default(),
             has_locking_clause: false,
             has_expired_prediction: false,
         }));
@@ -166,7 +168,9 @@ impl RunningRequest<'_> {
             match result.inspect_err(|_| self.release_clause_locks(&admission)) {
                 // The first fetch waits for the lock instead.
                 Err(error)
-                    if admission.is_declaration && error.state == SqlState::LOCK_NOT_AVAILABLE =>
+                    if admission.is_declaration
+                        && error.state == SqlState::LOCK_NOT_AVAILABLE
+                        && error != create_lock_timeout_error() =>
                 {
                     self.outputs.push(Output::Done { row_count: 0 });
                     return Ok(());
@@ -210,6 +214,13 @@ impl RunningRequest<'_> {
             match verdict? {
                 Verdict::Keep => {
                     attempt.footprint.inputs.shown_id_tables = admission.shown_id_tables;
+                    // Under `SKIP LOCKED`, the first fetch requests no lock.
+                    if let (Some(transaction), None) = (
+                        &mut self.session.transaction,
+                        &attempt.footprint.inputs.locked_rows,
+                    ) {
+                        transaction.declared_locks.extend(admission.declared_locks);
+                    }
                     return self.keep_attempt(step, attempt);
                 }
                 Verdict::Retry => {}

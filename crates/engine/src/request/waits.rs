@@ -14,6 +14,13 @@ use crate::locks::{
 /// A commit that has met new locks this often waits for all transactions that have any.
 pub(super) const MAX_COMMIT_WAIT_COUNT: usize = 8;
 
+pub(super) fn create_lock_timeout_error() -> SqlError {
+    SqlError::new(
+        SqlState::LOCK_NOT_AVAILABLE,
+        "canceling statement due to lock timeout",
+    )
+}
+
 impl RunningRequest<'_> {
     /// Returns whether it waited, in which case the session may have lost its connection. A predicted
     /// lock may not be held afterwards.
@@ -26,6 +33,7 @@ impl RunningRequest<'_> {
             let message = "the cursor's rows are locked";
             return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, message));
         }
+        self.release_declared_locks();
         self.session.release_connection(self.shared);
         self.shared.mark_resumed(self.id);
         let acquisition = Box::pin(locks.wait_for_lock(self.id, request, self.get_ticket()));
@@ -41,6 +49,15 @@ impl RunningRequest<'_> {
             Err(error) if error.state != SqlState::LOCK_NOT_AVAILABLE => Err(error),
             Err(_) if request.purpose == LockPurpose::Prediction => Ok(true),
             Err(error) => Err(error),
+        }
+    }
+
+    /// Precedes a wait. PostgreSQL takes these locks at the first fetch, so they must close no cycle.
+    fn release_declared_locks(&mut self) {
+        for (target, mode) in
+            (self.session.transaction.iter_mut()).flat_map(|it| it.declared_locks.drain())
+        {
+            self.shared.get_locks().release_lock(self.id, &target, mode);
         }
     }
 
@@ -127,11 +144,6 @@ impl RunningRequest<'_> {
         if let Ok(Err(_)) = result {
             self.suspended_wait_time = earlier_time + started_at.elapsed();
         }
-        result.map_err(|_| {
-            SqlError::new(
-                SqlState::LOCK_NOT_AVAILABLE,
-                "canceling statement due to lock timeout",
-            )
-        })?
+        result.map_err(|_| create_lock_timeout_error())?
     }
 }

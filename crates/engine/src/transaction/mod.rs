@@ -12,6 +12,7 @@ mod write_set;
 
 use std::rc::Rc;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{CursorId, StateId};
@@ -21,7 +22,7 @@ pub use self::step_log::{LoggedStep, StepLog};
 pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
 pub use self::write_set::{GeneratedRowids, WriteSet, WriteSummary};
 use crate::connection::InsertForm;
-use crate::locks::{Fingerprint, LockTarget};
+use crate::locks::{Fingerprint, LockMode, LockTarget};
 use crate::pages::{QueryPages, Snapshot, Version};
 
 /// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
@@ -87,6 +88,8 @@ pub struct Transaction {
     pub log: Option<StepLog>,
     pub workspace: Workspace,
     pub cursor_checks: Vec<CursorCheck>,
+    /// The locks of locking clauses that only declarations have requested. No client has relied on them.
+    pub declared_locks: FxHashMap<LockTarget, LockMode>,
     pub observed_reads: Vec<ObservedRead>,
     /// Its client prefers waits to aborts, so each of its writes locks its rows.
     pub has_locking_clause: bool,

@@ -12,7 +12,7 @@ use super::workspace::{StagedWorkspace, WorkspaceImage};
 use crate::EngineError;
 use crate::connection::InsertForm;
 use crate::database::Shared;
-use crate::locks::HeldLock;
+use crate::locks::{HeldLock, LockMode, LockTarget};
 use crate::pages::{ReadSet, Snapshot, UndoPosition, Version};
 use crate::trace::DigestKey;
 use crate::transaction::{
@@ -68,6 +68,8 @@ pub(super) struct TransactionImage<'a> {
     insert_form: InsertForm,
     #[serde(with = "FieldSince::<4>")]
     cursor_checks: Vec<CursorCheck>,
+    #[serde(with = "FieldSince::<4>")]
+    declared_locks: Vec<(LockTarget, LockMode)>,
 }
 
 impl<'a> LogSuffix<'a> {
@@ -102,6 +104,7 @@ impl<'a> TransactionImage<'a> {
             mode: transaction.mode,
             phase: transaction.phase,
             cursor_checks: transaction.cursor_checks.clone(),
+            declared_locks: transaction.declared_locks.clone().into_iter().collect(),
             insert_form: transaction.insert_form,
             step_count: transaction.step_count,
             log: transaction.log.as_ref().map(|log| LogImage {
@@ -182,6 +185,7 @@ impl<'a> TransactionImage<'a> {
             mode: self.mode,
             phase: self.phase,
             cursor_checks: self.cursor_checks,
+            declared_locks: self.declared_locks.into_iter().collect(),
             insert_form: self.insert_form,
             step_count: self.step_count,
             log: self.log.map(create_log).transpose()?,

@@ -698,3 +698,18 @@ async fn trigger_that_validates_an_inserted_row_locks_no_table() {
     other.timeouts.lock_ms = 1000;
     other.query("INSERT INTO job VALUES (3, 'new')").await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn exclusive_clause_returns_no_row_that_only_a_shared_one_has_locked() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 3).await.connect();
+    let sql = "WITH x AS (SELECT id FROM job ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED), \
+        y AS (SELECT id FROM job ORDER BY id LIMIT 1 FOR SHARE SKIP LOCKED) SELECT * FROM x, y";
+    holder
+        .query("BEGIN;; SELECT id FROM job WHERE id = 3 FOR SHARE")
+        .await;
+    assert_eq!(other.query(sql).await, ["1|1"]);
+    holder
+        .query("SELECT id FROM job WHERE id = 1 FOR SHARE")
+        .await;
+    other.expect_error(sql, UNAVAILABLE).await;
+}

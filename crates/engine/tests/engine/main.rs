@@ -8,6 +8,7 @@ mod connection_reuse;
 mod connection_state;
 mod contention;
 mod copy;
+mod cursor_snapshots;
 mod definitions;
 mod differential;
 mod exclusion;

@@ -276,7 +276,7 @@ impl Session {
         self.client.charge_output()?;
         self.has_unreported_commit &= error.state != SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
         self.is_unnamed_statement_unchecked = false;
-        self.abort_transaction().await?;
+        self.abort_transaction(error.state).await?;
         self.flush_output().await
     }
 

@@ -6,7 +6,7 @@
 use std::mem::take;
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::statement::{Execution, Step, TransactionMode};
+use tenure_protocol::statement::{CursorId, Execution, RowLimit, Step, TransactionMode};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
     CommandTag, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, Statement, TransactionOptions,
@@ -251,9 +251,26 @@ impl Session {
     }
 
     /// Handles an error that has been reported. The batch is empty.
-    pub(super) async fn abort_transaction(&mut self) -> Outcome {
+    pub(super) async fn abort_transaction(&mut self, state: SqlState) -> Outcome {
         if !self.transaction.is_block() {
             return self.roll_back_transaction().await;
+        }
+        // A cancel or a timeout must not wait for a writer.
+        if state != SqlState::QUERY_CANCELED
+            && self.state.transaction.is_some()
+            && self.savepoints.names.is_empty()
+        {
+            // A step that fails makes the writer release the transaction's locks. Unlike a rollback, it
+            // keeps the savepoints of a session from the last release, which are not listed here.
+            let limit = RowLimit {
+                cursor: CursorId::UNUSED,
+                row_count: 0,
+            };
+            self.push_step(Step::Fetch(limit), StepOutput::Discard);
+            match self.run_batch().await {
+                Ok(()) | Err(Interrupt::Error(_)) => {}
+                Err(interrupt) => return Err(interrupt),
+            }
         }
         self.transaction = Transaction::Failed;
         self.parameters.roll_back_innermost_changes();
