@@ -86,6 +86,7 @@ fn iter_changed_tables<'a, T: PartialEq>(
 /// The ids that a step or a transaction has generated for one table.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct GeneratedIds {
+    /// The smallest id of a row that a replay may renumber, or else `i64::MAX`.
     pub first: i64,
     /// Or the value of a later `setval`.
     pub last: i64,
@@ -210,6 +211,11 @@ impl GeneratedIds {
         ..Self::NONE
     };
 
+    /// Returns whether a replay is still free to change some of the ids.
+    pub fn has_hidden_ids(&self) -> bool {
+        !self.is_shown && self.first != i64::MAX
+    }
+
     pub fn append(&mut self, later: Self) {
         if self.has_jump && !later.is_shown {
             return;
@@ -255,10 +261,7 @@ impl Task {
     }
 
     /// Follows a statement's own write to the row of `table` in `sqlite_sequence`.
-    pub fn assign_id_floor(&self, table: TableKey, id: i64) {
-        if !self.trace.is_replay() {
-            self.context.id_floors.borrow_mut().set_floor(table, id);
-        }
+    pub fn record_assigned_id(&self, table: TableKey, id: i64) {
         self.trace.record_ids(
             table,
             GeneratedIds {

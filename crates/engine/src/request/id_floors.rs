@@ -51,9 +51,7 @@ pub fn are_floors_enabled(shared: &Shared) -> bool {
 pub(super) fn publish_ids(shared: &Shared, transaction: &Transaction) {
     let writes = &transaction.workspace.write_set;
     for (&table, ids) in writes.get_generated_ids() {
-        if (ids.is_shown
-            || transaction.phase == Phase::Exclusive
-            || !writes.has_unreserved_rowids(table))
+        if (!ids.has_hidden_ids() || transaction.phase == Phase::Exclusive)
             && are_floors_enabled(shared)
         {
             (shared.task_context.id_floors.borrow_mut()).raise_floor(table, ids.last);
@@ -65,7 +63,7 @@ pub(super) fn publish_ids(shared: &Shared, transaction: &Transaction) {
 pub(super) fn list_overtaking_floors(shared: &Shared, writes: &WriteSet) -> FloorMap {
     let floors = shared.task_context.id_floors.borrow();
     (writes.get_generated_ids().iter())
-        .filter(|(table, ids)| !ids.is_shown && writes.has_unreserved_rowids(**table))
+        .filter(|(_, ids)| ids.has_hidden_ids())
         .filter_map(|(table, ids)| {
             let floor = *floors.get_active_floors().get(table)?;
             (floor >= ids.first).then_some((*table, floor))
@@ -92,13 +90,20 @@ impl<'a> RunningRequest<'a> {
         }
     }
 
+    /// Gives the floors the values that a step has written to `sqlite_sequence`, once that step is kept.
+    pub(super) fn apply_assignments(&self, step_writes: &WriteSet) {
+        for (table, ids) in step_writes.get_generated_ids() {
+            if ids.is_shown {
+                self.get_id_floors().set_floor(*table, ids.last);
+            }
+        }
+    }
+
     /// A replay repeats the changes to the floors that follow a schema change, since that deactivates
     /// them. Repeating earlier ones could overwrite those of other sessions.
     pub(super) fn repeat_assignments(&self, step_writes: &WriteSet) {
-        for (table, ids) in step_writes.get_generated_ids() {
-            if ids.is_shown && self.get_id_floors().has_schema_change(self.id) {
-                self.get_id_floors().set_floor(*table, ids.last);
-            }
+        if self.get_id_floors().has_schema_change(self.id) {
+            self.apply_assignments(step_writes);
         }
     }
 
@@ -139,15 +144,19 @@ impl<'a> RunningRequest<'a> {
                 && self.session.transaction.is_some()
                 && are_floors_enabled(self.shared);
             if result != NULL_ROW {
-                self.task
-                    .assign_id_floor(table, if is_uncommitted_setval { id } else { 0 });
+                (self.task).record_assigned_id(table, if is_uncommitted_setval { id } else { 0 });
+                if self.session.transaction.is_none() {
+                    self.get_id_floors().set_floor(table, 0);
+                }
             }
         }
         if (plan.table_use.get_cleared_table())
             .is_some_and(|it| it == TableKey::new(SEQUENCE_TABLE))
             && plan.effects.writes_main_database
         {
-            self.get_id_floors().clear_floors();
+            if !self.task.trace.is_replay() || self.get_id_floors().has_schema_change(self.id) {
+                self.get_id_floors().clear_floors();
+            }
             self.clear_generated_ids();
         }
     }

@@ -10,6 +10,7 @@ use tenure_sql::schema::ConstraintMode;
 use tenure_sql::{CommandTag, ParameterSource};
 
 use super::RunningRequest;
+use super::admission::is_replayable;
 use super::autocommit::check_table_locks;
 use super::cursor::create_buffer_error;
 use super::reservation::choose_plan;
@@ -81,7 +82,10 @@ impl RunningRequest<'_> {
                     Box::pin(self.assign_pragma(assignment)).await?,
                     Rc::default(),
                 ))
-            } else if plan.is_script() || plan.translation.is_definition && self.can_affect_floors()
+            } else if plan.is_script()
+                || plan.translation.is_definition
+                    && !is_replayable(&plan)
+                    && self.can_affect_floors()
             {
                 Some((
                     Box::pin(self.run_script(&plan, execution)).await?,

@@ -204,7 +204,11 @@ impl RunningRequest<'_> {
             .get_unreserved_tables()
             .iter()
             .filter(|(table, rowids)| {
-                shows_any_rowid || *rowids != GeneratedRowids::Hidden && shows_insert_into(*table)
+                let assigns_sequence =
+                    (current.get_generated_ids().get(table)).is_some_and(|it| it.is_shown);
+                shows_any_rowid
+                    || assigns_sequence
+                    || *rowids != GeneratedRowids::Hidden && shows_insert_into(*table)
             });
         let current_tables = current
             .get_unreserved_tables()

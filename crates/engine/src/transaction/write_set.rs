@@ -74,11 +74,17 @@ impl WriteSet {
             );
         }
         let table_use = traits.table_use.as_deref();
+        let has_inserts = |table: &TableKey| unreserved_tables.iter().any(|(it, _)| it == table);
+        for (_, ids) in footprint
+            .generated_ids
+            .iter_mut()
+            .filter(|(it, _)| !has_inserts(it))
+        {
+            ids.first = i64::MAX;
+        }
         let mut id_copies = Vec::new();
         if let Some((target, others)) = table_use.and_then(|it| it.written_tables.split_first()) {
             // Showing the ids of a trigger's insert delays other inserts, so only such a copy does that.
-            let has_inserts =
-                |table: &TableKey| unreserved_tables.iter().any(|(it, _)| it == table);
             for source in footprint.generated_ids.keys() {
                 let copies = others
                     .iter()
@@ -193,13 +199,6 @@ impl WriteSet {
     /// Returns the tables in which SQLite chose rowids.
     pub fn get_unreserved_tables(&self) -> &[(TableKey, GeneratedRowids)] {
         &self.summary.unreserved_tables
-    }
-
-    pub fn has_unreserved_rowids(&self, table: TableKey) -> bool {
-        self.summary
-            .unreserved_tables
-            .iter()
-            .any(|(other, _)| *other == table)
     }
 
     /// Has only `AUTOINCREMENT` tables.

@@ -50,6 +50,14 @@ const CASES: &[(&str, &str)] = &[
     ),
     ("BEGIN; NEXT; ROLLBACK; NEXT", "1 2"),
     (
+        "NEXT; BEGIN; UPDATE t SET id = 0; SAVEPOINT s; NEXT; ROLLBACK TO s; NEXT; NEXT",
+        "1 2 3 4",
+    ),
+    (
+        "CREATE TABLE u(x int); INSERT INTO u VALUES (1); BEGIN; NEXT; ROLLBACK; BEGIN; TRUNCATE u; CREATE INDEX i ON u(x); COMMIT; NEXT",
+        "1 2",
+    ),
+    (
         "NEXT; BEGIN; ALTER TABLE t ALTER id TYPE bigint; NEXT; ROLLBACK; NEXT",
         "1 2 3",
     ),
@@ -266,6 +274,71 @@ async fn random_transactions_never_see_one_id_on_two_rows() {
                 fixture = successor;
             }
         }
+    }
+}
+
+/// The model is a counter. Another session's commits cause replays, but generate no id.
+#[tokio::test(start_paused = true)]
+async fn random_statements_of_one_session_store_the_ids_of_a_counter() {
+    for seed in 0..150 {
+        let fixture = Fixture::create(&format!(
+            "{SCHEMA};; CREATE TABLE w(x int);; CREATE TABLE staging(x int)"
+        ))
+        .await;
+        let [mut client, mut other] = fixture.connect();
+        other.timeouts.lock_ms = 1;
+        if seed % 2 == 1 {
+            client.query(CREATE_TRIGGER).await;
+        }
+        let (mut random, mut last_id) = (SmallRng::seed_from_u64(seed as u64), 0);
+        let (mut expected, mut script) = (Vec::new(), Vec::new());
+        for index in 0..40 {
+            client.database.set_concurrency_control(MODES[seed % 3]);
+            let insert = format!("INSERT INTO t(tag) VALUES ('{}')", last_id + 1);
+            let (sql, increment, is_stored) = match (
+                client.state.transaction,
+                random.random_range(0..16),
+            ) {
+                (None, 1..) => ("BEGIN".into(), 0, false),
+                (_, 0..4) => (insert, 1, true),
+                (_, 4) => (format!("{insert} RETURNING id"), 1, true),
+                (_, 5) => (format!("SAVEPOINT s;; {INSERT};; ROLLBACK TO s"), 1, false),
+                (_, 6 | 7) => (
+                    format!("SELECT setval('t_id_seq', {})", last_id + 5),
+                    5,
+                    false,
+                ),
+                (_, 8) => (
+                    format!(
+                        "INSERT INTO t VALUES ({0}, '{0}');; SELECT setval('t_id_seq', max(id)) FROM t",
+                        last_id + 3
+                    ),
+                    3,
+                    true,
+                ),
+                (_, 9) => ("SELECT id FROM t".into(), 0, false),
+                (_, 10) => (
+                    "TRUNCATE staging;; INSERT INTO w VALUES (2)".into(),
+                    0,
+                    false,
+                ),
+                (_, 11) => (format!("CREATE VIEW v{index} AS SELECT 1"), 0, false),
+                _ => ("COMMIT".into(), 0, false),
+            };
+            last_id += increment;
+            expected.extend(is_stored.then(|| format!("{last_id}|{last_id}")));
+            let result = client.try_query(&sql).await;
+            script.retain(|_| sql != "BEGIN");
+            script.push(sql);
+            assert_eq!(result.err(), None, "seed {seed}: {script:?}");
+            match random.random_range(0..8) {
+                0 => drop(hand_off(&fixture, [&mut client, &mut other])),
+                1 | 2 => drop(other.try_query("INSERT INTO w VALUES (1)").await),
+                _ => {}
+            }
+        }
+        let rows = client.query("BEGIN;; COMMIT;; SELECT id, tag FROM t").await;
+        assert_eq!(rows, expected, "seed {seed}: {script:?}");
     }
 }
 

@@ -103,13 +103,13 @@ async fn ordered_locking_clauses_do_not_deadlock_over_a_new_row() {
 
 #[tokio::test]
 async fn returned_row_waits_for_a_running_write_that_has_passed_it() {
-    let fixture = Fixture::create(&format_filled_table("item", 2)).await;
+    let fixture = Fixture::create(
+        "CREATE TABLE item(id INTEGER PRIMARY KEY, value int);; \
+         INSERT INTO item SELECT i, 0 FROM generate_series(1, 1000000) i",
+    )
+    .await;
     let [mut client, mut other] = fixture.connect();
-    let slow_update = "UPDATE item SET value = \
-        CASE id WHEN 1 THEN 10 ELSE (SELECT count(*) FROM generate_series(1, 2000000)) END";
-    client
-        .query("BEGIN;; INSERT INTO item(id) VALUES (3)")
-        .await;
+    client.query("BEGIN;; DELETE FROM item WHERE id = 0").await;
     let get_cpu_time = || fixture.database.get_statistics().cpu_time;
     let min_cpu_time = get_cpu_time() + std::time::Duration::from_millis(20);
     let increment = async {
@@ -120,7 +120,7 @@ async fn returned_row_waits_for_a_running_write_that_has_passed_it() {
             .query("UPDATE item SET value = value + 1 WHERE id = 1 RETURNING value;; COMMIT")
             .await
     };
-    let (_, values) = futures::join!(other.query(slow_update), increment);
+    let (_, values) = futures::join!(other.query("UPDATE item SET value = 10"), increment);
     // A stall of the thread can let the increment come first.
     let expected = if values == ["1"] { "10" } else { "11" };
     assert_eq!(

@@ -1,0 +1,14 @@
+# setval renumbered its own transaction's rows
+
+Found by independent testers of clients and of the core (models). No release had the first.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| A seed script inserted rows 1 and 2, called `setval`, and committed them as 3 and 4 | An attempt that was then undone had already set the floor, which passed for another session's | Only a kept step sets it, and `setval` first reserves its transaction's earlier ids |
+| A replayed `TRUNCATE` dropped the floors of all tables | It counted as a schema change only under the write lock, and then stored the floors that it had recorded: none | A statement that can run on private pages never counts as one |
+| After an `UPDATE` of an id, `ROLLBACK TO` freed a returned id | Any unreserved rowid of a table made all its ids count as hidden | Only the ids that the same step has generated do |
+
+**Cost.** A `setval` after inserts without `RETURNING` replays its transaction once.
+
+**Test.** `CASES` and `random_statements_of_one_session_store_the_ids_of_a_counter` in `crates/engine/tests/engine/id_floors.rs`. The older random
+test checked only that ids are distinct.
