@@ -261,15 +261,29 @@ fn describe_index(index: &IndexDefinition, table: &TableDefinition) -> Json {
         .predicate
         .as_ref()
         .map(|predicate| predicate.get_display_text());
+    let included = Vec::from_iter(
+        index
+            .included_columns
+            .iter()
+            .map(|it| IndexKey::for_column(it)),
+    );
+    let include_clause = match included.is_empty() {
+        true => String::new(),
+        false => format!(
+            " INCLUDE ({})",
+            join_items(index.included_columns.iter().map(|it| format_name(it)))
+        ),
+    };
     json!({
         "name": index.name,
         "kind": index.constraint.map(|kind| if kind == KeyKind::Primary { "p" } else { "u" }),
         "is_unique": index.is_unique,
         "keys": Json::from_iter(index.keys.iter().map(describe_key)),
+        "attributes": Json::from_iter(index.keys.iter().chain(&included).map(describe_key)),
         "predicate": predicate,
-        "constraint": index.constraint.map(|kind| format!("{} ({keys})", kind.get_keywords())),
+        "constraint": index.constraint.map(|kind| format!("{} ({keys}){include_clause}", kind.get_keywords())),
         "definition": format!(
-            "CREATE {}INDEX {} ON {} USING btree ({keys}){}",
+            "CREATE {}INDEX {} ON {} USING btree ({keys}){include_clause}{}",
             if index.is_unique { "UNIQUE " } else { "" },
             format_name(&index.name),
             format_stored_name(&table.name),

@@ -66,10 +66,10 @@ tenure_constraints AS (
   FROM tenure_objects t CROSS JOIN json_each(tenure_describe_constraints(t.sql)) c WHERE t.type = 'table'
 );
 
--- Not in PostgreSQL: what unnesting pg_index.indkey yields there. An expression has attnum 0.
+-- Not in PostgreSQL: what unnesting pg_index.indkey, or a constraint's conkey, yields there. An expression has attnum 0.
 pg_tenure_index_keys(indexrelid oid, position int4, attnum int2, definition text, is_descending bool) AS (
   SELECT i.oid, k.key + 1, k.value ->> 0, k.value ->> 1, k.value ->> 2
-  FROM tenure_indexes i, json_each(i.description, '$.keys') k
+  FROM tenure_indexes i, json_each(i.description, iif(i.kind IS NULL, '$.attributes', '$.keys')) k
 );
 
 -- Not in PostgreSQL: one row for each column of a foreign key. A legacy key that names no columns of
@@ -217,8 +217,8 @@ pg_index(
   indisreplident bool, indnullsnotdistinct bool
 ) AS (
   SELECT oid, table_oid, kind IS 'p', description ->> 'is_unique', json_array_length(description, '$.keys'),
-    json_array_length(description, '$.keys'), description ->> 'predicate',
-    (SELECT group_concat(k.value ->> 0, ' ') FROM json_each(description, '$.keys') k),
+    json_array_length(description, '$.attributes'), description ->> 'predicate',
+    (SELECT group_concat(k.value ->> 0, ' ') FROM json_each(description, '$.attributes') k),
     -- 3 is PostgreSQL's value for a plain DESC.
     (SELECT group_concat(3 * (k.value ->> 2), ' ') FROM json_each(description, '$.keys') k),
     true, true, false, false, false

@@ -16,6 +16,8 @@ use crate::types::Type;
 
 /// Choosing their names takes quadratic time, and the catalog has OIDs for about this many.
 const MAX_CONSTRAINT_COUNT: usize = 1000;
+/// PostgreSQL's limit on all columns of an index.
+const MAX_INCLUDED_COUNT: usize = 32;
 
 impl TableEditor<'_, '_> {
     pub(super) fn add_constraints(
@@ -122,6 +124,20 @@ impl TableEditor<'_, '_> {
             }
             self.resolve_index_key(column)?;
         }
+        self.resolve_included_columns(&mut key.included_columns)
+    }
+
+    fn resolve_included_columns(&self, names: &mut [Identifier]) -> Result<(), SqlError> {
+        if names.len() > MAX_INCLUDED_COUNT {
+            let message = format!("an index may include at most {MAX_INCLUDED_COUNT} columns");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        for name in names {
+            *name = self.current.table.columns[self.get_column_index(name)?]
+                .name
+                .clone()
+                .into();
+        }
         Ok(())
     }
 
@@ -147,9 +163,15 @@ impl TableEditor<'_, '_> {
 
     /// The caller has checked the name of `index`, unless that is empty.
     pub fn add_index(&mut self, mut index: IndexDefinition) -> Result<(), SqlError> {
+        self.resolve_included_columns(&mut index.included_columns)?;
         if index.name.is_empty() {
             let mut labels = Vec::new();
-            for label in index.keys.iter().map(get_key_label) {
+            for label in index
+                .keys
+                .iter()
+                .map(get_key_label)
+                .chain(index.included_columns.iter().map(|it| it.text.clone()))
+            {
                 let mut candidates = std::iter::once(label.clone())
                     .chain((1..).map(|number| format!("{label}{number}")));
                 labels.extend(candidates.find(|candidate| !labels.contains(candidate)));
@@ -267,7 +289,10 @@ fn merge_redundant_keys(constraints: Vec<Constraint>) -> Vec<Constraint> {
             earlier
                 .get_key()
                 .zip(unique_key)
-                .is_some_and(|(first, second)| first.columns == second.columns)
+                .is_some_and(|(first, second)| {
+                    first.columns == second.columns
+                        && first.included_columns == second.included_columns
+                })
         };
         match merged.iter_mut().find(is_same) {
             Some(earlier) if earlier.name.is_empty() => earlier.name = constraint.name,

@@ -50,6 +50,10 @@ impl TableEditor<'_, '_> {
                 !table
                     .list_referenced_columns(&it.render_target())
                     .contains(&index)
+                    && !it
+                        .included_columns
+                        .iter()
+                        .any(|it| it.eq_ignore_ascii_case(&name))
             });
         })?;
         self.current.table.columns[index].identity = None;

@@ -164,6 +164,7 @@ fn create_primary_key(columns: Vec<IndexKey>) -> ConstraintKind {
     ConstraintKind::Key(Key {
         kind: KeyKind::Primary,
         columns,
+        included_columns: Vec::new(),
         is_autoincrement: false,
         conflict_clause: String::new(),
     })

@@ -131,6 +131,11 @@ impl TableEditor<'_, '_> {
         )?;
         let update_source =
             |source: &mut String| *source = replace_column(source, &name, &format_name(new_name));
+        let update_names = |names: &mut [Identifier]| {
+            for old_name in names.iter_mut().filter(|it| it.eq_ignore_ascii_case(&name)) {
+                old_name.text.clone_from(&new_name.text);
+            }
+        };
         for index in self
             .current
             .indexes
@@ -141,6 +146,7 @@ impl TableEditor<'_, '_> {
                 .iter_expressions_mut()
                 .flat_map(|it| &mut it.source)
                 .for_each(update_source);
+            update_names(&mut index.included_columns);
             self.script.edit_definition(
                 namespace,
                 ObjectKind::Index,
@@ -155,6 +161,11 @@ impl TableEditor<'_, '_> {
             .iter_expressions_mut()
             .flat_map(|it| &mut it.source)
             .for_each(update_source);
+        for constraint in &mut definition.constraints {
+            if let crate::schema::definition::ConstraintKind::Key(key) = &mut constraint.kind {
+                update_names(&mut key.included_columns);
+            }
+        }
         // A legacy constraint may have no stored name, and must keep the one that its columns have given it.
         if definition != self.current.table || definition.is_legacy {
             self.script

@@ -47,6 +47,7 @@ pub(crate) enum KeyKind {
 pub(crate) struct Key {
     pub kind: KeyKind,
     pub columns: Vec<IndexKey>,
+    pub included_columns: Vec<Identifier>,
     pub is_autoincrement: bool,
     pub conflict_clause: String,
 }
@@ -128,13 +129,17 @@ impl fmt::Display for Constraint {
         match &self.kind {
             ConstraintKind::Key(key) => write!(
                 formatter,
-                "{} ({}{}){}",
+                "{} ({}{}){}{}",
                 key.kind.get_keywords(),
                 join_items(&key.columns),
                 if key.is_autoincrement {
                     " AUTOINCREMENT"
                 } else {
                     ""
+                },
+                match key.included_columns.is_empty() {
+                    true => String::new(),
+                    false => format!(" {}", Marker::for_included_columns(&key.included_columns)),
                 },
                 key.conflict_clause
             ),
@@ -274,13 +279,14 @@ impl Parser<'_> {
             is_autoincrement = self.accept("AUTOINCREMENT");
             self.expect(")")?;
         }
-        self.skip_storage_clause("INCLUDE")?;
+        let included_columns = self.take_included_columns()?;
         self.skip_storage_clause("WITH")?;
         let conflict_clause = self.take_conflict_clause()?;
         is_autoincrement |= self.accept("AUTOINCREMENT");
         Ok(Key {
             kind,
             columns,
+            included_columns,
             is_autoincrement,
             conflict_clause,
         })

@@ -30,6 +30,7 @@ pub(crate) struct IndexDefinition {
     /// The constraint that the index implements, which has the same name.
     pub constraint: Option<KeyKind>,
     pub keys: Vec<IndexKey>,
+    pub included_columns: Vec<Identifier>,
     pub predicate: Option<Expression>,
 }
 
@@ -91,6 +92,10 @@ impl IndexDefinition {
         Ok(Self {
             is_legacy: marker.is_none(),
             ignores_case: marker.as_ref().is_none_or(|marker| marker.ignores_case),
+            included_columns: marker
+                .iter()
+                .flat_map(Marker::list_included_columns)
+                .collect(),
             constraint: marker.map_or(legacy_constraint, |marker| marker.constraint),
             name,
             table_name,
@@ -123,7 +128,7 @@ impl IndexDefinition {
         let marker = (!self.is_legacy).then(|| Marker {
             constraint: self.constraint,
             ignores_case: self.ignores_case,
-            ..Marker::default()
+            ..Marker::for_included_columns(&self.included_columns)
         });
         format!(
             "CREATE {}INDEX {qualifier}{} {}ON {} {}",
@@ -155,15 +160,26 @@ impl Parser<'_> {
             return Err(create_unsupported_error("this index method", hint));
         }
         let keys = self.take_parenthesized_list(Self::take_index_key)?;
-        self.skip_storage_clause("INCLUDE")?;
+        let included_columns = self.take_included_columns()?;
         self.skip_nulls_distinct()?;
         self.skip_storage_clause("WITH")?;
         let predicate = self.accept("WHERE").then(|| self.take_expression(&[";"]));
         Ok(IndexDefinition {
             keys,
+            included_columns,
             predicate: predicate.transpose()?,
             ..IndexDefinition::default()
         })
+    }
+
+    pub(super) fn take_included_columns(&mut self) -> Result<Vec<Identifier>, SqlError> {
+        match self.accept("INCLUDE") {
+            true => self.take_parenthesized_list(Self::take_name),
+            false => Ok(self
+                .peek_marker()
+                .unwrap_or_default()
+                .list_included_columns()),
+        }
     }
 
     pub(super) fn take_index_key(&mut self) -> Result<IndexKey, SqlError> {

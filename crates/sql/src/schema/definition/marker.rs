@@ -8,6 +8,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 
 use super::{Identity, KeyKind, Rename, Sequence};
+use crate::identifier::Identifier;
 
 pub(crate) const MARKER_PREFIX: &str = "/*tenure ";
 
@@ -45,6 +46,9 @@ pub(crate) struct Marker {
     /// After an index's name: the constraint that it implements.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub constraint: Option<KeyKind>,
+    /// After an index's name or a key's columns: the columns of its `INCLUDE` clause, which SQLite does not store.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub included_columns: Vec<String>,
     /// After a view's name: the PostgreSQL types of its columns.
     #[serde(rename = "types", skip_serializing_if = "Option::is_none")]
     pub type_names: Option<Vec<String>>,
@@ -80,6 +84,21 @@ impl Marker {
             is_validated: Some(is_validated),
             ..Self::default()
         }
+    }
+
+    pub fn for_included_columns(names: &[Identifier]) -> Self {
+        Self {
+            included_columns: names.iter().map(|it| it.text.clone()).collect(),
+            ..Self::default()
+        }
+    }
+
+    pub fn list_included_columns(&self) -> Vec<Identifier> {
+        self.included_columns
+            .iter()
+            .cloned()
+            .map(Identifier::from)
+            .collect()
     }
 
     /// `gap` is the text between two tokens.

@@ -121,6 +121,7 @@ impl TableDefinition {
             is_unique: true,
             constraint: Some(key.kind),
             keys: key.columns.clone(),
+            included_columns: key.included_columns.clone(),
             ..IndexDefinition::default()
         })
     }
@@ -145,7 +146,17 @@ impl TableDefinition {
 
     pub fn list_constraint_columns(&self, kind: &ConstraintKind) -> Vec<usize> {
         match kind {
-            ConstraintKind::Key(key) => self.list_referenced_columns(&join_items(&key.columns)),
+            ConstraintKind::Key(key) => {
+                let included_indexes = key
+                    .included_columns
+                    .iter()
+                    .filter_map(|it| self.find_stored_column(it));
+                Vec::from_iter(
+                    self.list_referenced_columns(&join_items(&key.columns))
+                        .into_iter()
+                        .chain(included_indexes),
+                )
+            }
             ConstraintKind::Check { condition, .. } => self.list_referenced_columns(&condition.sql),
             ConstraintKind::Foreign(key) => self.list_referenced_columns(&join_names(&key.columns)),
         }
