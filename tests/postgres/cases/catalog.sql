@@ -61,3 +61,8 @@ SELECT 'missing'::regclass;
 SELECT setting FROM pg_settings WHERE name = 'max_index_keys';
 -- refused
 SELECT setting FROM pg_settings WHERE name = 'TimeZone';
+
+-- psql sends an OID as text, also for a table outside the search path.
+CREATE SCHEMA s;
+CREATE TABLE s.orders (id int);
+SELECT oid::text::regclass::text, '7'::regclass::int FROM pg_class WHERE relname = 'orders';

@@ -177,7 +177,8 @@ impl Resolver<'_> {
             if name == "regclass" {
                 // Clients also name catalogs that Tenure lacks.
                 function.sql = format!(
-                    "ifnull({}, iif($1 NOT GLOB '*pg_*', pg_raise('42P01', 'relation \"' || $1 || '\" does not exist'), NULL))",
+                    "coalesce(iif($1 <> '' AND $1 NOT GLOB '*[^0-9]*', CAST($1 AS INTEGER), NULL), {}, \
+                     iif($1 NOT GLOB '*pg_*' AND $1 NOT GLOB 'information_schema.*', pg_raise('42P01', 'relation \"' || $1 || '\" does not exist'), NULL))",
                     function.sql
                 );
             }
