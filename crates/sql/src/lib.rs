@@ -72,7 +72,7 @@ pub use insert::{
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use parse::estimate_tree_size;
-pub use resolve::ARE_KEYS_DEFERRED_FUNCTION;
+pub use resolve::{ARE_KEYS_DEFERRED_FUNCTION, KEY_CHECK_TABLES};
 pub use session_state::{
     SESSION_PRAGMAS, apply_pragma_statement, find_session_pragma, may_create_temp_object,
     parse_pragma_value, set_session_pragma,

@@ -66,3 +66,5 @@ SELECT setting FROM pg_settings WHERE name = 'TimeZone';
 CREATE SCHEMA s;
 CREATE TABLE s.orders (id int);
 SELECT oid::text::regclass::text, '7'::regclass::int FROM pg_class WHERE relname = 'orders';
+DROP TABLE s.orders;
+DROP SCHEMA s;

@@ -26,3 +26,25 @@ async fn deferral_or_a_trigger_lets_a_cascade_remove_the_child() {
         client.query("DELETE FROM p").await;
     }
 }
+
+#[tokio::test]
+async fn checked_deletions_of_different_rows_do_not_wait() {
+    let tables = String::from_iter((1..300).map(|index| format!(
+        "CREATE TABLE t{index} (id int PRIMARY KEY REFERENCES t{} ON DELETE CASCADE, root int UNIQUE REFERENCES t0);;", index / 2)));
+    let fixture = Fixture::create(&format!(
+        "CREATE TABLE t0 (id int PRIMARY KEY);; {tables}
+        INSERT INTO t0 VALUES (1), (2);; INSERT INTO t1 VALUES (1), (2)"
+    ))
+    .await;
+    let mut clients = fixture.connect::<2>();
+    for (client, id) in clients.iter_mut().zip(1..) {
+        client.timeouts.lock_ms = 1;
+        client.query("BEGIN").await;
+        client
+            .query(&format!("DELETE FROM t0 WHERE id = {id}"))
+            .await;
+    }
+    for client in &mut clients {
+        client.query("COMMIT").await;
+    }
+}

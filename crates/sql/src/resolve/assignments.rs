@@ -75,7 +75,7 @@ impl Resolver<'_> {
                 assignments.push(Assignment {
                     column_indexes: vec![index],
                     value,
-                    restriction_check: self.find_restriction_check(target, Some(index))?,
+                    restriction_check: self.find_restriction_check(target, Some(index), None)?,
                 });
             }
         }

@@ -191,7 +191,8 @@ impl Resolver<'_> {
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };
-        let restriction_check = self.find_restriction_check(target.source, None)?;
+        let restriction_check =
+            self.find_restriction_check(target.source, None, filter.as_ref())?;
         let counts_matches = self.stored_in.is_none()
             && !self.is_unique_search(target.source, filter.as_ref())
             && self

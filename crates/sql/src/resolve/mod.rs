@@ -43,7 +43,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use self::common_tables::CommonTableEntry;
 pub(crate) use self::from::create_relation_error;
-pub use self::restrictions::ARE_KEYS_DEFERRED_FUNCTION;
+pub use self::restrictions::{ARE_KEYS_DEFERRED_FUNCTION, KEY_CHECK_TABLES};
 use self::scope::{Clause, Scope};
 use crate::advisory::AdvisoryCall;
 use crate::datetime::ClockLiteral;

@@ -13,14 +13,19 @@ use crate::portable::list_readable_names;
 use crate::quoting::quote_name;
 use crate::schema::definition::{TableDefinition, join_items};
 use crate::schema::key_actions::{Key, KeyEvent, MAX_EVENT_DEPTH};
-use crate::schema::{Relation, Schema};
-use crate::tree::{ROWID_NAMES, SourceId};
+use crate::schema::{Relation, RelationKind, Schema};
+use crate::tree::{Expression, ROWID_NAMES, SourceId};
 
 /// Returns the client's `PRAGMA defer_foreign_keys`.
 pub const ARE_KEYS_DEFERRED_FUNCTION: &str = "tenure_are_keys_deferred";
 
-/// A set operation has at most 500 terms. A write that involves more actions has only SQLite's own checks.
-const MAX_ACTION_COUNT: usize = 490;
+/// The common tables of a check. Like SQLite's own checks of a key, their reads need no lock.
+pub const KEY_CHECK_TABLES: [&str; 2] = ["tenure_matches", "tenure_events"];
+
+/// A set operation has at most 500 terms.
+const MAX_EVENT_COUNT: usize = 490;
+/// Bounds the text of all checks, with a copy of a common table for each of its uses. SQLite's own checks cover the rest.
+const MAX_EXPANDED_SIZE: usize = 1 << 20;
 
 /// The index of an event that checks a key, and those of the events whose actions can remove its children.
 type Check = (usize, Vec<usize>);
@@ -36,11 +41,12 @@ impl Resolver<'_> {
     /// Returns the SQLite expression that fails if such a key forbids a write to `target`, and is else NULL.
     ///
     /// With `column_index`, that column changes in the current row. Otherwise the rows are deleted whose rowids or
-    /// primary keys are in `tenure_matches`.
+    /// primary keys are in `tenure_matches`, which applies `filter`.
     pub(super) fn find_restriction_check(
         &self,
         target: SourceId,
         column_index: Option<usize>,
+        filter: Option<&Expression>,
     ) -> Result<Option<String>> {
         let table = &*self.sources[target].relation;
         let is_key = |index: usize| {
@@ -64,19 +70,30 @@ impl Resolver<'_> {
                 column.as_deref(),
             )?,
         };
-        let checks = builder.list_checks()?;
+        let checks = builder.list_checks();
         if checks.is_empty()
             || self.schema.query_rows("PRAGMA foreign_keys", &[])?[0][0].get_integer()? == 0
         {
             return Ok(None);
         }
-        builder.render_checks(&checks)
+        let view_sizes = self.sources.iter().map(|it| match &it.relation.kind {
+            RelationKind::View { query_sql } => query_sql.len(),
+            _ => 0,
+        });
+        builder.render_checks(
+            &checks,
+            self.generate_sql(|it| {
+                filter.map_or(String::new(), |filter| it.render_expression(filter))
+            })?
+            .len()
+                + view_sizes.sum::<usize>(),
+        )
     }
 }
 
 impl CheckBuilder<'_> {
     /// Omits the checks that every removing action precedes.
-    fn list_checks(&self) -> Result<Vec<Check>> {
+    fn list_checks(&self) -> Vec<Check> {
         let mut checks = Vec::new();
         for (index, check) in self
             .events
@@ -91,14 +108,12 @@ impl CheckBuilder<'_> {
                 it.max_depth > check.min_depth
                     || it.max_depth == check.min_depth && render_precedence(check, it.key).is_some()
             });
-            if can_follow
-                && (check.get_action() == "RESTRICT" || self.is_immediate(check.key)?)
-                && !self.may_trigger_change(&check.key.child)?
-            {
+            if can_follow {
                 checks.push((index, removals));
             }
         }
-        Ok(checks)
+        checks.sort_by_key(|(index, _)| self.events[*index].get_action() != "RESTRICT");
+        checks
     }
 
     /// A legacy key has SQLite's meaning, in which `NO ACTION` waits for the end of the statement.
@@ -142,39 +157,44 @@ impl CheckBuilder<'_> {
             }))
     }
 
-    fn render_checks(&self, checks: &[Check]) -> Result<Option<String>> {
-        let mut used = BTreeSet::from_iter(
-            checks
-                .iter()
-                .flat_map(|(index, removals)| removals.iter().chain([index]))
-                .copied(),
-        );
-        let mut used_count = 0;
-        while std::mem::replace(&mut used_count, used.len()) < used.len() {
-            for (index, event) in self.events.iter().enumerate().rev() {
-                if event.successors.iter().any(|it| used.contains(it)) {
-                    used.insert(index);
-                }
+    /// Returns the indexes of the events of `check`, and of those that can cause them.
+    fn list_causes(&self, (index, removals): &Check) -> BTreeSet<usize> {
+        let (mut pending, mut causes) = ([&removals[..], &[*index]].concat(), BTreeSet::new());
+        while let Some(index) = pending.pop() {
+            if causes.insert(index) {
+                pending.extend(&self.events[index].predecessors);
             }
         }
-        if used.len() - checks.len() > MAX_ACTION_COUNT {
-            return Ok(None);
-        }
+        causes
+    }
+
+    fn render_checks(&self, checks: &[Check], filter_size: usize) -> Result<Option<String>> {
         let error = render_error(
             SqlState::FOREIGN_KEY_VIOLATION,
             "FOREIGN KEY constraint failed",
         );
-        let mut sql = format!(
-            "({} SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL",
-            self.render_events(&used)?
-        );
+        let (mut branches, mut size) = (String::new(), 0);
         for check in checks {
-            sql += &format!(
-                " WHEN EXISTS ({}) THEN {error}",
-                self.render_violations(check)?
-            );
+            let (event, causes) = (&self.events[check.0], self.list_causes(check));
+            if causes.len() > MAX_EVENT_COUNT
+                || event.get_action() != "RESTRICT" && !self.is_immediate(event.key)?
+                || self.may_trigger_change(&event.key.child)?
+            {
+                continue;
+            }
+            let (events, violations) =
+                (self.render_events(&causes)?, self.render_violations(check)?);
+            let measure =
+                |sql: &str| sql.len() + sql.matches("tenure_matches").count() * filter_size;
+            size += measure(&violations) + (check.1.len() + 1) * measure(&events);
+            if size > MAX_EXPANDED_SIZE + 4 * filter_size {
+                break;
+            }
+            branches += &format!(" WHEN EXISTS ({events} {violations}) THEN {error}");
         }
-        Ok(Some(sql + " END)"))
+        Ok((!branches.is_empty()).then(|| {
+            format!("(SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL{branches} END)")
+        }))
     }
 
     /// Defines `tenure_events`, with the index, depth and parent's key of each occurrence of a `used` event.

@@ -39,6 +39,7 @@ pub(crate) struct KeyEvent<'a> {
     pub max_depth: usize,
     /// The indexes of the events that its action causes.
     pub successors: Vec<usize>,
+    pub predecessors: Vec<usize>,
 }
 
 impl<'a> KeyEvent<'a> {
@@ -101,6 +102,7 @@ impl<'a> Schema<'a> {
                                     min_depth: usize::MAX,
                                     max_depth: 0,
                                     successors: Vec::new(),
+                                    predecessors: Vec::new(),
                                 });
                                 events.len() - 1
                             })
@@ -112,6 +114,9 @@ impl<'a> Schema<'a> {
             let key = event.key;
             for change in event.list_changes() {
                 let successors = add_events(&mut events, &key.child, change);
+                successors
+                    .iter()
+                    .for_each(|it| events[*it].predecessors.push(index));
                 events[index].successors.extend(successors);
             }
             index += 1;
