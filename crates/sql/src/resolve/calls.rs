@@ -157,6 +157,8 @@ impl Resolver<'_> {
             catalog::find_function(lookup_name).filter(|_| !arguments.is_empty())
         {
             let key = arguments.remove(0);
+            // A literal or parameter may be an OID, and a text is always a name.
+            let may_be_oid = u8::from(key.data_type == Type::Unknown);
             let key = match name {
                 "pg_get_serial_sequence" if let Some(column) = arguments.pop() => {
                     let [table, column] =
@@ -177,7 +179,7 @@ impl Resolver<'_> {
             if name == "regclass" {
                 // Clients also name catalogs that Tenure lacks.
                 function.sql = format!(
-                    "coalesce(iif($1 <> '' AND $1 NOT GLOB '*[^0-9]*', CAST($1 AS INTEGER), NULL), {}, \
+                    "coalesce(iif({may_be_oid} AND $1 <> '' AND $1 NOT GLOB '*[^0-9]*', CAST($1 AS INTEGER), NULL), {}, \
                      iif($1 NOT GLOB '*pg_*' AND $1 NOT GLOB 'information_schema.*', pg_raise('42P01', 'relation \"' || $1 || '\" does not exist'), NULL))",
                     function.sql
                 );
