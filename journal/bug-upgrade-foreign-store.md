@@ -8,13 +8,15 @@ rows.
 **Cause:** Ids, generations and LSNs were all equal, and 0.1.0 stored no random value on both sides.
 
 **Fix:** Both sides do have times. A database's last commit must lie between its creation and its seal in the Raft log. If a
-snapshot has purged the seal, the oldest retained entry is the upper bound.
+snapshot has purged the seal, the oldest retained entry is the upper bound. For an awake database, the acceptors' record at that LSN
+must have the same time, or their next record no earlier one.
 
-**Cost and limits:** Clocks that differed by over 100 ms can cause a refusal, whose notice has the override. An awake database has no upper bound. Clusters that ran within 100
+**Cost and limits:** Clocks that differed by over 100 ms can cause a refusal, whose notice has the override. An awake database whose whole log is trimmed has no upper bound. Clusters that ran within 100
 ms of each other still pass.
 
 **Still open:** After a snapshot, nothing has the time of a creation. What the two catalogs still differ in, such as
-password salts and registration nonces, never reached a 0.1.0 store, and the store's nonces never reached the catalog. So no
+password salts and registration nonces, never reached a 0.1.0 store, and the store's nonces never reached the catalog. Acceptors keep only terms and LSNs of a trimmed log, and a
+page server's cache has no names and may be empty. So no
 check can refuse an earlier twin's store and accept the cluster's own. Refusing both would stop every upgrade after 20,000
 commands, until the operator confirms a location that they have already given.
 

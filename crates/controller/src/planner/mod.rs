@@ -36,7 +36,8 @@ pub use failure_detector::{
     FailureDetector, PROBE_INTERVAL, ProbeResult, ProbeTarget, grade_round_trip,
 };
 pub use ownership::{
-    StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_store,
+    StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_record_times,
+    check_store,
 };
 pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
 

@@ -3,7 +3,7 @@
 //! A store names its owner, and the catalog names its store. Where neither does, as in a new
 //! cluster or one that version 0.1.0 created, the store's contents must agree with the catalog.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
@@ -114,6 +114,31 @@ pub fn check_commit_times(
         let is_late = (sealed_at.and_then(find_command_from))
             .is_some_and(|(_, sealed_us)| commit_us.saturating_sub(sealed_us) > MAX_CLOCK_SKEW_US);
         Some((*id, !is_early && !is_late))
+    };
+    check_status(catalog, id, status, |sample| {
+        let results = sample.databases.iter().filter_map(compare_time);
+        find_excess_mismatch(results).map(StoreProblem::ForeignDatabase)
+    })
+}
+
+/// An awake database has no seal to bound its commits, but its log does. `record_times` has the LSN and
+/// Unix time of a record at or after the end of each index.
+pub fn check_record_times(
+    catalog: &Catalog,
+    id: CatalogId,
+    status: &StoreStatus,
+    record_times: &BTreeMap<DatabaseId, (Lsn, u64)>,
+) -> Result<(), StoreMismatch> {
+    let compare_time = |(id, stored): &(DatabaseId, StoredDatabase)| {
+        let StoredDatabase::Indexed(index) = stored else {
+            return None;
+        };
+        let (&(lsn, record_us), commit_us) = (record_times.get(id)?, index.end_timestamp_us?);
+        let is_match = match lsn == index.end_lsn {
+            true => commit_us == record_us,
+            false => commit_us.saturating_sub(record_us) <= MAX_CLOCK_SKEW_US,
+        };
+        Some((*id, is_match))
     };
     check_status(catalog, id, status, |sample| {
         let results = sample.databases.iter().filter_map(compare_time);

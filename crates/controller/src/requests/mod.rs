@@ -3,6 +3,7 @@
 //! Raft, the network and the clock are behind [`Leader`], so the simulator runs this code too.
 
 mod acceptor_disks;
+mod awake_commits;
 mod candidate_check;
 mod error;
 mod object_store;
@@ -14,7 +15,7 @@ mod writers;
 use std::pin::pin;
 use std::time::Duration;
 
-use futures::future::{Either, select};
+use futures::future::{Either, select, try_join};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
 };
@@ -110,7 +111,13 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             Ok(ControllerResponse::CatalogId(id))
         }
         ControllerRequest::CheckObjectStore(status) => {
-            object_store::check_object_store(leader, &status).await
+            let acceptance = object_store::check_object_store(leader, &status);
+            let (response, ()) = try_join(
+                acceptance,
+                awake_commits::check_awake_commits(leader, &status),
+            )
+            .await?;
+            Ok(response)
         }
         ControllerRequest::ListReleasedLsns(after) => {
             object_store::list_released_lsns(leader, after).await

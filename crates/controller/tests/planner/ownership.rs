@@ -2,7 +2,8 @@
 
 use tenure_controller::catalog::{CatalogError, Command};
 use tenure_controller::planner::{
-    StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_store,
+    StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_record_times,
+    check_store,
 };
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
@@ -146,6 +147,32 @@ fn store_of_an_identical_cluster_is_refused_for_the_time_of_its_commits() {
 #[test]
 fn store_with_commits_after_the_oldest_retained_command_is_refused() {
     assert_commit_times_are_checked(true, &[(10, true), (20, true), (21, false)]);
+}
+
+#[test]
+fn store_of_an_awake_database_must_agree_with_the_times_of_its_log() {
+    let script = Script::create_running();
+    let (catalog, id) = (&script.catalog, script.id);
+    let index = StoredIndex {
+        end_lsn: Lsn(7),
+        end_timestamp_us: Some(2_000_000),
+        ..StoredIndex::default()
+    };
+    let status = StoreStatus::Unowned(StoreSample {
+        databases: vec![(id, StoredDatabase::Indexed(index))],
+        ..StoreSample::default()
+    });
+    for (lsn, time_us, expected) in [
+        (7, 2_000_000, true),
+        (7, 2_000_001, false),
+        (8, 3_000_000, true),
+        (8, 1_950_000, true),
+        (8, 1_000_000, false),
+    ] {
+        let times = [(id, (Lsn(lsn), time_us))].into();
+        let result = check_record_times(catalog, catalog.get_id().unwrap(), &status, &times);
+        assert_eq!(result.is_ok(), expected, "LSN {lsn} at {time_us}");
+    }
 }
 
 #[test]
