@@ -6,8 +6,9 @@
 
 **Cause.** Its announcement, claim, owner and indexes did not use the store's reserve.
 
-**Fix.** They do.
+**Fix.** They do. The 4 MiB lasted for only about 345 databases, so while the reserve is in use, each copied index frees its original.
 
-**Limits.** The reserve has 4 MiB, and each database needs one index. An S3 bucket has no reserve.
+**Limits.** A database without an upload has no index to free. An S3 bucket has no reserve, and a restore cannot fence the lost
+cluster without a write. Both cases fail with the store's error, and lose nothing.
 
-**Test.** `the_fence_of_a_restore_goes_ahead_of_the_reserve` in `crates/page-server` covers the indexes.
+**Test.** The two `the_fence_of_a_restore_*` tests in `crates/page-server` cover the indexes.

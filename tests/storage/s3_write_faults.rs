@@ -93,6 +93,29 @@ async fn start_s3_server() -> SeaweedServer {
 }
 
 #[tokio::test]
+#[should_panic(expected = "cannot use the object store")]
+async fn known_issue_catalog_is_restored_while_the_bucket_is_full() {
+    let server = start_s3_server().await;
+    let (cluster, _, refuses_writes) = start_proxied_cluster(&server, |_| Some(FORBIDDEN)).await;
+    let backup = cluster.get_data_path().join("backup").display().to_string();
+    let output = cluster.run_cli(&["catalog", "backup", &backup]).await;
+    assert!(output.status.success(), "{}", get_stderr(&output));
+    let ids = cluster.list_node_ids("controller");
+    for id in &ids {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+    }
+    refuses_writes.store(true, Ordering::SeqCst);
+    ids.iter().for_each(|id| cluster.start_node(id));
+    cluster.get("/v1/nodes").await.expect_status(200);
+    let acceptors = cluster.list_node_ids("acceptor").join(",");
+    let output = cluster
+        .run_cli(&["catalog", "restore", &backup, "--acceptors", &acceptors])
+        .await;
+    assert!(output.status.success(), "{}", get_stderr(&output));
+}
+
+#[tokio::test]
 async fn restarted_page_server_joins_while_the_bucket_is_full() {
     let server = start_s3_server().await;
     let (cluster, proxy_url, refuses_writes) =

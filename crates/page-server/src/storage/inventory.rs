@@ -142,8 +142,15 @@ impl Storage {
             }
             None => Index::default(),
         };
+        let previous_version = index.version;
         index.version.generation = epoch.build_revision(0);
-        self.with_reserve().ensure_index(id, &index).await
+        self.with_reserve().ensure_index(id, &index).await?;
+        // A full store needs that space for the next database's copy.
+        if version.is_some() && previous_version < index.version && self.is_reserve_in_use().await {
+            self.check_owner().await?;
+            self.delete_index(id, previous_version).await?;
+        }
+        Ok(())
     }
 
     /// The S3 client repeats a write whose response was lost, and then finds its own object.

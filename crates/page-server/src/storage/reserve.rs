@@ -66,6 +66,13 @@ impl Storage {
         put().await
     }
 
+    pub(super) async fn is_reserve_in_use(&self) -> bool {
+        let Some(root) = &self.object_directory else {
+            return false;
+        };
+        (tokio::fs::metadata(root.join(FILE_NAME)).await).is_ok_and(|it| it.len() < RESERVE_SIZE)
+    }
+
     /// Grows the reserve to its full size, and fails if the store lacks the space.
     async fn refill_reserve(&self) -> Result<(), StorageError> {
         self.update_reserve(|file, size| {

@@ -322,6 +322,27 @@ async fn the_fence_of_a_restore_goes_ahead_of_the_reserve() {
 }
 
 #[tokio::test]
+async fn the_fence_of_a_restore_frees_the_previous_index_only_in_a_full_store() {
+    let root = TempDir::new().unwrap();
+    let (storage, _) = open_directory_storage(&root);
+    (storage.fence_database(DATABASE, None, Epoch(1)).await).unwrap();
+    let fence_again = async |previous: Epoch| {
+        let version = Some((previous.build_revision(0), 0));
+        (storage
+            .fence_database(DATABASE, version, previous.next())
+            .await)
+            .unwrap();
+        let versions = storage.list_indexes(DATABASE).await.unwrap();
+        let mut epochs = Vec::from_iter(versions.iter().map(|it| it.generation.get_epoch().0));
+        epochs.sort_unstable();
+        epochs
+    };
+    assert_eq!(fence_again(Epoch(1)).await, [1, 2]);
+    fs::write(root.path().join("objects/reserve"), "").unwrap();
+    assert_eq!(fence_again(Epoch(2)).await, [1, 3]);
+}
+
+#[tokio::test]
 async fn the_previous_owner_keeps_a_link_until_its_replacement_is_durable() {
     let root = TempDir::new().unwrap();
     let (storage, _) = open_directory_storage(&root);
