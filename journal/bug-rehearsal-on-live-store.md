@@ -16,6 +16,6 @@ cluster's own acceptors take part.
 **Rejected:** Telling a copy of a 0.1.0 store by its modification times, which `cp -a` keeps.
 
 **Cost and limits:** A rehearsal beside a running 0.1.0 cluster needs an `owner` line in the copy. A 0.1.0 cluster on
-loopback addresses is invisible from another machine. A rehearsal on the store of a stopped cluster is [undone](bug-rehearsal-outlasts-restore.md).
+loopback addresses is invisible from another machine, so on S3 its store always needs that line. A shared directory is not detected. A rehearsal on the store of a stopped cluster is [undone](bug-rehearsal-outlasts-restore.md).
 
 **Tests:** `tests/recovery/rehearsal.rs`, and the test in `crates/controller/src/driver/store_takeover.rs`.

@@ -78,3 +78,43 @@ async fn restore_names_a_branch_of_the_last_release_that_has_lost_its_only_objec
     }
     expect_restore_failure(&cluster, "but no index").await;
 }
+
+/// Loses the catalog while only the controllers are upgraded, and expects their restore to fail.
+async fn fail_restore_during_upgrade() -> (TestCluster, Ledger) {
+    let mut cluster = start_released_cluster().await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.install_executable(TENURE);
+    wipe_nodes(&cluster, "controller").await;
+    expect_restore_failure(&cluster, "upgrade it").await;
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn restore_during_an_upgrade_succeeds_once_every_node_is_upgraded() {
+    let (cluster, mut ledger) = fail_restore_during_upgrade().await;
+    for node in cluster
+        .manifest
+        .nodes
+        .iter()
+        .filter(|node| node.role != "controller")
+    {
+        cluster.restart_node(&node.id).await;
+    }
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release() {
+    let (mut cluster, mut ledger) = fail_restore_during_upgrade().await;
+    for id in ["acceptor-1", "page-server-1"] {
+        cluster.restart_node(id).await;
+        wait_for_node_list(&cluster, &format!("{id}: ")).await;
+    }
+    cluster.install_executable(RELEASED_TENURE);
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+}

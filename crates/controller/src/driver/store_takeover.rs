@@ -9,7 +9,7 @@ use tenure_node::wait_at_failpoint;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tenure_protocol::messages::page_server::{PageServerRequest, PageServerResponse, StoreStatus};
 use tenure_protocol::{CatalogId, NodeId, Peer, Role, StoreOwner};
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Controller;
@@ -24,6 +24,8 @@ const STORE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 struct FoundStore {
     page_server: Peer,
     owner: Option<StoreOwner>,
+    /// Whether it has no owner and is on S3.
+    is_remote: bool,
     /// Every page server whose store would do.
     peers: Vec<Peer>,
 }
@@ -45,7 +47,7 @@ impl Controller {
         if store.owner.is_none() && !self.has_acceptor_with_logs(acceptors).await {
             let mut peers = Vec::from_iter(iter_peers(backup.get_nodes().iter(), Role::PageServer));
             peers.retain(|peer| store.peers.iter().all(|it| it.address != peer.address));
-            check_ports_are_closed(peers, backup_id).await?;
+            check_ports_are_closed(peers, backup_id, store.is_remote).await?;
         }
         let owner = self.replace_store_owner(&store, backup_id, nodes).await?;
         Ok((store.page_server, owner))
@@ -113,6 +115,7 @@ impl Controller {
             let mut peers = BTreeSet::from_iter(iter_peers(nodes, Role::PageServer));
             peers.extend(self.list_known_peers(Role::PageServer));
             let (mut stores, mut problems) = (Vec::new(), Vec::new());
+            let mut is_remote = false;
             let results = join_all(Vec::from_iter(peers.into_iter().map(describe_store))).await;
             for (peer, result) in results.into_iter().flatten() {
                 // A store of an earlier epoch, or with fewer databases, is an outdated copy.
@@ -121,6 +124,7 @@ impl Controller {
                         stores.push(((Some(owner.catalog.epoch), 0), peer, Some(owner)));
                     }
                     Ok(StoreStatus::Unowned(sample)) => {
+                        is_remote |= sample.is_remote;
                         stores.push(((None, sample.ids.len()), peer, None));
                     }
                     Err(problem) => problems.push(format!("{}: {problem}", peer.id)),
@@ -132,6 +136,7 @@ impl Controller {
                     return Ok(FoundStore {
                         page_server,
                         owner,
+                        is_remote,
                         peers,
                     });
                 }
@@ -179,14 +184,21 @@ impl Controller {
     }
 }
 
-/// The page servers of version 0.1.0 can neither object to a restore nor answer this build.
+/// The page servers of version 0.1.0 can neither object to a restore nor answer this build. If
+/// `is_store_remote`, a loopback address may be that of another machine, so its closed port proves nothing.
 async fn check_ports_are_closed(
     page_servers: Vec<Peer>,
     backup_id: CatalogId,
+    is_store_remote: bool,
 ) -> Result<(), InventoryError> {
     for peer in page_servers {
         let result = timeout(PROBE_TIMEOUT, TcpStream::connect(peer.address.as_str())).await;
-        if !matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused) {
+        let is_unknown = is_store_remote
+            && (lookup_host(peer.address.as_str()).await)
+                .is_ok_and(|mut addresses| addresses.any(|it| it.ip().is_loopback()));
+        if is_unknown
+            || !matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
+        {
             let owner = StoreOwner {
                 catalog: backup_id,
                 store_id: backup_id.cluster_id,
@@ -219,9 +231,13 @@ mod tests {
             cluster_id: 1,
             epoch: Epoch::ZERO,
         };
-        check_ports_are_closed(peers.clone(), id).await.unwrap();
+        check_ports_are_closed(peers.clone(), id, false)
+            .await
+            .unwrap();
+        let result = check_ports_are_closed(peers.clone(), id, true).await;
+        assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
         let _listener = socket.listen(1).unwrap();
-        let result = check_ports_are_closed(peers, id).await;
+        let result = check_ports_are_closed(peers, id, false).await;
         assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
     }
 }

@@ -25,7 +25,7 @@ fn build_unowned_store(indexes: &[(DatabaseId, Revision, u64)]) -> StoreStatus {
     StoreStatus::Unowned(StoreSample {
         ids: indexes.iter().map(|(id, ..)| *id).collect(),
         databases: indexes.iter().map(build_database).collect(),
-        has_tombstones: false,
+        ..StoreSample::default()
     })
 }
 

@@ -47,6 +47,7 @@ impl Storage {
             ids,
             databases,
             has_tombstones: !self.list_tombstones().await?.is_empty(),
+            is_remote: self.object_directory.is_none(),
         }))
     }
 

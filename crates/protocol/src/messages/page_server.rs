@@ -248,6 +248,9 @@ pub struct StoreSample {
     pub databases: Vec<(DatabaseId, StoredDatabase)>,
     /// Only a store that had an owner has any.
     pub has_tombstones: bool,
+    /// Whether it is on S3, where a cluster on any machine may use it.
+    #[serde(with = "FieldSince::<4>")]
+    pub is_remote: bool,
 }
 
 impl StoreSample {
