@@ -161,8 +161,8 @@ impl Verifier {
         let status = StoreStatus::Owned(self.owner);
         let (_, evidence) = request_acceptance(&self.controller, status).await?;
         check_recent_changes(&self.storage, &evidence).await?;
-        if !self.is_verified() && self.node.get_secret().get_cluster_version() >= ClusterVersion(4)
-        {
+        let version = (self.node.get_secret()).find_cluster_version(self.owner.catalog.cluster_id);
+        if !self.is_verified() && version >= ClusterVersion(4) {
             self.check_awake_databases().await?;
         }
         self.storage.sync_store().await?;

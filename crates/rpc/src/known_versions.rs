@@ -42,7 +42,11 @@ struct State {
 
 impl State {
     fn find_current(&self) -> CommittedVersion {
-        let applies = |id: u64| self.cluster_id == 0 || id == 0 || id == self.cluster_id;
+        self.find_version(self.cluster_id)
+    }
+
+    fn find_version(&self, cluster_id: u64) -> CommittedVersion {
+        let applies = |id: u64| cluster_id == 0 || id == 0 || id == cluster_id;
         (self.versions_by_cluster.iter())
             .filter(|(id, _)| applies(**id))
             .map(|(id, version)| CommittedVersion::new(*version, *id))
@@ -77,6 +81,10 @@ impl KnownVersions {
 
     pub fn get_current(&self) -> CommittedVersion {
         self.state.lock().find_current()
+    }
+
+    pub fn find_version(&self, cluster_id: u64) -> ClusterVersion {
+        self.state.lock().find_version(cluster_id).version
     }
 
     pub fn get_cluster_id(&self) -> u64 {

@@ -118,6 +118,11 @@ impl ClusterSecret {
         self.known_versions.get_version()
     }
 
+    /// Before a registration, [`Self::get_cluster_version`] may return the version of another cluster.
+    pub fn find_cluster_version(&self, cluster_id: u64) -> ClusterVersion {
+        self.known_versions.find_version(cluster_id)
+    }
+
     pub(crate) fn compute_mac(&self, purpose: &str, message: &[u8]) -> Hmac<Sha256> {
         start_mac(&self.key, purpose).chain_update(message)
     }
