@@ -154,6 +154,15 @@ async fn rehearsal_is_refused_on_the_store_of_a_cluster_without_a_leader() {
 
 #[tokio::test]
 async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted() {
+    assert_rehearsed_databases_are_kept(false).await;
+}
+
+#[tokio::test]
+async fn skipped_database_with_a_corrupt_deletion_record_keeps_its_objects() {
+    assert_rehearsed_databases_are_kept(true).await;
+}
+
+async fn assert_rehearsed_databases_are_kept(is_record_corrupt: bool) {
     let live = start_cluster(&["--deletion-grace-seconds", "0"]).await;
     let mut changed = Ledger::create(&live, "changed").await;
     changed.stop(&live).await;
@@ -167,6 +176,14 @@ async fn restore_names_the_stopped_databases_that_a_rehearsal_changed_or_deleted
     changed.stop(&rehearsal).await;
     expect_success(&rehearsal, &["db", "delete", "deleted", "--yes"]).await;
     rehearsal.stop(rustix::process::Signal::TERM).await;
+    if is_record_corrupt {
+        let path = get_store_path(&live)
+            .join("access")
+            .join(directory.file_name().unwrap());
+        for entry in fs::read_dir(path).unwrap() {
+            fs::write(entry.unwrap().path(), "").unwrap();
+        }
+    }
 
     (live.list_node_ids("controller").iter()).for_each(|id| live.wipe_node(id));
     (live.manifest.nodes.iter()).for_each(|node| live.start_node(&node.id));

@@ -60,9 +60,10 @@ impl Controller {
         discovery_times.retain(|id, _| ids.contains(id));
         for database in ids {
             // A deletion ends by removing this record, so this one is unfinished in this store.
+            // A corrupt record may be that of a deletion.
             if self.read_catalog(Catalog::has_access_records)
-                && let Ok(Some(record)) = self.read_access_record(store, database).await?
-                && record.is_deleted
+                && (self.read_access_record(store, database).await?)
+                    .map_or(true, |record| record.is_some_and(|it| it.is_deleted))
             {
                 // A restore may have skipped an older database because a rehearsal had begun to delete it.
                 if self.read_catalog(|catalog| catalog.get_revision().get_epoch())
