@@ -1,6 +1,7 @@
 //! A restore keeps the passwords, suspensions and reused names that are newer than its backup.
 
 use std::fs;
+use std::path::Path;
 
 use serde_json::{Value, json};
 
@@ -116,4 +117,53 @@ pub async fn assert_last_database_has_name(live: &TestCluster, expected_id: &Val
         actual["id"], *expected_id,
         "the earlier database has the reused name"
     );
+}
+
+#[tokio::test]
+async fn copy_of_the_store_gets_the_records_that_it_lacks() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledgers = [
+        Ledger::create(&cluster, "first").await,
+        Ledger::create(&cluster, "second").await,
+    ];
+    for ledger in &ledgers {
+        ledger.stop(&cluster).await;
+    }
+    create_backup(&cluster).await;
+    let copy_path = cluster.get_data_path().join("copy");
+    copy_directory(&get_store_path(&cluster), &copy_path);
+    for ledger in &mut ledgers {
+        let path = format!("/v1/databases/{}/password", ledger.database.name);
+        let response = cluster.post(&path, json!({})).await.expect_status(200);
+        ledger.database = serde_json::from_value(response).unwrap();
+    }
+    cluster.kill_node("acceptor-1").await;
+    cluster.wait_for_node_state("acceptor-1", "down").await;
+    cluster.wipe_node("acceptor-1");
+    cluster.start_node("acceptor-1");
+    cluster.wait_for_node_state("acceptor-1", "up").await;
+
+    let acceptor_directory = copy_path.join("acceptors/acceptor-1");
+    let count_records = |path: &Path| {
+        if path.exists() {
+            list_stored_ids(path).len()
+        } else {
+            0
+        }
+    };
+    let previous_count = count_records(&acceptor_directory);
+    let access_directory = copy_path.join(format!(
+        "access/{}",
+        cluster.get_database("second").await["id"]
+    ));
+    restart_on_store(&cluster, "page-server-1", &copy_path).await;
+    wait_until("the copy has the records", async || {
+        count_records(&access_directory) == 1 && count_records(&acceptor_directory) > previous_count
+    })
+    .await;
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    for ledger in &mut ledgers {
+        ledger.assert_complete(&cluster).await;
+    }
 }

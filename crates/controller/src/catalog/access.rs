@@ -2,9 +2,15 @@
 //! older backup would otherwise undo.
 
 use tenure_protocol::messages::page_server::AccessRecord;
-use tenure_protocol::{ClusterVersion, Revision, Role};
+use tenure_protocol::{ClusterVersion, DatabaseId, Revision, Role};
 
 use super::{Catalog, Cleanup, Database, Lifecycle};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct AccessChange {
+    pub database: DatabaseId,
+    pub revision: Revision,
+}
 
 impl Cleanup {
     pub fn is_access_record(&self) -> bool {
@@ -34,7 +40,19 @@ impl Catalog {
         self.get_version() >= ClusterVersion(4)
     }
 
-    pub(super) fn schedule_access_record(&self, edited: &mut Database) {
+    pub fn get_last_recorded_access(&self) -> Option<AccessChange> {
+        self.last_recorded_access
+    }
+
+    pub(super) fn schedule_access_record(&mut self, edited: &mut Database) {
+        if let Some(stored) = self.get_entry(edited.id)
+            && let Some(&Cleanup::RecordAccess { revision, .. }) =
+                stored.cleanups.iter().find(|it| it.is_access_record())
+            && !edited.needs_access_record()
+        {
+            let database = edited.id;
+            self.last_recorded_access = Some(AccessChange { database, revision });
+        }
         let has_changed = self.get_entry(edited.id).is_some_and(|stored| {
             (&stored.verifier, stored.is_suspended) != (&edited.verifier, edited.is_suspended)
         });

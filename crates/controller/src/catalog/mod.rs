@@ -37,6 +37,7 @@ use tenure_protocol::{
 };
 
 pub use acceptor_records::AcceptorRecords;
+pub use access::AccessChange;
 pub use clock_steps::{ProposalTime, Uptime};
 pub use command::{
     CatalogError, Command, DatabaseCommand, Effect, HealthChange, NewDatabase, Outcome,
@@ -80,6 +81,8 @@ pub struct Catalog {
     pin_counts: history::PinCounts,
     skipped_pins: history::SkippedPins,
     acceptor_records: AcceptorRecords,
+    /// The change of a password or suspension that the object store recorded last.
+    last_recorded_access: Option<AccessChange>,
     /// Set during a restore.
     restored_databases: Option<Vec<RestoredDatabase>>,
 }

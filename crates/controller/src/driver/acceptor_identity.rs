@@ -28,13 +28,16 @@ pub(super) async fn record_acceptors(controller: Arc<Controller>) -> Infallible 
     let mut recorded_revisions = BTreeMap::new();
     loop {
         tokio::time::sleep(RECORD_INTERVAL).await;
+        let incarnation = controller.find_newest_page_server_incarnation();
         let mut records = controller.read_catalog(|it| it.get_acceptor_records().by_node.clone());
-        records.retain(|id, record| recorded_revisions.get(id) != Some(&record.revision));
+        records.retain(|id, record| {
+            recorded_revisions.get(id) != Some(&(record.revision, incarnation))
+        });
         for (id, record) in records {
             let revision = record.revision;
             match tokio::time::timeout(WRITE_TIMEOUT, controller.record_acceptor(&id, record)).await
             {
-                Ok(Ok(())) => _ = recorded_revisions.insert(id, revision),
+                Ok(Ok(())) => _ = recorded_revisions.insert(id, (revision, incarnation)),
                 result => tracing::debug!(?result, "cannot record acceptor {id}"),
             }
         }

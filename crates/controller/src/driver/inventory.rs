@@ -101,6 +101,14 @@ impl Controller {
         })
     }
 
+    /// A page server registers again whenever it changes to a copy of the store.
+    pub(super) fn find_newest_page_server_incarnation(&self) -> Option<Revision> {
+        self.read_catalog(|catalog| {
+            let nodes = catalog.get_nodes().iter_role(Role::PageServer);
+            nodes.map(|node| node.incarnation).max()
+        })
+    }
+
     /// A node that has registered has accepted the restored catalog as its own.
     pub async fn wait_for_registration(&self, node: &NodeId) -> Result<(), InventoryError> {
         let deadline = Instant::now() + NODE_TIMEOUT;

@@ -4,6 +4,7 @@
 //! change and schedules exactly those for planning. Nothing polls the catalog.
 
 mod acceptor_identity;
+mod access_repair;
 mod call_deadline;
 mod clients;
 mod collector;
@@ -149,6 +150,7 @@ impl Controller {
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
                 tasks.spawn(collector::run_collections(Arc::clone(self)));
                 tasks.spawn(orphans::run_sweeps(Arc::clone(self)));
+                tasks.spawn(access_repair::repair_access_records(Arc::clone(self)));
                 tasks.spawn(acceptor_identity::record_acceptors(Arc::clone(self)));
                 tasks.spawn(term_records::record_terms(Arc::clone(self)));
                 tasks.spawn(gauges::update_gauges(Arc::clone(self)));

@@ -118,9 +118,11 @@ store_structs! {
         clock_steps since 4,
         acceptor_records since 4,
         leader_uptime since 4,
+        last_recorded_access since 4,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
     AcceptorRecord { revision, addresses, disk_ids }
+    AccessChange { database, revision }
     DiskStatus { id, is_new }
     ProposalTime { time_us, uptime since 4 }
     Uptime { process_nonce, elapsed }

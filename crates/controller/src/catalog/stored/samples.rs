@@ -156,6 +156,16 @@ pub fn list_catalogs() -> Vec<(&'static str, Catalog)> {
                 ..Catalog::default()
             },
         ),
+        (
+            "catalog_with_recorded_access",
+            Catalog {
+                last_recorded_access: Some(AccessChange {
+                    database: DatabaseId(122),
+                    revision: Revision(123),
+                }),
+                ..Catalog::default()
+            },
+        ),
         ("catalog_with_usage", build_catalog_with_usage()),
         (
             "catalog_with_access_record",
@@ -290,6 +300,7 @@ fn build_catalog() -> Catalog {
         leader_uptime: None,
         skipped_pins: BTreeMap::new(),
         acceptor_records: AcceptorRecords::default(),
+        last_recorded_access: None,
         store_id: None,
         nodes: Nodes(nodes.into()),
         databases: databases.map(|database| (database.id, database)).into(),
