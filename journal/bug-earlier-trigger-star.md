@@ -7,7 +7,9 @@
 **Fix.** `ADD COLUMN` fails if such a trigger selects every column of the table. A statement fails if its trigger copies the leading columns of
 one table to those of another, and both have the same next column.
 
-**Cost.** A trigger with an explicit list of that shape is refused too, until it is created again.
+**Cost.** A trigger with an explicit list of that shape can be refused too, until it is created again. A tester's history table with its own `created_at` blocked every
+update that way. So the source's column must now be marked as added, or the order of `sqlite_schema` must allow that its table was copied after the trigger's creation.
+`VACUUM` erases that order.
 
 **Different names.** deaca46 marks an added column, so the trigger is also refused if both tables have gained equally many. Copying a table removes those
 marks. The stored schema then equals that of a common explicit list, so no rule can refuse only the `*`, and that case is left.

@@ -47,8 +47,7 @@ impl Schema<'_> {
                 self.check_trigger_targets(&object.sql)?;
                 object.is_generated_trigger()
                     && TriggerDefinition::parse_stored(&object.sql).is_none()
-                    && (self.is_outdated_trigger(&object.sql)?
-                        || self.compares_other_forms(object)?)
+                    && (self.is_outdated_trigger(object)? || self.compares_other_forms(object)?)
             } else {
                 ViewDefinition::parse_stored(&object.sql)
                     .is_ok_and(|view| view.column_types.is_some() && view.revision == 0)
@@ -192,7 +191,8 @@ impl Schema<'_> {
         Ok(false)
     }
 
-    fn is_outdated_trigger(&self, sql: &str) -> Result<bool, SqlError> {
+    fn is_outdated_trigger(&self, trigger: &StoredObject) -> Result<bool, SqlError> {
+        let sql = &trigger.sql;
         let mut cursor = Cursor::for_stored(sql);
         while cursor.advance().is_some() {
             if cursor.accept("INSERT INTO")
@@ -205,13 +205,23 @@ impl Schema<'_> {
                 return Ok(true);
             }
         }
-        Ok(has_outdated_text(sql) || self.omits_added_column(sql)?)
+        Ok(has_outdated_text(sql) || self.omits_added_column(trigger)?)
+    }
+
+    /// Returns whether the relation `name` may have been copied or replaced after `trigger` was created. A copy moves a
+    /// table to the end of `sqlite_schema`, directly before its own triggers.
+    fn may_be_newer(&self, name: &str, trigger: &StoredObject) -> Result<bool, SqlError> {
+        const QUERY: &str = "SELECT 1 FROM main.sqlite_schema g WHERE type = 'trigger' AND name = ?2 \
+            AND g.rowid > (SELECT rowid FROM main.sqlite_schema WHERE type <> 'trigger' AND name = ?1) \
+            AND g.tbl_name <> (SELECT tbl_name FROM main.sqlite_schema WHERE type = 'table' AND rowid < g.rowid ORDER BY rowid DESC) COLLATE NOCASE";
+        Ok(self.query_rows(QUERY, &[name, &trigger.name])?.is_empty())
     }
 
     /// Returns whether an `INSERT ... SELECT` in the trigger `sql` copies the leading columns of one table to those
     /// of another, and the next column of both has the same name, or both have gained equally many further columns.
     /// It may have been a `*` that preceded those.
-    fn omits_added_column(&self, sql: &str) -> Result<bool, SqlError> {
+    fn omits_added_column(&self, trigger: &StoredObject) -> Result<bool, SqlError> {
+        let sql = &trigger.sql;
         let mut cursor = Cursor::for_stored(sql);
         while cursor.advance().is_some() {
             if cursor.accept("INTO")
@@ -236,15 +246,21 @@ impl Schema<'_> {
                     if let Some(source) = self
                         .find_sqlite_relation(&unquote_text(name.text))?
                         .filter(|it| it.name != target.name)
-                        && source.columns.iter().enumerate().any(|(index, it)| {
-                            let is_added_to_both = it.is_added
-                                && omitted.is_added
-                                && source.columns.len() - index == omitted_count;
-                            (it.matches_name(&omitted.name) || is_added_to_both)
-                                && may_have_star(query, &source.columns[..index])
-                                && (it.matches_name(&omitted.name)
-                                    || !may_have_star(query, &source.columns[..=index]))
-                        })
+                        && let may_be_copy = self.may_be_newer(&source.name, trigger)?
+                        && source
+                            .columns
+                            .iter()
+                            .enumerate()
+                            .filter(|(_, it)| it.is_added || may_be_copy)
+                            .any(|(index, it)| {
+                                let is_added_to_both = it.is_added
+                                    && omitted.is_added
+                                    && source.columns.len() - index == omitted_count;
+                                (it.matches_name(&omitted.name) || is_added_to_both)
+                                    && may_have_star(query, &source.columns[..index])
+                                    && (it.matches_name(&omitted.name)
+                                        || !may_have_star(query, &source.columns[..=index]))
+                            })
                     {
                         return Ok(true);
                     }
@@ -255,7 +271,7 @@ impl Schema<'_> {
     }
 }
 
-/// Returns whether a select list in the generated text `sql` has each of `columns`, as the expansion of `*` does.
+/// Returns whether a select list in the generated text `sql` has an output for each of `columns`, as the expansion of `*` does.
 pub(crate) fn may_have_star(sql: &str, columns: &[Column]) -> bool {
     let mut cursor = Cursor::for_stored(sql);
     while let Some(token) = cursor.advance() {
@@ -264,11 +280,19 @@ pub(crate) fn may_have_star(sql: &str, columns: &[Column]) -> bool {
         } else if token.text == "SELECT" && !columns.is_empty() {
             let outputs = cursor
                 .clone()
-                .take_until(&["FROM", "WHERE", "UNION", ")", ";"])
+                .take_list(|it| it.take_until(&[",", "FROM", "WHERE", "UNION", ")", ";"]))
                 .unwrap_or_default();
-            if columns
-                .iter()
-                .all(|it| outputs.contains(&format!(".{}", quote_name(&it.name))))
+            let references = Vec::from_iter(
+                columns
+                    .iter()
+                    .map(|it| format!(".{}", quote_name(&it.name))),
+            );
+            let find_only_reference = |output: &&str| {
+                let mut matches = references.iter().filter(|it| output.contains(*it));
+                matches.next().filter(|_| matches.next().is_none())
+            };
+            if HashSet::<_>::from_iter(outputs.iter().filter_map(find_only_reference)).len()
+                == columns.len()
             {
                 return true;
             }

@@ -191,20 +191,40 @@ fn an_earlier_releases_star_that_lacks_a_column_is_refused() {
         (&["live"], true),
         (&["archive", "live"], false),
     ] {
-        let database = crate::database::Database::new("");
-        let changes = String::from_iter(
-            tables
-                .iter()
-                .map(|it| format!("; ALTER TABLE {it} ADD note text")),
-        );
-        database
-            .connection
-            .execute_batch(&format!("{EARLIER_ARCHIVE}{changes}"))
-            .unwrap();
-        let result =
-            tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
-        assert_eq!(result.is_ok(), is_usable, "{tables:?}");
+        // The first kind of column gets a marker, and the second makes deaca46 copy the table and its triggers.
+        for column in ["note text", "at timestamptz DEFAULT now()"] {
+            let (schema, trigger) =
+                EARLIER_ARCHIVE.split_at(EARLIER_ARCHIVE.find("CREATE TRIGGER").unwrap());
+            let changes = String::from_iter(
+                tables
+                    .iter()
+                    .map(|it| format!("ALTER TABLE {it} ADD {column};")),
+            );
+            let database = crate::database::Database::new(&format!("{schema}{changes}"));
+            database.connection.execute_batch(trigger).unwrap();
+            let result = tenure_sql::schema::Schema::new(&database, &Default::default())
+                .check_stored_query("g");
+            assert_eq!(result.is_ok(), is_usable, "{changes}");
+        }
     }
+}
+
+#[test]
+fn an_earlier_releases_explicit_list_is_not_taken_for_a_star() {
+    let (tables, trigger) =
+        EARLIER_ARCHIVE.split_at(EARLIER_ARCHIVE.find("CREATE TRIGGER").unwrap());
+    let database = crate::database::Database::new(
+        &tables.replace("b int", "b int, at timestamptz DEFAULT now()"),
+    );
+    database.connection.execute_batch(trigger).unwrap();
+    tenure_sql::schema::Schema::new(&database, &Default::default())
+        .check_stored_query("g")
+        .unwrap();
+    let schema = EARLIER_ARCHIVE.replace(
+        r#""live"."a", "live"."b""#,
+        r#"max("live"."a", "live"."b"), 1"#,
+    );
+    check_steps(&schema, &[("ALTER TABLE live ADD note text", "")]);
 }
 
 #[test]
