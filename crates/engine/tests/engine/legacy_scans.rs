@@ -165,3 +165,31 @@ async fn commit_of_an_earlier_release_voids_the_results_and_the_stamp() {
         assert_eq!(search_after_wake(&fixture).await, ("1".into(), true));
     }
 }
+
+#[tokio::test]
+#[should_panic(expected = "the candidate misses the row")]
+async fn known_issue_candidate_finds_a_form_that_the_last_release_writes_after_its_scan() {
+    let file = create_file("");
+    let fixture = open_file(&file);
+    let statement = tenure_engine::HotStatement {
+        sql: SEARCH.into(),
+        parameter_types: Vec::new(),
+    };
+    fixture
+        .database
+        .prepare_statements(vec![statement], 1)
+        .await;
+    let record = open_file(&edit_file(&file, INSERT_DATE))
+        .storage
+        .records
+        .borrow()[0]
+        .clone();
+    fixture.storage.append_record(record);
+    fixture.storage.apply_new_records(&fixture.database);
+    let [mut client] = fixture.connect();
+    assert_eq!(
+        client.query(SEARCH).await,
+        ["1"],
+        "the candidate misses the row"
+    );
+}
