@@ -348,8 +348,7 @@ impl Task {
             )
         };
         (self.skip_filter.borrow().as_deref().and_then(apply_filter)).unwrap_or_else(|| {
-            let autocommit_locker = self.autocommit_session.get().zip(Some(LockMode::Exclusive));
-            (self.skipping_locker.get().or(autocommit_locker)).is_none_or(|(session, mode)| {
+            self.skipping_locker.get().is_none_or(|(session, mode)| {
                 let is_available =
                     (self.context.locks).make_available(session, &LockTarget::Row(row), mode);
                 if let (true, Some(filter)) = (is_available, self.skip_filter.borrow().as_deref()) {

@@ -137,6 +137,15 @@ impl RunningRequest<'_> {
     }
 }
 
+/// Returns the mode for which the `SKIP LOCKED` clauses of `plan` need a row to be available.
+pub(super) fn get_skipping_mode(plan: &Plan) -> LockMode {
+    let mut clauses = plan.translation.row_access.locking_clauses.iter();
+    match clauses.any(|it| it.is_exclusive && it.wait_policy == WaitPolicy::SkipLocked) {
+        true => LockMode::Exclusive,
+        false => LockMode::Shared,
+    }
+}
+
 /// Stops an autocommit statement if a lock covers those of its writes for which SQLite reports no row.
 pub(super) fn check_table_locks(task: &Task, plan: &Plan) -> Result<(), SqlError> {
     let locks = &task.context.locks;

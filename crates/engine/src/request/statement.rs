@@ -11,7 +11,7 @@ use tenure_sql::{CommandTag, ParameterSource};
 
 use super::RunningRequest;
 use super::admission::is_replayable;
-use super::autocommit::check_table_locks;
+use super::autocommit::{check_table_locks, get_skipping_mode};
 use super::cursor::create_buffer_error;
 use super::reservation::choose_plan;
 use crate::OutputSink;
@@ -271,7 +271,14 @@ impl RunningRequest<'_> {
         self.task.sequence_writes.take();
         self.task.raised_ids.take();
         self.task.set_miss_deferral(self.should_defer_misses(&plan));
+        let locker = self
+            .task
+            .autocommit_session
+            .get()
+            .zip(Some(get_skipping_mode(&plan)));
+        self.task.skipping_locker.set(locker);
         let result = (self.run_in_transaction(effect, run_plan)).await;
+        self.task.skipping_locker.set(None);
         self.task.set_miss_deferral(false);
         if result? == Progress::NeedsWriteLock {
             return Ok(None);

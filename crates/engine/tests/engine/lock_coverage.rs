@@ -713,3 +713,18 @@ async fn exclusive_clause_returns_no_row_that_only_a_shared_one_has_locked() {
         .await;
     other.expect_error(sql, UNAVAILABLE).await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn autocommit_clause_skips_a_shared_row_only_if_it_is_exclusive() {
+    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 2).await.connect();
+    holder
+        .query("BEGIN;; SELECT id FROM job WHERE id = 1 FOR SHARE")
+        .await;
+    for (strength, expected) in [("SHARE", &["1", "2"][..]), ("UPDATE", &["2"])] {
+        let sql = format!(
+            "DELETE FROM event;; INSERT INTO event(body) SELECT id FROM job \
+             FOR {strength} SKIP LOCKED RETURNING body"
+        );
+        assert_eq!(other.query(&sql).await, expected);
+    }
+}
