@@ -11,7 +11,7 @@ use tenure_protocol::statement::StateId;
 
 use crate::connection::Connection;
 use crate::database::Shared;
-use crate::locks::{AdvisoryLocks, LockScope, WriteGuard};
+use crate::locks::{AdvisoryLocks, LockScope, LockTarget, WriteGuard};
 use crate::request::are_floors_enabled;
 use crate::task::Task;
 use crate::transaction::{Transaction, Workspace};
@@ -70,12 +70,15 @@ impl Session {
 
     /// Ends the transaction or autocommit statement, and rolls back whatever it has not committed.
     pub fn end_transaction(&mut self, shared: &Shared, id: SessionId) {
-        // A trigger or `last_insert_rowid()` can show even the ids that no step has published.
+        // `last_insert_rowid()` can still show an id that no step has published. That is not worth
+        // renumbering the rows of other transactions.
         let writes = self.transaction.iter().map(|it| &it.workspace.write_set);
-        for (table, ids) in writes
-            .flat_map(|it| it.get_generated_ids())
-            .filter(|_| are_floors_enabled(shared))
-        {
+        for (table, ids) in writes.flat_map(|it| it.get_generated_ids()).filter(|_| {
+            are_floors_enabled(shared)
+                && !shared
+                    .get_locks()
+                    .is_blocking_write(id, &LockTarget::Schema)
+        }) {
             (shared.task_context.id_floors.borrow_mut()).raise_floor(*table, ids.last);
         }
         self.roll_back(shared);

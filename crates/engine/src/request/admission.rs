@@ -294,7 +294,8 @@ impl RunningRequest<'_> {
         self.shared.get_locks().check_memory(self.id)?;
         if admission.has_large_result
             && (self.get_snapshot_version().lsn < admission.required_lsn
-                || !admission.shown_id_tables.is_empty() && self.has_bypassed_sequence())
+                || !admission.shown_id_tables.is_empty()
+                    && self.must_renumber_before_showing(&admission.shown_id_tables))
         {
             return self.refresh_snapshot().await.map(|()| Readiness::Restart);
         }

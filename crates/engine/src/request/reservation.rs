@@ -50,13 +50,25 @@ impl RunningRequest<'_> {
                 drop(self.acquire_write_lock().await?);
             }
             let sequence = sequences.start_sequence(table, self.shared.store.get_head().lsn);
-            if self.get_snapshot_version().lsn < sequence.start_lsn || self.has_bypassed_sequence()
+            if self.get_snapshot_version().lsn < sequence.start_lsn
+                || self.must_renumber_before_showing(&[table])
             {
                 readiness = Readiness::Restart;
                 self.refresh_snapshot().await?;
             }
         }
         Ok(readiness)
+    }
+
+    /// Like [`Self::has_bypassed_sequence`], but leaves the floors of all but `tables` to the commit.
+    pub(super) fn must_renumber_before_showing(&self, tables: &[TableKey]) -> bool {
+        (self.session.transaction.as_ref()).is_some_and(|it| {
+            let writes = &it.workspace.write_set;
+            has_unreserved_rows_in_sequence(self.shared, writes)
+                || list_overtaking_floors(self.shared, writes)
+                    .keys()
+                    .any(|it| tables.contains(it))
+        })
     }
 
     pub(super) fn has_bypassed_sequence(&self) -> bool {
@@ -67,10 +79,15 @@ impl RunningRequest<'_> {
 
 /// Returns whether the rows of `writes` can have rowids that others have reserved or seen.
 pub(super) fn has_bypassed_sequence(shared: &Shared, writes: &WriteSet) -> bool {
+    has_unreserved_rows_in_sequence(shared, writes)
+        || !list_overtaking_floors(shared, writes).is_empty()
+}
+
+fn has_unreserved_rows_in_sequence(shared: &Shared, writes: &WriteSet) -> bool {
     (writes.get_unreserved_tables().iter()).any(|(table, rowids)| {
         *rowids == GeneratedRowids::Reservable
             && shared.rowid_sequences.find_sequence(*table).is_some()
-    }) || !list_overtaking_floors(shared, writes).is_empty()
+    })
 }
 
 /// Returns the plan to run for `plan`, which is another one for an insert into a table that has

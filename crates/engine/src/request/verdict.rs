@@ -12,6 +12,7 @@ use super::admission::Admission;
 use super::replay::is_transient;
 use super::transaction::Attempt;
 use crate::connection::Plan;
+use crate::id_floors::SEQUENCE_TABLE;
 use crate::locks::{LockMode, LockRequest, LockTarget, RowWrite, TableKey};
 use crate::task::{Interrupt, create_suspension_error};
 use crate::transaction::GeneratedRowids;
@@ -87,8 +88,9 @@ impl RunningRequest<'_> {
             false => self.choose_write_locks((plan, execution), attempt, admission)?,
         };
         let shown_rowids = self.list_shown_rowids(plan, attempt, admission)?;
-        let shows_taken_rowid = !shown_rowids.is_empty() && self.has_bypassed_sequence();
         admission.shown_id_tables = shown_rowids.iter().map(|(table, _)| *table).collect();
+        let shows_taken_rowid = !shown_rowids.is_empty()
+            && self.must_renumber_before_showing(&admission.shown_id_tables);
         for (table, rowids) in shown_rowids {
             match rowids {
                 GeneratedRowids::Reservable => admission.missing_sequences.push(table),
@@ -110,8 +112,7 @@ impl RunningRequest<'_> {
             && self.get_snapshot_version().lsn < admission.required_lsn
             && (has_unread_rows || self.get_workspace()?.is_step_outdated());
         // A replay would give the earlier rows larger rowids than this one.
-        let breaks_rowid_order = matches!(attempt.footprint.traits.insert_target, Some((_, None)))
-            && self.has_bypassed_sequence();
+        let breaks_rowid_order = matches!(attempt.footprint.traits.insert_target, Some((table, None)) if self.must_renumber_before_showing(&[table]));
         Ok(
             match is_outdated || breaks_rowid_order || shows_taken_rowid {
                 true => Verdict::RefreshAndRetry,
@@ -185,8 +186,15 @@ impl RunningRequest<'_> {
     ) -> Result<Vec<(TableKey, GeneratedRowids)>, SqlError> {
         let (earlier, current) = (&self.get_workspace()?.write_set, &attempt.writes);
         let returns_rows = !plan.columns.is_empty();
-        let shows_any_rowid =
-            returns_rows && (earlier.has_exposed_rowid() || plan.effects.reads_rowid);
+        let reads_sequences = || {
+            plan.is_read_only
+                && plan
+                    .table_use
+                    .read_tables
+                    .contains(&TableKey::new(SEQUENCE_TABLE))
+        };
+        let shows_any_rowid = returns_rows
+            && (earlier.has_exposed_rowid() || plan.effects.reads_rowid || reads_sequences());
         let shows_insert_into = |table: TableKey| {
             let reads = (admission.read_targets.iter()).map(LockTarget::extend_to_smaller_rowids);
             let writes = if returns_rows {

@@ -447,3 +447,37 @@ async fn rolled_back_migration_leaves_no_floor_on_the_old_table() {
     }
     assert!(failures.is_empty(), "{failures:#?}");
 }
+
+#[tokio::test]
+async fn floors_replay_no_transaction_before_its_commit() {
+    const AUDIT: &str = "CREATE TABLE audit(id serial PRIMARY KEY, tag text);; \
+        CREATE TRIGGER record AFTER INSERT ON t BEGIN INSERT INTO audit(tag) VALUES (new.tag); END";
+    let fixture = Fixture::create(&format!("{SCHEMA};; {AUDIT};; {INSERT}")).await;
+    let [mut client, mut other] = fixture.connect();
+    client
+        .query(&format!(
+            "BEGIN;; {INSERT};; UPDATE t SET id = 0 WHERE id = 1"
+        ))
+        .await;
+    for sql in [
+        "INSERT INTO t DEFAULT VALUES",
+        "INSERT INTO audit DEFAULT VALUES RETURNING id",
+    ] {
+        other.query(&format!("BEGIN;; {sql};; ROLLBACK")).await;
+        let replay_count = fixture.database.get_statistics().replay_count;
+        client
+            .query(&format!("{INSERT};; INSERT INTO t DEFAULT VALUES"))
+            .await;
+        assert_eq!(
+            fixture.database.get_statistics().replay_count,
+            replay_count,
+            "{sql}"
+        );
+    }
+    assert_eq!(
+        client
+            .query("COMMIT;; SELECT min(id) FROM audit WHERE id > 1")
+            .await,
+        ["3"]
+    );
+}
