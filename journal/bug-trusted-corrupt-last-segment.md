@@ -19,10 +19,8 @@ of a truncated or zeroed tail.
 the file, and so never made the trims that free space. It now goes on without the file until that can be written
 (`earlier_releases_directory_on_a_full_disk_still_releases_segments`).
 
-**Limit.** The file is synced in the background, so after a power loss it can be about 100 ms old. Damage to entries of that time leaves
-the same bytes as a power loss before their sync. Only a second sync before each reply could tell them apart, which would double the
-disk's share of every commit. To `trust-disk`, such a disk is an outdated one
-(`known_issue_corrupt_last_entry_is_not_trusted_after_a_power_loss`).
+**Limit.** The file is synced in the background, so after a power loss it can be about 100 ms old. [A later fix](bug-trusted-torn-tail.md) covers
+the entries of that time.
 
 **Cost.** One buffered write of 24 bytes for each batch. In the background, up to ten more syncs a second and one for each
 released segment. Earlier releases ignore the file.

@@ -1,9 +1,12 @@
 //! Beyond the fault model the cluster waits, says why, and proceeds on the operator's word.
 
+use std::fs;
+use std::path::Path;
+
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
-use crate::support::get_sqlstate;
+use crate::support::{TestCluster, get_sqlstate, wait_until};
 
 #[tokio::test]
 async fn two_restarted_acceptors_wait_for_the_third_until_they_are_trusted() {
@@ -93,4 +96,81 @@ async fn restarted_controller_waits_for_a_dead_one_until_it_is_trusted() {
     )
     .await;
     ledger.insert_rows(&session, 5).await;
+}
+
+fn invert_last_written_byte(path: &Path) {
+    let mut bytes = fs::read(path).unwrap();
+    *bytes.iter_mut().rfind(|byte| **byte != 0).unwrap() ^= 0xff;
+    fs::write(path, bytes).unwrap();
+}
+
+/// Starts `id` twice, because the first start drops its damaged last write.
+async fn start_and_expect_refused_trust(cluster: &TestCluster, id: &str, notice: &str) {
+    for start_count in 1..=2 {
+        let count_notices = || cluster.read_log(id).matches(notice).count();
+        let previous_count = count_notices();
+        cluster.start_node(id);
+        wait_until("it reports its wait", async || {
+            count_notices() > previous_count
+        })
+        .await;
+        expect_failure(cluster, &["node", "trust-disk", id], "corrupt").await;
+        if start_count == 1 {
+            cluster.kill_node(id).await;
+        }
+    }
+}
+
+#[tokio::test]
+async fn acceptor_with_a_torn_tail_is_trusted_only_after_it_has_caught_up() {
+    let (cluster, id) = (start_cluster(&[]).await, "acceptor-1");
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let kill_nodes = async || {
+        cluster.kill_node("acceptor-3").await;
+        cluster.kill_node(id).await;
+        cluster.restart_node("compute-small-1").await;
+    };
+    kill_nodes().await;
+    let directory = cluster.get_node(id).data_dir.unwrap();
+    fs::write(directory.join("synced.end"), "").unwrap();
+    invert_last_written_byte(&directory.join("0000000000000001.segment"));
+    start_and_expect_refused_trust(&cluster, id, "waiting for the writers").await;
+
+    cluster.wipe_node("acceptor-3");
+    cluster.start_node("acceptor-3");
+    ledger.assert_complete(&cluster).await;
+    cluster.wait_for_node_state(id, "up").await;
+    kill_nodes().await;
+    cluster.start_node(id);
+    wait_for_log(&cluster, id, "run `tenure node trust-disk").await;
+    expect_success(&cluster, &["node", "trust-disk", id]).await;
+}
+
+#[tokio::test]
+async fn controller_with_a_torn_tail_is_trusted_only_after_it_has_caught_up() {
+    let (cluster, id) = (start_cluster(&[]).await, "controller-2");
+    cluster.kill_node("controller-3").await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    cluster.kill_node(id).await;
+    invert_last_written_byte(&cluster.get_node(id).data_dir.unwrap().join("raft/log"));
+    start_and_expect_refused_trust(&cluster, id, "waiting for the controller").await;
+
+    cluster.wipe_node("controller-3");
+    cluster.start_node("controller-3");
+    let has_leader = async || cluster.get("/v1/nodes").await.status == 200;
+    wait_until("the controllers have a majority", has_leader).await;
+    let has_registered = async || {
+        cluster
+            .read_log(id)
+            .matches("registered incarnation")
+            .count()
+            > 1
+    };
+    wait_until("it has registered", has_registered).await;
+    cluster.wait_for_node_state(id, "up").await;
+    ledger.assert_complete(&cluster).await;
+    cluster.kill_node("controller-3").await;
+    cluster.restart_node(id).await;
+    wait_for_log(&cluster, id, "run `tenure node trust-disk").await;
+    expect_success(&cluster, &["node", "trust-disk", id]).await;
 }

@@ -13,6 +13,8 @@ use crate::Error;
 const NODE_FILE_NAME: &str = "node.id";
 /// An empty file. It exists from the directory's first use until all of the node's logs count.
 const INCOMPLETE_FILE_NAME: &str = "logs.incomplete";
+/// An empty file. It exists from a replay that drops a torn tail until all of the node's logs count.
+const TORN_FILE_NAME: &str = "logs.torn";
 const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Fails if `directory` has the logs of another node. Under `id` they would count for nobody.
@@ -67,14 +69,25 @@ pub async fn wait_for_upgrade(node: &Node) {
     }
 }
 
+pub fn mark_torn_tail(directory: &Path) -> io::Result<()> {
+    replace_file(directory, TORN_FILE_NAME, "")
+}
+
 pub fn mark_complete(directory: &Path) {
-    // If the removal fails, the next start only refuses `trust-disk`.
-    let result = fs::remove_file(directory.join(INCOMPLETE_FILE_NAME));
-    if let Err(error) = result.and_then(|()| File::open(directory)?.sync_all())
-        && error.kind() != io::ErrorKind::NotFound
-    {
-        tracing::warn!(%error, "cannot remove {INCOMPLETE_FILE_NAME}");
+    for name in [TORN_FILE_NAME, INCOMPLETE_FILE_NAME] {
+        // If the removal fails, the next start only refuses `trust-disk`.
+        let result = fs::remove_file(directory.join(name));
+        if let Err(error) = result.and_then(|()| File::open(directory)?.sync_all())
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(%error, "cannot remove {name}");
+        }
     }
+}
+
+/// Returns whether nothing suggests that `directory` lacks an acknowledged entry.
+pub fn is_trustable(directory: &Path) -> bool {
+    is_complete(directory) && matches!(directory.join(TORN_FILE_NAME).try_exists(), Ok(false))
 }
 
 pub fn is_complete(directory: &Path) -> bool {

@@ -170,7 +170,9 @@ async fn follow_catalog(
     loop {
         let recover = async {
             let is_verified = registration.is_cluster_verified;
-            let is_trustable = is_verified && disk_identity::is_complete(directory);
+            let is_trustable = is_verified
+                && disk_identity::is_trustable(directory)
+                && !acceptor.state.borrow().store.journal.has_torn_tail;
             // Another catalog would know other databases under the same ids.
             let ((), (), has_unlisted_log) = tokio::join!(
                 disk_record::admit_writers(acceptor, node),
@@ -181,6 +183,7 @@ async fn follow_catalog(
             let _ = tokio::task::spawn_blocking(move || disk_identity::mark_complete(&path)).await;
             let is_id_confirmed = is_verified && !has_unlisted_log && !registration.has_moved;
             acceptor.is_disk_new.set(false);
+            acceptor.state.borrow_mut().store.journal.has_torn_tail = false;
             node.set_recovering(false);
             tokio::join!(
                 tombstones::forget_tombstones(acceptor, node),

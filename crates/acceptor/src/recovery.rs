@@ -81,7 +81,7 @@ fn describe_wait(acceptor: &Acceptor, node: &Node, is_trustable: bool) -> String
             "{wait}; if one cannot return and this disk is current, run `tenure node trust-disk {}`",
             node.get_peer().id
         ),
-        false => wait,
+        false => format!("{wait}; this disk may lack entries and cannot be trusted"),
     }
 }
 

@@ -62,8 +62,7 @@ async fn journal_without_its_first_segment_is_not_trusted() {
 
 /// A power loss can leave `synced.end` as it was before the last commit.
 #[tokio::test]
-#[should_panic(expected = "trust-disk accepted a journal that lacks an acknowledged record")]
-async fn known_issue_corrupt_last_entry_is_not_trusted_after_a_power_loss() {
+async fn corrupt_last_entry_is_not_trusted_after_a_power_loss() {
     let lose_power_and_invert_byte = |path: &Path, previous_synced_end: &[u8]| {
         fs::write(path.with_file_name("synced.end"), previous_synced_end).unwrap();
         invert_byte(path);
@@ -73,4 +72,16 @@ async fn known_issue_corrupt_last_entry_is_not_trusted_after_a_power_loss() {
         TrustDiskResponse::Trusted,
         "trust-disk accepted a journal that lacks an acknowledged record"
     );
+}
+
+#[tokio::test]
+async fn corrupt_last_header_is_not_trusted_after_a_power_loss() {
+    let lose_power_and_damage_header = |path: &Path, previous_synced_end: &[u8]| {
+        fs::write(path.with_file_name("synced.end"), previous_synced_end).unwrap();
+        let mut bytes = fs::read(path).unwrap();
+        bytes[..512].fill(0);
+        fs::write(path, bytes).unwrap();
+    };
+    let response = trust_after_damage(3, lose_power_and_damage_header).await;
+    assert_eq!(response, TrustDiskResponse::NotWaiting);
 }

@@ -10,6 +10,7 @@ use crate::raft::Replica;
 
 pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infallible {
     let (id, operator) = (&node.get_peer().id, node.get_operator_channel());
+    let has_torn_tail = replica.has_torn_tail();
     let describe_wait = || match replica.list_unreachable_peers().join(" and ") {
         _ if replica.has_origin_conflict() => {
             "the controllers' disks have different catalogs; restart each one that has the wrong \
@@ -17,6 +18,9 @@ pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infall
                 .to_owned()
         }
         peers if peers.is_empty() => "waiting for a leader to send the catalog".to_owned(),
+        peers if has_torn_tail => format!(
+            "waiting for the controller at {peers}, because this disk's last write is torn or damaged"
+        ),
         peers if replica.has_log() => format!(
             "waiting for the controller at {peers}; if it cannot return and this disk is current, \
              run `tenure node trust-disk {id}`"
@@ -24,7 +28,7 @@ pub async fn supervise_rejoin(node: &Node, replica: &Replica<Catalog>) -> Infall
         peers => format!("waiting for the controller at {peers}, because this disk is empty"),
     };
     let accept_trust = async {
-        if replica.has_log() {
+        if replica.has_log() && !has_torn_tail {
             operator.wait_for_trust().await;
             replica.trust_disk();
         }

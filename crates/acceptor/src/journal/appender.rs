@@ -56,6 +56,8 @@ impl Image {
 
 #[derive(Debug)]
 pub struct Appender {
+    /// Whether replay dropped a torn tail. It stands in for the marker file on a full disk.
+    pub has_torn_tail: bool,
     directory: Arc<Directory>,
     segment_size: u32,
     first_segment: u64,
@@ -84,6 +86,7 @@ impl Appender {
             offset: 0,
         };
         let mut appender = Self {
+            has_torn_tail: replayed.has_torn_tail,
             directory,
             segment_size,
             first_segment: replayed.first_sequence,

@@ -97,6 +97,17 @@ impl Directory {
         })
     }
 
+    /// A full disk can itself tear a write, so this does not wait for the space that only trims free.
+    pub(super) fn mark_torn_tail(&self) -> Result<(), JournalError> {
+        tracing::warn!(
+            "the journal's last write is torn or damaged; its logs will recover from the cluster"
+        );
+        match crate::disk_identity::mark_torn_tail(&self.path).add_context("write to", &self.path) {
+            Err(error) if error.is_disk_full() => Ok(()),
+            result => result,
+        }
+    }
+
     /// Returns `None` if the file system reports no capacity.
     pub(super) fn get_available_size(&self) -> Option<u64> {
         let status = rustix::fs::fstatvfs(&self.handle).ok()?;

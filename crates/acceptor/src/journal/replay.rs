@@ -8,6 +8,8 @@
 //! entries were lost, and the prefix is the journal as it was at an earlier time. The protocol
 //! tolerates that like any outdated disk.
 //! The directory is marked incomplete before the evidence of a loss is removed.
+//!
+//! After a power loss, the synced range can be outdated, so a torn tail may be damage too.
 
 use std::fs::{self, File};
 use std::io::Read;
@@ -16,12 +18,15 @@ use std::path::Path;
 
 use super::format::{self, FRAME_SIZE, HEADER_SIZE, SegmentEnd, SegmentHeader};
 use super::synced_end::{SyncedRange, read_synced_range};
+use super::writer::BLOCK_SIZE;
 use super::{Directory, IoContext, JournalError, Position};
 
 #[derive(Debug, Default)]
 pub struct ReplayedSegments {
     pub first_sequence: u64,
     pub ends: Vec<SegmentEnd>,
+    /// Whether an invalid entry or header follows the last valid entry.
+    pub has_torn_tail: bool,
 }
 
 impl ReplayedSegments {
@@ -54,6 +59,7 @@ pub fn replay_segments(
     let mut replayed = ReplayedSegments {
         first_sequence: sequences.first().copied().unwrap_or(1),
         ends: Vec::new(),
+        has_torn_tail: false,
     };
     if sequences.is_empty() {
         directory.mark_incomplete()?;
@@ -73,6 +79,7 @@ pub fn replay_segments(
                     }
                 }
                 let end = visit_entries(&header, &bytes, &mut visit_entry)?;
+                replayed.has_torn_tail = !is_padding_intact(&bytes, end.length as usize);
                 replayed.ends.push(end);
             }
             Some(header) => {
@@ -91,6 +98,11 @@ pub fn replay_segments(
                     if bytes.iter().any(|byte| *byte != 0) {
                         directory.mark_incomplete()?;
                     }
+                } else if sequence == replayed.get_range().end
+                    && SegmentHeader::decode(&bytes).is_none()
+                {
+                    let contents = fs::read(&path).add_context("read", &path)?;
+                    replayed.has_torn_tail |= contents.iter().any(|byte| *byte != 0);
                 }
                 unused_paths.push(path);
             }
@@ -106,11 +118,22 @@ pub fn replay_segments(
         );
         directory.mark_incomplete()?;
     }
+    if replayed.has_torn_tail {
+        directory.mark_torn_tail()?;
+    }
     for path in unused_paths {
         fs::remove_file(&path).add_context("remove", &path)?;
     }
     directory.sync()?;
     Ok(replayed)
+}
+
+/// The writer pads the last block with zeros. Later blocks of a recycled file have old contents, so
+/// the next block counts only if an entry's length field would reach it.
+fn is_padding_intact(segment: &[u8], end_offset: usize) -> bool {
+    let block_end = (end_offset + size_of::<u32>()).next_multiple_of(BLOCK_SIZE);
+    let padding = &segment[end_offset..block_end.min(segment.len())];
+    padding.iter().all(|byte| *byte == 0)
 }
 
 /// Reads the file into `bytes`, unless it is a spare that has not been used as segment `sequence`.

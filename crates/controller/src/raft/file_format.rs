@@ -103,6 +103,14 @@ pub fn read_optional_file(path: &Path) -> io::Result<Option<Vec<u8>>> {
 
 /// Checks the header and returns the payloads after it, without a torn last frame.
 pub fn parse_file(contents: &[u8], identity: MemberIdentity) -> Result<Vec<&[u8]>, ReadError> {
+    Ok(split_file(contents, identity)?.0)
+}
+
+/// Like [`parse_file`], but also returns the bytes after the last valid frame.
+pub fn split_file(
+    contents: &[u8],
+    identity: MemberIdentity,
+) -> Result<(Vec<&[u8]>, &[u8]), ReadError> {
     let mut payloads = Vec::new();
     let mut offset = 0;
     while let Some(payload) = parse_frame(&contents[offset..]) {
@@ -117,7 +125,7 @@ pub fn parse_file(contents: &[u8], identity: MemberIdentity) -> Result<Vec<&[u8]
         )));
     }
     check_header(payloads.remove(0), identity)?;
-    Ok(payloads)
+    Ok((payloads, &contents[offset..]))
 }
 
 fn parse_frame(bytes: &[u8]) -> Option<&[u8]> {

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::File;
-use std::io::{self, Seek};
+use std::io::{self, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
@@ -36,13 +36,17 @@ pub struct Log {
     pub vote: Option<Vote>,
     pub last_purged_log_id: Option<LogId>,
     pub entries: BTreeMap<u64, Entry>,
+    /// Whether the file ended with an invalid frame, which may be a synced one that is damaged.
+    pub has_torn_tail: bool,
 }
 
 impl Log {
     pub fn read_file(path: &Path, identity: MemberIdentity) -> Result<Self, ReadError> {
         let mut log = Self::default();
         if let Some(contents) = file_format::read_optional_file(path)? {
-            for payload in file_format::parse_file(&contents, identity)? {
+            let (payloads, tail) = file_format::split_file(&contents, identity)?;
+            log.has_torn_tail = tail.iter().any(|byte| *byte != 0);
+            for payload in payloads {
                 for change in file_format::decode_value::<Vec<Change>>(payload)? {
                     log.apply_change(&change);
                 }
@@ -161,7 +165,10 @@ impl LogWriter {
     }
 
     fn sync_frame(&mut self, changes: &[Change]) -> io::Result<()> {
-        file_format::write_frame(&mut self.file, &file_format::encode_value(&changes)?)?;
+        // With two writes, a killed process could leave a torn frame.
+        let mut frame = Vec::new();
+        file_format::write_frame(&mut frame, &file_format::encode_value(&changes)?)?;
+        self.file.write_all(&frame)?;
         let end_offset = self.file.stream_position()?;
         if end_offset >= self.allocated_size {
             self.file.write_all_at(&vec![0; GROWTH_SIZE], end_offset)?;

@@ -294,6 +294,11 @@ impl<S: StateMachine> Replica<S> {
         self.0.log_reader.get_member_state().last_log_id.is_some()
     }
 
+    /// Returns whether the log has lost a last frame that may have been acknowledged.
+    pub fn has_torn_tail(&self) -> bool {
+        storage::has_torn_tail(&self.0.directory)
+    }
+
     /// Rejoins without the unreachable peers. Committed commands can be lost if the disk is in fact
     /// outdated. See `journal/catalog-replication.md`.
     pub fn trust_disk(&self) {

@@ -15,6 +15,8 @@ use super::snapshot::SnapshotFile;
 
 /// Log writes that may wait for the disk. When the queue is full, Raft waits.
 const WRITE_QUEUE_LENGTH: usize = 1024;
+/// An empty file. It exists from a start that drops a torn last frame until the replica has rejoined.
+const TORN_FILE_NAME: &str = "log.torn";
 
 #[derive(Debug, thiserror::Error)]
 pub enum OpenError {
@@ -74,6 +76,9 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
         ReadError::Corrupt(reason) => OpenError::CorruptOnlyCopy { path, reason },
     })?;
 
+    if log.has_torn_tail {
+        mark_torn_tail(&directory).map_err(wrap_io_error)?;
+    }
     let writer =
         LogWriter::create(directory.join("log"), identity, log.clone()).map_err(wrap_io_error)?;
     let (sender, receiver) = mpsc::channel(WRITE_QUEUE_LENGTH);
@@ -94,6 +99,24 @@ pub fn open_storage(data_dir: &Path, identity: MemberIdentity) -> Result<Storage
         snapshot_file,
         writer_thread,
     })
+}
+
+fn mark_torn_tail(directory: &Path) -> io::Result<()> {
+    tracing::warn!("the last write to the catalog's log is torn or damaged, and is dropped");
+    let path = directory.join(TORN_FILE_NAME);
+    File::create(&path)?.sync_all()?;
+    file_format::sync_parent_directory(&path)
+}
+
+pub fn has_torn_tail(directory: &Path) -> bool {
+    !matches!(directory.join(TORN_FILE_NAME).try_exists(), Ok(false))
+}
+
+/// If this fails, the next start only refuses `trust-disk`. Blocks.
+pub fn clear_torn_tail(directory: &Path) -> io::Result<()> {
+    let path = directory.join(TORN_FILE_NAME);
+    fs::remove_file(&path)?;
+    file_format::sync_parent_directory(&path)
 }
 
 fn read_directory(

@@ -18,7 +18,7 @@ use super::replica::{Leadership, Raft, Shared};
 use super::restart::{LogOrigin, Restart, StartPlan};
 use super::snapshot::SnapshotFile;
 use super::state_store::StateStore;
-use super::storage::replace_directory;
+use super::storage::{clear_torn_tail, replace_directory};
 use super::types::Types;
 
 const PROBE_INTERVAL: Duration = Duration::from_millis(50);
@@ -216,6 +216,8 @@ pub(super) async fn enable_campaigns<S: StateMachine>(
     }
     // From here on this disk counts as healthy, and another may fail.
     log_store.sync_log().await?;
+    let directory = shared.directory.clone();
+    let _ = tokio::task::spawn_blocking(move || clear_torn_tail(&directory)).await;
     shared.restart.send_replace(None);
     raft.runtime_config().elect(true);
     if shared.identity.count == 1 || plan.should_initialize {
