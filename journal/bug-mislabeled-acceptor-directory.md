@@ -10,8 +10,12 @@ correct id is refused. No loss was seen. This is a regression of [the fix that a
 **Fix.** Such a directory is labeled only from cluster version 4 on. The upgrade to it needs every node to have started on this
 build under its own id. A later start without the file records no id that the catalog had at another address.
 
-**Open.** The first start with a peer's id moves that id's address, so a second one sees no move and records the id. The journal does not
-name its node. Deleting `node.id` undoes it. No fix was tried (`known_issue_unlabeled_directory_survives_two_starts_with_a_peers_id`).
+The first start with a peer's id moves that id's address, so a second one saw no move and recorded the id. The directory now notes such an id
+in `moved.ids` before it registers (`unlabeled_directory_survives_two_starts_with_a_peers_id`). So a directory that loses `node.id`
+and changes its address at once stays without the file.
+
+**Limit.** A directory without `node.id` that starts with both the id and the address of a peer replaces that peer's disk, and gets its id.
+Nothing tells it from the peer's own directory. A later start under another id is refused, and the error names the file to delete.
 
 **Cost.** Until `cluster upgrade`, an upgraded acceptor starts under any id. It keeps the logs that are not listed for that id.
 

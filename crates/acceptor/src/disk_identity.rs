@@ -11,6 +11,8 @@ use tenure_protocol::{ClusterVersion, NodeId};
 use crate::Error;
 
 const NODE_FILE_NAME: &str = "node.id";
+/// One line for each id that a directory without `node.id` has taken over from another address.
+const MOVED_FILE_NAME: &str = "moved.ids";
 /// An empty file. It exists from the directory's first use until all of the node's logs count.
 const INCOMPLETE_FILE_NAME: &str = "logs.incomplete";
 /// An empty file. It exists from a replay that drops a torn tail until all of the node's logs count.
@@ -51,6 +53,21 @@ fn record_node_id(directory: &Path, id: &NodeId) {
     }
 }
 
+fn read_moved_ids(directory: &Path) -> String {
+    fs::read_to_string(directory.join(MOVED_FILE_NAME)).unwrap_or_default()
+}
+
+/// The catalog has `id` at another address, so it may be a peer's. The registration erases that evidence.
+pub fn record_moved_id(directory: &Path, id: &NodeId) {
+    let (ids, line) = (read_moved_ids(directory), format_node_id(id));
+    if read_node_id(directory).is_none()
+        && !ids.contains(&line)
+        && let Err(error) = replace_file(directory, MOVED_FILE_NAME, &(ids + &line))
+    {
+        tracing::warn!(%error, "cannot write {MOVED_FILE_NAME}");
+    }
+}
+
 pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
     replace_file(directory, INCOMPLETE_FILE_NAME, "")
 }
@@ -58,6 +75,9 @@ pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
 /// Names a directory that an earlier release wrote. Its logs may be listed for a peer as well, so they
 /// do not prove the id. The cluster's upgrade does, since each node must have started under its own.
 pub async fn record_id_after_upgrade(node: &Node, directory: &Path) {
+    if read_moved_ids(directory).contains(&format_node_id(&node.get_peer().id)) {
+        return;
+    }
     wait_for_upgrade(node).await;
     let (directory, id) = (directory.to_owned(), node.get_peer().id.clone());
     let _ = tokio::task::spawn_blocking(move || record_node_id(&directory, &id)).await;
