@@ -16,6 +16,10 @@ it, since each refused retransmission counted as progress. Counting an acceptor'
 another tester (a model) found that one reset then failed a slow commit. They now count until the third disconnection in a stall
 (`slow_transfer_survives_two_connection_resets`), so a refused commit times out 10 s after its third transfer.
 
+That still failed a commit at its third reset, as its developer noted. An acceptor refuses a record only after receiving all of it, so a connection
+that closes with unsent bytes is no refusal. Those now have their own limit of ten (`slow_transfer_survives_ten_interruptions_and_no_more`).
+Some limit must stay: each reset starts the record over, and a link that never carries all of it would make the client wait forever.
+
 **Cost.** One timer a second for each connection to an acceptor. The other databases of the shard still wait for the transfer.
 
 **Tests.** `slow_transfer_to_a_majority_is_no_stall` and the test after it in `crates/consensus/tests/writer_protocol`, and

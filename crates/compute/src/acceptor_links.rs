@@ -18,6 +18,8 @@ use crate::acceptor_connection::AcceptorConnection;
 use crate::writer_handle::{WriterDirectory, WriterHandle};
 
 const TRANSFER_POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A connection that closes with this many unsent bytes was in the middle of a transfer.
+const MIN_INTERRUPTED_SIZE: usize = 1 << 20;
 
 pub struct AcceptorLinks {
     secret: ClusterSecret,
@@ -75,7 +77,8 @@ async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
                     acceptor.clone(),
                     sender.clone(),
                 ));
-                let connection = AcceptorConnection::new(sender, links.large_append_queue.clone());
+                let connection =
+                    AcceptorConnection::new(sender.clone(), links.large_append_queue.clone());
                 links.set_connection(&acceptor, Some(connection.clone()));
                 list_users().for_each(|writer| {
                     writer.update(|machine, _| machine.handle_acceptor_connected(&acceptor.id))
@@ -89,8 +92,11 @@ async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
                 }
                 tracing::info!(acceptor = %acceptor.id, "lost the connection to an acceptor");
                 links.set_connection(&acceptor, None);
+                let is_transfer_interrupted = sender.get_queued_size() >= MIN_INTERRUPTED_SIZE;
                 list_users().for_each(|writer| {
-                    writer.update(|machine, _| machine.handle_acceptor_disconnected(&acceptor.id))
+                    writer.update(|machine, _| {
+                        machine.handle_acceptor_disconnected(&acceptor.id, is_transfer_interrupted)
+                    })
                 });
             }
             Err(error) => {

@@ -204,7 +204,7 @@ impl HostedWriter {
             let is_open = self.context.acceptors.connect(peer);
             self.handle.update(|machine, _| match is_open {
                 true => machine.handle_acceptor_connected(&peer.id),
-                false => machine.handle_acceptor_disconnected(&peer.id),
+                false => machine.handle_acceptor_disconnected(&peer.id, false),
             });
         }
     }

@@ -201,12 +201,17 @@ impl Writer {
         }
     }
 
-    pub fn handle_acceptor_disconnected(&mut self, acceptor: &NodeId) {
+    /// `is_transfer_interrupted` says that part of a large message was still unsent.
+    pub fn handle_acceptor_disconnected(
+        &mut self,
+        acceptor: &NodeId,
+        is_transfer_interrupted: bool,
+    ) {
         if let Some(proposer) = &mut self.proposer {
             proposer.handle_disconnected(acceptor);
         }
         if let Some(stall) = &mut self.stall {
-            stall.record_disconnection(acceptor);
+            stall.record_disconnection(acceptor, is_transfer_interrupted);
         }
     }
 

@@ -15,9 +15,25 @@ use super::{Timestamp, Writer};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const MAX_CHECK_COUNT: u32 = 100;
-/// An acceptor's transfers are no progress after more disconnections than this in one stall. Each
-/// restarts the transfer, and an acceptor that refuses the record causes them without end.
+/// An acceptor's transfers are no progress after more disconnections than this in one stall. An
+/// acceptor that lacks the space for a record closes the connection after each complete transfer.
 const MAX_DISCONNECTION_COUNT: u32 = 2;
+/// The same limit for disconnections in the middle of a transfer, which are no refusals. Each restarts
+/// the transfer, so a link that always fails before its end makes no progress.
+const MAX_INTERRUPTION_COUNT: u32 = 10;
+
+#[derive(Clone, Copy, Debug, Default)]
+struct FailedTransfers {
+    disconnection_count: u32,
+    interruption_count: u32,
+}
+
+impl FailedTransfers {
+    fn is_within_limits(&self) -> bool {
+        self.disconnection_count <= MAX_DISCONNECTION_COUNT
+            && self.interruption_count <= MAX_INTERRUPTION_COUNT
+    }
+}
 
 #[derive(Clone, Debug)]
 pub(super) struct Stall {
@@ -25,16 +41,17 @@ pub(super) struct Stall {
     check_count: u32,
     /// The acceptors whose connections have moved part of a large message in this stall.
     transferring_acceptors: BTreeSet<NodeId>,
-    disconnection_counts: BTreeMap<NodeId, u32>,
+    failed_transfers: BTreeMap<NodeId, FailedTransfers>,
 }
 
 impl Stall {
-    pub fn record_disconnection(&mut self, acceptor: &NodeId) {
+    pub fn record_disconnection(&mut self, acceptor: &NodeId, is_transfer_interrupted: bool) {
         self.transferring_acceptors.remove(acceptor);
-        *self
-            .disconnection_counts
-            .entry(acceptor.clone())
-            .or_default() += 1;
+        let failures = self.failed_transfers.entry(acceptor.clone()).or_default();
+        match is_transfer_interrupted {
+            true => failures.interruption_count += 1,
+            false => failures.disconnection_count += 1,
+        }
     }
 
     pub fn get_deadline(&self) -> Timestamp {
@@ -50,8 +67,7 @@ impl Writer {
         };
         proposer.handle_transfer(acceptor);
         if let Some(stall) = &mut self.stall
-            && (stall.disconnection_counts.get(acceptor))
-                .is_none_or(|count| *count <= MAX_DISCONNECTION_COUNT)
+            && (stall.failed_transfers.get(acceptor)).is_none_or(FailedTransfers::is_within_limits)
         {
             stall.transferring_acceptors.insert(acceptor.clone());
             if proposer.has_progressing_majority(&stall.transferring_acceptors) {
@@ -72,7 +88,7 @@ impl Writer {
             check_at: now + CHECK_INTERVAL,
             check_count: 0,
             transferring_acceptors: BTreeSet::new(),
-            disconnection_counts: BTreeMap::new(),
+            failed_transfers: BTreeMap::new(),
         });
         if now < stall.check_at {
             return;

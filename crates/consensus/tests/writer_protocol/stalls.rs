@@ -62,7 +62,9 @@ fn transfer_that_is_repeated_on_a_new_connection_is_no_progress() {
     assert_eq!(cluster.execute_request(OLD, 1, Work::Write), None);
     for _ in 0..11 {
         for id in ["a", "b"].map(Into::into) {
-            cluster.hosts[OLD].writer.handle_acceptor_disconnected(&id);
+            cluster.hosts[OLD]
+                .writer
+                .handle_acceptor_disconnected(&id, false);
             cluster.hosts[OLD].writer.handle_acceptor_connected(&id);
             cluster.run_until_idle();
             cluster.hosts[OLD].writer.handle_acceptor_transfer(&id);
@@ -72,19 +74,31 @@ fn transfer_that_is_repeated_on_a_new_connection_is_no_progress() {
     assert!(cluster.hosts[OLD].has_exited);
 }
 
-#[test]
-fn slow_transfer_survives_two_connection_resets() {
+/// Returns whether the writer outlasts a transfer of a minute with `reset_count` resets, 3 s apart.
+fn survives_resets(reset_count: u32, is_transfer_interrupted: bool) -> bool {
     let mut cluster = start_stalled(Work::Write);
-    for second in 0..30 {
+    for second in 0..60 {
         for id in ["a", "b"].map(Into::into) {
-            if [1, 4].contains(&second) {
-                cluster.hosts[OLD].writer.handle_acceptor_disconnected(&id);
-                cluster.hosts[OLD].writer.handle_acceptor_connected(&id);
+            if second % 3 == 1 && second / 3 < reset_count {
+                let writer = &mut cluster.hosts[OLD].writer;
+                writer.handle_acceptor_disconnected(&id, is_transfer_interrupted);
+                writer.handle_acceptor_connected(&id);
                 cluster.run_until_idle();
             }
             cluster.hosts[OLD].writer.handle_acceptor_transfer(&id);
         }
         cluster.advance_time(Duration::from_secs(1));
     }
-    assert!(!cluster.hosts[OLD].has_exited);
+    !cluster.hosts[OLD].has_exited
+}
+
+#[test]
+fn slow_transfer_survives_two_connection_resets() {
+    assert!(survives_resets(2, false));
+}
+
+#[test]
+fn slow_transfer_survives_ten_interruptions_and_no_more() {
+    assert!(survives_resets(10, true));
+    assert!(!survives_resets(11, true));
 }

@@ -144,7 +144,7 @@ impl HostedWriter {
                     let is_open = compute.connect_acceptor(peer);
                     self.update(|machine, _| match is_open {
                         true => machine.handle_acceptor_connected(&peer.id),
-                        false => machine.handle_acceptor_disconnected(&peer.id),
+                        false => machine.handle_acceptor_disconnected(&peer.id, false),
                     });
                 }
             }

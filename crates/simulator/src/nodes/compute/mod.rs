@@ -116,7 +116,9 @@ impl Compute {
                 }
                 set_sender(None);
                 for writer in list_users() {
-                    writer.update(|machine, _| machine.handle_acceptor_disconnected(&acceptor.id));
+                    writer.update(|machine, _| {
+                        machine.handle_acceptor_disconnected(&acceptor.id, false)
+                    });
                 }
             }
             backoff.wait().await;
