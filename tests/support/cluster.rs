@@ -211,6 +211,19 @@ impl TestCluster {
         }
     }
 
+    /// `up` reports the exits of its own nodes only.
+    fn print_exit_statuses(&mut self) {
+        let nodes = self.restarted_nodes.get_mut();
+        for (id, child) in nodes.unwrap_or_else(|error| error.into_inner()) {
+            if let Ok(Some(status)) = child.try_wait() {
+                eprintln!(
+                    "---- {id}: restarted process {} has exited ({status})",
+                    child.id()
+                );
+            }
+        }
+    }
+
     fn print_logs(&self) {
         let entries = fs::read_dir(self.get_data_path().join("logs"))
             .into_iter()
@@ -234,6 +247,7 @@ impl TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         if std::thread::panicking() {
+            self.print_exit_statuses();
             self.print_logs();
             if std::env::var_os("TENURE_TEST_KEEP").is_some() {
                 self.directory.disable_cleanup(true);
