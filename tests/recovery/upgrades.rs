@@ -9,6 +9,10 @@ use std::pin::pin;
 use futures::StreamExt;
 use serde_json::Value;
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
+use tenure_protocol::messages::gateway_control::{
+    GatewayControlService, GatewayRequest, GatewayResponse,
+};
+use tenure_rpc::{Client, Endpoint};
 use tokio::io::AsyncWriteExt;
 use tokio::net::unix::pipe;
 use tokio_postgres::NoTls;
@@ -16,7 +20,8 @@ use tokio_postgres::NoTls;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::support::{
-    TestCluster, get_sqlstate, is_process_alive, stop_error_free_load, wait_for_value, wait_until,
+    TIMEOUT, TestCluster, get_sqlstate, is_process_alive, stop_error_free_load, wait_for_value,
+    wait_until,
 };
 
 /// A build's name, oldest version and newest version.
@@ -290,23 +295,27 @@ async fn abandon_replacement<T>(cluster: &TestCluster, trigger: impl Future<Outp
     }
 }
 
-#[tokio::test]
-async fn upgrade_sees_a_gateways_rollback_whose_client_has_disconnected() {
-    let cluster = &prepare_rollback().await;
+/// Polls often, because the leader's next probe finds the new build within 100 ms.
+fn wait_for_next_successor(cluster: &TestCluster) -> impl Future<Output = ()> {
     let count_successors = || {
         cluster
             .read_log("gateway-1")
             .matches("a new process accepts")
             .count()
     };
-    let previous_count = count_successors();
-    abandon_replacement(cluster, async {
-        // The leader's next probe finds the new build within 100 ms.
+    let (previous_count, started_at) = (count_successors(), std::time::Instant::now());
+    async move {
         while count_successors() == previous_count {
+            assert!(started_at.elapsed() < TIMEOUT, "no successor has started");
             tokio::time::sleep(std::time::Duration::from_millis(1)).await;
         }
-    })
-    .await;
+    }
+}
+
+#[tokio::test]
+async fn upgrade_sees_a_gateways_rollback_whose_client_has_disconnected() {
+    let cluster = &prepare_rollback().await;
+    abandon_replacement(cluster, wait_for_next_successor(cluster)).await;
     let upgrade = cluster.post("/v1/cluster/upgrade", serde_json::json!({}));
     upgrade.await.expect_status(409);
 }
@@ -345,4 +354,32 @@ async fn a_gateways_rollback_and_an_upgrade_do_not_both_succeed() {
         .await
         .assert_complete(cluster)
         .await;
+}
+
+/// The request stands for one that a previous leader sent, and that the network has delayed.
+#[tokio::test]
+async fn rollback_that_reaches_a_gateway_after_the_upgrades_probe_fails_the_upgrade() {
+    let cluster = &prepare_rollback().await;
+    let failpoint = cluster.arm_failpoint("before-version-raise");
+    let endpoint = Endpoint::new(get_flag(cluster, "gateway-1", "--listen"), 0);
+    let client = Client::<GatewayControlService>::new(endpoint, read_secret(cluster));
+    let roll_back = async {
+        failpoint.wait_until_reached().await;
+        let release_upgrade = async {
+            wait_for_next_successor(cluster).await;
+            drop(failpoint);
+        };
+        tokio::join!(
+            release_upgrade,
+            client.call(&GatewayRequest::ReplaceProcess, TIMEOUT)
+        )
+        .1
+    };
+    let upgrade = cluster.post("/v1/cluster/upgrade", serde_json::json!({}));
+    let (rollback, upgrade) = tokio::join!(roll_back, upgrade);
+    assert!(
+        matches!(rollback, Ok(GatewayResponse::Replaced(Ok(_)))),
+        "{rollback:?}"
+    );
+    upgrade.expect_status(409);
 }

@@ -90,6 +90,7 @@ async fn serve_nodes(
             connections.spawn(async move { controller.replica.serve_peer(incoming).await });
             continue;
         }
+        let caller_id = incoming.get_caller();
         connections.spawn(incoming.serve_calls::<ControllerService, _>(
             move |(caller, request)| {
                 let (controller, api) = (Arc::clone(&controller), api.clone());
@@ -106,6 +107,11 @@ async fn serve_nodes(
                             controller.run_before_deadline(deadline, call).await
                         }
                         ControllerRequest::GetLeaderTime(()) => controller.answer_time_request(),
+                        ControllerRequest::GetCatalogId => {
+                            let response = controller.answer_request(caller, request).await?;
+                            admin::confirm_gateway_build(&controller, caller_id, caller).await?;
+                            Ok(response)
+                        }
                         request => controller.answer_request(caller, request).await,
                     }
                 }

@@ -12,6 +12,7 @@ use std::time::Instant;
 use metrics_exporter_prometheus::PrometheusHandle;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tenure_protocol::messages::controller::{ControllerError, ControllerRequest};
 use tenure_protocol::messages::links::{LinkCheckService, NetworkPath, PingService};
 use tenure_protocol::messages::probe::{
     LiveGateways, NodeLoad, Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
@@ -198,6 +199,17 @@ impl Node {
     /// rollback.
     pub fn set_being_replaced(&self, is_being_replaced: bool) {
         (self.shared.is_being_replaced).store(is_being_replaced, Ordering::SeqCst);
+    }
+
+    /// Call it after [`Self::set_being_replaced`]. It returns once this node has the cluster's version, and
+    /// that cannot rise during the replacement.
+    pub async fn confirm_cluster_version(&self) -> Result<(), ControllerError> {
+        if self.shared.secret.get_cluster_version() < get_build().versions.newest {
+            // The leader answers a gateway only once the catalog has its reported build.
+            let client = self.create_controller_client();
+            client.call(&ControllerRequest::GetCatalogId).await?;
+        }
+        Ok(())
     }
 
     fn get_reported_build(&self) -> Build {

@@ -63,6 +63,7 @@ pub(super) async fn upgrade_cluster(
     if !nodes.is_empty() {
         return Err(CatalogError::NodesNotUpgraded { version, nodes }.into());
     }
+    tenure_node::wait_at_failpoint("before-version-raise").await;
     controller
         .propose_command(Command::RaiseVersion(version))
         .await?;

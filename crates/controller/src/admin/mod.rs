@@ -43,6 +43,7 @@ use serde::de::DeserializeOwned;
 use sha2::{Digest, Sha256};
 use tenure_protocol::DatabaseId;
 
+pub(crate) use self::nodes::confirm_gateway_build;
 use crate::driver::Controller;
 pub use backup::Backup;
 use error::ApiError;

@@ -9,13 +9,15 @@ use axum::http::StatusCode;
 use futures::future::join_all;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tenure_node::ATTEMPT_TIMEOUT;
 use tenure_protocol::messages::compute_control::{ComputeRequest, ComputeResponse};
 use tenure_protocol::messages::controller::Refusal;
 use tenure_protocol::messages::gateway_control::{
     GatewayControlService, GatewayRequest, GatewayResponse,
 };
 use tenure_protocol::messages::probe::{NodeLoad, Probe};
-use tenure_protocol::{NodeId, Role, SessionStatePolicy};
+use tenure_protocol::{CatalogId, NodeId, Role, SessionStatePolicy};
+use tenure_rpc::CallerId;
 use tenure_rpc::Endpoint;
 use tokio::time::{sleep, timeout};
 
@@ -24,6 +26,7 @@ use super::{ApiError, ApiResult, JsonBody};
 use crate::catalog::{Catalog, CatalogError, Command, NodeEntry};
 use crate::driver::Controller;
 use crate::planner::PROBE_INTERVAL;
+use crate::requests::RequestError;
 
 const RESTORE_NOTICE: &str = "waiting for the catalog's restore to finish; if it has failed, repeat \
     `tenure catalog restore` or `tenure up --restore`";
@@ -145,15 +148,46 @@ pub(super) async fn wait_for_gateway_builds(controller: &Controller) -> ApiResul
     let nodes = controller.read_catalog(|catalog| catalog.get_nodes().clone());
     let waits = nodes.iter_role(Role::Gateway).map(async |node| {
         let wait = wait_for_recorded_build(controller, node);
-        timeout(BUILD_RECORD_TIMEOUT, wait).await.map_err(|_| {
-            ApiError::unavailable(format!("{} has not confirmed its build", node.get_id()))
-        })
+        timeout(BUILD_RECORD_TIMEOUT, wait)
+            .await
+            .map(drop)
+            .map_err(|_| {
+                ApiError::unavailable(format!("{} has not confirmed its build", node.get_id()))
+            })
     });
     join_all(waits).await.into_iter().collect()
 }
 
-/// Returns once the catalog has the build that `node` runs, or `node` is down or removed.
-async fn wait_for_recorded_build(controller: &Controller, node: &NodeEntry) {
+/// A gateway asks for the catalog's id before it starts a successor. Once the catalog has the build that it
+/// reports then, no raise of the version can follow, and the response carries any earlier one.
+pub(crate) async fn confirm_gateway_build(
+    controller: &Controller,
+    caller: CallerId,
+    catalog_id: Option<CatalogId>,
+) -> Result<(), RequestError> {
+    let gateway = controller.read_catalog(|catalog| {
+        let mut gateways = catalog.get_nodes().iter_role(Role::Gateway);
+        let gateway = gateways.find(|node| CallerId::from(node.get_id()) == caller);
+        gateway.filter(|_| catalog.get_id() == catalog_id).cloned()
+    });
+    let (Some(gateway), Some(catalog_id)) = (gateway, catalog_id) else {
+        return Ok(());
+    };
+    if timeout(
+        ATTEMPT_TIMEOUT,
+        wait_for_recorded_build(controller, &gateway),
+    )
+    .await
+        != Ok(true)
+    {
+        return Err(RequestError::Timeout("the gateway to confirm its build"));
+    }
+    controller.announce_cluster_version(catalog_id.cluster_id);
+    Ok(())
+}
+
+/// Returns true once the catalog has the build that `node` runs, or false if `node` is down or removed.
+async fn wait_for_recorded_build(controller: &Controller, node: &NodeEntry) -> bool {
     let (peer, probe) = (node.get_peer(), Probe::default());
     loop {
         let response = controller
@@ -162,12 +196,13 @@ async fn wait_for_recorded_build(controller: &Controller, node: &NodeEntry) {
             .call(&peer, &probe, STATUS_TIMEOUT)
             .await;
         let Ok(entry) = find_node(controller, &peer.id) else {
-            return;
+            return false;
         };
-        if response.map_or(!entry.is_up(), |it| it.build == entry.registration.build) {
-            return;
+        match response {
+            Ok(response) if response.build == entry.registration.build => return true,
+            Err(_) if !entry.is_up() => return false,
+            _ => sleep(PROBE_INTERVAL).await,
         }
-        sleep(PROBE_INTERVAL).await;
     }
 }
 

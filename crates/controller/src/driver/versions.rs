@@ -34,6 +34,12 @@ impl Controller {
         }
     }
 
+    /// Makes every later message carry the catalog's version, which [`Self::follow_cluster_version`] does only soon.
+    pub fn announce_cluster_version(&self, cluster_id: u64) {
+        let version = self.read_catalog(Catalog::get_version);
+        (self.node.get_secret()).record_cluster_version(cluster_id, version);
+    }
+
     /// An empty catalog gets its version from the first registration, just after the election.
     pub async fn wait_for_cluster_version(&self) -> Result<(), RequestError> {
         let mut revisions = self.replica.watch_revision();

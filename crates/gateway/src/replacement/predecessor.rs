@@ -86,6 +86,11 @@ impl Attempt<'_> {
     /// An error means that the successor is lost and this process cannot take its place.
     async fn run(&mut self) -> Result<Outcome> {
         let process = self.process;
+        let confirmation = timeout(RESPONSE_TIMEOUT, process.node.confirm_cluster_version());
+        if !matches!(confirmation.await, Ok(Ok(()))) {
+            let reason = "the controllers' leader has not confirmed the cluster version";
+            return Ok(Outcome::Failed(reason.into()));
+        }
         let (mut child, channel, mut calls) = match spawn_successor() {
             Ok(successor) => successor,
             Err(error) => return Ok(Outcome::Failed(error.to_string())),

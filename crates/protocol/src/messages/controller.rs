@@ -76,7 +76,7 @@ pub struct Refusal {
 pub enum ControllerRequest {
     /// Ends the node's previous incarnation, with its writers or sessions, and starts a new one.
     Register(Registration),
-    /// The read is linearizable.
+    /// The read is linearizable. A gateway gets the response only once the catalog has its reported build.
     GetCatalogId,
     /// Accepts the store if it is this catalog's, or has no owner and may become so.
     /// [`ControllerError::Conflict`] says why not.
