@@ -18,9 +18,10 @@ another tester (a model) found that one reset then failed a slow commit. They no
 
 That still failed a commit at its third reset, as its developer noted. An acceptor refuses a record only after receiving all of it, so a connection
 that closes with unsent bytes is no refusal. Those now have their own limit of ten (`slow_transfer_survives_ten_interruptions_and_no_more`).
+That alone still failed on a real cluster, because a transfer shorter than the poll interval reported no progress. An interruption now reports it.
 Some limit must stay: each reset starts the record over, and a link that never carries all of it would make the client wait forever.
 
 **Cost.** One timer a second for each connection to an acceptor. The other databases of the shard still wait for the transfer.
 
 **Tests.** `slow_transfer_to_a_majority_is_no_stall` and the test after it in `crates/consensus/tests/writer_protocol`, and
-`peer_that_slowly_reads_a_large_message_keeps_its_connection` in `tenure-rpc`.
+`peer_that_slowly_reads_a_large_message_keeps_its_connection` in `tenure-rpc`. `large_commit_outlasts_eight_connection_resets` in `tests/recovery`.

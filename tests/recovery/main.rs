@@ -18,6 +18,7 @@ mod failed_restores;
 #[cfg(target_os = "linux")]
 mod full_disks;
 mod idle_connections;
+mod interrupted_transfers;
 mod late_calls;
 mod ledger;
 mod node_identity;

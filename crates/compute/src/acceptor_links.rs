@@ -61,6 +61,14 @@ impl AcceptorLinks {
         writers.filter(|writer| writer.uses_acceptor(acceptor))
     }
 
+    fn report_transfer(&self, acceptor: &Peer, sender: &Sender<(DatabaseId, ProposerMessage)>) {
+        if sender.take_transfer_progress() {
+            for writer in self.iter_users(acceptor) {
+                writer.update(|machine, _| machine.handle_acceptor_transfer(&acceptor.id));
+            }
+        }
+    }
+
     fn set_connection(&self, acceptor: &Peer, connection: Option<Rc<AcceptorConnection>>) {
         self.links.borrow_mut().insert(acceptor.clone(), connection);
     }
@@ -93,6 +101,10 @@ async fn maintain_link(links: Rc<AcceptorLinks>, acceptor: Peer) {
                 tracing::info!(acceptor = %acceptor.id, "lost the connection to an acceptor");
                 links.set_connection(&acceptor, None);
                 let is_transfer_interrupted = sender.get_queued_size() >= MIN_INTERRUPTED_SIZE;
+                if is_transfer_interrupted {
+                    // The connection may have lasted for less than `TRANSFER_POLL_INTERVAL`.
+                    links.report_transfer(&acceptor, &sender);
+                }
                 list_users().for_each(|writer| {
                     writer.update(|machine, _| {
                         machine.handle_acceptor_disconnected(&acceptor.id, is_transfer_interrupted)
@@ -115,11 +127,7 @@ async fn report_transfers(
     sender: Sender<(DatabaseId, ProposerMessage)>,
 ) {
     while !sender.is_closed() {
-        if sender.take_transfer_progress() {
-            for writer in links.iter_users(&acceptor) {
-                writer.update(|machine, _| machine.handle_acceptor_transfer(&acceptor.id));
-            }
-        }
+        links.report_transfer(&acceptor, &sender);
         tokio::time::sleep(TRANSFER_POLL_INTERVAL).await;
     }
 }
