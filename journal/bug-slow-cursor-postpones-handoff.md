@@ -14,6 +14,9 @@
 
   A statement that has written for 60 s has only the first two choices, since the old node cannot commit after the election. So for a
   transaction that writes, each alternative to postponing is an error or a wait of over 10 s.
-- **Not implemented:** The last choice would do for `READ ONLY` transactions. Gateways would have to route a session to a deposed
-  writer across requests, and the old node would stay in use just as long.
+  That includes every transaction without `READ ONLY`, since the writer cannot know whether it will write. Nor can it force a gap between such
+  transactions: it would have to delay a new one for as long as the others run, which again exceeds 10 s.
+- **Possible, but no code was attempted:** The last choice would do for `READ ONLY` transactions. Gateways would have to route a session to a deposed
+  writer across requests, also through their own replacement, and the old node would stay in use just as long. Running the cursor ahead on the
+  candidate is not enough, since overlapping cursors always include one that has just started.
 - **Test:** `known_issue_transaction_with_a_slow_cursor_can_move` in `crates/engine/tests/engine/rebuilds.rs`.

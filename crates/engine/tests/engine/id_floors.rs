@@ -481,3 +481,30 @@ async fn floors_replay_no_transaction_before_its_commit() {
         ["3"]
     );
 }
+
+#[tokio::test]
+#[should_panic(expected = "the rollback undid setval")]
+async fn known_issue_rollback_keeps_a_setval_that_lowers_a_sequence() {
+    let [mut client] = Fixture::create(SCHEMA).await.connect();
+    client
+        .query("SELECT setval('t_id_seq', 100);; BEGIN;; SELECT setval('t_id_seq', 5);; ROLLBACK")
+        .await;
+    assert_eq!(
+        client.query(INSERT).await,
+        ["6"],
+        "the rollback undid setval"
+    );
+}
+
+#[tokio::test]
+#[should_panic(expected = "the id was issued again")]
+async fn known_issue_id_of_a_temp_table_is_not_reissued_after_a_rollback() {
+    let [mut client] = Fixture::create(SCHEMA).await.connect();
+    client
+        .query("CREATE TEMP TABLE t(id serial PRIMARY KEY)")
+        .await;
+    let ids = client
+        .query(&format!("BEGIN;; {INSERT};; ROLLBACK;; {INSERT}"))
+        .await;
+    assert_eq!(ids, ["1", "2"], "the id was issued again");
+}
