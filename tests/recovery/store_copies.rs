@@ -294,6 +294,16 @@ async fn copy_beside_a_paused_page_server_is_accepted_with_the_record_that_its_n
 
 #[tokio::test]
 async fn only_a_copy_is_refused_while_all_acceptors_of_one_database_are_down() {
+    assert_only_a_copy_is_refused(3).await;
+}
+
+/// The remaining acceptor may have missed trims.
+#[tokio::test]
+async fn only_a_copy_is_refused_while_two_acceptors_of_one_database_are_down() {
+    assert_only_a_copy_is_refused(2).await;
+}
+
+async fn assert_only_a_copy_is_refused(killed_acceptor_count: usize) {
     let cluster = start_cluster(&["--page-servers", "1", "--acceptors", "6"]).await;
     let unreachable = Ledger::create(&cluster, "unreachable").await;
     let _session = unreachable.connect(&cluster).await;

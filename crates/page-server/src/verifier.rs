@@ -106,7 +106,10 @@ impl Verifier {
         }
     }
 
-    async fn check_awake_databases(&self) -> Result<(), OwnershipError> {
+    async fn check_awake_databases(
+        &self,
+        evidence: &mut StoreEvidence,
+    ) -> Result<(), OwnershipError> {
         let controller = self.controller.clone().with_catalog(self.owner.catalog);
         let mut after = None;
         loop {
@@ -115,8 +118,9 @@ impl Verifier {
             let Some(ControllerResponse::ReleasedLsns(uploads)) = response.ok().transpose()? else {
                 return Err(OwnershipError::Undecided);
             };
-            check_uploads(&self.storage, &uploads).await?;
-            match uploads.last() {
+            check_uploads(&self.storage, &uploads.lsns).await?;
+            evidence.unreachable_log = evidence.unreachable_log.or(uploads.unreachable_log);
+            match uploads.lsns.last() {
                 Some(&(id, _)) => after = Some(id),
                 None => return Ok(()),
             }
@@ -144,7 +148,7 @@ impl Verifier {
                 record_path,
             });
         } else if is_copy && let Some(id) = evidence.unreachable_log {
-            let silent_node = format!("every acceptor of database {id}");
+            let silent_node = format!("a majority of the acceptors of database {id}");
             return Err(OwnershipError::UnconfirmedCopy {
                 silent_node,
                 record_path,
@@ -159,11 +163,11 @@ impl Verifier {
 
     async fn run_checks(&self) -> Result<(), OwnershipError> {
         let status = StoreStatus::Owned(self.owner);
-        let (_, evidence) = request_acceptance(&self.controller, status).await?;
+        let (_, mut evidence) = request_acceptance(&self.controller, status).await?;
         check_recent_changes(&self.storage, &evidence).await?;
         let version = (self.node.get_secret()).find_cluster_version(self.owner.catalog.cluster_id);
         if !self.is_verified() && version >= ClusterVersion(4) {
-            self.check_awake_databases().await?;
+            self.check_awake_databases(&mut evidence).await?;
         }
         self.storage.sync_store().await?;
         let _guard = self.probe_lock.lock().await;

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
-use tenure_protocol::messages::controller::{ControllerResponse, StoreEvidence};
+use tenure_protocol::messages::controller::{ControllerResponse, ReleasedLsns, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
 use tenure_protocol::{CatalogId, DatabaseId, Lsn, Role};
 
@@ -45,12 +45,10 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
         let iter_nodes = || catalog.get_nodes().iter_role(Role::PageServer);
         let up_nodes = iter_nodes().filter(|node| node.is_up());
         StoreEvidence {
-            recent_uploads,
+            recent_uploads: recent_uploads.lsns,
             page_servers: iter_nodes().map(NodeEntry::get_peer).collect(),
             up_page_servers: up_nodes.map(|node| node.get_id().clone()).collect(),
-            unreachable_log: (catalog.iter_entries())
-                .find(|it| is_log_unreachable(catalog, it))
-                .map(|it| it.id),
+            unreachable_log: recent_uploads.unreachable_log,
             recent_deletions: list_recent_ids(catalog, |database| {
                 (database.history.deleted_at_us).filter(|_| !database.needs_tombstone())
             }),
@@ -84,7 +82,7 @@ fn list_recent_ids<T: Ord>(
 }
 
 /// Returns the released LSNs of the databases that were sealed, created and woken last.
-async fn list_recent_uploads(leader: &impl Leader) -> Decision<Vec<(DatabaseId, Lsn)>> {
+async fn list_recent_uploads(leader: &impl Leader) -> Decision<ReleasedLsns> {
     let has_sealed_data = |it: &Database| it.get_seal().is_some_and(|seal| seal.lsn > Lsn::ZERO);
     let get_generation = |it: &Database| it.uploader.as_ref().map(|uploader| uploader.generation);
     let ids = leader.read_catalog(|catalog| {
@@ -105,7 +103,7 @@ async fn list_recent_uploads(leader: &impl Leader) -> Decision<Vec<(DatabaseId, 
     });
     let ids = BTreeSet::from_iter(ids.into_iter().flatten().chain(leader.list_validated_ids()));
     let mut uploads = fetch_released_lsns(leader, ids).await?;
-    uploads.retain(|(_, lsn)| *lsn > Lsn::ZERO);
+    uploads.lsns.retain(|(_, lsn)| *lsn > Lsn::ZERO);
     Ok(uploads)
 }
 
@@ -128,18 +126,23 @@ pub(super) async fn list_released_lsns(
 async fn fetch_released_lsns(
     leader: &impl Leader,
     ids: BTreeSet<DatabaseId>,
-) -> Decision<Vec<(DatabaseId, Lsn)>> {
-    let fetches = Vec::from_iter(ids.iter().map(|id| fetch_released_lsn(leader, *id)));
-    let mut uploads = Vec::new();
+) -> Decision<ReleasedLsns> {
+    let fetches = Vec::from_iter(ids.iter().map(|id| poll_released_lsn(leader, *id)));
+    let mut uploads = ReleasedLsns::default();
     for (id, result) in ids.into_iter().zip(join_all(fetches).await) {
-        let lsn = result.or_else(|error| {
+        let (lsn, is_conclusive) = result.or_else(|error| {
             leader.read_catalog(|catalog| match catalog.get_database(id) {
-                Some(it) if is_log_unreachable(catalog, it) => Ok(it.get_last_sealed_lsn()),
+                Some(it) if is_log_unreachable(catalog, it) => {
+                    Ok((it.get_last_sealed_lsn(), false))
+                }
                 Some(_) => Err(error),
-                None => Ok(Lsn::ZERO),
+                None => Ok((Lsn::ZERO, true)),
             })
         })?;
-        uploads.push((id, lsn));
+        uploads.lsns.push((id, lsn));
+        if !is_conclusive {
+            uploads.unreachable_log = Some(id);
+        }
     }
     Ok(uploads)
 }
@@ -167,6 +170,11 @@ async fn find_missing_trimmed_logs(
 
 /// Returns an LSN through which the log of `id` was sealed or trimmed, and so must be in the store.
 pub(crate) async fn fetch_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<Lsn> {
+    Ok(poll_released_lsn(leader, id).await?.0)
+}
+
+/// Also returns whether all acceptors have answered, or a majority that has the log.
+async fn poll_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<(Lsn, bool)> {
     let log = read_database(leader, id, |catalog, database| {
         let acceptors = database.get_assignment().map(|_| &database.acceptors);
         let peers = acceptors.map(|ids| catalog.get_nodes().resolve_peers(ids));
@@ -174,17 +182,21 @@ pub(crate) async fn fetch_released_lsn(leader: &impl Leader, id: DatabaseId) -> 
     });
     let (sealed_lsn, acceptors) = log.ok_or(CatalogError::UnknownDatabase)?;
     let Some(acceptors) = acceptors else {
-        return Ok(sealed_lsn);
+        return Ok((sealed_lsn, true));
     };
     let trim_lsns = join_all(acceptors.into_iter().map(|peer| async move {
         let call = leader.call_node(Call::Acceptor(peer, AcceptorRequest::GetLogStatus(id)));
         match run_until(leader.sleep(ACCEPTOR_TIMEOUT), call).await?? {
             Reply::Acceptor(AcceptorResponse::LogStatus(status)) => {
-                Some(status.unwrap_or_default().trim_lsn)
+                Some(status.map(|status| status.trim_lsn))
             }
             _ => None,
         }
     }));
-    let trim_lsn = trim_lsns.await.into_iter().flatten().max();
-    Ok(sealed_lsn.max(trim_lsn.ok_or(RequestError::Timeout("an acceptor"))?))
+    let answers = trim_lsns.await;
+    let is_conclusive =
+        !answers.contains(&None) || answers.iter().flatten().flatten().count() * 2 > answers.len();
+    let trim_lsn = answers.into_iter().flatten().max();
+    let trim_lsn = trim_lsn.ok_or(RequestError::Timeout("an acceptor"))?;
+    Ok((sealed_lsn.max(trim_lsn.unwrap_or_default()), is_conclusive))
 }

@@ -273,10 +273,17 @@ pub enum ControllerResponse {
     LeaderTime(LeaderTime),
     /// In id order, the LSN through which each log was sealed or trimmed. Empty after the last page.
     #[serde(with = "VariantSince::<4>")]
-    ReleasedLsns(Vec<(DatabaseId, Lsn)>),
+    ReleasedLsns(ReleasedLsns),
     /// The last write that each page server has reported to this controller.
     #[serde(with = "VariantSince::<4>")]
     StoreWrites(Vec<(NodeId, StoreWrite)>),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ReleasedLsns {
+    pub lsns: Vec<(DatabaseId, Lsn)>,
+    /// As in [`StoreEvidence`].
+    pub unreachable_log: Option<DatabaseId>,
 }
 
 /// What tells the catalog's object store from a copy of it.
@@ -291,7 +298,7 @@ pub struct StoreEvidence {
     /// The databases whose tombstones were written last.
     #[serde(with = "FieldSince::<4>")]
     pub recent_deletions: Vec<DatabaseId>,
-    /// An awake database whose trims are unknown, because all of its acceptors are down.
+    /// A database whose last trim may be unknown, because too few of its acceptors have answered.
     #[serde(with = "FieldSince::<4>")]
     pub unreachable_log: Option<DatabaseId>,
 }

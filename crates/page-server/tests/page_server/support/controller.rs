@@ -84,7 +84,9 @@ fn answer_request(
             catalog: super::OWNER.catalog,
             evidence: state.evidence.clone(),
         }),
-        ControllerRequest::ListReleasedLsns(_) => Ok(ControllerResponse::ReleasedLsns(Vec::new())),
+        ControllerRequest::ListReleasedLsns(_) => {
+            Ok(ControllerResponse::ReleasedLsns(Default::default()))
+        }
         ControllerRequest::ExchangeStoreWrites(_) => {
             Ok(ControllerResponse::StoreWrites(Vec::new()))
         }
