@@ -173,3 +173,19 @@ async fn a_former_uploader_that_was_paused_deletes_what_it_wrote_after_the_delet
     cluster.resume_node(uploader.as_str().unwrap());
     wait_for_empty_store(&cluster).await;
 }
+
+#[tokio::test]
+async fn a_time_before_an_outage_longer_than_the_retention_period_is_still_available() {
+    const RETENTION_MS: u64 = 30_000;
+    let arguments = ["--controllers", "1", "--no-restart"];
+    let (cluster, _, client) = start_shop(&arguments, json!({"retention_ms": RETENTION_MS})).await;
+    drop(client);
+    stop_database(&cluster, "shop").await;
+    let timestamp_us = tenure_node::get_unix_time_us();
+    cluster.kill_node("controller-1").await;
+    tokio::time::sleep(Duration::from_millis(RETENTION_MS)).await;
+    cluster.start_node("controller-1");
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    let path = format!("/v1/databases/shop/snapshot?timestamp_us={timestamp_us}");
+    cluster.get(&path).await.expect_status(200);
+}

@@ -182,12 +182,19 @@ async fn find_lsn(
     max_lsn: Lsn,
 ) -> ApiResult<Lsn> {
     let retention_ms = controller.read_database(id, |_, database| database.history.retention_ms)?;
-    let now = Duration::from_micros(tenure_node::get_unix_time_us());
+    let now_us = tenure_node::get_unix_time_us();
+    let (now, retention) = (
+        Duration::from_micros(now_us),
+        Duration::from_millis(retention_ms),
+    );
     let Some(age) = now.checked_sub(Duration::from_micros(timestamp_us)) else {
         return Err(ApiError::invalid("the timestamp is in the future"));
     };
+    let uptime = Some(controller.get_uptime());
+    let retention_time_us =
+        controller.read_catalog(|catalog| catalog.get_retention_time_us(retention, now_us, uptime));
     // Older states may not have been collected yet, but that is no basis for a repeatable answer.
-    if age > Duration::from_millis(retention_ms) {
+    if Duration::from_micros(retention_time_us.saturating_sub(timestamp_us)) > retention {
         return Err(ApiError::not_retained(format!(
             "the timestamp is {} ms ago, before the retention period (retention_ms is {retention_ms})",
             age.as_millis()

@@ -208,7 +208,7 @@ impl Controller {
         Ok(self.replica.confirm_leadership().await?)
     }
 
-    fn get_uptime(&self) -> Uptime {
+    pub fn get_uptime(&self) -> Uptime {
         Uptime {
             process_nonce: self.process_nonce,
             elapsed: self.started_at.elapsed(),
