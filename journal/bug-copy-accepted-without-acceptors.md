@@ -8,6 +8,9 @@
 
 **Fix.** The check waits for one of them.
 
+**That fix was incomplete,** as a later tester (a model) showed: the first acceptor to start may have missed the trims. From cluster version 4,
+[a copy](bug-copy-beside-silent-page-server.md) waits for a majority (`only_a_copy_is_refused_while_two_acceptors_of_one_database_are_down`).
+
 **Rejected.** Joining, and checking again later: other databases would write to the copy meanwhile.
 
 **Cost.** While all acceptors of one awake database were down, no page server joined, which [a later fix](bug-one-log-keeps-page-servers-out.md) ended.

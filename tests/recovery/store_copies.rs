@@ -310,7 +310,7 @@ async fn assert_only_a_copy_is_refused(killed_acceptor_count: usize) {
     let copy_path = copy_store(&cluster, "copy");
     let acceptors = cluster.get_database("unreachable").await["acceptors"].clone();
     let acceptors: Vec<String> = serde_json::from_value(acceptors).unwrap();
-    for id in acceptors
+    for id in acceptors[..killed_acceptor_count]
         .iter()
         .map(String::as_str)
         .chain(["page-server-1"])
@@ -321,7 +321,7 @@ async fn assert_only_a_copy_is_refused(killed_acceptor_count: usize) {
     cluster.start_node_with("page-server-1", |argv| {
         set_flag(argv, "--object-store", copy_path.to_str().unwrap())
     });
-    assert_copy_is_refused(&cluster, "every acceptor of database").await;
+    assert_copy_is_refused(&cluster, "the acceptors of database").await;
     restart_on_store(&cluster, "page-server-1", &get_store_path(&cluster)).await;
     cluster.wait_for_node_state("page-server-1", "up").await;
     let mut ledger = create_stopped_ledger(&cluster, "ledger").await;

@@ -193,12 +193,15 @@ async fn find_lsn(
     let uptime = Some(controller.get_uptime());
     let retention_time_us =
         controller.read_catalog(|catalog| catalog.get_retention_time_us(retention, now_us, uptime));
-    // Older states may not have been collected yet, but that is no basis for a repeatable answer.
-    if Duration::from_micros(retention_time_us.saturating_sub(timestamp_us)) > retention {
-        return Err(ApiError::not_retained(format!(
+    let build_expiry_error = || {
+        ApiError::not_retained(format!(
             "the timestamp is {} ms ago, before the retention period (retention_ms is {retention_ms})",
             age.as_millis()
-        )));
+        ))
+    };
+    // Older states may not have been collected yet, but that is no basis for a repeatable answer.
+    if Duration::from_micros(retention_time_us.saturating_sub(timestamp_us)) > retention {
+        return Err(build_expiry_error());
     }
     let build_request = |source| PageServerRequest::FindLsn {
         source,
@@ -207,6 +210,7 @@ async fn find_lsn(
     };
     match call_any_page_server(controller, id, READ_TIMEOUT, build_request).await? {
         PageServerResponse::Lsn(Some(lsn)) if lsn > Lsn::ZERO => Ok(lsn),
+        PageServerResponse::Lsn(_) if age > retention => Err(build_expiry_error()),
         PageServerResponse::Lsn(_) => Err(ApiError::not_retained(
             "the timestamp is before the database's oldest retained commit",
         )),
