@@ -10,7 +10,7 @@
 | 90,000 `AND` terms on a key | The same, and another database waited 2.8 s | The planner scanned all terms for each | The scan yields, and each term checks for progress |
 
 **Cost.** A counter update in those loops, not measured. Other passes over a huge statement still only yield: 90,000 `OR` terms ended 0.3 s late.
-With a million words, the secure deletion now takes 22 s, and the other database still waits up to 0.5 s, probably while the pending terms
-are freed. Each figure is from one run on a loaded machine, with a release build before and a debug build after.
+With a million words, the secure deletion now takes 22 s, and the other database still waited up to 0.5 s, until
+[freeing the pending terms](bug-pending-terms-freed-without-yield.md) yielded too. Each figure is from one run on a loaded machine, with a release build before and a debug build after.
 
 **Tests.** The engine's `long_loops.rs`. The yields for pending terms were checked only on a cluster, since a test would assert a timing.

@@ -223,7 +223,16 @@ pub const PATCHES: &[(&str, &str)] = &[
         "$0 if( (rc = recordWork(16))!=SQLITE_OK ) goto ismatch_out;",
     ),
     // Its table of pending terms holds all those of one document. Clearing it may be part of a rollback,
-    // so only sorting and growing it yield.
+    // so that yields only in a flush.
+    (
+        "fts5FlushOneHash(p);\n    if( p->rc==SQLITE_OK ){",
+        "$0 for(int i=0; i<p->pHash->nSlot; i++){ \
+           for(Fts5HashEntry *entry; (entry = p->pHash->aSlot[i])!=0; recordUninterruptibleWork(64)){ \
+             p->pHash->aSlot[i] = entry->pHashNext; \
+             sqlite3_free(entry); \
+           } \
+         }",
+    ),
     (
         "char *zKey1 = fts5EntryKey(p1);",
         "$0 recordUninterruptibleWork(64);",

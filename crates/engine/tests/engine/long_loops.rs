@@ -3,7 +3,7 @@
 use std::pin::pin;
 use std::time::Duration;
 
-use tenure_engine::DatabaseConfig;
+use tenure_engine::{DatabaseConfig, NodeMemory};
 
 use crate::support::*;
 
@@ -91,4 +91,30 @@ async fn cancel_ends_the_quadratic_searches_of_a_compilation() {
             &sql[..60]
         );
     }
+}
+
+#[tokio::test]
+async fn freeing_the_pending_terms_of_a_huge_document_yields() {
+    static MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        node_memory: &MEMORY,
+        ..DatabaseConfig::default()
+    };
+    let fixture =
+        Fixture::create_with_config(config, "CREATE VIRTUAL TABLE d USING fts5(body)").await;
+    let [mut client] = fixture.connect();
+    let words = String::from_iter((0..200_000).map(|index| format!("w{index} ")));
+    let sizes = std::cell::RefCell::new(Vec::new());
+    let record_size = |_| sizes.borrow_mut().push(MEMORY.get_working_bytes());
+    let sql = format!("INSERT INTO d VALUES ('{words}')");
+    count_yields(client.query(&sql), record_size).await;
+    record_size(0);
+    let sizes = sizes.into_inner();
+    let freed_sizes = sizes.windows(2).map(|pair| pair[0].saturating_sub(pair[1]));
+    let (max_freed_size, peak_size) = (freed_sizes.max().unwrap(), sizes.iter().max().unwrap());
+    assert!(
+        max_freed_size < peak_size / 4,
+        "{max_freed_size} of {peak_size} bytes were freed without a yield"
+    );
 }
