@@ -11,15 +11,16 @@ use tenure_protocol::{Revision, Role};
 
 use super::Call;
 use super::pass::{Pass, Timer};
-use crate::catalog::{Assignment, DatabaseCommand, Instance};
+use crate::catalog::{Assignment, DatabaseCommand, Instance, LinkFault};
 
 /// Writers that are lost before they serve are replaced ever more slowly, in steps of this delay.
 const FAILOVER_BACKOFF_STEP: Duration = Duration::from_millis(100);
 const MAX_FAILOVER_BACKOFF: Duration = Duration::from_secs(2);
+const ATTACH_INTERVAL: Duration = Duration::from_secs(5);
 
 impl Pass<'_> {
     pub(super) fn plan_assignment(&mut self, assignment: &Assignment) {
-        self.attach_uploader();
+        self.attach_uploader(&assignment.writer);
         if self.nodes.is_lost(&assignment.writer) {
             return self.plan_failover(assignment);
         }
@@ -80,7 +81,8 @@ impl Pass<'_> {
         self.send_command(Revision::ZERO, instance, command);
     }
 
-    fn attach_uploader(&mut self) {
+    /// The uploader unloads an idle database, and relies on the writer's next call to load it again.
+    fn attach_uploader(&mut self, writer: &Instance) {
         if let Some(uploader) = &self.database.uploader
             && self.nodes[&uploader.node].is_up()
         {
@@ -89,7 +91,14 @@ impl Pass<'_> {
                 generation: uploader.generation,
             };
             let peer = self.nodes[&uploader.node].get_peer();
-            self.call_node(Revision::ZERO, Call::PageServer(peer, request));
+            let is_writer_silent = self.nodes.is_lost(writer)
+                || self.nodes[&writer.location.node.id].get_link_fault(&uploader.node)
+                    == Some(LinkFault::Cut);
+            let entry =
+                (self.planner.calls).declare_call(Revision::ZERO, Call::PageServer(peer, request));
+            if is_writer_silent && entry.get_reply().is_some() {
+                entry.schedule_retry(self.now + ATTACH_INTERVAL);
+            }
         }
     }
 

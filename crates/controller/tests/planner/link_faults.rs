@@ -2,7 +2,9 @@
 
 use std::time::Duration;
 
-use tenure_controller::catalog::{DatabaseCommand, HandoffRequester, HandoffState, Health};
+use tenure_controller::catalog::{
+    Command, DatabaseCommand, HandoffRequester, HandoffState, Health, LinkFault,
+};
 use tenure_protocol::messages::compute_control::ComputeResponse;
 use tenure_protocol::messages::links::{LinkStatus, OBJECT_STORE_PEER};
 
@@ -238,5 +240,22 @@ fn page_server_that_cannot_reach_the_store_stops_being_the_uploader() {
         leader.report_links(cut_nodes, &[OBJECT_STORE_PEER], CUT);
         let uploader = leader.script.get_entry().uploader.clone().unwrap();
         assert_eq!(uploader.node, expected.into());
+    }
+}
+
+#[test]
+fn the_attachment_is_repeated_while_the_writer_cannot_reach_the_uploader() {
+    for (page_server, expected) in [("pages-1", true), ("pages-2", false)] {
+        let mut script = Script::create_running();
+        let faults =
+            COMPUTE_NODES.map(|node| (node.into(), [(page_server.into(), LinkFault::Cut)].into()));
+        script
+            .apply_command(Command::SetLinkFaults(faults.into()))
+            .unwrap();
+        for _ in 0..3 {
+            script.acknowledge_all();
+            script.advance_time(10_000);
+            assert_eq!(script.has_call("pages-1 Attach"), expected);
+        }
     }
 }
