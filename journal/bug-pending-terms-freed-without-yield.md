@@ -10,4 +10,4 @@
 
 **Cost.** One more pass over the hash table's slots in each flush, not measured.
 
-**Test.** `freeing_the_pending_terms_of_a_huge_document_yields` in the engine's `long_loops.rs`. Without the fix, 24 of 52 MB were freed between two yields.
+**Test.** `freeing_the_pending_terms_of_a_huge_document_yields` in the engine's `long_loops.rs`.

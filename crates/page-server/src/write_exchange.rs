@@ -20,6 +20,7 @@ const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 pub struct WriteExchange {
     node: Node,
+    cluster_id: u64,
     controller: ControllerClient,
     storage: Arc<Storage>,
     /// `None` until the first exchange.
@@ -30,6 +31,7 @@ impl WriteExchange {
     pub fn new(node: &Node, storage: &Arc<Storage>, owner: StoreOwner) -> Self {
         Self {
             node: node.clone(),
+            cluster_id: owner.catalog.cluster_id,
             controller: node.create_controller_client().with_catalog(owner.catalog),
             storage: Arc::clone(storage),
             known_writes: Mutex::default(),
@@ -46,7 +48,7 @@ impl WriteExchange {
     }
 
     pub async fn exchange_writes(&self) -> Result<(), OwnershipError> {
-        if self.node.get_secret().get_cluster_version() < ClusterVersion(4) {
+        if self.node.get_secret().find_cluster_version(self.cluster_id) < ClusterVersion(4) {
             return Ok(());
         }
         let last_write = self.storage.get_last_write();
