@@ -56,12 +56,12 @@ fn count_fetched_pages(fixture: &Fixture) -> usize {
         .sum()
 }
 
-/// Cancels [`SEARCH`] in the second part of `t`, which has half of the pages.
+/// Cancels [`SEARCH`] after the first part of `t`, which has half of the pages.
 async fn interrupt_scan(fixture: &Fixture) {
     let [mut client] = fixture.connect();
     let id = client.id;
     let mut search = pin!(client.expect_error(SEARCH, SqlState::QUERY_CANCELED));
-    while count_fetched_pages(fixture) < fixture.database.get_page_count() as usize * 35 / 100 {
+    while count_fetched_pages(fixture) < fixture.database.get_page_count() as usize * 47 / 100 {
         assert!(futures::poll!(&mut search).is_pending());
         tokio::task::yield_now().await;
     }
