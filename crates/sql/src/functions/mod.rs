@@ -203,6 +203,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("tenure_json_alternative", 1, json::get_alternative),
     define_deterministic(CLASSIFY_FORM_FUNCTION, 2, stored_form::call_classify_form),
     define_deterministic("pg_legacy_json", 1, stored_form::check_legacy_json),
+    define_deterministic("pg_legacy_numeric", 1, strict!(stored_form::check_legacy_numeric)),
     define_deterministic("pg_jsonb_wrap", 1, strict!(json::wrap_scalar)),
     define_deterministic("pg_json_array_length", 1, strict!(json::count_elements)),
     define_deterministic("pg_to_json", 2, json::convert_to_json),

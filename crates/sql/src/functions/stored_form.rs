@@ -35,11 +35,33 @@ pub(super) fn check_legacy_json(arguments: &[Value<'_>], _: &dyn Environment) ->
         && let (Ok(real), Err(_)) = (text.parse::<f64>(), text.parse::<i64>())
         && !(real.is_finite() && Decimal::from_real(real, None)? == Decimal::parse(text)?)
     {
-        let message = "a legacy JSON column cannot hold this number exactly";
-        return Err(SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
-            .with_hint("Convert the column with ALTER COLUMN ... TYPE."));
+        return Err(create_inexact_error("JSON"));
     }
     Ok(arguments[0].clone().into_owned())
+}
+
+/// Returns its `numeric` argument, unless a legacy column would turn that into another number.
+pub(super) fn check_legacy_numeric(
+    arguments: &[Value<'_>],
+    environment: &dyn Environment,
+) -> FunctionResult {
+    let stored = cast_value(
+        &arguments[0],
+        Type::NUMERIC,
+        Type::LegacyNumeric,
+        false,
+        environment,
+    )?;
+    if Decimal::from_value(&stored)? != Decimal::from_value(&arguments[0])? {
+        return Err(create_inexact_error("numeric"));
+    }
+    Ok(arguments[0].clone().into_owned())
+}
+
+fn create_inexact_error(type_name: &str) -> SqlError {
+    let message = format!("a legacy {type_name} column cannot hold this number exactly");
+    SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message)
+        .with_hint("Convert the column with ALTER COLUMN ... TYPE.")
 }
 
 /// The function that returns the code of [`classify_form`] for a value and a type code.

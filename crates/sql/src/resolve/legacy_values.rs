@@ -6,7 +6,7 @@ use crate::schema::{Column, RelationKind};
 use crate::tree::Expression;
 use crate::types::Type;
 
-/// Fails unless a `numeric` is the same after its conversion to [`Type::LegacyNumeric`].
+/// Replaces `pg_legacy_numeric` in a stored definition, since the previous release lacks that.
 const EXACT_NUMBER_CHECK: &[&str] = &[
     "(SELECT iif(pg_cast(pg_cast(v, 1700, 2, -1, 0), 2, 1700, -1, 0) <> v COLLATE decimal, \
      pg_raise('22003', 'a legacy numeric column cannot hold this number exactly; convert it with ALTER COLUMN ... TYPE'), v) FROM (SELECT ",
@@ -22,7 +22,10 @@ impl Resolver<'_> {
     ) -> Result<Expression> {
         if let Some(Type::Numeric(Some(modifier))) = column.declared_numeric {
             if u32::from(modifier.precision) > f64::DIGITS {
-                value = Expression::from_syntax(EXACT_NUMBER_CHECK, [value], Type::NUMERIC);
+                let syntax = self
+                    .stored_in
+                    .map_or(&["pg_legacy_numeric(", ")"][..], |_| EXACT_NUMBER_CHECK);
+                value = Expression::from_syntax(syntax, [value], Type::NUMERIC);
             }
             return self.cast_expression(value, column.data_type, CastContext::Assignment);
         }
