@@ -11,6 +11,9 @@ rows.
 snapshot has purged the seal, the oldest retained entry is the upper bound. For an awake database, the acceptors' record at that LSN
 must have the same time, or their next record no earlier one.
 
+The first version of that check missed 5 of 12 runs: a page server could ask before any registration had given the catalog version 4, without
+which a message has no times. The leader now makes it ask again.
+
 **Cost and limits:** Clocks that differed by over 100 ms can cause a refusal, whose notice has the override. An awake database whose whole log is trimmed has no upper bound. Clusters that ran within 100
 ms of each other still pass.
 

@@ -28,7 +28,7 @@ pub use watchers::Watchers;
 pub(crate) use writers::list_sessions;
 
 use crate::catalog::{Catalog, CatalogError, Command, Database, Effect};
-use crate::planner::{Call, Reply};
+use crate::planner::{Call, Reply, lacks_commit_times};
 
 /// Below `tenure_node::ATTEMPT_TIMEOUT`, after which a caller takes this controller for dead.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -111,6 +111,11 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             Ok(ControllerResponse::CatalogId(id))
         }
         ControllerRequest::CheckObjectStore(status) => {
+            if leader.read_catalog(|catalog| lacks_commit_times(catalog, &status)) {
+                return Err(RequestError::Timeout(
+                    "the page server to learn the cluster version",
+                ));
+            }
             let acceptance = object_store::check_object_store(leader, &status);
             let (response, ()) = try_join(
                 acceptance,
