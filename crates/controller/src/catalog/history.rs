@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::page_server::{BorrowedObject, CollectionReport, Pins};
-use tenure_protocol::{DatabaseId, Lsn, Revision, Role};
+use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, Revision, Role};
 
 use super::editor::Editor;
 use super::{
@@ -158,6 +158,10 @@ impl Catalog {
                 let creation = self.get_creation(id).ok_or(CatalogError::Stale)?;
                 self.check_creation(&creation.database.name, creation.ancestor)?;
                 let mut database = self.take_creation(id)?;
+                // A drain ignores creations. No acceptor has this log yet, so nothing must move.
+                if self.get_version() >= ClusterVersion(4) {
+                    while self.nodes.replace_one_acceptor(&mut database.acceptors) {}
+                }
                 database.verifier = verifier;
                 // Term 0 belongs to the empty log that an acceptor assumes for an unknown database.
                 database.newest_term = database.newest_term.next();

@@ -69,6 +69,24 @@ pub(super) fn place_database(
     })
 }
 
+impl Nodes {
+    /// Replaces the least healthy of `acceptors` that needs it, and returns whether it did.
+    pub(super) fn replace_one_acceptor(&self, acceptors: &mut Vec<NodeId>) -> bool {
+        let Some(index) = (0..acceptors.len())
+            .filter(|index| self[&acceptors[*index]].needs_replacement())
+            .max_by_key(|index| self[&acceptors[*index]].health)
+        else {
+            return false;
+        };
+        let replaced = acceptors.remove(index);
+        let spare = self
+            .choose_replica_node(Role::Acceptor, acceptors, std::slice::from_ref(&replaced))
+            .filter(|node| node.is_eligible());
+        acceptors.insert(index, spare.map_or(replaced, |node| node.get_id().clone()));
+        spare.is_some()
+    }
+}
+
 impl Editor<'_> {
     pub(super) fn repair_storage(&mut self) {
         self.repair_page_servers();
@@ -76,23 +94,6 @@ impl Editor<'_> {
             self.repair_uploader();
         }
         self.repair_acceptors();
-    }
-
-    /// Replaces the least healthy of `acceptors` that needs it, and returns whether it did.
-    fn replace_one_acceptor(&self, acceptors: &mut Vec<NodeId>) -> bool {
-        let Some(index) = (0..acceptors.len())
-            .filter(|index| self.nodes[&acceptors[*index]].needs_replacement())
-            .max_by_key(|index| self.nodes[&acceptors[*index]].health)
-        else {
-            return false;
-        };
-        let replaced = acceptors.remove(index);
-        let spare = self
-            .nodes
-            .choose_replica_node(Role::Acceptor, acceptors, std::slice::from_ref(&replaced))
-            .filter(|node| node.is_eligible());
-        acceptors.insert(index, spare.map_or(replaced, |node| node.get_id().clone()));
-        spare.is_some()
     }
 
     fn repair_acceptors(&mut self) {
@@ -111,7 +112,7 @@ impl Editor<'_> {
             next_acceptors.clone_from(&database.acceptors);
         }
         if next_acceptors == database.acceptors {
-            while self.replace_one_acceptor(&mut next_acceptors) {}
+            while self.nodes.replace_one_acceptor(&mut next_acceptors) {}
         }
         let next_acceptors = Some(next_acceptors).filter(|next| *next != database.acceptors);
         if next_acceptors != database.next_acceptors {

@@ -126,3 +126,24 @@ fn a_deleted_branch_keeps_its_pins_during_the_grace_period() {
     }
     assert_eq!(catalog.get_pins(object.owner), Default::default());
 }
+
+#[test]
+fn a_creation_leaves_the_acceptors_that_were_drained_meanwhile() {
+    let (mut catalog, child, object) = create_catalog();
+    let id = begin_branch(&mut catalog, "grandchild", child);
+    let node = catalog.get_creation(id).unwrap().database.acceptors[0].clone();
+    let spare = build_registration("acceptor-4", 1);
+    apply_command(&mut catalog, Command::Register(spare)).unwrap();
+    let command = Command::SetDraining {
+        node: node.clone(),
+        is_draining: true,
+        policy: None,
+    };
+    apply_command(&mut catalog, command).unwrap();
+    finish_branch(&mut catalog, id, object).unwrap();
+    let acceptors = &catalog.get_database(id).unwrap().acceptors;
+    assert!(
+        acceptors.len() == 3 && !acceptors.contains(&node),
+        "{acceptors:?}"
+    );
+}
