@@ -8,6 +8,8 @@
 
 **Fix.** That loop yields in a flush. A rollback before the flush still frees the terms at once, since it may run where no yield is possible.
 
+With a debug build on a loaded machine, the longest wait of another database fell from 220-470 ms to 13-29 ms, in four inserts each.
+
 **Cost.** One more pass over the hash table's slots in each flush, not measured.
 
 **Test.** `freeing_the_pending_terms_of_a_huge_document_yields` in the engine's `long_loops.rs`.

@@ -111,7 +111,10 @@ async fn freeing_the_pending_terms_of_a_huge_document_yields() {
     count_yields(client.query(&sql), record_size).await;
     record_size(0);
     let sizes = sizes.into_inner();
-    let freed_sizes = sizes.windows(2).map(|pair| pair[0].saturating_sub(pair[1]));
+    let peak_index = (0..sizes.len()).max_by_key(|index| sizes[*index]).unwrap();
+    let freed_sizes = sizes[peak_index..]
+        .windows(2)
+        .map(|pair| pair[0].saturating_sub(pair[1]));
     // Each term has a block of 128 bytes. The statement's few large blocks are freed at once.
     let freed_size: usize = freed_sizes.filter(|size| *size <= 2 << 20).sum();
     assert!(
