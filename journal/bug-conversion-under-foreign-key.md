@@ -8,6 +8,8 @@
 
 **Fix.** It first copies each linked table with that column in its stored form. The column stays legacy, and the copy runs no trigger or action.
 
+It does so only if all have one type. At first it skipped a `text` child and so orphaned it, which a tester found before a release.
+
 **Cost.** All those tables must fit one transaction. A view, trigger or legacy check on a linked column fails the statement with `0A000`, since it could tell the forms apart.
 
 **Test.** `columns_with_other_forms_can_be_converted_under_a_foreign_key` in the suite `sql`.

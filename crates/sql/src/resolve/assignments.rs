@@ -141,8 +141,9 @@ impl Resolver<'_> {
         if requires_normalization(column) && self.reads_legacy_column(&value) {
             value = self.normalize_value(value)?;
         }
+        let reads_float = value.contains(|it| it.data_type == Type::LegacyNumeric);
         Ok(refuse_null_rowid(
-            self.check_legacy_value(value, column)?,
+            self.check_legacy_value(value, column, reads_float)?,
             relation,
             column,
         ))
@@ -183,12 +184,17 @@ impl Resolver<'_> {
         }) {
             return Ok(query);
         }
+        let reads_float = self
+            .read_relations
+            .iter()
+            .flat_map(|it| &it.columns)
+            .any(|it| it.data_type == Type::LegacyNumeric);
         let query = self.wrap_query(query)?;
         self.map_outputs(query, |resolver, index, mut value| {
             if normalizes(columns[index]) {
                 value = resolver.normalize_value(value)?;
             }
-            let value = resolver.check_legacy_value(value, columns[index])?;
+            let value = resolver.check_legacy_value(value, columns[index], reads_float)?;
             Ok(refuse_null_rowid(value, relation, columns[index]))
         })
     }

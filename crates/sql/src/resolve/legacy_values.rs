@@ -19,9 +19,11 @@ impl Resolver<'_> {
         &mut self,
         mut value: Expression,
         column: &Column,
+        reads_float: bool,
     ) -> Result<Expression> {
         if let Some(Type::Numeric(Some(modifier))) = column.declared_numeric {
-            if u32::from(modifier.precision) > f64::DIGITS {
+            // A number that is computed from a stored float has that float's rounding error in its last digits.
+            if u32::from(modifier.precision) > f64::DIGITS && !reads_float {
                 let syntax = self
                     .stored_in
                     .map_or(&["pg_legacy_numeric(", ")"][..], |_| EXACT_NUMBER_CHECK);

@@ -27,7 +27,8 @@ const MAX_EVENT_COUNT: usize = 490;
 /// Bounds the text of all checks, with a copy of a common table for each of its uses. SQLite's own checks cover the rest.
 const MAX_EXPANDED_SIZE: usize = 1 << 20;
 
-/// The index of an event that checks a key, and those of the events whose actions can remove its children.
+/// The index of an event that checks a key, and those of the events whose actions can remove its children. Or that of
+/// a `SET` action, and those of the actions that it prevents if it runs first, through a shared column.
 type Check = (usize, Vec<usize>);
 
 struct CheckBuilder<'a> {
@@ -108,16 +109,41 @@ impl CheckBuilder<'_> {
                 it.max_depth > check.min_depth
                     || it.max_depth == check.min_depth && render_precedence(check, it.key).is_some()
             });
-            if can_follow {
+            if can_follow && check.get_action() == "RESTRICT" {
                 checks.push((index, removals));
+            } else if can_follow && check.min_depth == 0 {
+                // `NO ACTION` is the default, and following the cascades for each such key would be too slow.
+                checks.push((
+                    index,
+                    removals
+                        .into_iter()
+                        .filter(|it| self.events[*it].min_depth == 0)
+                        .collect(),
+                ));
             }
+        }
+        for (index, event) in self
+            .events
+            .iter()
+            .enumerate()
+            .filter(|(_, it)| it.get_action().starts_with("SET"))
+        {
+            let is_preempted = |other: &KeyEvent<'_>| {
+                other.key.id != event.key.id
+                    && event.removes_reference(other.key)
+                    && !other.list_changes().is_empty()
+            };
+            let others =
+                Vec::from_iter((0..self.events.len()).filter(|it| is_preempted(&self.events[*it])));
+            checks.extend((!others.is_empty()).then_some((index, others)));
         }
         checks.sort_by_key(|(index, _)| self.events[*index].get_action() != "RESTRICT");
         checks
     }
 
-    /// A legacy key has SQLite's meaning, in which `NO ACTION` waits for the end of the statement.
-    fn is_immediate(&self, key: &Key) -> Result<bool> {
+    /// A legacy key has SQLite's meaning, in which `NO ACTION` waits for the end of the statement. So may a deferrable one.
+    fn follows_postgres_order(&self, event: &KeyEvent<'_>) -> Result<bool> {
+        let key = event.key;
         let objects = self.schema.list_objects_in(
             self.table.namespace,
             "type = 'table' AND lower(name) = ?1",
@@ -132,36 +158,52 @@ impl CheckBuilder<'_> {
             .filter_map(|it| it.get_foreign_key());
         Ok(keys
             .nth_back(key.id as usize)
-            .is_some_and(|it| !it.is_deferrable)
+            .is_some_and(|it| !it.is_deferrable || event.get_action() != "NO ACTION")
             && table.as_ref().is_some_and(|it| !it.is_legacy))
     }
 
-    /// Such a trigger could remove the children of a key in time.
-    fn may_trigger_change(&self, table: &str) -> Result<bool> {
-        let triggers = self
-            .schema
-            .list_objects("type = 'trigger' AND instr(lower(sql), ?1)", &[table])?;
-        let is_written = |name: &str| {
-            self.table.name.eq_ignore_ascii_case(name)
-                || self
-                    .events
-                    .iter()
-                    .any(|it| it.key.child.eq_ignore_ascii_case(name))
-        };
-        Ok(triggers
+    /// Returns the tables that the write's triggers may change. They could remove the children of a key in time.
+    fn list_trigger_targets(&self) -> Result<BTreeSet<String>> {
+        let children = self
+            .events
             .iter()
-            .filter(|it| is_written(&it.table_name))
-            .any(|it| {
-                let body_offset = it.sql.to_ascii_lowercase().find("begin").unwrap_or(0);
-                list_readable_names(&it.sql[body_offset..]).contains(table)
-            }))
+            .filter(|it| !it.list_changes().is_empty())
+            .map(|it| it.key.child.clone());
+        let written = BTreeSet::from_iter(children.chain([self.table.name.to_ascii_lowercase()]));
+        let (mut triggers, mut changed) = (
+            self.schema.list_objects("type = 'trigger'", &[])?,
+            BTreeSet::new(),
+        );
+        while let Some(index) = triggers.iter().position(|it| {
+            let name = it.table_name.to_ascii_lowercase();
+            written.contains(&name) || changed.contains(&name)
+        }) {
+            let sql = triggers.swap_remove(index).sql.to_ascii_lowercase();
+            let body = &sql[sql.find("begin").unwrap_or(0)..];
+            for name in list_readable_names(body) {
+                if body.contains("delete") || body.contains("replace") {
+                    let events = self
+                        .schema
+                        .list_key_events(self.table.namespace, &name, None)?;
+                    changed.extend(
+                        events
+                            .iter()
+                            .filter(|it| !it.list_changes().is_empty())
+                            .map(|it| it.key.child.clone()),
+                    );
+                }
+                changed.insert(name);
+            }
+        }
+        Ok(changed)
     }
 
     /// Returns the indexes of the events of `check`, and of those that can cause them.
     fn list_causes(&self, (index, removals): &Check) -> BTreeSet<usize> {
+        let is_recursive = self.events[*index].get_action() != "NO ACTION";
         let (mut pending, mut causes) = ([&removals[..], &[*index]].concat(), BTreeSet::new());
         while let Some(index) = pending.pop() {
-            if causes.insert(index) {
+            if causes.insert(index) && is_recursive {
                 pending.extend(&self.events[index].predecessors);
             }
         }
@@ -169,27 +211,36 @@ impl CheckBuilder<'_> {
     }
 
     fn render_checks(&self, checks: &[Check], filter_size: usize) -> Result<Option<String>> {
-        let error = render_error(
-            SqlState::FOREIGN_KEY_VIOLATION,
-            "FOREIGN KEY constraint failed",
-        );
         let (mut branches, mut size) = (String::new(), 0);
+        let trigger_targets = self.list_trigger_targets()?;
         for check in checks {
             let (event, causes) = (&self.events[check.0], self.list_causes(check));
             if causes.len() > MAX_EVENT_COUNT
-                || event.get_action() != "RESTRICT" && !self.is_immediate(event.key)?
-                || self.may_trigger_change(&event.key.child)?
+                || event.get_action() != "RESTRICT" && !self.follows_postgres_order(event)?
+                || trigger_targets.contains(&event.key.child)
             {
                 continue;
             }
-            let (events, violations) =
-                (self.render_events(&causes)?, self.render_violations(check)?);
+            let (events, violations) = (
+                self.render_events(&causes, event.get_action() != "NO ACTION")?,
+                self.render_violations(check)?,
+            );
             let measure =
                 |sql: &str| sql.len() + sql.matches("tenure_matches").count() * filter_size;
             size += measure(&violations) + (check.1.len() + 1) * measure(&events);
             if size > MAX_EXPANDED_SIZE + 4 * filter_size {
                 break;
             }
+            let error = match event.list_changes().is_empty() {
+                true => render_error(
+                    SqlState::FOREIGN_KEY_VIOLATION,
+                    "FOREIGN KEY constraint failed",
+                ),
+                false => render_error(
+                    SqlState::FEATURE_NOT_SUPPORTED,
+                    "actions of two foreign keys on one row are not supported if one sets a column of the other; change that row first",
+                ),
+            };
             branches += &format!(" WHEN EXISTS ({events} {violations}) THEN {error}");
         }
         Ok((!branches.is_empty()).then(|| {
@@ -198,7 +249,7 @@ impl CheckBuilder<'_> {
     }
 
     /// Defines `tenure_events`, with the index, depth and parent's key of each occurrence of a `used` event.
-    fn render_events(&self, used: &BTreeSet<usize>) -> Result<String> {
+    fn render_events(&self, used: &BTreeSet<usize>, is_recursive: bool) -> Result<String> {
         let width = used
             .iter()
             .map(|it| self.events[*it].key.columns.len())
@@ -229,16 +280,18 @@ impl CheckBuilder<'_> {
                 .copied()
                 .filter(|it| self.events[*it].min_depth == 0),
         );
-        let mut terms = vec![match self.render_match_test(&self.table.name)? {
-            Some(test) => render_term(
-                &first_indexes,
-                "0",
-                "tenure_row",
-                &format!("{} CROSS JOIN ", self.render_table(&self.table.name)),
-                &test,
-            ),
-            None => render_term(&first_indexes, "0", &quote_name(&self.table.name), "", "1"),
-        }];
+        let mut terms = vec![
+            match self.render_match_test(&self.table.name, "tenure_row")? {
+                Some(test) => render_term(
+                    &first_indexes,
+                    "0",
+                    "tenure_row",
+                    &format!("{} CROSS JOIN ", self.render_table(&self.table.name)),
+                    &test,
+                ),
+                None => render_term(&first_indexes, "0", &quote_name(&self.table.name), "", "1"),
+            },
+        ];
         for &index in used {
             let event = &self.events[index];
             let successors = Vec::from_iter(
@@ -248,13 +301,21 @@ impl CheckBuilder<'_> {
                     .copied()
                     .filter(|it| used.contains(it)),
             );
-            if !successors.is_empty() {
+            if is_recursive && !successors.is_empty() {
                 let (tables, mut condition) = self.render_children(index)?;
                 condition += &format!(" AND tenure_events.depth < {MAX_EVENT_DEPTH}");
-                condition.extend(
-                    self.render_match_test(&event.key.child)?
-                        .map(|it| format!(" AND NOT {it}")),
-                );
+                condition += &self.render_exclusions(&event.key.child)?;
+                // A row that references itself would be visited at every depth.
+                if event.key.child == event.key.parent && event.list_changes() == [None] {
+                    let pairs = event.key.columns.iter().map(|(name, parent_name)| {
+                        format!(
+                            "tenure_row.{} <> tenure_row.{}",
+                            quote_name(name),
+                            quote_name(parent_name)
+                        )
+                    });
+                    condition += &format!(" AND ({})", Vec::from_iter(pairs).join(" OR "));
+                }
                 terms.push(render_term(
                     &successors,
                     "tenure_events.depth + 1",
@@ -271,10 +332,11 @@ impl CheckBuilder<'_> {
         ))
     }
 
-    /// Returns a query for the children whose first event is the check. Only that has an odd rank.
+    /// Returns a query for the children whose first event is the check, or that have a `SET` action beside another.
+    /// Only the event at `index` has an odd rank.
     fn render_violations(&self, (index, removals): &Check) -> Result<String> {
         let check = &self.events[*index];
-        let identity = self.list_identity_columns(&check.key.child)?;
+        let identity = self.list_identity_columns(&check.key.child, "tenure_row")?;
         let outputs = join_items(
             identity
                 .iter()
@@ -282,10 +344,10 @@ impl CheckBuilder<'_> {
                 .map(|(position, it)| format!("{it} AS id{position}")),
         );
         let (tables, mut condition) = self.render_children(*index)?;
-        condition.extend(
-            self.render_match_test(&check.key.child)?
-                .map(|it| format!(" AND NOT {it}")),
-        );
+        let is_action = !check.list_changes().is_empty();
+        if !is_action {
+            condition += &self.render_exclusions(&check.key.child)?;
+        }
         let mut terms = vec![format!(
             "SELECT {outputs}, tenure_events.depth * 4 + 1 AS rank FROM {tables} WHERE {condition}"
         )];
@@ -296,8 +358,13 @@ impl CheckBuilder<'_> {
         }
         let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
         Ok(format!(
-            "SELECT 1 FROM ({}) GROUP BY {names} HAVING min(rank) % 2",
-            terms.join(" UNION ALL ")
+            "SELECT 1 FROM ({}) GROUP BY {names} HAVING {}",
+            terms.join(" UNION ALL "),
+            if is_action {
+                "min(rank % 2) < max(rank % 2)"
+            } else {
+                "min(rank) % 2"
+            }
         ))
     }
 
@@ -328,19 +395,52 @@ impl CheckBuilder<'_> {
         ))
     }
 
-    /// Returns the condition that the statement itself deletes `tenure_row`, if it deletes from `table`.
-    fn render_match_test(&self, table: &str) -> Result<Option<String>> {
+    /// Returns further conditions that omit `tenure_row` of `table` if the statement deletes it, or an earlier cascade
+    /// directly from the statement's rows. Otherwise each row of a deleted tenant would be visited through every path.
+    fn render_exclusions(&self, table: &str) -> Result<String> {
+        let mut sql = String::from_iter(
+            self.render_match_test(table, "tenure_row")?
+                .map(|it| format!(" AND NOT {it}")),
+        );
+        for event in self
+            .events
+            .iter()
+            .filter(|it| it.min_depth == 0 && it.key.child == table && it.list_changes() == [None])
+        {
+            let pairs = event.key.columns.iter().map(|(name, parent_name)| {
+                format!(
+                    "tenure_root.{} = tenure_row.{}",
+                    quote_name(parent_name),
+                    quote_name(name)
+                )
+            });
+            // `+` keeps SQLite from looping over the matches.
+            let test = self
+                .render_match_test(&self.table.name, "tenure_root")?
+                .map(|it| format!("+({it})"));
+            sql += &format!(
+                " AND (tenure_events.depth = 0 OR NOT EXISTS (SELECT 1 FROM {}.{} AS tenure_root WHERE {}))",
+                self.table.namespace.get_sqlite_name(),
+                quote_name(&self.table.name),
+                Vec::from_iter(pairs.chain(test)).join(" AND ")
+            );
+        }
+        Ok(sql)
+    }
+
+    /// Returns the condition that the statement itself deletes `row`, if it deletes from `table`.
+    fn render_match_test(&self, table: &str, row: &str) -> Result<Option<String>> {
         if !self.is_deletion || !self.table.name.eq_ignore_ascii_case(table) {
             return Ok(None);
         }
         Ok(Some(format!(
             "({}) IN tenure_matches",
-            join_items(self.list_identity_columns(table)?)
+            join_items(self.list_identity_columns(table, row)?)
         )))
     }
 
-    /// Returns the rowid or else the primary key of `tenure_row`, which belongs to `table`.
-    fn list_identity_columns(&self, table: &str) -> Result<Vec<String>> {
+    /// Returns the rowid or else the primary key of `row`, which belongs to `table`.
+    fn list_identity_columns(&self, table: &str, row: &str) -> Result<Vec<String>> {
         let table = self.find_table(table)?;
         let columns = table.as_ref().map_or(&[][..], |it| &it.columns);
         let names = match table
@@ -361,7 +461,7 @@ impl CheckBuilder<'_> {
         };
         Ok(names
             .iter()
-            .map(|name| format!("tenure_row.{}", quote_name(name)))
+            .map(|name| format!("{row}.{}", quote_name(name)))
             .collect())
     }
 

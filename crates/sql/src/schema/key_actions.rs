@@ -122,6 +122,9 @@ impl<'a> Schema<'a> {
             index += 1;
         }
         for depth in 0..=MAX_EVENT_DEPTH {
+            if level.is_empty() {
+                break;
+            }
             for index in std::mem::take(&mut level) {
                 let event = &mut events[index];
                 (event.min_depth, event.max_depth) = (event.min_depth.min(depth), depth);

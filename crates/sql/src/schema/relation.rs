@@ -339,10 +339,10 @@ fn list_columns(table: &TableDefinition) -> Vec<Column> {
         Column {
             is_legacy: column.is_legacy,
             is_added: column.is_added || table.is_legacy && !column.is_legacy,
-            declared_numeric: (column.data_type == Type::LegacyNumeric)
-                .then(|| column.type_name.resolve_type().ok())
-                .flatten()
-                .filter(|it| matches!(it, Type::Numeric(Some(_)))),
+            declared_numeric: column
+                .type_name
+                .find_declared_numeric()
+                .filter(|_| column.is_legacy),
             ignores_case: column.ignores_case,
             is_not_null: is_rowid || column.not_null.is_some(),
             default_sql: (column.default.as_ref())

@@ -461,6 +461,12 @@ fn columns_with_other_forms_can_be_converted_under_a_foreign_key() {
             ("DELETE FROM p; TABLE log", "7"),
         ]);
     }
+    let text_child =
+        format!("{schema}; CREATE TABLE e (at text REFERENCES p); INSERT INTO e SELECT at FROM p");
+    check_steps(
+        &text_child,
+        &[(&changes[1], "23503"), ("PRAGMA foreign_key_check", "")],
+    );
     let schema = format!("{schema}; CREATE VIEW v AS SELECT n FROM d WHERE other = '2024-05-06'");
     check_steps(&schema, &[(&changes[0], "0A000"), ("TABLE v", "7")]);
 }

@@ -23,3 +23,15 @@ fn a_write_fits_the_declared_precision_and_scale() {
         ("INSERT INTO e VALUES ('2.555'); SELECT DISTINCT price, exact FROM t", "2.56|2.555"),
     ]);
 }
+
+#[test]
+fn a_column_of_the_first_release_rounds_and_keeps_its_float_arithmetic() {
+    let schema = "CREATE TABLE t (price numeric REAL(10, 2), balance numeric(36, 18)); INSERT INTO t VALUES (0, 19.99 + 0.2)";
+    #[rustfmt::skip]
+    check_steps(schema, &[
+        ("UPDATE t SET price = 1.239 RETURNING price", "1.24"),
+        ("ALTER TABLE t ALTER price SET DEFAULT 1.239", ""),
+        ("INSERT INTO t (balance) SELECT balance + 100 FROM t RETURNING *", "1.24|120.19"),
+        ("UPDATE t SET balance = balance + 100 WHERE price = 1.24 RETURNING balance", "120.19; 220.19"),
+    ]);
+}

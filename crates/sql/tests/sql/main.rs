@@ -9,6 +9,7 @@ mod definitions;
 mod dialect;
 mod errors;
 mod inference;
+mod key_actions;
 mod legacy_assumptions;
 mod legacy_forms;
 mod legacy_numbers;

@@ -80,8 +80,16 @@ impl TableEditor<'_, '_> {
         let Some(default) = &mut column.default else {
             return Ok(true);
         };
-        let translation =
-            translate_source(default, None, Some(column.data_type), self.script.schema)?;
+        let declared_type = column
+            .type_name
+            .find_declared_numeric()
+            .filter(|_| column.is_legacy);
+        let translation = translate_source(
+            default,
+            None,
+            declared_type.or(Some(column.data_type)),
+            self.script.schema,
+        )?;
         if !translation.is_constant {
             default.sql = format!("({})", default.sql);
         }

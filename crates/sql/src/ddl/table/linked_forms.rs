@@ -21,16 +21,30 @@ impl TableEditor<'_, '_> {
         let (schema, namespace) = (self.script.schema, self.get_namespace());
         let objects = schema.list_objects_in(namespace, "type = 'table'", &[])?;
         let tables =
-            Vec::from_iter(objects.iter().filter(|it| it.is_legacy()).filter_map(
-                |it| match it.name == self.object.name {
-                    true => Some(self.current.table.clone()),
-                    false => TableDefinition::parse_stored(&it.sql).ok()?,
-                },
-            ));
+            Vec::from_iter(
+                objects
+                    .iter()
+                    .filter_map(|it| match it.name == self.object.name {
+                        true => Some(self.current.table.clone()),
+                        false => TableDefinition::parse_stored(&it.sql).ok()?,
+                    }),
+            );
         let own_name = create_name(&self.object.name, &self.current.table.columns[index].name);
+        let (data_type, mut columns) = (self.current.table.columns[index].data_type, Vec::new());
         for (table_name, name) in list_linked_columns(&tables, own_name.clone()) {
             let relation = schema.without_temp().find_sqlite_relation(&table_name)?;
-            let origin = relation.and_then(|it| it.columns[it.find_column(&name)?].origin.clone());
+            let column = relation
+                .iter()
+                .flat_map(|it| &it.columns)
+                .find(|it| it.name.eq_ignore_ascii_case(&name));
+            // A column of another type would keep its forms. Nothing else is then converted, and the keys' validation decides.
+            let Some(column) = column.filter(|it| it.data_type.without_modifier() == data_type)
+            else {
+                return Ok(());
+            };
+            columns.push((table_name, name, column.origin.clone()));
+        }
+        for (table_name, name, origin) in columns {
             if origin.map_or(Ok(Forms::Stored), |it| schema.find_forms(&it))? == Forms::Stored {
                 continue;
             }

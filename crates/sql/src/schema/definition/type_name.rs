@@ -115,6 +115,16 @@ impl TypeName {
         (find_type(&name).is_none() && !name.contains("serial")).then_some(name)
     }
 
+    /// Returns the `numeric(p, s)` of a legacy declaration. 0.1.0 stored it as `numeric REAL(p, s)`.
+    pub fn find_declared_numeric(&self) -> Option<Type> {
+        let name = Self {
+            modifiers: self.modifiers.clone(),
+            ..Self::from_word("numeric")
+        };
+        (!self.modifiers.is_empty() && self.resolve_legacy_type() == Type::LegacyNumeric)
+            .then(|| name.resolve_type().ok())?
+    }
+
     pub fn resolve_legacy_type(&self) -> Type {
         Type::from_legacy_declaration(&self.get_folded_name())
     }
