@@ -10,7 +10,8 @@
 sends it (cluster version 4). Temp DDL does not bypass it. A stamped database converts no column.
 
 That left a scan after each wake or failover, and after each handoff at version 3, where one `COMMIT` waited 49 s. So the writer now commits
-the result of a long scan to the header's 20 reserved bytes, one byte for each column, under a checksum of the legacy tables and triggers.
+the result of a long scan to the header's 20 reserved bytes, one byte for each column, under a checksum of the legacy tables and triggers, and of what those read.
+A tester found that it at first lacked the latter, so a result outlived a replaced view.
 [A commit of deaca46 voids them](bug-rollback-adds-legacy-form.md). A candidate's results are not committed if its predecessor wrote after them.
 
 **Rejected.** The startup image's hints are not transactional, and deaca46 would not void them. A row in `sqlite_schema` is a schema change, which conflicts with every open transaction.

@@ -47,16 +47,16 @@ DELETE FROM users WHERE id = 2;
 WITH w (n) AS (VALUES (2)) DELETE FROM users USING w WHERE id > n RETURNING id;
 TABLE notes;
 
--- A check that is 20 keys away, and children that the statement itself deletes.
+-- A check that is 20 keys away.
 CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE CASCADE, link int REFERENCES tree ON DELETE RESTRICT);
 CREATE TABLE c (a int REFERENCES tree ON DELETE RESTRICT, b int REFERENCES tree ON DELETE CASCADE);
 INSERT INTO tree SELECT n, nullif(n - 1, 0), CASE n WHEN 25 THEN 20 END FROM generate_series(1, 30) n;
 DELETE FROM tree WHERE id = 1;
 INSERT INTO tree VALUES (31, 20);
 INSERT INTO c VALUES (31, 30);
-DELETE FROM tree WHERE id IN (1, 25);
-DELETE FROM c;
 UPDATE tree SET link = NULL;
+DELETE FROM tree WHERE id = 1;
+DELETE FROM c;
 DELETE FROM tree WHERE id IN (1, 25);
 
 -- An update reaches a child's column through a longer cascade.

@@ -150,6 +150,24 @@ async fn recorded_result_applies_to_no_other_column() {
 }
 
 #[tokio::test]
+async fn recorded_result_ends_with_the_view_that_a_trigger_copies() {
+    let fixture = open_file(&create_file(
+        "CREATE TABLE u (at timestamp); CREATE VIEW v AS SELECT at FROM u;
+        CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t (n, at) SELECT 0, at FROM v; END",
+    ));
+    let [mut client] = fixture.connect();
+    for sql in [
+        SEARCH,
+        "DROP VIEW v",
+        "CREATE VIEW v AS SELECT at::date FROM u",
+        "INSERT INTO u VALUES ('2024-05-06')",
+    ] {
+        client.query(sql).await;
+    }
+    assert_eq!(client.query(SEARCH).await, ["1"]);
+}
+
+#[tokio::test]
 async fn commit_of_an_earlier_release_voids_the_results_and_the_stamp() {
     for is_stamped in [false, true] {
         let mut file = create_file("");

@@ -6,8 +6,8 @@ use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
 use crate::quoting::quote_name;
 use crate::tree::{
-    Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, ROWID_INDEX,
-    SourceId, Target, Upsert,
+    Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
+    Upsert,
 };
 use crate::value::Value;
 
@@ -83,13 +83,9 @@ impl Generator<'_> {
         condition: &str,
         call_prefix: &str,
     ) -> (String, String) {
-        let table = &self.sources[source].relation;
-        let key = table
-            .get_primary_key()
-            .filter(|key| !table.has_rowid && !key.plain_column_indexes.is_empty());
-        let indexes = key.map_or(&[ROWID_INDEX][..], |key| &key.plain_column_indexes);
-        let names = self.render_column_names(source, indexes);
-        let (first, rest) = names.split_at(self.render_column_names(source, &indexes[..1]).len());
+        let columns = self.sources[source].relation.list_identity_columns();
+        let names = columns.join(", ");
+        let (first, rest) = names.split_at(columns[0].len());
         let mut query = format!(
             "SELECT {call_prefix}{first}){rest} FROM {}",
             self.render_relation_name(source)

@@ -143,7 +143,8 @@ impl Generator<'_> {
     ) -> String {
         let value = self.render_expression(&assignment.value);
         match assignment.column_indexes[..] {
-            [index] => self
+            // SQLite could evaluate the lookup once for all rows.
+            [index] if !assignment.value.is_volatile() => self
                 .render_parent_form(target, index, &value)
                 .unwrap_or(value),
             _ => value,

@@ -21,9 +21,11 @@ impl Resolver<'_> {
         column: &Column,
         reads_float: bool,
     ) -> Result<Expression> {
+        // The checks of a stored definition are subqueries, which SQLite may evaluate once for all rows.
+        let can_check = self.stored_in.is_none() || !value.is_volatile();
         if let Some(Type::Numeric(Some(modifier))) = column.declared_numeric {
             // A number that is computed from a stored float has that float's rounding error in its last digits.
-            if u32::from(modifier.precision) > f64::DIGITS && !reads_float {
+            if u32::from(modifier.precision) > f64::DIGITS && !reads_float && can_check {
                 let syntax = self
                     .stored_in
                     .map_or(&["pg_legacy_numeric(", ")"][..], |_| EXACT_NUMBER_CHECK);
@@ -31,7 +33,7 @@ impl Resolver<'_> {
             }
             return self.cast_expression(value, column.data_type, CastContext::Assignment);
         }
-        Ok(match self.find_legacy_check(column) {
+        Ok(match self.find_legacy_check(column).filter(|_| can_check) {
             Some(syntax) => Expression::from_syntax(syntax, [value], column.data_type),
             None => value,
         })

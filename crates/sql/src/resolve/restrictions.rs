@@ -14,7 +14,7 @@ use crate::quoting::quote_name;
 use crate::schema::definition::{TableDefinition, join_items};
 use crate::schema::key_actions::{Key, KeyEvent, MAX_EVENT_DEPTH};
 use crate::schema::{Relation, RelationKind, Schema};
-use crate::tree::{Expression, ROWID_NAMES, SourceId};
+use crate::tree::{Expression, SourceId};
 
 /// Returns the client's `PRAGMA defer_foreign_keys`.
 pub const ARE_KEYS_DEFERRED_FUNCTION: &str = "tenure_are_keys_deferred";
@@ -212,6 +212,8 @@ impl CheckBuilder<'_> {
 
     fn render_checks(&self, checks: &[Check], filter_size: usize) -> Result<Option<String>> {
         let (mut branches, mut size) = (String::new(), 0);
+        let (mut guard_events, mut guard_branches) = (BTreeSet::new(), String::new());
+        let mut restrictions = Vec::new();
         let trigger_targets = self.list_trigger_targets()?;
         for check in checks {
             let (event, causes) = (&self.events[check.0], self.list_causes(check));
@@ -241,8 +243,31 @@ impl CheckBuilder<'_> {
                     "actions of two foreign keys on one row are not supported if one sets a column of the other; change that row first",
                 ),
             };
-            branches += &format!(" WHEN EXISTS ({events} {violations}) THEN {error}");
+            let branch = format!(" WHEN EXISTS ({events} {violations}) THEN {error}");
+            if event.get_action() == "RESTRICT" {
+                guard_events.extend(self.list_causes(&(check.0, Vec::new())));
+                let (table, condition) = (
+                    self.render_table(&event.key.child),
+                    self.render_children(check.0)?.1,
+                );
+                guard_branches += &format!(
+                    " WHEN {} THEN EXISTS (SELECT 1 FROM {table} WHERE {condition}{})",
+                    check.0,
+                    self.render_exclusions(&event.key.child)?
+                );
+                restrictions.push(branch);
+            } else {
+                branches += &branch;
+            }
         }
+        // Mostly no `RESTRICT` key has a child, which one traversal shows for all of them.
+        if restrictions.len() > 1 && guard_events.len() <= MAX_EVENT_COUNT {
+            let events = self.render_events(&guard_events, true)?;
+            branches += &format!(
+                " WHEN NOT EXISTS ({events} SELECT 1 FROM tenure_events WHERE CASE event{guard_branches} END) THEN NULL"
+            );
+        }
+        branches.extend(restrictions);
         Ok((!branches.is_empty()).then(|| {
             format!("(SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL{branches} END)")
         }))
@@ -441,28 +466,11 @@ impl CheckBuilder<'_> {
 
     /// Returns the rowid or else the primary key of `row`, which belongs to `table`.
     fn list_identity_columns(&self, table: &str, row: &str) -> Result<Vec<String>> {
-        let table = self.find_table(table)?;
-        let columns = table.as_ref().map_or(&[][..], |it| &it.columns);
-        let names = match table
-            .as_ref()
-            .filter(|it| !it.has_rowid)
-            .and_then(|it| it.get_primary_key())
-        {
-            Some(key) => Vec::from_iter(
-                key.plain_column_indexes
-                    .iter()
-                    .map(|it| &*columns[*it].name),
-            ),
-            None => Vec::from_iter(
-                ROWID_NAMES
-                    .into_iter()
-                    .find(|name| !columns.iter().any(|it| it.name.eq_ignore_ascii_case(name))),
-            ),
-        };
-        Ok(names
-            .iter()
-            .map(|name| format!("{row}.{}", quote_name(name)))
-            .collect())
+        let names = self
+            .find_table(table)?
+            .map(|it| it.list_identity_columns())
+            .unwrap_or_default();
+        Ok(names.iter().map(|name| format!("{row}.{name}")).collect())
     }
 
     fn find_table(&self, name: &str) -> Result<Option<std::sync::Arc<Relation>>> {

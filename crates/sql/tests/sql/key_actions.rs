@@ -61,3 +61,21 @@ fn known_issue_no_action_on_a_cascaded_parent_applies_before_a_later_cascade() {
         INSERT INTO notes VALUES (1, 1); DELETE FROM users");
     check_steps("", &[(&sql, "23503")]);
 }
+
+#[test]
+fn a_checked_deletion_tells_rows_apart_as_their_key_does() {
+    let schema = "CREATE TABLE files (name text COLLATE NOCASE, id int UNIQUE, PRIMARY KEY (name COLLATE BINARY)) WITHOUT ROWID;
+        CREATE TABLE c (a int REFERENCES files (id) ON DELETE RESTRICT, b int REFERENCES files (id) ON DELETE CASCADE);
+        INSERT INTO files VALUES ('readme', 1), ('README', 2)";
+    check_steps(
+        schema,
+        &[("DELETE FROM files WHERE id = 1; TABLE files", "README|2")],
+    );
+}
+
+#[test]
+fn a_checked_update_draws_a_value_for_each_row() {
+    let sql = "CREATE TABLE p (id float8 PRIMARY KEY); INSERT INTO p VALUES (2), (3);
+        CREATE TABLE c (id float8 REFERENCES p ON UPDATE RESTRICT REFERENCES p ON UPDATE CASCADE); UPDATE p SET id = random()";
+    check_steps("", &[(sql, "")]);
+}

@@ -35,3 +35,11 @@ fn a_column_of_the_first_release_rounds_and_keeps_its_float_arithmetic() {
         ("UPDATE t SET balance = balance + 100 WHERE price = 1.24 RETURNING balance", "120.19; 220.19"),
     ]);
 }
+
+#[test]
+fn a_trigger_draws_a_value_for_each_row() {
+    let schema = "CREATE TABLE t (n numeric(18, 14), j json); CREATE TABLE e (n int); INSERT INTO t (n) VALUES (0), (0)";
+    let sql = "CREATE TRIGGER g AFTER INSERT ON e BEGIN UPDATE t SET n = random(), j = json_build_array(random()); END;
+        INSERT INTO e VALUES (1); SELECT count(DISTINCT n), count(DISTINCT j::text) FROM t";
+    check_steps(schema, &[(sql, "2|2")]);
+}

@@ -12,7 +12,7 @@ const MAX_GAP: usize = 127;
 /// The forms that one legacy column holds or can get.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ScanResult {
-    /// Covers the definitions of all legacy tables and triggers.
+    /// Covers the definitions of all legacy tables and triggers, and of the relations that those triggers read.
     pub(super) schema_checksum: u32,
     /// Counts from 1, over the legacy columns whose type has several forms, in schema order.
     pub(super) column_number: usize,

@@ -81,10 +81,27 @@ impl Definitions {
         let legacy_triggers = triggers
             .iter()
             .filter(|it| TriggerDefinition::parse_stored(&it.sql).is_none());
+        // A legacy trigger can copy from any relation that it names, also through views.
+        let mut read_names = BTreeSet::from_iter(
+            legacy_triggers
+                .clone()
+                .flat_map(|it| list_readable_names(&it.sql)),
+        );
+        let mut views = Vec::from_iter(relations.iter().filter(|it| it.kind == ObjectKind::View));
+        while let Some(index) = views
+            .iter()
+            .position(|it| read_names.contains(&it.name.to_ascii_lowercase()))
+        {
+            read_names.extend(list_readable_names(&views.swap_remove(index).sql));
+        }
+        let sources = relations.iter().filter(|it| {
+            it.namespace == Namespace::Main && read_names.contains(&it.name.to_ascii_lowercase())
+        });
         let mut hasher = crc32fast::Hasher::new();
         tables
             .into_iter()
             .chain(legacy_triggers)
+            .chain(sources)
             .for_each(|it| hasher.update(it.sql.as_bytes()));
         let entries = relations.into_iter().map(|it| {
             (
