@@ -5,7 +5,7 @@
 **Cause.** SQLite runs a row's foreign key actions from the newest key to the oldest, each with all its consequences.
 
 **Fix.** PostgreSQL runs cascades breadth first. So before a `DELETE`, or a change of a key, a recursive query computes the depth of each action and check,
-and fails for a child whose check comes first. It is generated only if the schema allows that order. `NO ACTION`, which SQLite checks at the statement's end, is covered only for keys to the statement's own rows, which need no recursion.
+and fails for a child whose check comes first. It is generated only if the schema allows that order.
 A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
 
 **Failed attempts.**
@@ -13,16 +13,19 @@ A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
 - Checking only the keys to the statement's own table missed a cascade through the child's other parent.
 - One join for each path had to stop at 10 keys, and saw one row of the statement at a time.
 - One recursive table for all checks exceeded SQLite's limit on cursors at 300 tables, since each use copies it. Its reads also counted as a trigger's, which locked whole tables.
-- Following the cascades for every `NO ACTION` key took 5 to 16 s instead of 0.05 s for a tenant with 8,000 rows in 40 tables, as an independent tester (a model) showed. That was undone,
+- Following the cascades for every `NO ACTION` key took 5 to 16 s instead of 0.05 s for a tenant with 8,000 rows in 40 tables, as an independent tester (a model) showed. A thread of 200,000 rows failed with `53100`. That was undone,
   since it prevented no orphan. The query also visited a row once for each path, and at every depth if it referenced itself, and it missed a trigger that removes the child indirectly.
+- Checking `NO ACTION` only for the statement's own rows was cheap. It was undone too, since it failed consistent deletions that deaca46 allows under the default action.
 - With the check in a trigger's stored text, the trigger failed with `42P01` once the child's table was dropped.
 
 **Rejected.** Comparing all deleted parents and children would fail the common deletion of a tenant whose items restrict its categories, which PostgreSQL allows.
 The depth at which SQLite deletes a row is not that of its shortest path, so a hook cannot replace the query.
 
-**Cost.** A write reads the rows that lead to each such `RESTRICT` key once more. A deletion that deaca46 allowed under `NO ACTION` can fail.
+**Cost.** One traversal first shows whether any `RESTRICT` key has a child, and each key then needs another. With 39 such keys and no child, deleting a tenant of 8,000 rows
+took 0.7 s in a test build, against 0.03 s without them.
 
-**Left.** A write inside a trigger keeps SQLite's order between different parents, and `NO ACTION` below a cascade waits for the statement's end.
+**Left.** A write inside a trigger keeps SQLite's order between different parents, and `NO ACTION` waits for the statement's end. For cascades of equal length PostgreSQL's
+result depends on the age of the keys, which is not stored, so Tenure fails.
 
 **Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL. `restrictions.rs` in the suite `engine` has the exemptions,
 and `key_actions.rs` in the suite `sql` the cost.

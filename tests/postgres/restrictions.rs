@@ -59,7 +59,7 @@ async fn a_deletion_that_postgres_restricts_fails() {
     assert!(restricted_count.into_inner() > 0);
 }
 
-/// Tenure may succeed alone, if the result depends on the age of keys in different tables.
+/// Tenure may succeed alone, since it checks `NO ACTION` at the statement's end.
 #[tokio::test]
 async fn no_action_allows_each_write_that_postgres_allows() {
     #[rustfmt::skip]

@@ -33,20 +33,6 @@ DELETE FROM g WHERE id = 1;
 DELETE FROM g WHERE id = 2;
 DELETE FROM g WHERE id > 2;
 
--- NO ACTION is checked before a longer cascade, and before a newer key to the same row.
-CREATE TABLE users (id int PRIMARY KEY);
-CREATE TABLE posts (id numeric PRIMARY KEY, author int REFERENCES users ON DELETE CASCADE);
-CREATE TABLE notes (author int REFERENCES users, owner int REFERENCES users ON DELETE CASCADE, post numeric REFERENCES posts ON DELETE CASCADE);
-ALTER TABLE notes ADD editor int REFERENCES users;
-ALTER TABLE notes ADD reader int REFERENCES users DEFERRABLE INITIALLY DEFERRED;
-INSERT INTO users SELECT generate_series FROM generate_series(1, 5);
-INSERT INTO posts SELECT id, id FROM users;
-INSERT INTO notes VALUES (1, NULL, 1.0, NULL, NULL), (2, 2, NULL, NULL, NULL), (NULL, 3, 3, 3, NULL), (NULL, NULL, 4, NULL, 4);
-DELETE FROM users WHERE id = 1;
-DELETE FROM users WHERE id = 2;
-WITH w (n) AS (VALUES (2)) DELETE FROM users USING w WHERE id > n RETURNING id;
-TABLE notes;
-
 -- A check that is 20 keys away.
 CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE CASCADE, link int REFERENCES tree ON DELETE RESTRICT);
 CREATE TABLE c (a int REFERENCES tree ON DELETE RESTRICT, b int REFERENCES tree ON DELETE CASCADE);

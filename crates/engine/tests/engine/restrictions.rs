@@ -1,4 +1,4 @@
-//! What exempts a write from the early check of `RESTRICT` and `NO ACTION` keys.
+//! What exempts a write from the early check of `RESTRICT` keys.
 
 use tenure_protocol::SqlState;
 
@@ -6,10 +6,11 @@ use crate::support::Fixture;
 
 #[tokio::test]
 async fn deferral_or_a_trigger_lets_a_cascade_remove_the_child() {
-    for (action, options) in [("RESTRICT", ""), ("NO ACTION", "WITHOUT ROWID")] {
+    for options in ["", "WITHOUT ROWID"] {
         let fixture = Fixture::create(&format!("CREATE TABLE p (id int PRIMARY KEY) {options};;
-            CREATE TABLE c (a int REFERENCES p ON DELETE {action}, b int REFERENCES p ON DELETE CASCADE, PRIMARY KEY (a, b)) {options};;
-            INSERT INTO p VALUES (1);; INSERT INTO c VALUES (1, 1)")).await;
+            CREATE TABLE q (id int PRIMARY KEY REFERENCES p ON DELETE CASCADE);;
+            CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES q ON DELETE CASCADE, PRIMARY KEY (a, b)) {options};;
+            INSERT INTO p VALUES (1);; INSERT INTO q VALUES (1);; INSERT INTO c VALUES (1, 1)")).await;
         let [mut client] = fixture.connect();
         for exemption in [
             "PRAGMA defer_foreign_keys = ON",
@@ -30,7 +31,7 @@ async fn deferral_or_a_trigger_lets_a_cascade_remove_the_child() {
 #[tokio::test]
 async fn checked_deletions_of_different_rows_do_not_wait() {
     let tables = String::from_iter((1..300).map(|index| format!(
-        "CREATE TABLE t{index} (id int PRIMARY KEY REFERENCES t{} ON DELETE CASCADE, root int UNIQUE REFERENCES t0);;", index / 2)));
+        "CREATE TABLE t{index} (id int PRIMARY KEY REFERENCES t{} ON DELETE CASCADE, root int UNIQUE REFERENCES t0 ON DELETE RESTRICT);;", index / 2)));
     let fixture = Fixture::create(&format!(
         "CREATE TABLE t0 (id int PRIMARY KEY);; {tables}
         INSERT INTO t0 VALUES (1), (2);; INSERT INTO t1 VALUES (1), (2)"

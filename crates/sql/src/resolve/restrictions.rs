@@ -1,4 +1,4 @@
-//! Checks `RESTRICT` and `NO ACTION` keys before another key's action can remove the referencing rows.
+//! Checks `RESTRICT` keys before another key's action can remove the referencing rows.
 //!
 //! SQLite runs actions depth first, and PostgreSQL breadth first. So in PostgreSQL a child escapes a check only through
 //! an action that is fewer keys away from the statement's rows. A recursive query computes those depths before the write.
@@ -11,8 +11,8 @@ use super::{Resolver, Result};
 use crate::ddl::render_error;
 use crate::portable::list_readable_names;
 use crate::quoting::quote_name;
-use crate::schema::definition::{TableDefinition, join_items};
-use crate::schema::key_actions::{Key, KeyEvent, MAX_EVENT_DEPTH};
+use crate::schema::definition::join_items;
+use crate::schema::key_actions::{KeyEvent, MAX_EVENT_DEPTH};
 use crate::schema::{Relation, RelationKind, Schema};
 use crate::tree::{Expression, SourceId};
 
@@ -100,26 +100,17 @@ impl CheckBuilder<'_> {
             .events
             .iter()
             .enumerate()
-            .filter(|(_, it)| it.list_changes().is_empty())
+            .filter(|(_, it)| it.get_action() == "RESTRICT")
         {
             let removals = Vec::from_iter(
                 (0..self.events.len()).filter(|it| self.events[*it].removes_reference(check.key)),
             );
-            let can_follow = removals.iter().map(|it| &self.events[*it]).any(|it| {
-                it.max_depth > check.min_depth
-                    || it.max_depth == check.min_depth && render_precedence(check, it.key).is_some()
-            });
-            if can_follow && check.get_action() == "RESTRICT" {
+            // For the statement's own rows, SQLite's order is right at equal depths.
+            if removals
+                .iter()
+                .any(|it| self.events[*it].max_depth >= check.min_depth.max(1))
+            {
                 checks.push((index, removals));
-            } else if can_follow && check.min_depth == 0 {
-                // `NO ACTION` is the default, and following the cascades for each such key would be too slow.
-                checks.push((
-                    index,
-                    removals
-                        .into_iter()
-                        .filter(|it| self.events[*it].min_depth == 0)
-                        .collect(),
-                ));
             }
         }
         for (index, event) in self
@@ -137,29 +128,7 @@ impl CheckBuilder<'_> {
                 Vec::from_iter((0..self.events.len()).filter(|it| is_preempted(&self.events[*it])));
             checks.extend((!others.is_empty()).then_some((index, others)));
         }
-        checks.sort_by_key(|(index, _)| self.events[*index].get_action() != "RESTRICT");
         checks
-    }
-
-    /// A legacy key has SQLite's meaning, in which `NO ACTION` waits for the end of the statement. So may a deferrable one.
-    fn follows_postgres_order(&self, event: &KeyEvent<'_>) -> Result<bool> {
-        let key = event.key;
-        let objects = self.schema.list_objects_in(
-            self.table.namespace,
-            "type = 'table' AND lower(name) = ?1",
-            &[&key.child],
-        )?;
-        let table = objects
-            .first()
-            .and_then(|it| TableDefinition::parse_stored(&it.sql).ok()?);
-        let mut keys = table
-            .iter()
-            .flat_map(|it| &it.constraints)
-            .filter_map(|it| it.get_foreign_key());
-        Ok(keys
-            .nth_back(key.id as usize)
-            .is_some_and(|it| !it.is_deferrable || event.get_action() != "NO ACTION")
-            && table.as_ref().is_some_and(|it| !it.is_legacy))
     }
 
     /// Returns the tables that the write's triggers may change. They could remove the children of a key in time.
@@ -200,10 +169,9 @@ impl CheckBuilder<'_> {
 
     /// Returns the indexes of the events of `check`, and of those that can cause them.
     fn list_causes(&self, (index, removals): &Check) -> BTreeSet<usize> {
-        let is_recursive = self.events[*index].get_action() != "NO ACTION";
         let (mut pending, mut causes) = ([&removals[..], &[*index]].concat(), BTreeSet::new());
         while let Some(index) = pending.pop() {
-            if causes.insert(index) && is_recursive {
+            if causes.insert(index) {
                 pending.extend(&self.events[index].predecessors);
             }
         }
@@ -218,15 +186,14 @@ impl CheckBuilder<'_> {
         for check in checks {
             let (event, causes) = (&self.events[check.0], self.list_causes(check));
             if causes.len() > MAX_EVENT_COUNT
-                || event.get_action() != "RESTRICT" && !self.follows_postgres_order(event)?
+                // A legacy table's actions keep SQLite's order.
+|| event.get_action() != "RESTRICT" && self.find_table(&event.key.child)?.is_none_or(|it| it.is_legacy)
                 || trigger_targets.contains(&event.key.child)
             {
                 continue;
             }
-            let (events, violations) = (
-                self.render_events(&causes, event.get_action() != "NO ACTION")?,
-                self.render_violations(check)?,
-            );
+            let (events, violations) =
+                (self.render_events(&causes)?, self.render_violations(check)?);
             let measure =
                 |sql: &str| sql.len() + sql.matches("tenure_matches").count() * filter_size;
             size += measure(&violations) + (check.1.len() + 1) * measure(&events);
@@ -262,7 +229,7 @@ impl CheckBuilder<'_> {
         }
         // Mostly no `RESTRICT` key has a child, which one traversal shows for all of them.
         if restrictions.len() > 1 && guard_events.len() <= MAX_EVENT_COUNT {
-            let events = self.render_events(&guard_events, true)?;
+            let events = self.render_events(&guard_events)?;
             branches += &format!(
                 " WHEN NOT EXISTS ({events} SELECT 1 FROM tenure_events WHERE CASE event{guard_branches} END) THEN NULL"
             );
@@ -274,7 +241,7 @@ impl CheckBuilder<'_> {
     }
 
     /// Defines `tenure_events`, with the index, depth and parent's key of each occurrence of a `used` event.
-    fn render_events(&self, used: &BTreeSet<usize>, is_recursive: bool) -> Result<String> {
+    fn render_events(&self, used: &BTreeSet<usize>) -> Result<String> {
         let width = used
             .iter()
             .map(|it| self.events[*it].key.columns.len())
@@ -326,7 +293,7 @@ impl CheckBuilder<'_> {
                     .copied()
                     .filter(|it| used.contains(it)),
             );
-            if is_recursive && !successors.is_empty() {
+            if !successors.is_empty() {
                 let (tables, mut condition) = self.render_children(index)?;
                 condition += &format!(" AND tenure_events.depth < {MAX_EVENT_DEPTH}");
                 condition += &self.render_exclusions(&event.key.child)?;
@@ -378,8 +345,8 @@ impl CheckBuilder<'_> {
         )];
         for &index in removals {
             let (tables, condition) = self.render_children(index)?;
-            let is_later = render_precedence(check, self.events[index].key).unwrap_or("0".into());
-            terms.push(format!("SELECT {outputs}, tenure_events.depth * 4 + iif({is_later}, 2, 0) FROM {tables} WHERE {condition}"));
+            // PostgreSQL breaks a tie by the age of the keys, which is not stored. So the check wins it.
+            terms.push(format!("SELECT {outputs}, tenure_events.depth * 4 + iif(tenure_events.depth, 2, 0) FROM {tables} WHERE {condition}"));
         }
         let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
         Ok(format!(
@@ -488,25 +455,4 @@ impl CheckBuilder<'_> {
             quote_name(name)
         )
     }
-}
-
-/// Returns the condition under which `check` precedes the action of `key` at the same depth, unless it never does.
-///
-/// PostgreSQL goes by the order of the parent rows, and then by the age of the keys. Where that is unknown, `RESTRICT`
-/// comes first and `NO ACTION` last.
-fn render_precedence(check: &KeyEvent<'_>, key: &Key) -> Option<String> {
-    if check.get_action() == "RESTRICT" {
-        return Some("1".into());
-    }
-    (check.key.parent == key.parent && check.key.id > key.id).then_some(())?;
-    let terms: Option<Vec<_>> =
-        Option::from_iter(check.key.columns.iter().map(|(name, parent_name)| {
-            let (other_name, _) = key.columns.iter().find(|it| it.1 == *parent_name)?;
-            Some(format!(
-                "tenure_row.{} = tenure_row.{}",
-                quote_name(name),
-                quote_name(other_name)
-            ))
-        }));
-    Some(terms?.join(" AND "))
 }

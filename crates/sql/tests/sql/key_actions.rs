@@ -29,7 +29,7 @@ fn deleting_a_tenant_visits_no_row_through_every_path() {
 #[test]
 fn a_trigger_can_remove_a_child_indirectly() {
     for body in ["DELETE FROM posts", "INSERT INTO log VALUES (1)"] {
-        let sql = format!("{BLOGS}; CREATE TABLE notes (post int REFERENCES posts ON DELETE CASCADE, author int REFERENCES users);
+        let sql = format!("{BLOGS}; CREATE TABLE notes (post int REFERENCES posts ON DELETE CASCADE, author int REFERENCES users ON DELETE RESTRICT);
             CREATE TABLE log (n int); CREATE TRIGGER h AFTER INSERT ON log BEGIN DELETE FROM notes; END;
             CREATE TRIGGER g BEFORE DELETE ON users BEGIN {body}; END; INSERT INTO notes VALUES (1, 1); DELETE FROM users");
         check_steps("", &[(&sql, "")]);
@@ -55,17 +55,9 @@ fn two_actions_on_a_shared_column_of_one_row_are_refused() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_no_action_on_a_cascaded_parent_applies_before_a_later_cascade() {
-    let sql = format!("{BLOGS}; CREATE TABLE notes (blog int REFERENCES blogs, post int REFERENCES posts ON DELETE CASCADE);
-        INSERT INTO notes VALUES (1, 1); DELETE FROM users");
-    check_steps("", &[(&sql, "23503")]);
-}
-
-#[test]
 fn a_checked_deletion_tells_rows_apart_as_their_key_does() {
     let schema = "CREATE TABLE files (name text COLLATE NOCASE, id int UNIQUE, PRIMARY KEY (name COLLATE BINARY)) WITHOUT ROWID;
-        CREATE TABLE c (a int REFERENCES files (id) ON DELETE RESTRICT, b int REFERENCES files (id) ON DELETE CASCADE);
+        CREATE TABLE c (a int REFERENCES files (id) ON DELETE RESTRICT, b int UNIQUE REFERENCES files (id) ON DELETE CASCADE, up int REFERENCES c (b) ON DELETE CASCADE);
         INSERT INTO files VALUES ('readme', 1), ('README', 2)";
     check_steps(
         schema,
@@ -76,6 +68,26 @@ fn a_checked_deletion_tells_rows_apart_as_their_key_does() {
 #[test]
 fn a_checked_update_draws_a_value_for_each_row() {
     let sql = "CREATE TABLE p (id float8 PRIMARY KEY); INSERT INTO p VALUES (2), (3);
-        CREATE TABLE c (id float8 REFERENCES p ON UPDATE RESTRICT REFERENCES p ON UPDATE CASCADE); UPDATE p SET id = random()";
+        CREATE TABLE q (id float8 PRIMARY KEY REFERENCES p ON UPDATE CASCADE);
+        CREATE TABLE c (id float8 REFERENCES p ON UPDATE RESTRICT REFERENCES q ON UPDATE CASCADE); UPDATE p SET id = random()";
+    check_steps("", &[(sql, "")]);
+}
+
+#[test]
+fn a_deletion_can_remove_a_child_before_its_restricted_parent() {
+    let sql = "CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2);
+        CREATE TABLE posts (author int REFERENCES users ON DELETE CASCADE, editor int REFERENCES users ON DELETE RESTRICT);
+        INSERT INTO posts VALUES (1, 2); DELETE FROM users";
+    check_steps("", &[(sql, "")]);
+}
+
+#[test]
+#[should_panic(expected = "actual:   23503")]
+fn known_issue_an_older_cascade_precedes_restrict_at_the_same_depth() {
+    let sql = "CREATE TABLE orgs (id int PRIMARY KEY); CREATE TABLE users (id int PRIMARY KEY);
+        CREATE TABLE projects (id int PRIMARY KEY REFERENCES orgs ON DELETE CASCADE);
+        CREATE TABLE tasks (project int REFERENCES projects ON DELETE CASCADE, author int REFERENCES users ON DELETE RESTRICT);
+        ALTER TABLE users ADD FOREIGN KEY (id) REFERENCES orgs ON DELETE CASCADE;
+        INSERT INTO orgs VALUES (1); INSERT INTO users VALUES (1); INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1, 1); DELETE FROM orgs";
     check_steps("", &[(sql, "")]);
 }
