@@ -91,8 +91,8 @@ pub struct SkipFilter {
     pub inserted_rows: Rc<FxHashSet<RowKey>>,
     /// Sorted. `None` while they are being chosen.
     pub locked_rows: Option<Vec<RowKey>>,
-    /// See [`crate::trace::Inputs::has_unlocked_rows`].
-    pub has_unlocked_rows: bool,
+    /// `locked_rows` has rows that a random condition has not chosen, such as those of another clause.
+    pub has_unchosen_rows: Cell<bool>,
     /// Every row that was not skipped while `locked_rows` were being chosen. `None` if they are too many.
     pub available_rows: RefCell<Option<Vec<RowKey>>>,
 }
@@ -364,7 +364,7 @@ impl Task {
     /// Returns whether `SKIP LOCKED` has locked `row` for the running statement.
     pub fn is_row_chosen(&self, row: RowKey) -> bool {
         let filter = self.skip_filter.borrow();
-        (filter.as_ref().filter(|it| !it.has_unlocked_rows))
+        (filter.as_ref().filter(|it| !it.has_unchosen_rows.get()))
             .and_then(|it| it.locked_rows.as_ref())
             .is_some_and(|rows| rows.binary_search(&row).is_ok())
     }

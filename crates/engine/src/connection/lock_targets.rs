@@ -98,6 +98,13 @@ impl Plan {
             || (self.translation.row_access.scans.iter()).any(|scan| !scan.is_target)
     }
 
+    /// Returns whether its locking clauses reach one table more than once.
+    pub fn has_repeated_locked_table(&self) -> bool {
+        let clauses = &self.translation.row_access.locking_clauses;
+        let names = Vec::from_iter(clauses.iter().flat_map(|clause| &clause.tables));
+        (0..names.len()).any(|index| names[..index].contains(&names[index]))
+    }
+
     pub fn has_unique_scan(&self) -> bool {
         (self.translation.row_access.scans.iter()).any(|scan| scan.is_unique)
     }

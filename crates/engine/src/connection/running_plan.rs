@@ -163,6 +163,13 @@ impl RunningPlan {
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         plan.check_clock_literal(execution)?;
         plan.is_running.set(true);
+        let skip_filter = with_current_task(|task| task.skip_filter.borrow().clone()).flatten();
+        if let Some(filter) = skip_filter
+            .as_ref()
+            .filter(|_| plan.has_repeated_locked_table())
+        {
+            filter.has_unchosen_rows.set(true);
+        }
         let running_plan = Self {
             columns: plan.columns.clone(),
             result_formats: if plan.columns.is_empty() {
@@ -173,7 +180,7 @@ impl RunningPlan {
             plan,
             sample: VecDeque::new(),
             last_step: None,
-            skip_filter: with_current_task(|task| task.skip_filter.borrow().clone()).flatten(),
+            skip_filter,
         };
         running_plan.bind_parameters(execution)?;
         Ok(running_plan)

@@ -230,7 +230,7 @@ impl RunningRequest<'_> {
             Some(Rc::new(SkipFilter {
                 inserted_rows: inserted_rows?.clone(),
                 locked_rows,
-                has_unlocked_rows: false,
+                has_unchosen_rows: false.into(),
                 available_rows: Some(Vec::new()).into(),
             }))
         };
@@ -280,6 +280,44 @@ impl RunningRequest<'_> {
         }))
     }
 
+    /// All clauses share `filter`. Fails if that makes an exclusive one select a row that it should skip.
+    async fn check_exclusive_clauses(
+        &mut self,
+        statement: (&Plan, &Execution),
+        filter: Rc<SkipFilter>,
+        admission: &Admission,
+    ) -> Result<(), SqlError> {
+        let (locks, id) = (self.shared.get_locks(), self.id);
+        let is_unavailable = |row: RowKey| {
+            !filter.inserted_rows.contains(&row)
+                && !locks.make_available(id, &LockTarget::Row(row), LockMode::Exclusive)
+        };
+        let clauses = statement
+            .0
+            .translation
+            .row_access
+            .locking_clauses
+            .iter()
+            .enumerate();
+        for (index, clause) in
+            clauses.filter(|(_, it)| it.is_exclusive && it.wait_policy == WaitPolicy::SkipLocked)
+        {
+            let (connection, task) = self.get_connection();
+            task.skip_filter.replace(Some(filter.clone()));
+            (task.trace).start(admission.clause_inputs.clone(), TraceOptions::default());
+            let result =
+                (connection.query_clause_rows(task, statement, index, MAX_LOCKED_ROW_COUNT)).await;
+            task.trace.finish();
+            task.skip_filter.take();
+            if result?.into_iter().flatten().any(is_unavailable) {
+                return Err(create_unavailable_error(clause).with_hint(
+                    "Use FOR SHARE and FOR UPDATE SKIP LOCKED on one table in separate statements.",
+                ));
+            }
+        }
+        Ok(())
+    }
+
     /// Locks the rows that the statement's locking clauses select.
     async fn lock_clause_rows(
         &mut self,
@@ -289,7 +327,7 @@ impl RunningRequest<'_> {
     ) -> Result<Readiness, SqlError> {
         let (locks, id) = (self.shared.get_locks(), self.id);
         let clauses = &plan.translation.row_access.locking_clauses;
-        let (mut locked_rows, mut shared_rows) = (Some(Vec::<RowKey>::new()), Vec::new());
+        let mut locked_rows = Some(Vec::<RowKey>::new());
         admission.has_locks = true;
         if let Some(inputs) = self.get_transaction()?.find_declared_rows(execution) {
             admission.clause_inputs = inputs;
@@ -372,30 +410,24 @@ impl RunningRequest<'_> {
             }
             admission.clause_random_sizes[index] = Some(random_size);
             admission.needs_same_random_values |= available_rows.is_some();
-            if skips_rows && !clause.is_exclusive {
-                shared_rows.extend(&rows);
-            }
             let mut rows = available_rows.unwrap_or(rows);
             rows.retain(|row| !is_inserted(row));
             locked_rows.iter_mut().for_each(|all| all.extend(&rows));
         }
-        // All clauses share one filter, which would let an exclusive one select the rows of a shared one.
-        for clause in clauses
-            .iter()
-            .filter(|it| it.is_exclusive && it.wait_policy == WaitPolicy::SkipLocked)
+        if let (Some(rows), Some(inserted_rows)) = (&locked_rows, &inserted_rows)
+            && clauses.iter().any(|it| !it.is_exclusive)
+            && plan.has_repeated_locked_table()
         {
-            let is_unavailable = |row: &RowKey| {
-                clause
-                    .tables
-                    .iter()
-                    .any(|name| TableKey::new(name.as_bytes()) == row.table)
-                    && !locks.make_available(id, &LockTarget::Row(*row), LockMode::Exclusive)
+            let mut rows = rows.clone();
+            rows.sort_unstable();
+            let filter = SkipFilter {
+                inserted_rows: inserted_rows.clone(),
+                locked_rows: Some(rows),
+                has_unchosen_rows: admission.needs_same_random_values.into(),
+                ..SkipFilter::default()
             };
-            if shared_rows.iter().any(is_unavailable) {
-                return Err(create_unavailable_error(clause).with_hint(
-                    "Use FOR SHARE and FOR UPDATE SKIP LOCKED on one table in separate statements.",
-                ));
-            }
+            self.check_exclusive_clauses((plan, execution), filter.into(), admission)
+                .await?;
         }
         admission.clause_inputs.time_us = self.task.replace_step_time_us(None);
         admission.clause_inputs.locked_rows = locked_rows.filter(|_| skips_rows);

@@ -50,7 +50,7 @@ impl RunningRequest<'_> {
             self.task.skip_filter.replace(Some(Rc::new(SkipFilter {
                 inserted_rows: transaction.workspace.write_set.get_inserted_rows(),
                 locked_rows: inputs.locked_rows.clone(),
-                has_unlocked_rows: inputs.has_unlocked_rows,
+                has_unchosen_rows: inputs.has_unlocked_rows.into(),
                 ..SkipFilter::default()
             })));
         }

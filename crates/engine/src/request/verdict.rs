@@ -186,15 +186,17 @@ impl RunningRequest<'_> {
     ) -> Result<Vec<(TableKey, GeneratedRowids)>, SqlError> {
         let (earlier, current) = (&self.get_workspace()?.write_set, &attempt.writes);
         let returns_rows = !plan.columns.is_empty();
-        let reads_sequences = || {
+        let shows_any_rowid =
+            returns_rows && (earlier.has_exposed_rowid() || plan.effects.reads_rowid);
+        let shows_copy_of = |table: TableKey| {
             plan.is_read_only
                 && plan
                     .table_use
                     .read_tables
                     .contains(&TableKey::new(SEQUENCE_TABLE))
+                || (admission.read_targets.iter())
+                    .any(|target| earlier.has_id_copy_in(table, target))
         };
-        let shows_any_rowid = returns_rows
-            && (earlier.has_exposed_rowid() || plan.effects.reads_rowid || reads_sequences());
         let shows_insert_into = |table: TableKey| {
             let reads = (admission.read_targets.iter()).map(LockTarget::extend_to_smaller_rowids);
             let writes = if returns_rows {
@@ -204,9 +206,6 @@ impl RunningRequest<'_> {
             };
             (reads.chain(writes.iter().map(|write| LockTarget::Row(write.row))))
                 .any(|target| target.get_table() == Some(table) && earlier.has_insert_in(&target))
-                || (admission.read_targets.iter().cloned())
-                    .chain(writes.iter().map(|write| LockTarget::Row(write.row)))
-                    .any(|target| earlier.has_id_copy_in(table, &target))
         };
         let earlier_tables = earlier
             .get_unreserved_tables()
@@ -216,6 +215,7 @@ impl RunningRequest<'_> {
                     (current.get_generated_ids().get(table)).is_some_and(|it| it.is_shown);
                 shows_any_rowid
                     || assigns_sequence
+                    || *rowids == GeneratedRowids::Reservable && shows_copy_of(*table)
                     || *rowids != GeneratedRowids::Hidden && shows_insert_into(*table)
             });
         let current_tables = current

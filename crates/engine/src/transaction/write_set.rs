@@ -83,14 +83,14 @@ impl WriteSet {
             ids.first = i64::MAX;
         }
         let mut id_copies = Vec::new();
-        if let Some((target, others)) = table_use.and_then(|it| it.written_tables.split_first()) {
-            // Showing the ids of a trigger's insert delays other inserts, so only such a copy does that.
-            for source in footprint.generated_ids.keys() {
-                let copies = others
-                    .iter()
-                    .filter(|it| *it != source && (source == target || has_inserts(it)));
-                id_copies.extend(copies.map(|copy| (*source, *copy)));
-            }
+        // Showing any other ids would lock the inserts into their table.
+        if let Some((target, Some(GeneratedRowids::Reservable))) = traits.insert_target
+            && footprint.generated_ids.contains_key(&target)
+        {
+            let copies = table_use
+                .iter()
+                .flat_map(|it| it.written_tables.iter().skip(1));
+            id_copies.extend(copies.map(|copy| (target, *copy)));
         }
         let summary = WriteSummary {
             id_copies,

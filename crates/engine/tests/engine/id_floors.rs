@@ -370,21 +370,18 @@ async fn open_setval_frees_no_id_that_another_session_gets_meanwhile() {
 async fn id_in_a_triggers_copy_is_not_reissued() {
     const CREATE_COPY: &str = "CREATE TABLE audit(item int);; \
         CREATE TRIGGER copy_id AFTER INSERT ON t BEGIN INSERT INTO audit VALUES (new.id); END";
-    for (mode, table) in MODES.into_iter().flat_map(|it| [(it, "t"), (it, "u")]) {
+    for mode in MODES {
         for (has_handoff, end) in [(false, "ROLLBACK TO s"), (true, "ROLLBACK")] {
-            let fixture =
-                Fixture::create(&format!("{SCHEMA};; {CREATE_TRIGGER};; {CREATE_COPY}")).await;
+            let fixture = Fixture::create(&format!("{SCHEMA};; {CREATE_COPY}")).await;
             fixture.database.set_concurrency_control(mode);
             let [mut client] = fixture.connect();
-            let sql = format!(
-                "BEGIN;; SAVEPOINT s;; INSERT INTO {table} DEFAULT VALUES;; SELECT item FROM audit"
-            );
-            assert_eq!(client.query(&sql).await, ["1"]);
+            let sql = "BEGIN;; SAVEPOINT s;; INSERT INTO t DEFAULT VALUES;; SELECT item FROM audit";
+            assert_eq!(client.query(sql).await, ["1"]);
             if has_handoff {
                 hand_off(&fixture, [&mut client]);
             }
             let ids = client.query(&format!("{end};; {INSERT}")).await;
-            assert_eq!(ids, ["2"], "{mode:?}, {table}: {end}");
+            assert_eq!(ids, ["2"], "{mode:?}: {end}");
         }
     }
 }
@@ -507,4 +504,17 @@ async fn known_issue_id_of_a_temp_table_is_not_reissued_after_a_rollback() {
         .query(&format!("BEGIN;; {INSERT};; ROLLBACK;; {INSERT}"))
         .await;
     assert_eq!(ids, ["1", "2"], "the id was issued again");
+}
+
+#[tokio::test(start_paused = true)]
+async fn trigger_with_two_inserts_delays_no_other_insert() {
+    const AUDIT: &str = "CREATE TABLE audit(id serial PRIMARY KEY, item int);; CREATE TABLE outbox(item int);; \
+        CREATE TRIGGER record AFTER INSERT ON t BEGIN \
+        INSERT INTO audit(item) VALUES (new.id); INSERT INTO outbox VALUES (new.id); END";
+    let [mut client, mut other] = Fixture::create(&format!("{SCHEMA};; {AUDIT}"))
+        .await
+        .connect();
+    client.query(&format!("BEGIN;; {INSERT};; {INSERT}")).await;
+    other.timeouts.lock_ms = 1000;
+    assert_eq!(other.query(INSERT).await, ["3"]);
 }

@@ -728,3 +728,14 @@ async fn autocommit_clause_skips_a_shared_row_only_if_it_is_exclusive() {
         assert_eq!(other.query(&sql).await, expected);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn self_join_keeps_the_condition_and_strength_of_each_alias() {
+    let [mut first, mut second] = create_jobs(ConcurrencyControl::Hybrid, 3).await.connect();
+    let join = "BEGIN;; SELECT c.id FROM job c JOIN job p ON p.id = 1 WHERE c.id > 1 + random() / 2 ORDER BY c.id LIMIT 1";
+    let sql = format!("{join} FOR UPDATE SKIP LOCKED;; ROLLBACK");
+    assert_eq!(first.query(&sql).await, ["2"]);
+    let sql = format!("{join} FOR UPDATE OF c SKIP LOCKED FOR SHARE OF p");
+    assert_eq!(first.query(&sql).await, ["2"]);
+    assert_eq!(second.query(&sql).await, ["3"]);
+}
