@@ -117,6 +117,26 @@ async fn volume_snapshot_that_lacks_only_a_dead_page_servers_writes_is_refused()
 }
 
 #[tokio::test]
+async fn volume_snapshot_is_refused_although_no_database_can_upload_to_it() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let (store_path, copy_path) = (get_store_path(&cluster), copy_store(&cluster, "copy"));
+    link_owner(&store_path, &copy_path);
+    let ledger = create_stopped_ledger(&cluster, "lost").await;
+    fs::rename(&store_path, cluster.get_data_path().join("original")).unwrap();
+    fs::rename(&copy_path, &store_path).unwrap();
+    let use_database = async {
+        loop {
+            drop(cluster.try_connect(&ledger.database, 0).await);
+            cluster.post("/v1/databases/lost/stop", json!({})).await;
+        }
+    };
+    tokio::select! {
+        () = use_database => {}
+        () = wait_for_node_list(&cluster, REFUSAL) => {}
+    }
+}
+
+#[tokio::test]
 async fn loss_of_the_last_uploaded_database_keeps_no_running_page_server_out() {
     let cluster = start_cluster(&[]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;

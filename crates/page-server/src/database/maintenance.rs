@@ -59,6 +59,7 @@ impl Maintenance {
             while let Err(error) = self.refresh_index().await {
                 self.database.state.lock().is_listing_required = true;
                 self.record_failure(&mut failures, &error);
+                self.check_for_rollback(&error).await;
                 backoff.wait().await;
             }
             failures.record_success();
@@ -127,6 +128,7 @@ impl Maintenance {
                 }
                 Err(error) => {
                     self.record_failure(&mut failures, &error);
+                    self.check_for_rollback(&error).await;
                     uploader.take_if(|_| matches!(error, StorageError::IndexConflict));
                     self.record_idleness(&mut uploader);
                     if matches!(error, StorageError::ObjectStore(_)) {
@@ -135,6 +137,17 @@ impl Maintenance {
                     backoff.wait().await;
                 }
             }
+        }
+    }
+
+    /// After a rollback of the store these errors precede any write, which would otherwise detect it.
+    async fn check_for_rollback(&self, error: &StorageError) {
+        if matches!(
+            error,
+            StorageError::MissingIndex(_) | StorageError::IndexConflict
+        ) {
+            // A lost write replaces the handler.
+            let _ = self.context.storage.check_recent_writes().await;
         }
     }
 
