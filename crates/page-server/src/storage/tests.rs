@@ -324,7 +324,8 @@ async fn the_fence_of_a_restore_goes_ahead_of_the_reserve() {
 #[tokio::test]
 async fn the_fence_of_a_restore_frees_the_previous_index_only_in_a_full_store() {
     let root = TempDir::new().unwrap();
-    let (storage, _) = open_directory_storage(&root);
+    let (storage, index_directory) = open_directory_storage(&root);
+    fs::remove_dir_all(index_directory).unwrap();
     (storage.fence_database(DATABASE, None, Epoch(1)).await).unwrap();
     let fence_again = async |previous: Epoch| {
         let version = Some((previous.build_revision(0), 0));
