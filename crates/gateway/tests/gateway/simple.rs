@@ -73,7 +73,8 @@ async fn failed_block_refuses_statements_until_it_ends() {
         ("UPDATE a", "E(25P02) Z(E)", ""),
         ("ROLLBACK TO s", "E(3B001) Z(E)", ""),
         ("COMMIT", "C(ROLLBACK) Z(I)", ""),
-        ("BEGIN; UPDATE a; SELEKT", "C(BEGIN) C(UPDATE 1) E(42601) Z(E)", "Begin Execute"),
+        // A real writer fails this fetch, and so releases the locks.
+        ("BEGIN; UPDATE a; SELEKT", "C(BEGIN) C(UPDATE 1) E(42601) Z(E)", "Begin Execute | Fetch"),
         ("COMMIT", "C(ROLLBACK) Z(I)", "Rollback"),
     ])
     .await;
