@@ -23,4 +23,5 @@ has changed or has over 20,000 rows (`query_beside_an_unchanged_cursor_takes_a_p
 
 **Outside `BEGIN`,** a query still took its snapshot at `Execute`. It is now declared at a `Flush` that follows its `Bind`, since only that tells the client
 of the `Bind`. Declaring it at `Bind` would make an autocommit query a transaction whenever TCP splits its messages
-(`test_portal_outside_a_block_sees_no_later_commit`).
+(`test_portal_outside_a_block_sees_no_later_commit`). A tester (a model) found that pg8000 sends such a `Flush` with every query, so one that an `Execute`
+already follows declares nothing. A client that does wait there now has a transaction, whose query by key can wait for a predicted lock.

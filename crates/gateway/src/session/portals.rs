@@ -16,6 +16,7 @@ use super::Session;
 use super::batch::{Response, StepOutput, measure_values};
 use super::held_cursors::HeldRows;
 use super::prepared::{LiteralContext, Prepared};
+use crate::wire::frontend::EXECUTE_TAG;
 use crate::wire::{Interrupt, Outcome};
 
 const MAX_PORTAL_COUNT: usize = 256;
@@ -217,7 +218,14 @@ impl Session {
 
     /// Precedes a `Flush`, which outside a block is how a client learns of a `Bind` before its `Execute`.
     pub(super) fn declare_implicit_portals(&mut self) {
-        if self.transaction.is_block() {
+        // Some drivers flush after each message without waiting, and their queries must stay autocommit.
+        if self.transaction.is_block()
+            || self
+                .client
+                .peek_messages()
+                .take(5)
+                .any(|(tag, _)| tag == EXECUTE_TAG)
+        {
             return;
         }
         let is_undeclared = |_: &SmolStr, portal: &mut Portal| {

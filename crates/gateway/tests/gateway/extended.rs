@@ -175,6 +175,18 @@ async fn flush_answers_without_committing() {
 }
 
 #[tokio::test]
+async fn flush_before_a_buffered_execute_starts_no_transaction() {
+    let cluster = Cluster::start().await;
+    let mut client = cluster.connect_raw().await;
+    client.push_parse("", "SELECT 1");
+    for (tag, size) in [(b'B', 8), (b'H', 0), (b'E', 5), (b'H', 0)] {
+        client.push_message(tag, &[&vec![0; size]]);
+    }
+    client.run_sync().await;
+    assert_eq!(cluster.writer.take_steps(), "Describe | Execute");
+}
+
+#[tokio::test]
 async fn error_skips_and_undoes_the_messages_up_to_sync() {
     let cluster = Cluster::start().await;
     let mut client = cluster.connect_raw().await;
