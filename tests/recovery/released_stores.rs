@@ -116,5 +116,11 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
     wipe_nodes(&cluster, "controller").await;
     restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;
-    cluster.wait_for_node_state("acceptor-1", "up").await;
+    for id in ["acceptor-1", "page-server-1"] {
+        cluster.wait_for_node_state(id, "up").await;
+        assert!(
+            !cluster.read_log(id).contains("cannot encode"),
+            "{id} sent a request of cluster version 4"
+        );
+    }
 }

@@ -148,7 +148,7 @@ async fn register_acceptor(
     loop {
         let catalog = cluster_id::join_cluster(node, directory, log_epoch).await;
         // Without logs, the node may be leaving a catalog, and the new one would not answer.
-        let has_moved = log_epoch.is_some() && node.has_other_registered_address().await;
+        let has_moved = log_epoch.is_some() && node.has_other_registered_address(catalog).await;
         if has_moved {
             disk_identity::record_moved_id(directory, &node.get_peer().id);
         }

@@ -178,8 +178,11 @@ impl Node {
     }
 
     /// Returns whether the catalog may have this node's id at another address. It needs cluster version 4.
-    pub async fn has_other_registered_address(&self) -> bool {
-        // The version may be another cluster's, and the leader may be unable to receive the request.
+    pub async fn has_other_registered_address(&self, catalog: CatalogId) -> bool {
+        if self.shared.secret.find_cluster_version(catalog.cluster_id) < ClusterVersion(4) {
+            return false;
+        }
+        // The controllers may start over meanwhile, and then do not answer.
         let status = tokio::time::timeout(
             ADDRESS_CHECK_TIMEOUT,
             self.fetch_incarnation_status(Revision::ZERO),
