@@ -14,7 +14,7 @@ A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
 - One join for each path had to stop at 10 keys, and saw one row of the statement at a time.
 - One recursive table for all checks exceeded SQLite's limit on cursors at 300 tables, since each use copies it. Its reads also counted as a trigger's, which locked whole tables.
 - Following the cascades for every `NO ACTION` key took 5 to 16 s instead of 0.05 s for a tenant with 8,000 rows in 40 tables, as an independent tester (a model) showed. A thread of 200,000 rows failed with `53100`. That was undone,
-  since it prevented no orphan. The query also visited a row once for each path, and at every depth if it referenced itself, and it missed a trigger that removes the child indirectly.
+  since it prevented no orphan. The query also visited a row once for each path, and at every depth if it was on a cycle, and it missed a trigger that removes the child indirectly.
 - Checking `NO ACTION` only for the statement's own rows was cheap. It was undone too, since it failed consistent deletions that deaca46 allows under the default action.
 - With the check in a trigger's stored text, the trigger failed with `42P01` once the child's table was dropped.
 

@@ -22,6 +22,9 @@ pub const ARE_KEYS_DEFERRED_FUNCTION: &str = "tenure_are_keys_deferred";
 /// The common tables of a check. Like SQLite's own checks of a key, their reads need no lock.
 pub const KEY_CHECK_TABLES: [&str; 2] = ["tenure_matches", "tenure_events"];
 
+/// A depth is a count of spaces, all of which are equal under this collation. So `UNION` keeps only the first occurrence
+/// of an event, which has the smallest depth, and the traversal visits no row twice.
+const INITIAL_DEPTH: &str = "'' COLLATE RTRIM";
 /// A set operation has at most 500 terms.
 const MAX_EVENT_COUNT: usize = 490;
 /// Bounds the text of all checks, with a copy of a common table for each of its uses. SQLite's own checks cover the rest.
@@ -120,7 +123,12 @@ impl CheckBuilder<'_> {
             .filter(|(_, it)| it.get_action().starts_with("SET"))
         {
             let is_preempted = |other: &KeyEvent<'_>| {
-                other.key.id != event.key.id
+                let has_column = |name: &String| other.key.columns.iter().any(|it| it.0 == *name);
+                let has_same_effect = other.get_action() == event.get_action()
+                    && other.key.columns.len() == event.key.columns.len()
+                    && event.key.columns.iter().all(|it| has_column(&it.0));
+                !has_same_effect
+                    && other.key.id != event.key.id
                     && event.removes_reference(other.key)
                     && !other.list_changes().is_empty()
             };
@@ -276,12 +284,18 @@ impl CheckBuilder<'_> {
             match self.render_match_test(&self.table.name, "tenure_row")? {
                 Some(test) => render_term(
                     &first_indexes,
-                    "0",
+                    INITIAL_DEPTH,
                     "tenure_row",
                     &format!("{} CROSS JOIN ", self.render_table(&self.table.name)),
                     &test,
                 ),
-                None => render_term(&first_indexes, "0", &quote_name(&self.table.name), "", "1"),
+                None => render_term(
+                    &first_indexes,
+                    INITIAL_DEPTH,
+                    &quote_name(&self.table.name),
+                    "",
+                    "1",
+                ),
             },
         ];
         for &index in used {
@@ -295,22 +309,11 @@ impl CheckBuilder<'_> {
             );
             if !successors.is_empty() {
                 let (tables, mut condition) = self.render_children(index)?;
-                condition += &format!(" AND tenure_events.depth < {MAX_EVENT_DEPTH}");
+                condition += &format!(" AND length(tenure_events.depth) < {MAX_EVENT_DEPTH}");
                 condition += &self.render_exclusions(&event.key.child)?;
-                // A row that references itself would be visited at every depth.
-                if event.key.child == event.key.parent && event.list_changes() == [None] {
-                    let pairs = event.key.columns.iter().map(|(name, parent_name)| {
-                        format!(
-                            "tenure_row.{} <> tenure_row.{}",
-                            quote_name(name),
-                            quote_name(parent_name)
-                        )
-                    });
-                    condition += &format!(" AND ({})", Vec::from_iter(pairs).join(" OR "));
-                }
                 terms.push(render_term(
                     &successors,
-                    "tenure_events.depth + 1",
+                    "tenure_events.depth || ' '",
                     "tenure_row",
                     &(tables + " CROSS JOIN "),
                     &condition,
@@ -326,7 +329,7 @@ impl CheckBuilder<'_> {
 
     /// Returns a query for the children whose first event is the check, or that have a `SET` action beside another.
     /// Only the event at `index` has an odd rank.
-    fn render_violations(&self, (index, removals): &Check) -> Result<String> {
+    fn render_violations(&self, pair @ (index, removals): &Check) -> Result<String> {
         let check = &self.events[*index];
         let identity = self.list_identity_columns(&check.key.child, "tenure_row")?;
         let outputs = join_items(
@@ -337,16 +340,16 @@ impl CheckBuilder<'_> {
         );
         let (tables, mut condition) = self.render_children(*index)?;
         let is_action = !check.list_changes().is_empty();
-        if !is_action {
+        if !is_action || self.has_newest_child(pair)? {
             condition += &self.render_exclusions(&check.key.child)?;
         }
         let mut terms = vec![format!(
-            "SELECT {outputs}, tenure_events.depth * 4 + 1 AS rank FROM {tables} WHERE {condition}"
+            "SELECT {outputs}, length(tenure_events.depth) * 4 + 1 AS rank FROM {tables} WHERE {condition}"
         )];
         for &index in removals {
             let (tables, condition) = self.render_children(index)?;
             // PostgreSQL breaks a tie by the age of the keys, which is not stored. So the check wins it.
-            terms.push(format!("SELECT {outputs}, tenure_events.depth * 4 + iif(tenure_events.depth, 2, 0) FROM {tables} WHERE {condition}"));
+            terms.push(format!("SELECT {outputs}, length(tenure_events.depth) * 4 + iif(length(tenure_events.depth), 2, 0) FROM {tables} WHERE {condition}"));
         }
         let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
         Ok(format!(
@@ -358,6 +361,23 @@ impl CheckBuilder<'_> {
                 "min(rank) % 2"
             }
         ))
+    }
+
+    /// Returns whether SQLite, which starts with the newest table, also reaches the child of `check` directly before any cascade does.
+    fn has_newest_child(&self, check: &Check) -> Result<bool> {
+        let names = BTreeSet::from_iter(
+            self.list_causes(check)
+                .into_iter()
+                .map(|it| &self.events[it].key.child),
+        );
+        let tables = self
+            .schema
+            .list_objects_in(self.table.namespace, "type = 'table'", &[])?;
+        let newest = tables
+            .iter()
+            .map(|it| it.name.to_ascii_lowercase())
+            .rfind(|it| names.contains(it));
+        Ok(newest.as_ref() == Some(&self.events[check.0].key.child))
     }
 
     /// Returns the `FROM` and `WHERE` clauses that pair each occurrence of the event at `index` with its children.
@@ -388,7 +408,7 @@ impl CheckBuilder<'_> {
     }
 
     /// Returns further conditions that omit `tenure_row` of `table` if the statement deletes it, or an earlier cascade
-    /// directly from the statement's rows. Otherwise each row of a deleted tenant would be visited through every path.
+    /// directly from the statement's rows. That settles most rows of a deleted tenant.
     fn render_exclusions(&self, table: &str) -> Result<String> {
         let mut sql = String::from_iter(
             self.render_match_test(table, "tenure_row")?
@@ -411,7 +431,7 @@ impl CheckBuilder<'_> {
                 .render_match_test(&self.table.name, "tenure_root")?
                 .map(|it| format!("+({it})"));
             sql += &format!(
-                " AND (tenure_events.depth = 0 OR NOT EXISTS (SELECT 1 FROM {}.{} AS tenure_root WHERE {}))",
+                " AND (length(tenure_events.depth) = 0 OR NOT EXISTS (SELECT 1 FROM {}.{} AS tenure_root WHERE {}))",
                 self.table.namespace.get_sqlite_name(),
                 quote_name(&self.table.name),
                 Vec::from_iter(pairs.chain(test)).join(" AND ")

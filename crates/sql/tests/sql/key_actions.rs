@@ -12,7 +12,7 @@ fn deleting_a_tenant_visits_no_row_through_every_path() {
     let count_steps = |reference: &str| {
         let database = Database::new(&format!("CREATE TABLE tenants (id int PRIMARY KEY); INSERT INTO tenants VALUES (1);
             CREATE TABLE t (id int PRIMARY KEY, tenant int REFERENCES tenants ON DELETE CASCADE, up int REFERENCES t ON DELETE CASCADE, link int UNIQUE {reference});
-            CREATE INDEX ON t (up); INSERT INTO t SELECT n, 1, greatest(n - 1, 1) FROM generate_series(1, 60) n"));
+            CREATE INDEX ON t (up); INSERT INTO t SELECT n, nullif(least(n, 2), 2), n % 60 + 1 FROM generate_series(1, 60) n"));
         let sql = database
             .translate("DELETE FROM tenants", &[])
             .unwrap()
@@ -90,4 +90,14 @@ fn known_issue_an_older_cascade_precedes_restrict_at_the_same_depth() {
         ALTER TABLE users ADD FOREIGN KEY (id) REFERENCES orgs ON DELETE CASCADE;
         INSERT INTO orgs VALUES (1); INSERT INTO users VALUES (1); INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1, 1); DELETE FROM orgs";
     check_steps("", &[(sql, "")]);
+}
+
+#[test]
+fn two_actions_whose_order_changes_nothing_are_allowed() {
+    let sql = "CREATE TABLE orgs (id int PRIMARY KEY); CREATE TABLE users (org int REFERENCES orgs ON DELETE CASCADE, id int, PRIMARY KEY (org, id));
+        CREATE TABLE tasks (org int REFERENCES orgs ON DELETE CASCADE, assignee int, FOREIGN KEY (org, assignee) REFERENCES users ON DELETE SET NULL);
+        ALTER TABLE tasks ADD FOREIGN KEY (org, assignee) REFERENCES users ON DELETE SET NULL;
+        INSERT INTO orgs VALUES (1); INSERT INTO users VALUES (1, 1), (1, 2); INSERT INTO tasks SELECT * FROM users;
+        DELETE FROM users WHERE id = 1; DELETE FROM orgs; TABLE tasks";
+    check_steps("", &[(sql, "NULL|NULL")]);
 }
