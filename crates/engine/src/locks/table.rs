@@ -699,7 +699,9 @@ impl TableState {
         let targets = (self.owners.get(&session).into_iter()).flat_map(|it| &it.held_targets);
         targets.take(MAX_SEARCHED_LOCK_COUNT).any(|target| {
             *target != LockTarget::Schema
-                && (self.locks.get(target)).is_some_and(|lock| !lock.waiters.is_empty())
+                && (self.locks.get(target)).is_some_and(|lock| {
+                    !lock.waiters.is_empty() && lock.holders.contains_session(session)
+                })
         })
     }
 

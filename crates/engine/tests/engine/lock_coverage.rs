@@ -739,3 +739,26 @@ async fn self_join_keeps_the_condition_and_strength_of_each_alias() {
     assert_eq!(first.query(&sql).await, ["2"]);
     assert_eq!(second.query(&sql).await, ["3"]);
 }
+
+#[tokio::test(start_paused = true)]
+async fn waiters_for_a_row_of_an_unlisted_range_keep_their_order() {
+    let [mut holder, waiters @ ..] = create_jobs(ConcurrencyControl::Hybrid, 3)
+        .await
+        .connect::<6>();
+    holder.query(LOCK_VIEW).await;
+    let (order, sleep) = (RefCell::new(Vec::new()), |seconds| {
+        tokio::time::sleep(std::time::Duration::from_secs(seconds))
+    });
+    let requests = (0..).zip(waiters).map(async |(index, mut waiter)| {
+        sleep(index).await;
+        waiter.query(&format_row_lock(2)).await;
+        order.borrow_mut().push(index);
+        sleep(1).await;
+        waiter.query("COMMIT").await;
+    });
+    futures::join!(join_all(requests), async {
+        sleep(10).await;
+        holder.query("COMMIT").await
+    });
+    assert_eq!(order.take(), [0, 1, 2, 3, 4]);
+}

@@ -538,3 +538,28 @@ async fn what_cannot_move_postpones_the_freeze_and_stops_nobody() {
     client.query("COMMIT").await;
     assert_eq!(fixture.database.try_freeze(), Ok(Vec::new()));
 }
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the later waiter got the lock first")]
+async fn known_issue_waiter_keeps_its_turn_if_a_freeze_follows_its_grant() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut holder, mut first, mut second] = fixture.connect();
+    let sql = format!("{SELECT_FIRST} FOR UPDATE;; {INCREMENT};; COMMIT");
+    holder.query(LOCK_FIRST).await;
+    let mut requests = Vec::new();
+    for client in [&mut first, &mut second] {
+        client.query("BEGIN").await;
+        let mut request = Box::pin(client.send_sql(&sql));
+        assert_blocked(request.as_mut()).await;
+        requests.push(request);
+    }
+    holder.query("ROLLBACK").await;
+    fixture.database.try_freeze().unwrap();
+    futures::future::join_all(requests).await;
+    hand_off(&fixture, [&mut first, &mut second]);
+    let (_, values) = tokio::join!(second.query(&sql), async {
+        tokio::time::sleep(Duration::from_millis(100)).await;
+        first.query(&sql).await
+    });
+    assert_eq!(values, ["10"], "the later waiter got the lock first");
+}
