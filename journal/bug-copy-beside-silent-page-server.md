@@ -15,7 +15,7 @@ need cluster version 4 and then another restart.
 **Cost.** One listing at each join. After a move of the store, a page server whose old address is unreachable keeps the others out until
 the operator creates the record.
 
-**Limits.** A store counts as the original if page servers have accepted it earlier in this epoch, as before a move, or if it was copied
-before this build first ran on it.
+**Limits.** Until page servers have [registered their location](bug-previous-store-accepted.md), a store counts as the original if it was accepted
+before a move, or copied before this build first ran on it.
 
 **Tests.** The two `copy_beside_a_paused_page_server_` tests in `tests/recovery/store_copies.rs`.

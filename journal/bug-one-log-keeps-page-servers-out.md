@@ -7,7 +7,7 @@
 **Cause.** The check of the store waited for the trims of every awake database.
 
 **Fix.** If other acceptors are up, the check uses such a database's last seal, and only [a copy](bug-copy-beside-silent-page-server.md)
-is refused for the missing trims. With no acceptor up it still waits.
+is refused for the missing trims. With too few acceptors up for any commit, it still waits.
 
 **Cost.** A store is accepted if it was rolled back in place while every page server was stopped, and lacks only that database's uploads.
 Before cluster version 4, so is such a copy. The database then gets the notice of a missing index.

@@ -18,6 +18,10 @@ A missing or outdated index triggers the check too. Without that, page servers u
 were idle since the snapshot upload to it. The first version took a layer for lost when a second process with the same generation had
 deleted it as an orphan, which `two_processes_with_one_generation_lose_nothing` caught.
 
+**Two flaws** were found by an independent tester of this fix (a model). A hung request for the last written database blocked every
+upload, so each search now has a timeout (`hung_reads_of_the_last_uploaded_database_block_no_other_write`). And the verification
+[sampled too few databases](bug-reads-hide-rollback.md).
+
 **Cost.** About five HEAD requests for each upload, and two more round trips to the store in a stop. Two calls a second from each page
 server to the leader. Commits wait for none of them.
 

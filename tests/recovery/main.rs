@@ -24,6 +24,7 @@ mod ledger;
 mod node_identity;
 mod nodes;
 mod operator;
+mod outdated_stores;
 mod rehearsal;
 mod released_stores;
 mod released_upgrade;

@@ -48,6 +48,7 @@ async fn every_role_refuses_a_late_registration_and_outlasts_a_replaced_incarnat
             sql_address: None,
             nonce: 0,
             replaced_incarnation: Revision::ZERO,
+            store_location: None,
             build: tenure_protocol::Build::default(),
         };
         let request = ControllerRequest::Register(registration.clone());

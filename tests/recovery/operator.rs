@@ -65,6 +65,15 @@ pub async fn get_log_status(cluster: &TestCluster, id: &str, database: DatabaseI
     find_log_status(cluster, id, database).await.unwrap()
 }
 
+/// An acceptor trims only what it knows to be committed, so one that lags waits for the next upload.
+pub async fn get_max_trim_lsn(cluster: &TestCluster, database: DatabaseId) -> u64 {
+    let mut max_lsn = 0;
+    for id in cluster.list_node_ids("acceptor") {
+        max_lsn = max_lsn.max(get_log_status(cluster, &id, database).await.trim_lsn.0);
+    }
+    max_lsn
+}
+
 pub async fn find_log_status(
     cluster: &TestCluster,
     id: &str,

@@ -11,10 +11,10 @@ use crate::operator::*;
 use crate::start_cluster;
 use crate::support::{TestCluster, wait_for_value, wait_until};
 
-const REFUSAL: &str = "the object store is an outdated copy";
+pub const REFUSAL: &str = "the object store is an outdated copy";
 
 /// The page servers are paused, since they delete old indexes in the background.
-fn copy_store(cluster: &TestCluster, name: &str) -> PathBuf {
+pub fn copy_store(cluster: &TestCluster, name: &str) -> PathBuf {
     let (ids, path) = (
         cluster.list_node_ids("page-server"),
         cluster.get_data_path().join(name),
@@ -25,7 +25,7 @@ fn copy_store(cluster: &TestCluster, name: &str) -> PathBuf {
     path
 }
 
-async fn create_stopped_ledger(cluster: &TestCluster, name: &str) -> Ledger {
+pub async fn create_stopped_ledger(cluster: &TestCluster, name: &str) -> Ledger {
     let ledger = Ledger::create(cluster, name).await;
     ledger.stop(cluster).await;
     ledger
@@ -90,7 +90,7 @@ async fn volume_snapshot_under_a_running_page_server_is_refused() {
 }
 
 /// In a snapshot of the volume, `owner` keeps its inode and modification time.
-fn link_owner(store_path: &Path, copy_path: &Path) {
+pub fn link_owner(store_path: &Path, copy_path: &Path) {
     fs::remove_file(copy_path.join("owner")).unwrap();
     fs::hard_link(store_path.join("owner"), copy_path.join("owner")).unwrap();
 }
@@ -236,8 +236,7 @@ async fn assert_copy_without_one_trim_is_refused(is_leader_restarted: bool) {
         argv.push("--upload-interval-ms=100".into())
     });
     wait_until("the log is trimmed past the copy", async || {
-        get_log_status(&cluster, "acceptor-1", id).await.trim_lsn.0
-            > snapshot["lsn"].as_u64().unwrap()
+        get_max_trim_lsn(&cluster, id).await > snapshot["lsn"].as_u64().unwrap()
     })
     .await;
     cluster.kill_node("page-server-1").await;
@@ -252,7 +251,7 @@ async fn assert_copy_without_one_trim_is_refused(is_leader_restarted: bool) {
 }
 
 /// Waits until page-server-1, which was down, is up or has a notice with `expected`.
-async fn assert_copy_is_refused(cluster: &TestCluster, expected: &str) {
+pub async fn assert_copy_is_refused(cluster: &TestCluster, expected: &str) {
     let is_refused = wait_for_value("the copy is checked", async || {
         let response = cluster.get("/v1/nodes").await.expect_status(200);
         let node = response["nodes"]

@@ -151,8 +151,7 @@ async fn only_page_server_does_not_join_with_a_copy_that_lacks_one_upload() {
         }
         let id = serde_json::from_value(snapshot["database_id"].clone()).unwrap();
         wait_until("the log is trimmed past the copy", async || {
-            let status = get_log_status(&cluster, "acceptor-1", id).await;
-            status.trim_lsn.0 > snapshot["lsn"].as_u64().unwrap()
+            get_max_trim_lsn(&cluster, id).await > snapshot["lsn"].as_u64().unwrap()
         })
         .await;
         restart_on_store(&cluster, "page-server-1", &copy_path).await;

@@ -25,7 +25,9 @@ impl PageServer {
     pub(crate) async fn maintain_registration(&self) -> Result<Infallible, NodeError> {
         loop {
             let context = self.wait_for_verified_store().await;
-            let incarnation = self.node.register(self.node.create_registration()).await?;
+            let mut registration = self.node.create_registration();
+            registration.store_location = context.storage.compute_location();
+            let incarnation = self.node.register(registration).await?;
             if self.node.get_catalog_id() != Some(context.owner.catalog) {
                 continue;
             }

@@ -106,14 +106,15 @@ impl Verifier {
         }
     }
 
-    async fn check_awake_databases(
+    async fn check_databases(
         &self,
         evidence: &mut StoreEvidence,
+        includes_stopped: bool,
     ) -> Result<(), OwnershipError> {
         let controller = self.controller.clone().with_catalog(self.owner.catalog);
         let mut after = None;
         loop {
-            let request = ControllerRequest::ListReleasedLsns(after);
+            let request = ControllerRequest::ListReleasedLsns((after, includes_stopped));
             let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
             let Some(ControllerResponse::ReleasedLsns(uploads)) = response.ok().transpose()? else {
                 return Err(OwnershipError::Undecided);
@@ -132,30 +133,21 @@ impl Verifier {
         &self,
         evidence: &StoreEvidence,
         silent_peers: &[Peer],
+        status: LocationStatus,
     ) -> Result<(), OwnershipError> {
-        let status = self.storage.read_location_status().await?;
-        let LocationStatus::Unrecorded {
-            record_path,
-            is_copy,
-        } = status
-        else {
-            return Ok(());
-        };
-        if is_copy && let Some(peer) = silent_peers.first() {
-            let silent_node = peer.id.to_string();
-            return Err(OwnershipError::UnconfirmedCopy {
-                silent_node,
-                record_path,
-            });
-        } else if is_copy && let Some(id) = evidence.unreachable_log {
-            let silent_node = format!("a majority of the acceptors of database {id}");
+        let describe_acceptors = |id| format!("a majority of the acceptors of database {id}");
+        let silent_node = (silent_peers.first().map(|peer| peer.id.to_string()))
+            .or(evidence.unreachable_log.map(describe_acceptors));
+        if let Some((silent_node, record_path)) = silent_node.zip(status.confirmation_path) {
             return Err(OwnershipError::UnconfirmedCopy {
                 silent_node,
                 record_path,
             });
         }
         // A full store takes no record, and needs a page server to free its space.
-        if let Err(error) = self.storage.write_location_record(&record_path).await {
+        if !status.is_recorded
+            && let Err(error) = self.storage.write_location_record().await
+        {
             tracing::warn!(%error, "cannot record the object store's location");
         }
         Ok(())
@@ -165,9 +157,16 @@ impl Verifier {
         let status = StoreStatus::Owned(self.owner);
         let (_, mut evidence) = request_acceptance(&self.controller, status).await?;
         check_recent_changes(&self.storage, &evidence).await?;
+        let location = self
+            .storage
+            .read_location_status(&evidence.locations)
+            .await?;
         let version = (self.node.get_secret()).find_cluster_version(self.owner.catalog.cluster_id);
         if !self.is_verified() && version >= ClusterVersion(4) {
-            self.check_awake_databases(&mut evidence).await?;
+            let includes_stopped = location.confirmation_path.is_some()
+                || self.storage.is_rollback_suspected.load(Ordering::SeqCst);
+            self.check_databases(&mut evidence, includes_stopped)
+                .await?;
         }
         self.storage.sync_store().await?;
         let _guard = self.probe_lock.lock().await;
@@ -178,9 +177,15 @@ impl Verifier {
         if let Some(peer) = silent_peers.iter().find(is_up) {
             return Err(OwnershipError::SilentPeer(peer.id.clone()));
         }
-        self.check_location(&evidence, &silent_peers).await?;
+        self.check_location(&evidence, &silent_peers, location)
+            .await?;
         self.storage.check_owner().await?;
         *self.silent_peers.lock() = silent_peers;
+        if !self.storage.has_lost_write() {
+            self.storage
+                .is_rollback_suspected
+                .store(false, Ordering::SeqCst);
+        }
         self.is_verified.store(true, Ordering::SeqCst);
         Ok(())
     }

@@ -209,6 +209,7 @@ fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registrat
         sql_address: None,
         nonce: 0,
         replaced_incarnation: Revision::ZERO,
+        store_location: None,
         build: Build {
             name: "unknown".into(),
             versions: VersionRange::new(version.0, version.0),

@@ -31,6 +31,8 @@ pub struct History {
     pub borrowed_objects: Vec<BorrowedObject>,
     /// The last revision that may have made garbage, until a complete collection has followed it.
     pub changed_at: Option<Revision>,
+    /// The revision of the last seal with new commits.
+    pub advanced_at: Option<Revision>,
     /// The Unix time of the deletion, until its grace period ends.
     pub deleted_at_us: Option<u64>,
 }
@@ -41,6 +43,7 @@ impl History {
             retention_ms,
             borrowed_objects: Vec::new(),
             changed_at: None,
+            advanced_at: None,
             deleted_at_us: None,
         }
     }

@@ -196,6 +196,9 @@ impl Editor<'_> {
         }
         let writer = self.get_assignment_mut()?.writer.clone();
         self.remove_instance(writer, false);
+        if self.version >= ClusterVersion(4) && lsn > self.database.get_last_sealed_lsn() {
+            self.database.history.advanced_at = Some(self.revision);
+        }
         self.database.lifecycle = Lifecycle::Stopped { lsn };
         self.database.history.changed_at = Some(self.revision);
         self.release_storage();

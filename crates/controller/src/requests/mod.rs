@@ -19,7 +19,7 @@ use futures::future::{Either, select, try_join};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
 };
-use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
+use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Peer, Revision};
 
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
@@ -97,7 +97,11 @@ pub async fn answer_request(
 
 async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Decision {
     match request {
-        ControllerRequest::Register(registration) => {
+        ControllerRequest::Register(mut registration) => {
+            // This replica must apply what the others decode.
+            if leader.read_catalog(Catalog::get_version) < ClusterVersion(4) {
+                registration.store_location = None;
+            }
             let node = registration.peer.id.clone();
             let command = Command::Register(registration);
             let effect = leader.commit_command(command).await?;
@@ -124,8 +128,8 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             .await?;
             Ok(response)
         }
-        ControllerRequest::ListReleasedLsns(after) => {
-            object_store::list_released_lsns(leader, after).await
+        ControllerRequest::ListReleasedLsns((after, includes_stopped)) => {
+            object_store::list_released_lsns(leader, after, includes_stopped).await
         }
         // During a restore, this makes a node that the backup lacks register.
         ControllerRequest::CheckIncarnation(check) => {

@@ -49,6 +49,9 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
             page_servers: iter_nodes().map(NodeEntry::get_peer).collect(),
             up_page_servers: up_nodes.map(|node| node.get_id().clone()).collect(),
             unreachable_log: recent_uploads.unreachable_log,
+            locations: iter_nodes()
+                .filter_map(|node| node.registration.store_location)
+                .collect(),
             recent_deletions: list_recent_ids(catalog, |database| {
                 (database.history.deleted_at_us).filter(|_| !database.needs_tombstone())
             }),
@@ -60,13 +63,18 @@ pub(super) async fn check_object_store(leader: &impl Leader, status: &StoreStatu
     })
 }
 
-/// Returns whether only other acceptors than those of the awake `database` are up. While none is, no
-/// database needs a page server, so the check of its store waits.
+/// Returns whether only other acceptors than those of the awake `database` are up. While too few are up
+/// for any commit, no database needs a page server, so the check of its store waits.
 fn is_log_unreachable(catalog: &Catalog, database: &Database) -> bool {
     let nodes = catalog.get_nodes();
     database.get_assignment().is_some()
         && !database.acceptors.iter().any(|id| nodes[id].is_up())
-        && nodes.iter_role(Role::Acceptor).any(NodeEntry::is_up)
+        && nodes
+            .iter_role(Role::Acceptor)
+            .filter(|node| node.is_up())
+            .count()
+            * 2
+            > database.acceptors.len()
 }
 
 /// Returns the databases for which `get_time` returns the greatest values.
@@ -81,12 +89,15 @@ fn list_recent_ids<T: Ord>(
     recent.map(|(_, id)| id).collect()
 }
 
-/// Returns the released LSNs of the databases that were sealed, created and woken last.
+/// Returns the released LSNs of the databases that were written, sealed, created and woken last.
 async fn list_recent_uploads(leader: &impl Leader) -> Decision<ReleasedLsns> {
     let has_sealed_data = |it: &Database| it.get_seal().is_some_and(|seal| seal.lsn > Lsn::ZERO);
     let get_generation = |it: &Database| it.uploader.as_ref().map(|uploader| uploader.generation);
     let ids = leader.read_catalog(|catalog| {
         [
+            list_recent_ids(catalog, |it| {
+                catalog.get_database(it.id)?.history.advanced_at
+            }),
             list_recent_ids(catalog, |it| {
                 has_sealed_data(it).then(|| it.history.changed_at.or(get_generation(it)))
             }),
@@ -111,11 +122,12 @@ async fn list_recent_uploads(leader: &impl Leader) -> Decision<ReleasedLsns> {
 pub(super) async fn list_released_lsns(
     leader: &impl Leader,
     after: Option<DatabaseId>,
+    includes_stopped: bool,
 ) -> Decision {
     let ids = leader.read_catalog(|catalog| {
         let databases = catalog.iter_entries_after(after);
-        let awake = databases.filter(|database| database.get_assignment().is_some());
-        awake
+        databases
+            .filter(|database| includes_stopped || database.get_assignment().is_some())
             .map(|it| it.id)
             .take(RELEASED_LSNS_PER_RESPONSE)
             .collect()

@@ -62,6 +62,7 @@ pub fn build_registration(name: &str, nonce: u64) -> Registration {
         sql_address: None,
         nonce,
         replaced_incarnation: Revision(u64::MAX),
+        store_location: None,
         build: tenure_protocol::Build::default(),
     }
 }

@@ -31,6 +31,7 @@ impl Node {
             failure_domain: self.shared.options.failure_domain.clone(),
             nonce: rand::random(),
             replaced_incarnation: Revision::ZERO,
+            store_location: None,
             build: get_build().clone(),
         }
     }

@@ -5,6 +5,7 @@
 //! time of `owner`, so a copy has only records that do not match it.
 
 use object_store::ObjectStoreExt;
+use tenure_protocol::Epoch;
 
 use super::Storage;
 use crate::StorageError;
@@ -12,36 +13,62 @@ use crate::StorageError;
 const RECORD_PREFIX: &str = "locations";
 
 #[derive(Debug)]
-pub enum LocationStatus {
-    Recorded,
-    Unrecorded {
-        record_path: String,
-        /// Whether another location is recorded for this epoch.
-        is_copy: bool,
-    },
+pub struct LocationStatus {
+    pub is_recorded: bool,
+    /// Set for a copy. It names the record with which an operator confirms it.
+    pub confirmation_path: Option<String>,
 }
 
 impl Storage {
-    pub async fn read_location_status(&self) -> Result<LocationStatus, StorageError> {
-        let object = self.owner.as_ref().ok_or(StorageError::MissingOwner)?;
+    /// Returns the epoch and the checksum of this store's record.
+    pub fn compute_location(&self) -> Option<(Epoch, u32)> {
+        let object = self.owner.as_ref()?;
         let tag = object.metadata.e_tag.as_deref().unwrap_or_default();
         let time = object.metadata.last_modified.timestamp();
         let checksum = crc32fast::hash(format!("{} {tag} {time}", self.location).as_bytes());
-        let epoch_prefix = format!("{}-", object.owner.catalog.epoch);
-        let parse = |name: &str| u32::from_str_radix(name.strip_prefix(&epoch_prefix)?, 16).ok();
-        let checksums = self.list_names(RECORD_PREFIX.into(), parse).await?;
-        Ok(match checksums.contains(&checksum) {
-            true => LocationStatus::Recorded,
-            false => LocationStatus::Unrecorded {
-                record_path: format!("{RECORD_PREFIX}/{epoch_prefix}{checksum:08x}"),
-                is_copy: !checksums.is_empty(),
-            },
+        Some((object.owner.catalog.epoch, checksum))
+    }
+
+    /// `registered_locations` tell the store from the one before a move, which has its record too.
+    pub async fn read_location_status(
+        &self,
+        registered_locations: &[(Epoch, u32)],
+    ) -> Result<LocationStatus, StorageError> {
+        let location @ (epoch, _) = self.compute_location().ok_or(StorageError::MissingOwner)?;
+        let epoch_prefix = format!("{epoch}-");
+        let parse = |name: &str| {
+            Some((
+                epoch,
+                u32::from_str_radix(name.strip_prefix(&epoch_prefix)?, 16).ok()?,
+            ))
+        };
+        let records = self.list_names(RECORD_PREFIX.into(), parse).await?;
+        let has_moved = !registered_locations.contains(&location)
+            && registered_locations.iter().any(|it| it.0 == epoch);
+        let required_record = match has_moved {
+            true => (
+                epoch,
+                crc32fast::hash(format!("{location:?} {registered_locations:?}").as_bytes()),
+            ),
+            false => location,
+        };
+        let is_copy = (has_moved || !records.is_empty())
+            && !records.contains(&required_record)
+            && !registered_locations.contains(&location);
+        Ok(LocationStatus {
+            is_recorded: records.contains(&location),
+            confirmation_path: is_copy.then(|| format_record_path(required_record)),
         })
     }
 
-    pub async fn write_location_record(&self, record_path: &str) -> Result<(), StorageError> {
-        let path = record_path.into();
+    pub async fn write_location_record(&self) -> Result<(), StorageError> {
+        let location = self.compute_location().ok_or(StorageError::MissingOwner)?;
+        let path = format_record_path(location).into();
         self.object_store.put(&path, Default::default()).await?;
         self.sync_name(&path).await
     }
+}
+
+fn format_record_path((epoch, checksum): (Epoch, u32)) -> String {
+    format!("{RECORD_PREFIX}/{epoch}-{checksum:08x}")
 }

@@ -29,7 +29,7 @@ mod writer;
 use std::ops::Range;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use bytes::Bytes;
 use futures::TryStreamExt;
@@ -133,6 +133,8 @@ pub struct Storage {
     upload_window: Arc<UploadWindow>,
     write_health: Arc<WriteHealth>,
     recent_writes: Arc<RecentWrites>,
+    /// Set from a lost write until the next verification, across owners.
+    pub is_rollback_suspected: Arc<AtomicBool>,
     can_use_reserve: bool,
     /// The bytes of blocks that have arrived from the store.
     received_size: Arc<AtomicU64>,
@@ -170,6 +172,7 @@ impl Storage {
             upload_window: Arc::default(),
             write_health: Arc::default(),
             recent_writes: Arc::default(),
+            is_rollback_suspected: Arc::default(),
             can_use_reserve: false,
             received_size: Arc::default(),
         }))

@@ -5,17 +5,21 @@
 //! this storage: the [verifier](crate::verifier) of its successor decides.
 
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::page_server::StoreWrite;
 use tenure_protocol::{DatabaseId, NodeId, Revision};
+use tokio::time::timeout;
 
 use super::{ObjectId, PartId, Storage};
 use crate::StorageError;
 use crate::index::IndexVersion;
+
+const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
+const MAX_SEARCH_REQUEST_COUNT: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct RecentWrites {
@@ -128,6 +132,7 @@ impl Storage {
         for (entry, result) in entries.iter_mut().zip(results) {
             let Some(write) = result else {
                 tracing::error!(write = ?entry.write, "the object store has lost a write");
+                self.is_rollback_suspected.store(true, Ordering::SeqCst);
                 writes.has_lost_write.store(true, Ordering::SeqCst);
                 self.owner_mismatch.notify_one();
                 return Err(StorageError::Replaced);
@@ -148,12 +153,17 @@ impl Storage {
         write: StoreWrite,
         new_writes: &[StoreWrite],
     ) -> Result<Option<StoreWrite>, StorageError> {
-        if let Ok(Some(found)) = self.search_for_write(write, new_writes).await {
+        let search = |duration| timeout(duration, self.search_for_write(write, new_writes));
+        if let Ok(Ok(Some(found))) = search(SEARCH_TIMEOUT).await {
             return Ok(Some(found));
         }
+        let started_at = Instant::now();
         self.check_owner().await?;
-        // An error for one database's objects must not stop the uploads of the others.
-        Ok((self.search_for_write(write, new_writes).await).unwrap_or(Some(write)))
+        match search(SEARCH_TIMEOUT + started_at.elapsed() * MAX_SEARCH_REQUEST_COUNT).await {
+            Ok(Ok(found)) => Ok(found),
+            // An error or a hang for one database's objects must not stop the uploads of the others.
+            _ => Ok(Some(write)),
+        }
     }
 
     async fn search_for_write(

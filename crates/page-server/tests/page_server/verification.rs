@@ -86,3 +86,14 @@ async fn rollback_during_the_write_of_an_index_trims_nothing() {
     assert_eq!(cluster.get_max_trim_lsn(), Lsn::ZERO);
     assert_eq!(cluster.list_objects("7/indexes").await, []);
 }
+
+#[tokio::test]
+async fn hung_reads_of_the_last_uploaded_database_block_no_other_write() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(5));
+    server.flush_database(generation, Lsn(5)).await.unwrap();
+    *server.store.hung_prefix.lock() = Some("7".into());
+    write_tombstone(&server).await.unwrap();
+}

@@ -13,8 +13,8 @@ use super::page_server::{Pins, StoreStatus, StoreWrite};
 use crate::service::define_service;
 use crate::version::{FieldSince, VariantSince};
 use crate::{
-    Build, CatalogId, DatabaseId, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size, Term,
-    TermGrant, WriterId,
+    Build, CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size,
+    Term, TermGrant, WriterId,
 };
 
 define_service! {
@@ -43,6 +43,9 @@ pub struct Registration {
     /// the catalog, so a dead predecessor's late registration cannot replace a live process.
     pub replaced_incarnation: Revision,
     pub build: Build,
+    /// A page server's epoch, and the checksum that tells its object store from a copy.
+    #[serde(with = "FieldSince::<4>")]
+    pub store_location: Option<(Epoch, u32)>,
 }
 
 /// A registered process that gets no probes asks whether it is still its node's current one.
@@ -129,8 +132,9 @@ pub enum ControllerRequest {
     #[serde(with = "VariantSince::<4>")]
     GetLeaderTime(()),
     /// Pages through the awake databases that follow this id, for a check of the object store.
+    /// With `true`, it includes the stopped ones.
     #[serde(with = "VariantSince::<4>")]
-    ListReleasedLsns(Option<DatabaseId>),
+    ListReleasedLsns((Option<DatabaseId>, bool)),
     /// Names the disk of an acceptor's incarnation. If it replaces another disk, the answer is
     /// [`ControllerError::Unavailable`] until the object store has recorded that.
     #[serde(with = "VariantSince::<4>")]
@@ -298,6 +302,9 @@ pub struct StoreEvidence {
     /// The databases whose tombstones were written last.
     #[serde(with = "FieldSince::<4>")]
     pub recent_deletions: Vec<DatabaseId>,
+    /// Each page server's last [`Registration::store_location`].
+    #[serde(with = "FieldSince::<4>")]
+    pub locations: Vec<(Epoch, u32)>,
     /// A database whose last trim may be unknown, because too few of its acceptors have answered.
     #[serde(with = "FieldSince::<4>")]
     pub unreachable_log: Option<DatabaseId>,

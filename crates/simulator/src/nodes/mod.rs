@@ -69,6 +69,7 @@ pub fn build_registration(id: NodeId, role: Role, nonce: u64) -> Registration {
         sql_address: None,
         nonce,
         replaced_incarnation: Revision::ZERO,
+        store_location: None,
         build: tenure_protocol::Build::default(),
     }
 }

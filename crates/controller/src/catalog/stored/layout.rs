@@ -138,7 +138,7 @@ store_structs! {
     }
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,
-        replaced_incarnation, build since 2 = VERSION_1_BUILD,
+        replaced_incarnation, build since 2 = VERSION_1_BUILD, store_location since 4,
     }
     Build { name, versions }
     VersionRange { oldest, newest }
@@ -182,7 +182,7 @@ store_structs! {
     PhaseDurations { prepare, wait, drain, elect, thaw_count, undone_freeze since 2 }
 
     Uploader { node, node_incarnation, generation }
-    History { retention_ms, borrowed_objects, changed_at, deleted_at_us since 2 }
+    History { retention_ms, borrowed_objects, changed_at, deleted_at_us since 2, advanced_at since 4 }
     BorrowedObject { owner, nonce }
     CollectionReport { borrowed_objects, is_complete }
     Creation { database, ancestor }

@@ -329,6 +329,7 @@ fn build_registration(role: Role) -> Registration {
         sql_address: Some("sql:6430".into()),
         nonce: 42,
         replaced_incarnation: Revision(43),
+        store_location: None,
         build: VERSION_1_BUILD,
     }
 }
@@ -429,6 +430,7 @@ fn build_database(id: u64, lifecycle: Lifecycle) -> Database {
             retention_ms: 58,
             borrowed_objects: vec![BORROWED_OBJECT],
             changed_at: Some(Revision(59)),
+            advanced_at: None,
             deleted_at_us: None,
         },
         handoffs: Vec::new(),

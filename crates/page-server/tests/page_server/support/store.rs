@@ -51,6 +51,8 @@ pub struct FaultyStore {
     object_age: Duration,
     /// The next listing omits it.
     pub unlisted_path: Mutex<Option<Path>>,
+    /// The reads under it never return.
+    pub hung_prefix: Mutex<Option<Path>>,
     /// The time that each eighth of a ranged read takes.
     pub chunk_delay: Mutex<Option<Duration>>,
 }
@@ -64,6 +66,7 @@ impl FaultyStore {
             capacity: Mutex::default(),
             object_age,
             unlisted_path: Mutex::default(),
+            hung_prefix: Mutex::default(),
             chunk_delay: Mutex::default(),
         })
     }
@@ -173,6 +176,9 @@ impl ObjectStore for FaultyStore {
     }
 
     async fn get_opts(&self, path: &Path, options: GetOptions) -> Result<GetResult> {
+        if (self.hung_prefix.lock().as_ref()).is_some_and(|prefix| path.prefix_matches(prefix)) {
+            return std::future::pending().await;
+        }
         let chunk_delay = self.chunk_delay.lock().filter(|_| options.range.is_some());
         let mut result = self.inner.get_opts(path, options).await?;
         result.meta.last_modified -= self.object_age;

@@ -1,0 +1,141 @@
+//! Stores that differ from the current one only where a joining page server does not look first.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use serde_json::json;
+
+use crate::disasters::*;
+use crate::ledger::Ledger;
+use crate::operator::*;
+use crate::start_cluster;
+use crate::store_copies::*;
+use crate::support::TestCluster;
+
+/// It exceeds each of the leader's samples.
+const OTHER_DATABASE_COUNT: usize = 17;
+
+async fn create_other_ledgers(cluster: &TestCluster) -> Vec<Ledger> {
+    let mut ledgers = Vec::new();
+    for index in 0..OTHER_DATABASE_COUNT {
+        ledgers.push(Ledger::create(cluster, &format!("other{index}")).await);
+    }
+    ledgers
+}
+
+async fn wake_and_stop_ledgers(cluster: &TestCluster, ledgers: &[Ledger]) {
+    for ledger in ledgers {
+        drop(cluster.connect(&ledger.database).await);
+        ledger.stop(cluster).await;
+    }
+}
+
+/// Rolls the store back to `copy_path` while the only page server is stopped.
+async fn assert_rollback_is_refused(cluster: &TestCluster, copy_path: &Path) {
+    stop_page_server(cluster, "page-server-1").await;
+    let store_path = get_store_path(cluster);
+    link_owner(&store_path, copy_path);
+    fs::remove_dir_all(&store_path).unwrap();
+    fs::rename(copy_path, &store_path).unwrap();
+    cluster.start_node("page-server-1");
+    assert_copy_is_refused(cluster, REFUSAL).await;
+}
+
+async fn stop_page_server(cluster: &TestCluster, id: &str) {
+    cluster.kill_node(id).await;
+    cluster.wait_for_node_state(id, "down").await;
+}
+
+fn start_on_store(cluster: &TestCluster, id: &str, store_path: &Path) {
+    let location = store_path.to_str().unwrap();
+    cluster.start_node_with(id, |argv| set_flag(argv, "--object-store", location));
+}
+
+#[tokio::test]
+async fn rollback_is_refused_although_other_databases_were_read_after_its_missing_commit() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let mut ledger = create_stopped_ledger(&cluster, "ledger").await;
+    let others = create_other_ledgers(&cluster).await;
+    for other in &others {
+        other.stop(&cluster).await;
+    }
+    let copy_path = copy_store(&cluster, "copy");
+    ledger.assert_complete(&cluster).await;
+    ledger.stop(&cluster).await;
+    wake_and_stop_ledgers(&cluster, &others).await;
+    assert_rollback_is_refused(&cluster, &copy_path).await;
+}
+
+/// Returns a copy that lacks one commit, although it has those of the databases that were sealed last.
+async fn create_copy_with_the_last_seals(cluster: &TestCluster) -> PathBuf {
+    let mut ledger = create_stopped_ledger(cluster, "ledger").await;
+    let others = create_other_ledgers(cluster).await;
+    // A branch uploads its ancestor.
+    for name in others.iter().map(|other| &other.database.name) {
+        let request = json!({"name": format!("{name}-branch"), "ancestor": {"name": name}});
+        cluster
+            .post("/v1/databases", request)
+            .await
+            .expect_status(201);
+    }
+    let copy_path = copy_store(cluster, "copy");
+    ledger.assert_complete(cluster).await;
+    for ledger in std::iter::once(&ledger).chain(&others) {
+        ledger.stop(cluster).await;
+    }
+    wake_and_stop_ledgers(cluster, &others).await;
+    copy_path
+}
+
+#[tokio::test]
+async fn every_database_is_checked_after_a_lost_write() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let copy_path = create_copy_with_the_last_seals(&cluster).await;
+    let store_path = get_store_path(&cluster);
+    link_owner(&store_path, &copy_path);
+    let ledger = Ledger::create(&cluster, "later").await;
+    fs::rename(&store_path, cluster.get_data_path().join("original")).unwrap();
+    fs::rename(&copy_path, &store_path).unwrap();
+    tokio::select! {
+        () = ledger.stop(&cluster) => panic!("the log was sealed"),
+        () = wait_for_node_list(&cluster, REFUSAL) => {}
+    }
+}
+
+#[tokio::test]
+async fn every_database_is_checked_in_a_copy() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let copy_path = create_copy_with_the_last_seals(&cluster).await;
+    stop_page_server(&cluster, "page-server-1").await;
+    start_on_store(&cluster, "page-server-1", &copy_path);
+    assert_copy_is_refused(&cluster, REFUSAL).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outdated copy was accepted")]
+async fn known_issue_rollback_under_stopped_page_servers_is_always_refused() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    let copy_path = create_copy_with_the_last_seals(&cluster).await;
+    assert_rollback_is_refused(&cluster, &copy_path).await;
+}
+
+#[tokio::test]
+async fn store_from_before_a_move_counts_as_a_copy() {
+    let cluster = start_cluster(&[]).await;
+    let (ids, moved_path) = (
+        cluster.list_node_ids("page-server"),
+        copy_store(&cluster, "moved"),
+    );
+    for id in &ids {
+        stop_page_server(&cluster, id).await;
+    }
+    for id in &ids {
+        start_on_store(&cluster, id, &moved_path);
+        cluster.wait_for_node_state(id, "up").await;
+    }
+    stop_page_server(&cluster, "page-server-1").await;
+    cluster.pause_node("page-server-2");
+    cluster.wait_for_node_state("page-server-2", "down").await;
+    start_on_store(&cluster, "page-server-1", &get_store_path(&cluster));
+    assert_copy_is_refused(&cluster, "has been copied or moved").await;
+}
