@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
 use crate::store_copies::*;
-use crate::support::TestCluster;
+use crate::support::{TestCluster, wait_until};
 
 /// It exceeds each of the leader's samples.
 const OTHER_DATABASE_COUNT: usize = 17;
@@ -138,4 +138,28 @@ async fn store_from_before_a_move_counts_as_a_copy() {
     cluster.wait_for_node_state("page-server-2", "down").await;
     start_on_store(&cluster, "page-server-1", &get_store_path(&cluster));
     assert_copy_is_refused(&cluster, "has been copied or moved").await;
+}
+
+#[tokio::test]
+async fn empty_acceptor_does_not_confirm_a_copy() {
+    let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
+    Ledger::create(&cluster, "ledger").await;
+    let copy_path = copy_store(&cluster, "copy");
+    kill_all_nodes(&cluster).await;
+    cluster.wipe_node("acceptor-2");
+    for id in ["controller-1", "acceptor-2", "acceptor-3"] {
+        cluster.start_node(id);
+    }
+    cluster.wait_for_node_state("page-server-1", "down").await;
+    wait_until("the empty acceptor has the log", async || {
+        let log = cluster.get("/v1/databases/ledger/log").await.body;
+        let statuses = log["acceptors"].as_array().into_iter().flatten();
+        statuses
+            .filter(|it| it["promised_term"].as_u64() > Some(0))
+            .count()
+            == 2
+    })
+    .await;
+    start_on_store(&cluster, "page-server-1", &copy_path);
+    assert_copy_is_refused(&cluster, "a majority of the acceptors").await;
 }

@@ -223,8 +223,10 @@ impl Handler {
                 ancestor,
                 lsn,
             } => {
-                let borrowed_objects = creation::create_branch(context, database, ancestor, lsn);
-                return borrowed_objects.await.map(PageServerResponse::Branched);
+                let borrowed_objects =
+                    creation::create_branch(context, database, ancestor, lsn).await?;
+                context.write_exchange.report_last_write().await;
+                return Ok(PageServerResponse::Branched(borrowed_objects));
             }
             PageServerRequest::ImportPages {
                 database,
@@ -236,6 +238,7 @@ impl Handler {
                     return Ok(PageServerResponse::InProgress);
                 }
                 storage.check_owner().await?;
+                context.write_exchange.report_last_write().await;
             }
             PageServerRequest::DescribeStore
             | PageServerRequest::TakeOverStore { .. }
@@ -337,6 +340,7 @@ impl Handler {
                     storage.write_access_record(record).await?;
                 }
                 storage.ensure_tombstone(database, &name).await?;
+                context.write_exchange.report_last_write().await;
                 if access_record.is_none() {
                     storage.write_name_record(database, &name).await?;
                 }

@@ -47,6 +47,11 @@ impl WriteExchange {
         }
     }
 
+    /// Reports a write that is acknowledged without a validation. The next exchange repeats a failed report.
+    pub async fn report_last_write(&self) {
+        let _ = tokio::time::timeout(EXCHANGE_INTERVAL, self.exchange_writes()).await;
+    }
+
     pub async fn exchange_writes(&self) -> Result<(), OwnershipError> {
         if self.node.get_secret().find_cluster_version(self.cluster_id) < ClusterVersion(4) {
             return Ok(());

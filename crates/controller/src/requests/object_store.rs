@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use futures::future::{join_all, try_join_all};
-use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
+use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, LogStatus};
 use tenure_protocol::messages::controller::{ControllerResponse, ReleasedLsns, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
 use tenure_protocol::{CatalogId, DatabaseId, Lsn, Role};
@@ -196,19 +196,30 @@ async fn poll_released_lsn(leader: &impl Leader, id: DatabaseId) -> Decision<(Ls
     let Some(acceptors) = acceptors else {
         return Ok((sealed_lsn, true));
     };
-    let trim_lsns = join_all(acceptors.into_iter().map(|peer| async move {
+    let statuses = join_all(acceptors.into_iter().map(|peer| async move {
         let call = leader.call_node(Call::Acceptor(peer, AcceptorRequest::GetLogStatus(id)));
         match run_until(leader.sleep(ACCEPTOR_TIMEOUT), call).await?? {
-            Reply::Acceptor(AcceptorResponse::LogStatus(status)) => {
-                Some(status.map(|status| status.trim_lsn))
-            }
+            Reply::Acceptor(AcceptorResponse::LogStatus(status)) => Some(status),
             _ => None,
         }
     }));
-    let answers = trim_lsns.await;
-    let is_conclusive =
-        !answers.contains(&None) || answers.iter().flatten().flatten().count() * 2 > answers.len();
-    let trim_lsn = answers.into_iter().flatten().max();
-    let trim_lsn = trim_lsn.ok_or(RequestError::Timeout("an acceptor"))?;
-    Ok((sealed_lsn.max(trim_lsn.unwrap_or_default()), is_conclusive))
+    let answers = statuses.await;
+    let trim_lsns = answers
+        .iter()
+        .flatten()
+        .map(|status| status.as_ref().map_or(Lsn::ZERO, |it| it.trim_lsn));
+    let trim_lsn = trim_lsns
+        .max()
+        .ok_or(RequestError::Timeout("an acceptor"))?;
+    Ok((
+        sealed_lsn.max(trim_lsn),
+        are_answers_conclusive(&answers, sealed_lsn),
+    ))
+}
+
+/// The recovery of an empty acceptor creates a log that ends at `sealed_lsn` at most, and knows no trim.
+fn are_answers_conclusive(answers: &[Option<Option<LogStatus>>], sealed_lsn: Lsn) -> bool {
+    let statuses = answers.iter().flatten().flatten();
+    let informed = statuses.filter(|it| !it.is_recovering || it.flush_lsn > sealed_lsn);
+    !answers.contains(&None) || informed.count() * 2 > answers.len()
 }

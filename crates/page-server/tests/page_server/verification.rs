@@ -3,7 +3,7 @@
 use object_store::ObjectStoreExt;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::controller::StoreEvidence;
-use tenure_protocol::messages::page_server::PageServerRequest;
+use tenure_protocol::messages::page_server::{PageServerRequest, StoreWrite};
 
 use crate::support::reference::Reference;
 use crate::support::server::TestServer;
@@ -96,4 +96,16 @@ async fn hung_reads_of_the_last_uploaded_database_block_no_other_write() {
     server.flush_database(generation, Lsn(5)).await.unwrap();
     *server.store.hung_prefix.lock() = Some("7".into());
     write_tombstone(&server).await.unwrap();
+}
+
+/// A test's page server runs no periodic exchange.
+#[tokio::test]
+async fn write_without_a_validation_is_reported_to_the_leader() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    wait_until("the leader has the write", async || {
+        write_tombstone(&server).await.unwrap();
+        cluster.controller.get_last_write() == Some(StoreWrite::Tombstone(DATABASE))
+    })
+    .await;
 }

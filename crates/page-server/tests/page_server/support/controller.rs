@@ -7,7 +7,7 @@ use parking_lot::Mutex;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, ControllerService, StoreEvidence,
 };
-use tenure_protocol::messages::page_server::Pins;
+use tenure_protocol::messages::page_server::{Pins, StoreWrite};
 use tenure_protocol::{DatabaseId, Revision};
 use tenure_rpc::Listener;
 
@@ -21,6 +21,7 @@ struct State {
     generation: Revision,
     pins: BTreeMap<DatabaseId, Pins>,
     is_down: bool,
+    last_write: Option<StoreWrite>,
     evidence: StoreEvidence,
 }
 
@@ -35,8 +36,9 @@ impl ScriptedController {
         tokio::spawn(async move {
             loop {
                 let state = Arc::clone(&task_state);
-                let answer =
-                    move |(_, request)| std::future::ready(answer_request(&state.lock(), request));
+                let answer = move |(_, request)| {
+                    std::future::ready(answer_request(&mut state.lock(), request))
+                };
                 tokio::spawn(
                     listener
                         .accept()
@@ -62,13 +64,17 @@ impl ScriptedController {
         self.state.lock().evidence = evidence;
     }
 
+    pub fn get_last_write(&self) -> Option<StoreWrite> {
+        self.state.lock().last_write
+    }
+
     pub fn set_down(&self, is_down: bool) {
         self.state.lock().is_down = is_down;
     }
 }
 
 fn answer_request(
-    state: &State,
+    state: &mut State,
     request: ControllerRequest,
 ) -> Result<ControllerResponse, ControllerError> {
     match request {
@@ -87,7 +93,8 @@ fn answer_request(
         ControllerRequest::ListReleasedLsns(_) => {
             Ok(ControllerResponse::ReleasedLsns(Default::default()))
         }
-        ControllerRequest::ExchangeStoreWrites(_) => {
+        ControllerRequest::ExchangeStoreWrites(report) => {
+            state.last_write = report.map(|(_, write)| write);
             Ok(ControllerResponse::StoreWrites(Vec::new()))
         }
         request => panic!("a page server sent {request:?}"),
