@@ -4,6 +4,9 @@
 
 **Cause.** If `SET NULL` or `SET DEFAULT` changes a column that another key shares, the first action prevents the second. SQLite starts with the newest key, and PostgreSQL with the oldest.
 
-**Fix.** [The early check](bug-restrict-after-cascade.md) fails with `0A000` if both reach one row, unless they are equal or both databases delete the row first. It still refuses some writes whose order changes nothing. It has that check's limits, and legacy tables keep SQLite's order.
+**Failed attempt.** [The early check](bug-restrict-after-cascade.md) failed with `0A000` if both reached one row. In 6,000 generated writes that ended all 44 silent differences,
+but refused 51 writes on which PostgreSQL and deaca46 agree. Exempting equal actions and nearer cascades did not make it exact, so it was undone.
 
-**Test.** `two_actions_on_a_shared_column_of_one_row_are_refused` in the suite `sql`.
+**Left.** The bug is open. It leaves no orphan.
+
+**Test.** `known_issue_the_older_of_two_actions_on_a_shared_column_runs_first` in the suite `sql`.

@@ -30,8 +30,7 @@ const MAX_EVENT_COUNT: usize = 490;
 /// Bounds the text of all checks, with a copy of a common table for each of its uses. SQLite's own checks cover the rest.
 const MAX_EXPANDED_SIZE: usize = 1 << 20;
 
-/// The index of an event that checks a key, and those of the events whose actions can remove its children. Or that of
-/// a `SET` action, and those of the actions that it prevents if it runs first, through a shared column.
+/// The index of an event that checks a key, and those of the events whose actions can remove its children.
 type Check = (usize, Vec<usize>);
 
 struct CheckBuilder<'a> {
@@ -116,26 +115,6 @@ impl CheckBuilder<'_> {
                 checks.push((index, removals));
             }
         }
-        for (index, event) in self
-            .events
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| it.get_action().starts_with("SET"))
-        {
-            let is_preempted = |other: &KeyEvent<'_>| {
-                let has_column = |name: &String| other.key.columns.iter().any(|it| it.0 == *name);
-                let has_same_effect = other.get_action() == event.get_action()
-                    && other.key.columns.len() == event.key.columns.len()
-                    && event.key.columns.iter().all(|it| has_column(&it.0));
-                !has_same_effect
-                    && other.key.id != event.key.id
-                    && event.removes_reference(other.key)
-                    && !other.list_changes().is_empty()
-            };
-            let others =
-                Vec::from_iter((0..self.events.len()).filter(|it| is_preempted(&self.events[*it])));
-            checks.extend((!others.is_empty()).then_some((index, others)));
-        }
         checks
     }
 
@@ -187,17 +166,12 @@ impl CheckBuilder<'_> {
     }
 
     fn render_checks(&self, checks: &[Check], filter_size: usize) -> Result<Option<String>> {
-        let (mut branches, mut size) = (String::new(), 0);
+        let (mut branches, mut size) = (Vec::new(), 0);
         let (mut guard_events, mut guard_branches) = (BTreeSet::new(), String::new());
-        let mut restrictions = Vec::new();
         let trigger_targets = self.list_trigger_targets()?;
         for check in checks {
             let (event, causes) = (&self.events[check.0], self.list_causes(check));
-            if causes.len() > MAX_EVENT_COUNT
-                // A legacy table's actions keep SQLite's order.
-|| event.get_action() != "RESTRICT" && self.find_table(&event.key.child)?.is_none_or(|it| it.is_legacy)
-                || trigger_targets.contains(&event.key.child)
-            {
+            if causes.len() > MAX_EVENT_COUNT || trigger_targets.contains(&event.key.child) {
                 continue;
             }
             let (events, violations) =
@@ -208,41 +182,31 @@ impl CheckBuilder<'_> {
             if size > MAX_EXPANDED_SIZE + 4 * filter_size {
                 break;
             }
-            let error = match event.list_changes().is_empty() {
-                true => render_error(
-                    SqlState::FOREIGN_KEY_VIOLATION,
-                    "FOREIGN KEY constraint failed",
-                ),
-                false => render_error(
-                    SqlState::FEATURE_NOT_SUPPORTED,
-                    "actions of two foreign keys on one row are not supported if one sets a column of the other; change that row first",
-                ),
-            };
-            let branch = format!(" WHEN EXISTS ({events} {violations}) THEN {error}");
-            if event.get_action() == "RESTRICT" {
-                guard_events.extend(self.list_causes(&(check.0, Vec::new())));
-                let (table, condition) = (
-                    self.render_table(&event.key.child),
-                    self.render_children(check.0)?.1,
-                );
-                guard_branches += &format!(
-                    " WHEN {} THEN EXISTS (SELECT 1 FROM {table} WHERE {condition}{})",
-                    check.0,
-                    self.render_exclusions(&event.key.child)?
-                );
-                restrictions.push(branch);
-            } else {
-                branches += &branch;
-            }
-        }
-        // Mostly no `RESTRICT` key has a child, which one traversal shows for all of them.
-        if restrictions.len() > 1 && guard_events.len() <= MAX_EVENT_COUNT {
-            let events = self.render_events(&guard_events)?;
-            branches += &format!(
-                " WHEN NOT EXISTS ({events} SELECT 1 FROM tenure_events WHERE CASE event{guard_branches} END) THEN NULL"
+            let error = render_error(
+                SqlState::FOREIGN_KEY_VIOLATION,
+                "FOREIGN KEY constraint failed",
+            );
+            branches.push(format!(" WHEN EXISTS ({events} {violations}) THEN {error}"));
+            guard_events.extend(self.list_causes(&(check.0, Vec::new())));
+            let (table, condition) = (
+                self.render_table(&event.key.child),
+                self.render_children(check.0)?.1,
+            );
+            guard_branches += &format!(
+                " WHEN {} THEN EXISTS (SELECT 1 FROM {table} WHERE {condition}{})",
+                check.0,
+                self.render_exclusions(&event.key.child)?
             );
         }
-        branches.extend(restrictions);
+        // Mostly no `RESTRICT` key has a child, which one traversal shows for all of them.
+        if branches.len() > 1 && guard_events.len() <= MAX_EVENT_COUNT {
+            let events = self.render_events(&guard_events)?;
+            let guard = format!(
+                " WHEN NOT EXISTS ({events} SELECT 1 FROM tenure_events WHERE CASE event{guard_branches} END) THEN NULL"
+            );
+            branches.insert(0, guard);
+        }
+        let branches = branches.concat();
         Ok((!branches.is_empty()).then(|| {
             format!("(SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL{branches} END)")
         }))
@@ -327,9 +291,8 @@ impl CheckBuilder<'_> {
         ))
     }
 
-    /// Returns a query for the children whose first event is the check, or that have a `SET` action beside another.
-    /// Only the event at `index` has an odd rank.
-    fn render_violations(&self, pair @ (index, removals): &Check) -> Result<String> {
+    /// Returns a query for the children whose first event is the check. Only that has an odd rank.
+    fn render_violations(&self, (index, removals): &Check) -> Result<String> {
         let check = &self.events[*index];
         let identity = self.list_identity_columns(&check.key.child, "tenure_row")?;
         let outputs = join_items(
@@ -339,10 +302,7 @@ impl CheckBuilder<'_> {
                 .map(|(position, it)| format!("{it} AS id{position}")),
         );
         let (tables, mut condition) = self.render_children(*index)?;
-        let is_action = !check.list_changes().is_empty();
-        if !is_action || self.has_newest_child(pair)? {
-            condition += &self.render_exclusions(&check.key.child)?;
-        }
+        condition += &self.render_exclusions(&check.key.child)?;
         let mut terms = vec![format!(
             "SELECT {outputs}, length(tenure_events.depth) * 4 + 1 AS rank FROM {tables} WHERE {condition}"
         )];
@@ -353,31 +313,9 @@ impl CheckBuilder<'_> {
         }
         let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
         Ok(format!(
-            "SELECT 1 FROM ({}) GROUP BY {names} HAVING {}",
-            terms.join(" UNION ALL "),
-            if is_action {
-                "min(rank % 2) < max(rank % 2)"
-            } else {
-                "min(rank) % 2"
-            }
+            "SELECT 1 FROM ({}) GROUP BY {names} HAVING min(rank) % 2",
+            terms.join(" UNION ALL ")
         ))
-    }
-
-    /// Returns whether SQLite, which starts with the newest table, also reaches the child of `check` directly before any cascade does.
-    fn has_newest_child(&self, check: &Check) -> Result<bool> {
-        let names = BTreeSet::from_iter(
-            self.list_causes(check)
-                .into_iter()
-                .map(|it| &self.events[it].key.child),
-        );
-        let tables = self
-            .schema
-            .list_objects_in(self.table.namespace, "type = 'table'", &[])?;
-        let newest = tables
-            .iter()
-            .map(|it| it.name.to_ascii_lowercase())
-            .rfind(|it| names.contains(it));
-        Ok(newest.as_ref() == Some(&self.events[check.0].key.child))
     }
 
     /// Returns the `FROM` and `WHERE` clauses that pair each occurrence of the event at `index` with its children.
