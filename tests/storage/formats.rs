@@ -63,12 +63,20 @@ async fn fetch_answer(client: &Client, sql: &str) -> Value {
     json!({"sql": sql, "names": names, "rows": rows})
 }
 
+/// 0.1.0 stored 1.23456 in the `numeric(10, 2)` column, which this release rounds.
+const UNROUNDED_INSERT: &str = "INSERT INTO numbers (c_smallint, c_integer, c_float4, c_scaled, c_boolean) \
+    VALUES (80000, 6000000000, 0.123456789, 1.23456, 'yes') RETURNING *";
+
 async fn assert_released_answers(cluster: &TestCluster, release: &str, name: &str) {
     let client = cluster.connect(&read_credentials(cluster, name)).await;
     let mut differences = Vec::new();
     let path = get_fixture_path(release).join("all-types-answers.jsonl");
     for line in fs::read_to_string(path).unwrap().lines() {
-        let expected: Value = serde_json::from_str(line).unwrap();
+        let mut expected: Value = serde_json::from_str(line).unwrap();
+        if expected["sql"] == UNROUNDED_INSERT {
+            assert_eq!(expected["names"][14], "c_scaled");
+            expected["rows"][0][14] = "1.23".into();
+        }
         let sql = expected["sql"].as_str().unwrap();
         let mut actual = fetch_answer(&client, sql).await;
         if actual.get("rows").is_some() {
