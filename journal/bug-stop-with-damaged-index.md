@@ -12,7 +12,7 @@ stays so through a failover. Once the index is put back, the log is uploaded and
 **Rejected.** A seal without the upload could lose commits, since wakes and acceptor changes rely on it. Removing the writer would leave
 restarted acceptors nothing to recover from.
 
-**Cost.** A catalog field, a command and a response in cluster version 4. The stopped writer keeps its node until the repair or the
-deletion, so a drain of that node waits for it.
+**Cost.** A catalog field, a command and a response in cluster version 4. The stopped writer stays on a node until the repair or the
+deletion. A drain moves it by a failover (`crates/controller/tests/planner/deferred_seals.rs`).
 
 **Test.** `a_database_with_a_damaged_index_can_be_stopped` in `tests/storage`, which also checks the rows after the repair.

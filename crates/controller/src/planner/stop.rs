@@ -19,6 +19,7 @@ const WAKE_DURING_FLUSH_DELAY: Duration = Duration::from_millis(200);
 
 impl Pass<'_> {
     pub(super) fn plan_stop(&mut self, assignment: &Assignment, stop: Stop) {
+        self.evacuate_stopped_writer(assignment);
         // A response counts only for the stop and the term under which it was requested.
         let scope = stop.id.max(assignment.grant.issued_at);
         let build_command = |are_gateways_polled| WriterCommand::Stop {
@@ -37,6 +38,18 @@ impl Pass<'_> {
             None => self.renew_for_membership(assignment),
             Some(ComputeResponse::Stopped { final_lsn }) => self.flush_and_seal(stop, final_lsn),
             Some(_) => self.propose_command(DatabaseCommand::AbandonStop { stop: stop.id }),
+        }
+    }
+
+    /// A deferred seal may never follow, and a stopped writer cannot hand off. It has no session to lose.
+    fn evacuate_stopped_writer(&mut self, assignment: &Assignment) {
+        let location = &assignment.writer.location;
+        let mut nodes = self.nodes.iter_role(Role::Compute);
+        if self.database.is_seal_deferred()
+            && self.nodes[&location.node.id].is_draining
+            && nodes.any(|node| node.is_up() && !node.is_draining && node.link_faults.is_empty())
+        {
+            self.propose_command(DatabaseCommand::MarkLost(location.id));
         }
     }
 

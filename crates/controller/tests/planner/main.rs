@@ -4,6 +4,7 @@ mod admission;
 mod autoscaler;
 mod balancer;
 mod clock_steps;
+mod deferred_seals;
 mod deletion;
 mod failure_detector;
 mod handoff;
