@@ -12,3 +12,6 @@ cursor counted as finished.
 skipped, the portal is bound again.
 
 **Tests.** `portal_whose_execution_was_skipped_keeps_its_rows`, and `tests/postgres/cases/session_objects.sql`.
+
+**Open.** A write first opens each unfetched cursor. If that waits for a lock and times out, the cursor counts as failed, as a later tester (a model)
+noticed. The last release loses it too, with `34000`. No fix was attempted (`known_issue_unfetched_cursor_survives_a_write_that_times_out`).

@@ -61,3 +61,17 @@ async fn fetch_from_a_missing_cursor_releases_the_locks_of_its_transaction() {
     .await;
     assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
 }
+
+#[tokio::test]
+#[should_panic(expected = "statement 0: FETCH ALL FROM c")]
+async fn known_issue_unfetched_cursor_survives_a_write_that_times_out() {
+    let (_cluster, client, holder) = declare_on_locked_row("FOR UPDATE").await;
+    let script = [
+        ("SET lock_timeout = 100; SAVEPOINT s", ""),
+        ("UPDATE items SET n = 2 RETURNING n", "55P03"),
+        ("ROLLBACK TO s", ""),
+    ];
+    assert_outcomes(&client, &script).await;
+    assert_outcomes(&holder, &[("ROLLBACK", "")]).await;
+    assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
+}
