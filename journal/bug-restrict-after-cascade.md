@@ -22,9 +22,9 @@ A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
 The depth at which SQLite deletes a row is not that of its shortest path, so a hook cannot replace the query.
 
 **Cost.** One traversal first shows whether any `RESTRICT` key has a child, and each key then needs another. With 39 such keys and no child, deleting a tenant of 8,000 rows
-took 0.7 s in a test build, against 0.03 s without them.
+took 0.7 s in a test build, against 0.03 s without them. With children under many such keys, a tester measured 2.7 to 4.9 s.
 
-**Left.** A write inside a trigger keeps SQLite's order between different parents, and `NO ACTION` waits for the statement's end. For cascades of equal length PostgreSQL's
+**Left.** `UPDATE OR ...`, which may skip a row, and a write inside a trigger keep SQLite's order between different parents, and `NO ACTION` waits for the statement's end. For cascades of equal length PostgreSQL's
 result depends on the age of the keys, which is not stored, so Tenure fails.
 
 **Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL. `restrictions.rs` in the suite `engine` has the exemptions,

@@ -154,7 +154,13 @@ impl Resolver<'_> {
         };
         let (mut from, filter) =
             self.resolve_search(target.source, tables, update.selection.as_ref())?;
-        let assignments = self.resolve_assignments(target.source, &update.assignments)?;
+        let mut assignments = self.resolve_assignments(target.source, &update.assignments)?;
+        // `OR IGNORE` and `OR FAIL` can leave a row unchanged after its new values are computed.
+        if target.conflict_resolution.is_some() {
+            assignments
+                .iter_mut()
+                .for_each(|it| it.restriction_check = None);
+        }
         // A subquery must not see the statement's own changes. With a FROM clause, SQLite computes
         // every new value before it changes the first row.
         if from.is_none()

@@ -98,3 +98,11 @@ fn two_actions_whose_order_changes_nothing_are_allowed() {
         DELETE FROM users WHERE id = 1; DELETE FROM orgs; TABLE tasks";
     check_steps("", &[(sql, "NULL|NULL")]);
 }
+
+#[test]
+fn an_ignored_row_is_not_restricted() {
+    let sql = "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE q (id int PRIMARY KEY REFERENCES p ON UPDATE CASCADE);
+        CREATE TABLE c (id int REFERENCES p ON UPDATE RESTRICT REFERENCES q ON UPDATE CASCADE);
+        INSERT INTO p VALUES (1), (2); INSERT INTO q VALUES (1); INSERT INTO c VALUES (1); UPDATE OR IGNORE p SET id = 2";
+    check_steps("", &[(sql, ""), ("UPDATE OR IGNORE p SET id = 3", "23503")]);
+}

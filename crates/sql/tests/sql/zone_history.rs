@@ -47,3 +47,25 @@ fn a_linked_zone_has_its_own_history() {
         check_steps("", &[(&sql, expected)]);
     }
 }
+
+#[test]
+#[should_panic(expected = "the index misses the row")]
+fn known_issue_an_earlier_releases_index_finds_a_time_in_a_linked_zone() {
+    let database = crate::database::Database::new(
+        "CREATE TABLE t (at timestamptz); INSERT INTO t VALUES ('1962-06-30 22:00Z');
+        CREATE INDEX i ON t ((at AT TIME ZONE 'Europe/Berlin'))",
+    );
+    // The last release computed Berlin's time for Oslo.
+    let sql = "PRAGMA writable_schema = ON; UPDATE sqlite_schema SET sql = replace(sql, 'Berlin', 'Oslo'); PRAGMA writable_schema = RESET";
+    database.connection.execute_batch(sql).unwrap();
+    let query = "SELECT count(*) FROM t WHERE at AT TIME ZONE 'Europe/Oslo' = '1962-07-01'";
+    let rows = database.run_script(query).unwrap().rows;
+    assert_eq!(
+        database
+            .run_script(&format!("REINDEX i; {query}"))
+            .unwrap()
+            .rows,
+        "1"
+    );
+    assert_eq!(rows, "1", "the index misses the row");
+}
