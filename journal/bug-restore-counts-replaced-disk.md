@@ -15,6 +15,9 @@ Each record has its revision in its name, so a late write hides no newer one.
 **Wrong guess.** An unknown disk is not always older: it may have joined a restore on another copy of the store. An existing test
 showed that, and the epoch of the disk's logs tells the two apart.
 
+A tester (a model) showed that a start on empty mount points is recorded too. The error then advised starting those empty disks, which
+would lose commits. The record cannot tell whether a disk went on to acknowledge any, so the error now describes both cases.
+
 **Cost.** While no page server can write to the store, an acceptor on a new disk stays `recovering`. A restart on the same disk
 needs one more call to the leader, and no store. Each new leader writes one object for each acceptor. A current disk that loses its
 `disk.id` while the catalog is lost is refused, and the error has the override.

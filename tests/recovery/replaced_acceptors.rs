@@ -239,3 +239,33 @@ async fn restore_refuses_an_acceptor_that_was_replaced_during_an_earlier_restore
     cluster.start_node("acceptor-1");
     expect_restore_failure(&cluster, REPLACEMENT_ERROR).await;
 }
+
+#[tokio::test]
+async fn original_disks_are_restorable_after_a_start_on_empty_mount_points() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.kill_node("compute-small-1").await;
+    let directory = get_store_path(&cluster).join("acceptors/acceptor-1");
+    for record_count in [1, 2] {
+        wait_until("the disk is recorded", async || {
+            directory.exists() && list_stored_ids(&directory).len() >= record_count
+        })
+        .await;
+        if record_count == 2 {
+            wipe_nodes(&cluster, "controller").await;
+        }
+        swap_disks(&cluster).await;
+    }
+    cluster.start_node("compute-small-1");
+    cluster.wait_for_node_state("compute-small-1", "up").await;
+    for id in ["acceptor-2", "acceptor-3"] {
+        cluster.kill_node(id).await;
+        cluster.wipe_node(id);
+        cluster.start_node(id);
+    }
+    expect_restore_failure(&cluster, "by mistake, keep this one").await;
+    fs::remove_dir_all(directory).unwrap();
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}

@@ -65,9 +65,10 @@ pub(crate) enum InventoryError {
     )]
     DuplicateAcceptor(Peer, SmolStr),
     #[error(
-        "the disk of {id} at {address} may lack commits, since it was replaced by a process at {1}. Stop it, \
-         start the replacement, and repeat the restore. Only if it is the newest disk that is left, remove \
-         `acceptors/{id}/` from the object store instead",
+        "the disk of {id} at {address} was replaced by a process at {1}, and restoring with the wrong one \
+         loses commits. If the replacement took over this disk's data and still exists, start it instead \
+         of this one. If it is lost, or never got that data after an empty start by mistake, keep this one and remove \
+         `acceptors/{id}/` from the object store. Then repeat the restore",
         address = .0.address, id = .0.id
     )]
     ReplacedAcceptor(Peer, SmolStr),

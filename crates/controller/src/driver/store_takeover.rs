@@ -219,8 +219,7 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test]
-    async fn a_store_without_an_owner_is_refused_while_a_former_page_server_listens() {
+    fn bind_page_server_port() -> (TcpSocket, Vec<Peer>, CatalogId) {
         let socket = TcpSocket::new_v4().unwrap();
         socket.bind(([127, 0, 0, 1], 0).into()).unwrap();
         let peers = vec![Peer {
@@ -231,6 +230,21 @@ mod tests {
             cluster_id: 1,
             epoch: Epoch::ZERO,
         };
+        (socket, peers, id)
+    }
+
+    /// The page server listens on another machine, which shares the store's directory with this one.
+    #[tokio::test]
+    #[should_panic(expected = "the shared directory was accepted")]
+    async fn known_issue_shared_directory_of_a_loopback_cluster_is_refused() {
+        let (_socket, peers, id) = bind_page_server_port();
+        let result = check_ports_are_closed(peers, id, false).await;
+        assert!(result.is_err(), "the shared directory was accepted");
+    }
+
+    #[tokio::test]
+    async fn a_store_without_an_owner_is_refused_while_a_former_page_server_listens() {
+        let (socket, peers, id) = bind_page_server_port();
         check_ports_are_closed(peers.clone(), id, false)
             .await
             .unwrap();
