@@ -10,7 +10,7 @@ use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::start_cluster;
 use crate::store_copies::*;
-use crate::support::{TestCluster, wait_until};
+use crate::support::{TestCluster, wait_for_value, wait_until};
 
 /// It exceeds each of the leader's samples.
 const OTHER_DATABASE_COUNT: usize = 17;
@@ -121,6 +121,16 @@ async fn known_issue_rollback_under_stopped_page_servers_is_always_refused() {
 
 #[tokio::test]
 async fn store_from_before_a_move_counts_as_a_copy() {
+    assert_previous_store_is_refused(true).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outdated copy was accepted")]
+async fn known_issue_page_server_that_missed_a_move_refuses_the_previous_store() {
+    assert_previous_store_is_refused(false).await;
+}
+
+async fn assert_previous_store_is_refused(have_both_moved: bool) {
     let cluster = start_cluster(&[]).await;
     let (ids, moved_path) = (
         cluster.list_node_ids("page-server"),
@@ -129,11 +139,13 @@ async fn store_from_before_a_move_counts_as_a_copy() {
     for id in &ids {
         stop_page_server(&cluster, id).await;
     }
-    for id in &ids {
+    for id in &ids[usize::from(!have_both_moved)..] {
         start_on_store(&cluster, id, &moved_path);
         cluster.wait_for_node_state(id, "up").await;
     }
-    stop_page_server(&cluster, "page-server-1").await;
+    if have_both_moved {
+        stop_page_server(&cluster, "page-server-1").await;
+    }
     cluster.pause_node("page-server-2");
     cluster.wait_for_node_state("page-server-2", "down").await;
     start_on_store(&cluster, "page-server-1", &get_store_path(&cluster));
@@ -162,4 +174,27 @@ async fn empty_acceptor_does_not_confirm_a_copy() {
     .await;
     start_on_store(&cluster, "page-server-1", &copy_path);
     assert_copy_is_refused(&cluster, "a majority of the acceptors").await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "one database keeps the page server out")]
+async fn known_issue_moved_store_is_accepted_despite_one_databases_read_errors() {
+    let cluster = start_cluster(&["--page-servers", "1"]).await;
+    // It displaces `ledger` from the leader's samples.
+    create_copy_with_the_last_seals(&cluster).await;
+    let moved_path = copy_store(&cluster, "moved");
+    let directory = get_object_directory(&cluster, "ledger").await;
+    let index_path = moved_path
+        .join(directory.file_name().unwrap())
+        .join("indexes");
+    fs::remove_dir_all(&index_path).unwrap();
+    fs::write(index_path, "").unwrap();
+    stop_page_server(&cluster, "page-server-1").await;
+    start_on_store(&cluster, "page-server-1", &moved_path);
+    let has_joined = wait_for_value("the store is checked", async || {
+        let log = cluster.read_log("page-server-1");
+        let has_joined = log.matches("registered incarnation").count() > 1;
+        (has_joined || log.contains("Not a directory")).then_some(has_joined)
+    });
+    assert!(has_joined.await, "one database keeps the page server out");
 }

@@ -158,6 +158,18 @@ async fn page_server_that_cannot_write_indexes_stops_being_the_uploader() {
     check_uploader_change(|request| request.contains("/indexes/").then_some(FORBIDDEN)).await;
 }
 
+#[tokio::test]
+#[should_panic(expected = "is still the uploader")]
+async fn known_issue_page_server_whose_nonempty_writes_hang_stops_being_the_uploader() {
+    // A stall of the S3 server can also move the uploads.
+    for _ in 0..3 {
+        check_uploader_change(|request| {
+            (!request.contains("content-length: 0\r\n")).then_some(b"")
+        })
+        .await;
+    }
+}
+
 async fn check_uploader_change(refusal: Refusal) {
     let server = start_s3_server().await;
     let (cluster, _, refuses_writes) = start_proxied_cluster(&server, refusal).await;

@@ -74,6 +74,7 @@ impl Storage {
         epoch: Epoch,
         entries: &[BundleEntry],
     ) -> Result<BundleId, StorageError> {
+        self.check_recent_writes().await?;
         let (contents, header_size) = encode_bundle(entries);
         let id = BundleId {
             epoch,

@@ -250,7 +250,7 @@ impl Storage {
         contents: Bytes,
         mode: PutMode,
     ) -> Result<(), StorageError> {
-        // On S3 the check takes a round trip, so only indexes and tombstones wait for it.
+        // On S3 the check takes a round trip, so only indexes, bundles and tombstones wait for it.
         if self.object_directory.is_some() {
             self.check_recent_writes().await?;
         }

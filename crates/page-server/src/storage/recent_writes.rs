@@ -19,7 +19,8 @@ use crate::StorageError;
 use crate::index::IndexVersion;
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
-const MAX_SEARCH_REQUEST_COUNT: u32 = 3;
+const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(10);
+const LATENCY_FACTOR: u32 = 3;
 
 #[derive(Debug, Default)]
 pub(super) struct RecentWrites {
@@ -153,14 +154,14 @@ impl Storage {
         write: StoreWrite,
         new_writes: &[StoreWrite],
     ) -> Result<Option<StoreWrite>, StorageError> {
-        let search = |duration| timeout(duration, self.search_for_write(write, new_writes));
-        if let Ok(Ok(Some(found))) = search(SEARCH_TIMEOUT).await {
+        let search = |duration| self.search_for_write(write, new_writes, duration);
+        if let Ok(Some(found)) = search(SEARCH_TIMEOUT).await {
             return Ok(Some(found));
         }
         let started_at = Instant::now();
         self.check_owner().await?;
-        match search(SEARCH_TIMEOUT + started_at.elapsed() * MAX_SEARCH_REQUEST_COUNT).await {
-            Ok(Ok(found)) => Ok(found),
+        match search(SEARCH_TIMEOUT + started_at.elapsed() * LATENCY_FACTOR).await {
+            Ok(found) => Ok(found),
             // An error or a hang for one database's objects must not stop the uploads of the others.
             _ => Ok(Some(write)),
         }
@@ -170,9 +171,14 @@ impl Storage {
         &self,
         write: StoreWrite,
         new_writes: &[StoreWrite],
+        head_timeout: Duration,
     ) -> Result<Option<StoreWrite>, StorageError> {
         let (database, path, superseded_version) = match write {
-            StoreWrite::Tombstone(database) => return self.find_tombstone(database).await,
+            StoreWrite::Tombstone(database) => {
+                return timeout(head_timeout, self.find_tombstone(database))
+                    .await
+                    .map_err(|_| StorageError::Cancelled)?;
+            }
             StoreWrite::Index { database, version } => {
                 let version = build_version(version);
                 (database, version.get_path(database), version)
@@ -196,9 +202,22 @@ impl Storage {
             }
         };
         self.usage.lock().read_count += 1;
-        if self.has_object(&path).await? {
+        let result = timeout(head_timeout, self.has_object(&path)).await;
+        if result.map_err(|_| StorageError::Cancelled)?? {
             return Ok(Some(write));
         }
+        // The object is missing, so a failure from here on leaves the decision to the verifier.
+        let search = self.find_successor(database, superseded_version, new_writes);
+        let result = timeout(SUCCESSOR_TIMEOUT, search).await;
+        Ok(result.ok().and_then(Result::ok).flatten())
+    }
+
+    async fn find_successor(
+        &self,
+        database: DatabaseId,
+        superseded_version: IndexVersion,
+        new_writes: &[StoreWrite],
+    ) -> Result<Option<StoreWrite>, StorageError> {
         let versions = self.list_indexes(database).await?.into_iter();
         let mut newer_indexes = (versions.filter(|version| *version > superseded_version))
             .map(|version| describe_index_write(database, version));

@@ -1,6 +1,9 @@
 //! A page server writes only to a store that it has verified, and verifies a write that reports a failure.
 
+use std::time::Duration;
+
 use object_store::ObjectStoreExt;
+use tenure_page_server::Config;
 use tenure_protocol::Lsn;
 use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::{PageServerRequest, StoreWrite};
@@ -108,4 +111,45 @@ async fn write_without_a_validation_is_reported_to_the_leader() {
         cluster.controller.get_last_write() == Some(StoreWrite::Tombstone(DATABASE))
     })
     .await;
+}
+
+/// Uploads some records of the returned reference, and then deletes the database's objects.
+async fn upload_and_roll_back(cluster: &Cluster, server: &TestServer) -> Reference {
+    let (generation, mut reference) = (cluster.controller.issue_generation(), Reference::new(1));
+    cluster.commit_records(DATABASE, &reference.generate_records(5));
+    server.flush_database(generation, Lsn(5)).await.unwrap();
+    for path in cluster.list_objects("7").await {
+        cluster.store.delete(&path).await.unwrap();
+    }
+    reference
+}
+
+#[tokio::test]
+async fn slow_listing_hides_no_rollback() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    upload_and_roll_back(&cluster, &server).await;
+    *server.store.list_delay.lock() = Some(Duration::from_secs(3));
+    let error = write_tombstone(&server).await.unwrap_err();
+    assert!(error.contains("replaced by a copy"), "{error}");
+}
+
+#[tokio::test]
+async fn rollback_is_detected_while_only_bundles_are_written() {
+    let cluster = Cluster::start().await;
+    // The next layer is due only after `TEST_TIMEOUT`.
+    let config = Config {
+        upload_interval: Duration::from_secs(2),
+        ..create_config()
+    };
+    let server = cluster.start_server(config).await;
+    let mut reference = upload_and_roll_back(&cluster, &server).await;
+    cluster.commit_records(DATABASE, &reference.generate_records(1));
+    let has_notice = async || {
+        server
+            .list_notices()
+            .concat()
+            .contains("replaced by a copy")
+    };
+    wait_until("the page server reports the rollback", has_notice).await;
 }

@@ -53,6 +53,7 @@ pub struct FaultyStore {
     pub unlisted_path: Mutex<Option<Path>>,
     /// The reads under it never return.
     pub hung_prefix: Mutex<Option<Path>>,
+    pub list_delay: Mutex<Option<Duration>>,
     /// The time that each eighth of a ranged read takes.
     pub chunk_delay: Mutex<Option<Duration>>,
 }
@@ -67,6 +68,7 @@ impl FaultyStore {
             object_age,
             unlisted_path: Mutex::default(),
             hung_prefix: Mutex::default(),
+            list_delay: Mutex::default(),
             chunk_delay: Mutex::default(),
         })
     }
@@ -219,7 +221,15 @@ impl ObjectStore for FaultyStore {
         let unlisted_path = self.unlisted_path.lock().take();
         let is_listed =
             move |it: &ObjectMeta| std::future::ready(Some(&it.location) != unlisted_path.as_ref());
-        self.inner.list(prefix).try_filter(is_listed).boxed()
+        let objects = self.inner.list(prefix).try_filter(is_listed);
+        let delay = *self.list_delay.lock();
+        let wait_for_objects = async move {
+            if let Some(delay) = delay {
+                tokio::time::sleep(delay).await;
+            }
+            objects
+        };
+        futures::stream::once(wait_for_objects).flatten().boxed()
     }
 
     async fn list_with_delimiter(&self, prefix: Option<&Path>) -> Result<ListResult> {
