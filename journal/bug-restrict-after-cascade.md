@@ -16,6 +16,7 @@ A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
 - Following the cascades for every `NO ACTION` key took 5 to 16 s instead of 0.05 s for a tenant with 8,000 rows in 40 tables, as an independent tester (a model) showed. A thread of 200,000 rows failed with `53100`. That was undone,
   since it prevented no orphan. The query also visited a row once for each path, and at every depth if it was on a cycle, and it missed a trigger that removes the child indirectly.
 - Checking `NO ACTION` only for the statement's own rows was cheap. It was undone too, since it failed consistent deletions that deaca46 allows under the default action.
+- Without `unlikely`, the traversal scanned a table for each row after `ANALYZE` had found its key column all NULL.
 - With the check in a trigger's stored text, the trigger failed with `42P01` once the child's table was dropped.
 
 **Rejected.** Comparing all deleted parents and children would fail the common deletion of a tenant whose items restrict its categories, which PostgreSQL allows.
@@ -25,7 +26,8 @@ The depth at which SQLite deletes a row is not that of its shortest path, so a h
 took 0.7 s in a test build, against 0.03 s without them. With children under many such keys, a tester measured 2.7 to 4.9 s.
 
 **Left.** `UPDATE OR ...`, which may skip a row, and a write inside a trigger keep SQLite's order between different parents, and `NO ACTION` waits for the statement's end. For cascades of equal length PostgreSQL's
-result depends on the age of the keys, which is not stored, so Tenure fails.
+result depends on the age of the keys, which is not stored, so Tenure fails. SQLite's check after each row also fails for a child that the statement deletes later.
+In a tester's 10,000 generated writes, 143 failed that PostgreSQL allows. deaca46 allows 10 of their 131 distinct cases.
 
 **Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL. `restrictions.rs` in the suite `engine` has the exemptions,
 and `key_actions.rs` in the suite `sql` the cost.

@@ -322,10 +322,11 @@ impl CheckBuilder<'_> {
     fn render_children(&self, index: usize) -> Result<(String, String)> {
         let key = self.events[index].key;
         let parent = self.find_table(&key.parent)?;
+        // `unlikely` keeps the index in use if `ANALYZE` has found only NULLs in it.
         let mut condition = format!("tenure_events.event = {index}");
         for (position, (name, parent_name)) in key.columns.iter().enumerate() {
             condition += &format!(
-                " AND tenure_row.{} = tenure_events.key{position}",
+                " AND unlikely(tenure_row.{} = tenure_events.key{position}",
                 quote_name(name)
             );
             let column = parent
@@ -337,7 +338,7 @@ impl CheckBuilder<'_> {
                     .as_deref()
                     .or(it.data_type.get_collation().filter(|_| !it.is_legacy))
             });
-            condition += &format!(" COLLATE {}", quote_name(collation.unwrap_or("BINARY")));
+            condition += &format!(" COLLATE {})", quote_name(collation.unwrap_or("BINARY")));
         }
         Ok((
             format!("tenure_events CROSS JOIN {}", self.render_table(&key.child)),

@@ -59,6 +59,14 @@ impl Database {
                 |_| Ok(false),
             )
             .unwrap();
+        connection
+            .create_scalar_function(
+                tenure_sql::COUNT_MATCH_FUNCTION,
+                1,
+                FunctionFlags::SQLITE_UTF8,
+                |context| context.get::<StoredValue>(0),
+            )
+            .unwrap();
         // These replace the engine's registrations, which read the real clock.
         for function in FUNCTIONS.iter() {
             let mut flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;

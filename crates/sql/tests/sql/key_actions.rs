@@ -106,3 +106,30 @@ fn an_ignored_row_is_not_restricted() {
         INSERT INTO p VALUES (1), (2); INSERT INTO q VALUES (1); INSERT INTO c VALUES (1); UPDATE OR IGNORE p SET id = 2";
     check_steps("", &[(sql, ""), ("UPDATE OR IGNORE p SET id = 3", "23503")]);
 }
+
+#[test]
+fn a_check_uses_the_index_of_a_column_that_was_analyzed_as_null() {
+    let database = Database::new("CREATE TABLE t (id int PRIMARY KEY, up int REFERENCES t ON DELETE CASCADE); CREATE INDEX ON t (up);
+        CREATE TABLE c (a int UNIQUE REFERENCES t ON DELETE CASCADE, b int UNIQUE REFERENCES t ON DELETE RESTRICT);
+        INSERT INTO t SELECT n FROM generate_series(1, 2000) n; ANALYZE");
+    let sql = database
+        .translate("DELETE FROM t WHERE id <= 100", &[])
+        .unwrap()
+        .statements
+        .concat();
+    // SQLite's own check of `up` scans the table too, so only the added steps count.
+    let [checked_count, plain_count] = [&*sql, "DELETE FROM t WHERE id <= 200"].map(|sql| {
+        let mut statement = database.connection.prepare(sql).unwrap();
+        assert_eq!(statement.execute([]), Ok(100));
+        statement.get_status(rusqlite::StatementStatus::VmStep)
+    });
+    assert!(checked_count - plain_count < 100 * 2000);
+}
+
+#[test]
+#[should_panic(expected = "actual:   23503")]
+fn known_issue_restrict_allows_a_child_that_the_statement_deletes_too() {
+    let sql = "CREATE TABLE c (id int PRIMARY KEY, root int REFERENCES c ON DELETE RESTRICT, up int REFERENCES c ON DELETE CASCADE);
+        INSERT INTO c VALUES (1, NULL, NULL), (2, 1, 1); DELETE FROM c";
+    check_steps("", &[(sql, "")]);
+}
