@@ -91,6 +91,23 @@ async fn create_copy_with_the_last_seals(cluster: &TestCluster) -> PathBuf {
 async fn every_database_is_checked_after_a_lost_write() {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
     let copy_path = create_copy_with_the_last_seals(&cluster).await;
+    assert_live_rollback_is_refused(cluster, copy_path).await;
+}
+
+#[tokio::test]
+async fn rollback_between_a_restart_of_the_cluster_and_its_first_upload_is_refused() {
+    let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
+    let copy_path = copy_store(&cluster, "copy");
+    create_stopped_ledger(&cluster, "lost").await;
+    cluster.kill_node("page-server-1").await;
+    cluster.restart_node("controller-1").await;
+    cluster.wait_for_node_state("page-server-1", "down").await;
+    cluster.start_node("page-server-1");
+    cluster.wait_for_node_state("page-server-1", "up").await;
+    assert_live_rollback_is_refused(cluster, copy_path).await;
+}
+
+async fn assert_live_rollback_is_refused(cluster: TestCluster, copy_path: PathBuf) {
     let store_path = get_store_path(&cluster);
     link_owner(&store_path, &copy_path);
     let ledger = Ledger::create(&cluster, "later").await;

@@ -9,7 +9,7 @@ use futures::future::{join_all, try_join_all};
 use tenure_node::Node;
 use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::{
-    PageServerRequest, PageServerResponse, PageServerService, StoredDatabase,
+    PageServerRequest, PageServerResponse, PageServerService, StoreWrite, StoredDatabase,
 };
 use tenure_protocol::{DatabaseId, Lsn, Peer, StoreOwner};
 use tenure_rpc::{Client, RpcError};
@@ -38,27 +38,28 @@ enum ProbeResult {
     NoConflict,
 }
 
+/// Returns the indexes that have the recent uploads.
 pub async fn check_recent_changes(
     storage: &Storage,
     evidence: &StoreEvidence,
-) -> Result<(), OwnershipError> {
-    check_uploads(storage, &evidence.recent_uploads).await?;
+) -> Result<Vec<StoreWrite>, OwnershipError> {
+    let indexes = check_uploads(storage, &evidence.recent_uploads).await?;
     for &database in &evidence.recent_deletions {
         if !storage.has_tombstone(database).await? {
             return Err(OwnershipError::MissingTombstone(database));
         }
     }
-    Ok(())
+    Ok(indexes)
 }
 
 /// Fails unless the store has each database of `uploads` through its LSN.
 pub async fn check_uploads(
     storage: &Storage,
     uploads: &[(DatabaseId, Lsn)],
-) -> Result<(), OwnershipError> {
+) -> Result<Vec<StoreWrite>, OwnershipError> {
     let uploads = uploads.iter().filter(|(_, lsn)| *lsn > Lsn::ZERO);
     let checks = Vec::from_iter(uploads.map(|&(id, lsn)| check_upload(storage, id, lsn)));
-    try_join_all(checks).await.map(drop)
+    Ok(try_join_all(checks).await?.into_iter().flatten().collect())
 }
 
 /// A database that the store once had is damaged, which must not keep every page server out.
@@ -66,7 +67,7 @@ async fn check_upload(
     storage: &Storage,
     database: DatabaseId,
     lsn: Lsn,
-) -> Result<(), OwnershipError> {
+) -> Result<Option<StoreWrite>, OwnershipError> {
     match storage.describe_database(database).await? {
         StoredDatabase::Indexed(index) if index.end_lsn < lsn => {
             Err(OwnershipError::OutdatedCopy { database, lsn })
@@ -74,7 +75,11 @@ async fn check_upload(
         StoredDatabase::NoIndex if !storage.has_ever_stored(database).await? => {
             Err(OwnershipError::MissingDatabase(database))
         }
-        _ => Ok(()),
+        StoredDatabase::Indexed(index) => Ok(Some(StoreWrite::Index {
+            database,
+            version: index.version,
+        })),
+        _ => Ok(None),
     }
 }
 

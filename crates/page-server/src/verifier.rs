@@ -156,7 +156,7 @@ impl Verifier {
     async fn run_checks(&self) -> Result<(), OwnershipError> {
         let status = StoreStatus::Owned(self.owner);
         let (_, mut evidence) = request_acceptance(&self.controller, status).await?;
-        check_recent_changes(&self.storage, &evidence).await?;
+        let recent_indexes = check_recent_changes(&self.storage, &evidence).await?;
         let location = self
             .storage
             .read_location_status(&evidence.locations)
@@ -185,6 +185,10 @@ impl Verifier {
             self.storage
                 .is_rollback_suspected
                 .store(false, Ordering::SeqCst);
+        }
+        // After a restart of the cluster, no node remembers another write.
+        for write in recent_indexes.into_iter().filter(|_| !self.is_verified()) {
+            self.storage.record_write(write, None);
         }
         self.is_verified.store(true, Ordering::SeqCst);
         Ok(())

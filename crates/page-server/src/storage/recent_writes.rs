@@ -69,8 +69,8 @@ impl Storage {
         (self.recent_writes.attempted_versions.lock()).insert(database, version);
     }
 
-    /// `write` has completed. `started_at` is `None` if an earlier attempt made it.
-    pub(super) fn record_write(&self, write: StoreWrite, started_at: Option<Instant>) {
+    /// `write` has completed. `started_at` is `None` if an earlier attempt or process made it.
+    pub fn record_write(&self, write: StoreWrite, started_at: Option<Instant>) {
         self.recent_writes.unchecked.lock().push(Entry {
             write,
             origin: Origin::Local { started_at },
