@@ -69,3 +69,20 @@ async fn leader_without_a_majority_does_not_answer_store_usage() {
     let call = cluster.call_controller(indexes[2], Method::GET, "/v1/store-usage", None);
     assert_ne!(call.await.ok().map(|response| response.status), Some(200));
 }
+
+#[tokio::test]
+async fn new_leader_that_has_answered_a_read_takes_a_forwarded_change() {
+    let cluster = start_cluster(&[]).await;
+    let ids = cluster.list_node_ids("controller");
+    let leader_index = list_controllers_by_role(&cluster).await[2];
+    let failpoint = cluster.arm_failpoint("before-leader-term");
+    cluster.kill_node(&ids[leader_index]).await;
+    failpoint.wait_until_reached().await;
+    cluster.get("/v1/databases").await.expect_status(200);
+    let release_leader = async {
+        tokio::time::sleep(std::time::Duration::from_millis(500)).await;
+        drop(failpoint);
+    };
+    tokio::join!(cluster.create_database("ledger", json!({})), release_leader);
+    assert_eq!(cluster.get_database("ledger").await["name"], "ledger");
+}

@@ -106,7 +106,9 @@ async fn serve_nodes(
                                 admin::answer_forwarded_call(api, &method, &path_and_query, body);
                             controller.run_before_deadline(deadline, call).await
                         }
-                        ControllerRequest::GetLeaderTime(()) => controller.answer_time_request(),
+                        ControllerRequest::GetLeaderTime(()) => {
+                            controller.answer_time_request().await
+                        }
                         ControllerRequest::GetCatalogId => {
                             let response = controller.answer_request(caller, request).await?;
                             admin::confirm_gateway_build(&controller, caller_id, caller).await?;

@@ -5,11 +5,14 @@
 //! the Raft term. So the call is either refused, or precedes any that follows its 503.
 
 use std::cell::Cell;
+use std::time::Duration;
 
 use tenure_protocol::messages::controller::{ControllerError, ControllerResponse, LeaderTime};
 
 use super::Controller;
 use crate::requests::RequestError;
+
+const TERM_TIMEOUT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Admission {
@@ -24,7 +27,13 @@ tokio::task_local! {
 }
 
 impl Controller {
-    pub fn answer_time_request(&self) -> Result<ControllerResponse, ControllerError> {
+    pub async fn answer_time_request(&self) -> Result<ControllerResponse, ControllerError> {
+        // A new leader answers reads just before its term is published.
+        if self.get_leader_time().is_none() && self.confirm_leadership().await.is_ok() {
+            let mut leadership = self.replica.watch_leadership();
+            let wait_for_term = leadership.wait_for(|current| current.local_term.is_some());
+            drop(tokio::time::timeout(TERM_TIMEOUT, wait_for_term).await);
+        }
         let time = self.get_leader_time().map(ControllerResponse::LeaderTime);
         time.ok_or(ControllerError::NotLeader {
             leader_address: None,

@@ -235,6 +235,9 @@ async fn publish_leadership<S: StateMachine>(
         let leadership = get_leadership(&metrics.borrow_watched(), &shared.network.members)?;
         if *shared.leadership.borrow() != leadership {
             tracing::info!(?leadership, "controller leadership changed");
+            if leadership.local_term.is_some() {
+                tenure_node::wait_at_failpoint("before-leader-term").await;
+            }
             shared.leadership.send_replace(leadership);
         }
         metrics.changed().await?;
