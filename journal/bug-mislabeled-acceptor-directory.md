@@ -15,7 +15,8 @@ in `moved.ids` before it registers (`unlabeled_directory_survives_two_starts_wit
 and changes its address at once stays without the file.
 
 **Limit.** A directory without `node.id` that starts with both the id and the address of a peer replaces that peer's disk, and gets its id.
-Nothing tells it from the peer's own directory. A later start under another id is refused, and the error names the file to delete.
+Nothing tells it from the peer's own directory. A later start under another id is refused, and the error names the file to delete
+(`known_issue_unlabeled_directory_survives_a_peers_id_and_address`).
 
 **Cost.** Until `cluster upgrade`, an upgraded acceptor starts under any id. It keeps the logs that are not listed for that id.
 

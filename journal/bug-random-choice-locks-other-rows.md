@@ -17,6 +17,6 @@
 - **Regression:** Such a query inside a write with random values draws other values than the listing. It fell back to the key range, or
   to `55P03`. The translator now lets a locked row pass each random term of the `WHERE` that reads no other row, so the values no longer matter,
   also in a validation. With any other random term, such a write selects among its locked rows, and can change fewer than it has locked, as in the
-  last release. The tests are `random_writes_skip_locked_rows_under_a_random_condition` and the one after it.
+  last release. The tests are `random_writes_skip_locked_rows_under_a_random_condition` and the two after it, of which the second is a known issue.
   A tester of that fix (a model) found that a row which another clause or alias had locked passed too. A statement that locks one table twice now
   evaluates every term (`self_join_keeps_the_condition_and_strength_of_each_alias`).

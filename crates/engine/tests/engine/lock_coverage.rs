@@ -668,8 +668,8 @@ async fn random_writes_skip_locked_rows_under_a_random_condition() {
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn random_write_changes_only_locked_rows_if_its_condition_reads_another_table() {
+/// Asserts that the write locks 30 rows and changes no other, and returns how many it changes.
+async fn claim_jobs_by_a_random_term_with_a_subquery() -> usize {
     let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1000)
         .await
         .connect();
@@ -683,6 +683,19 @@ async fn random_write_changes_only_locked_rows_if_its_condition_reads_another_ta
         .await;
     assert_eq!(free_ids.len(), 970);
     assert!(!ids.is_empty() && !ids.iter().any(|id| free_ids.contains(id)));
+    ids.len()
+}
+
+#[tokio::test(start_paused = true)]
+async fn random_write_changes_only_locked_rows_if_its_condition_reads_another_table() {
+    assert!(claim_jobs_by_a_random_term_with_a_subquery().await <= 30);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "the write omits locked rows")]
+async fn known_issue_random_term_with_a_subquery_changes_each_locked_row() {
+    let row_count = claim_jobs_by_a_random_term_with_a_subquery().await;
+    assert_eq!(row_count, 30, "the write omits locked rows");
 }
 
 #[tokio::test(start_paused = true)]
