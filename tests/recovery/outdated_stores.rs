@@ -215,3 +215,32 @@ async fn known_issue_moved_store_is_accepted_despite_one_databases_read_errors()
     });
     assert!(has_joined.await, "one database keeps the page server out");
 }
+
+#[tokio::test]
+async fn restarted_page_server_does_not_take_a_superseded_write_for_lost() {
+    let cluster = start_cluster(&[]).await;
+    let ids = cluster.list_node_ids("page-server");
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    ledger.stop(&cluster).await;
+    // Page servers exchange their last writes twice a second.
+    let wait_for_exchange = || tokio::time::sleep(std::time::Duration::from_secs(2));
+    for id in &ids {
+        expect_success(&cluster, &["node", "drain", id]).await;
+        ledger.insert_rows(&ledger.connect(&cluster).await, 1).await;
+        ledger.stop(&cluster).await;
+        expect_success(&cluster, &["node", "drain", id, "--cancel"]).await;
+    }
+    wait_for_exchange().await;
+    for id in &ids {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+        cluster.start_node(id);
+        cluster.wait_for_node_state(id, "up").await;
+        wait_for_exchange().await;
+    }
+    create_stopped_ledger(&cluster, "other").await;
+    ledger.assert_complete(&cluster).await;
+    for id in &ids {
+        assert!(!cluster.read_log(id).contains("has lost a write"), "{id}");
+    }
+}

@@ -188,7 +188,7 @@ impl Verifier {
         }
         // After a restart of the cluster, no node remembers another write.
         for write in recent_indexes.into_iter().filter(|_| !self.is_verified()) {
-            self.storage.record_write(write, None);
+            self.storage.record_verified_write(write);
         }
         self.is_verified.store(true, Ordering::SeqCst);
         Ok(())

@@ -50,8 +50,12 @@ struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 enum Origin {
-    Local { started_at: Option<Instant> },
+    Local {
+        started_at: Option<Instant>,
+    },
     Peer(NodeId),
+    /// The store had it when it was verified, so it can supersede a peer's write.
+    Verified,
 }
 
 impl Entry {
@@ -60,6 +64,7 @@ impl Entry {
         match self.origin {
             Origin::Local { started_at } => started_at > Some(other.recorded_at),
             Origin::Peer(_) => self.origin == other.origin && self.recorded_at > other.recorded_at,
+            Origin::Verified => false,
         }
     }
 }
@@ -69,11 +74,19 @@ impl Storage {
         (self.recent_writes.attempted_versions.lock()).insert(database, version);
     }
 
-    /// `write` has completed. `started_at` is `None` if an earlier attempt or process made it.
-    pub fn record_write(&self, write: StoreWrite, started_at: Option<Instant>) {
+    /// `write` has completed. `started_at` is `None` if an earlier attempt made it.
+    pub(super) fn record_write(&self, write: StoreWrite, started_at: Option<Instant>) {
         self.recent_writes.unchecked.lock().push(Entry {
             write,
             origin: Origin::Local { started_at },
+            recorded_at: Instant::now(),
+        });
+    }
+
+    pub fn record_verified_write(&self, write: StoreWrite) {
+        self.recent_writes.unchecked.lock().push(Entry {
+            write,
+            origin: Origin::Verified,
             recorded_at: Instant::now(),
         });
     }
