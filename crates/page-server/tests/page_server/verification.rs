@@ -153,3 +153,31 @@ async fn rollback_is_detected_while_only_bundles_are_written() {
     };
     wait_until("the page server reports the rollback", has_notice).await;
 }
+
+/// Replaces the server's last index with one of a later generation, as another uploader would.
+async fn write_after_a_superseded_index(list_delay: Option<Duration>) -> Result<(), String> {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(5));
+    server.flush_database(generation, Lsn(5)).await.unwrap();
+    *server.store.list_delay.lock() = list_delay;
+    for path in cluster.list_objects("7/indexes").await {
+        let new_path = path.as_ref().replace("indexes/1-", "indexes/2-").into();
+        assert_ne!(path, new_path);
+        cluster.store.rename(&path, &new_path).await.unwrap();
+    }
+    write_tombstone(&server).await
+}
+
+#[tokio::test]
+async fn superseded_index_is_no_lost_write() {
+    assert_eq!(write_after_a_superseded_index(None).await, Ok(()));
+}
+
+#[tokio::test]
+#[should_panic(expected = "replaced by a copy")]
+async fn known_issue_superseded_index_is_no_lost_write_while_listings_hang() {
+    let list_delay = Some(Duration::from_secs(600));
+    assert_eq!(write_after_a_superseded_index(list_delay).await, Ok(()));
+}
