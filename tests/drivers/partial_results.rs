@@ -68,6 +68,15 @@ async fn pragmas_that_a_partial_result_confirmed_are_restored() {
 }
 
 #[tokio::test]
+async fn foreign_keys_pragma_that_a_partial_result_confirmed_is_restored() {
+    let (_cluster, client) = kill_writer_after("PRAGMA foreign_keys==0").await;
+    assert_eq!(
+        query_integer(&client, "PRAGMA foreign_keys").await.unwrap(),
+        0
+    );
+}
+
+#[tokio::test]
 async fn lost_transaction_stays_failed_beside_a_restored_pragma() {
     let script = "BEGIN; CREATE TABLE lost (n int); SAVEPOINT s; PRAGMA recursive_triggers = ON";
     let (_cluster, client) = kill_writer_after(script).await;

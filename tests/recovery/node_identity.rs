@@ -438,6 +438,10 @@ async fn unlabeled_directory_survives_two_starts_with_a_peers_id() {
         wait_until("it has recovered", async || is_ready(&cluster, id).await).await;
         ledger.assert_complete(&cluster).await;
         ledger.stop(&cluster).await;
+        if start_count == 2 {
+            let wait_for_label = wait_until("node.id exists", async || path.exists());
+            let _ = tokio::time::timeout(TIMEOUT / 2, wait_for_label).await;
+        }
         assert!(
             !path.exists(),
             "node.id names acceptor-2 after start {start_count}"
