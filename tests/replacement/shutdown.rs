@@ -96,6 +96,44 @@ async fn drain_finishes_under_a_pool_and_lets_a_transaction_commit() {
     );
 }
 
+/// asyncpg's pool reports an error of its reset as the outcome of the commit before it.
+#[tokio::test]
+async fn stopping_gateway_serves_only_a_pools_reset_after_a_commit() {
+    let reset = "SELECT pg_advisory_unlock_all();\nCLOSE ALL;\nUNLISTEN *;\nRESET ALL;";
+    let (cluster, database) = start_shop_with(&[("TENURE_SHUTDOWN_TIMEOUT_SECONDS", "3600")]).await;
+    let (_idle_client, idle_connection) = open_session(&cluster, &database).await;
+    let mut sessions = Vec::new();
+    for (id, is_reused, next_query) in [
+        (4, false, Some(reset)),
+        (5, true, Some(reset)),
+        (6, true, Some("DELETE FROM items")),
+        (7, true, None),
+    ] {
+        let (client, connection) = open_session(&cluster, &database).await;
+        if is_reused {
+            let sql = format!("INSERT INTO items (id) VALUES (-{id})");
+            client.batch_execute(&sql).await.unwrap();
+            client.batch_execute(reset).await.unwrap();
+        }
+        let sql = format!("BEGIN; INSERT INTO items (id) VALUES ({id})");
+        client.batch_execute(&sql).await.unwrap();
+        sessions.push((client, connection, next_query));
+    }
+    send_signal(cluster.get_node(GATEWAY).pid, Signal::TERM);
+    assert_eq!(get_sqlstate(&idle_connection.await.unwrap()), Some("57P01"));
+    for (client, connection, next_query) in sessions {
+        let commit = client.batch_execute("COMMIT");
+        if let Some(sql) = next_query {
+            let (commit_result, result) = tokio::join!(biased; commit, client.batch_execute(sql));
+            commit_result.unwrap();
+            assert_eq!(result.is_ok(), sql == reset, "{sql}: {result:?}");
+        } else {
+            commit.await.unwrap();
+        }
+        connection.await.unwrap().unwrap_err();
+    }
+}
+
 #[tokio::test]
 async fn sigterm_to_the_main_process_closes_the_sessions_of_every_process() {
     let (cluster, database) = start_shop_with(&[("TENURE_SHUTDOWN_TIMEOUT_SECONDS", "1")]).await;

@@ -14,7 +14,7 @@ use super::statements::ResultOptions;
 use super::transaction::Transaction;
 use crate::wire::{Interrupt, Outcome, backend};
 
-const UNLOCK_ALL_QUERY: &str = "SELECT pg_advisory_unlock_all()";
+pub(super) const UNLOCK_ALL_QUERY: &str = "SELECT pg_advisory_unlock_all()";
 
 impl Session {
     /// Describes a statement that the session runs itself.

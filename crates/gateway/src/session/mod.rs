@@ -16,6 +16,7 @@ mod held_cursors;
 mod image;
 mod local;
 mod parameters;
+mod pool_reset;
 mod portals;
 mod prepared;
 mod savepoints;
@@ -24,7 +25,7 @@ mod transaction;
 mod transfer;
 mod turns;
 
-use std::task::{Context, Poll};
+use std::task::{Context, Poll, ready};
 
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
@@ -33,6 +34,7 @@ use tenure_protocol::{SqlError, SqlState};
 
 use self::batch::{Batch, StepOutput};
 pub(crate) use self::parameters::Parameters;
+use self::pool_reset::PoolReset;
 use self::portals::Portal;
 use self::prepared::PreparedStatements;
 use self::savepoints::Savepoints;
@@ -61,6 +63,7 @@ pub(crate) struct Session {
     transaction_loss: Option<SqlError>,
     /// Whether a write may have committed since the last `ReadyForQuery` or `08007`.
     has_unreported_commit: bool,
+    pool_reset: PoolReset,
     statements: PreparedStatements,
     /// Whether the router counts the session as having a named statement.
     is_prepared_pin_reported: bool,
@@ -108,6 +111,7 @@ impl Session {
             open_cursors: Vec::new(),
             cursor_count: 0,
             parsed_size: 0,
+            pool_reset: PoolReset::default(),
             is_running_script: false,
             is_skipping_to_sync: false,
             is_awaiting_sync: false,
@@ -148,15 +152,23 @@ impl Session {
     /// Returns the next message, or `None` if the session should first move to another process.
     async fn wait_for_message(&mut self) -> Outcome<Option<Message>> {
         let poll_message = |context: &mut Context<'_>| {
+            let mut closing_outcome = Ok(());
             if self.batch.responses.is_empty() {
                 if self.handle.take_export_request() {
                     return Poll::Ready(Ok(None));
                 }
                 if self.transaction == Transaction::Idle && !self.is_awaiting_sync {
-                    self.handle.check_not_closing()?;
+                    closing_outcome = self.handle.check_not_closing();
                 }
             }
-            self.client.poll_message(context).map_ok(Some)
+            if closing_outcome.is_err() && !self.pool_reset.poll_is_expected(context) {
+                return Poll::Ready(closing_outcome.map(|()| None));
+            }
+            let message = ready!(self.client.poll_message(context))?;
+            if !self.pool_reset.record_message(&message) {
+                closing_outcome?;
+            }
+            Poll::Ready(Ok(Some(message)))
         };
         self.handle.guard_io(poll_message).await
     }
@@ -295,7 +307,9 @@ impl Session {
         self.client.is_copying_in = false;
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
         self.client.charge_output()?;
-        self.has_unreported_commit = false;
+        if std::mem::take(&mut self.has_unreported_commit) {
+            self.pool_reset.record_commit();
+        }
         self.flush_output().await
     }
 
