@@ -13,5 +13,8 @@ skipped, the portal is bound again.
 
 **Tests.** `portal_whose_execution_was_skipped_keeps_its_rows`, and `tests/postgres/cases/session_objects.sql`.
 
-**Open.** A write first opens each unfetched cursor. If that waits for a lock and times out, the cursor counts as failed, as a later tester (a model)
-noticed. The last release loses it too, with `34000`. No fix was attempted (`known_issue_unfetched_cursor_survives_a_write_that_times_out`).
+**A write's timeout failed a cursor,** as a later tester (a model) noticed. A write first opens each unfetched cursor. If that waited for a lock
+and timed out, the cursor gave `55000` after `ROLLBACK TO`, although its client had never fetched. Such a step returns no row and the write is
+skipped, so after `55P03`, `57014` or `40P01` the portal is now bound again. Any other error still fails it, or it would fail every later write too.
+The cost is that the next write waits for the cursor's rows again. The test is `unfetched_cursor_survives_a_write_that_times_out` in
+`tests/drivers/locking_cursors.rs`.

@@ -63,15 +63,44 @@ async fn fetch_from_a_missing_cursor_releases_the_locks_of_its_transaction() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "statement 0: FETCH ALL FROM c")]
-async fn known_issue_unfetched_cursor_survives_a_write_that_times_out() {
-    let (_cluster, client, holder) = declare_on_locked_row("FOR UPDATE").await;
+async fn unfetched_cursor_survives_a_write_that_times_out() {
+    for (clause, setting, state) in [
+        ("FOR UPDATE", "lock_timeout = 100", "55P03"),
+        ("FOR UPDATE", "statement_timeout = 500", "57014"),
+        ("FOR UPDATE NOWAIT", "lock_timeout = 0", "55P03"),
+    ] {
+        let (_cluster, client, holder) = declare_on_locked_row(clause).await;
+        let script = [
+            (&*format!("SAVEPOINT s; SET LOCAL {setting}"), ""),
+            ("UPDATE items SET n = 2 RETURNING n", state),
+            ("ROLLBACK TO s", ""),
+        ];
+        assert_outcomes(&client, &script).await;
+        assert_outcomes(&client, &script).await;
+        assert_outcomes(&holder, &[("ROLLBACK", "")]).await;
+        let script = [
+            ("UPDATE items SET n = 3 RETURNING n", "3"),
+            ("FETCH ALL FROM c", "1"),
+            ("COMMIT; SELECT n FROM items", "3"),
+        ];
+        assert_outcomes(&client, &script).await;
+    }
+}
+
+/// PostgreSQL does the same behind `LOCK TABLE ... IN EXCLUSIVE MODE`.
+#[tokio::test]
+async fn declaration_waits_for_an_exclusive_transaction() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let holder = cluster.connect(&database).await;
+    assert_outcomes(&holder, &[("BEGIN IMMEDIATE", "")]).await;
     let script = [
-        ("SET lock_timeout = 100; SAVEPOINT s", ""),
-        ("UPDATE items SET n = 2 RETURNING n", "55P03"),
-        ("ROLLBACK TO s", ""),
+        ("SET lock_timeout = 100", ""),
+        ("BEGIN; DECLARE plain CURSOR FOR SELECT n FROM items", ""),
+        (
+            "DECLARE c CURSOR FOR SELECT n FROM items FOR UPDATE",
+            "55P03",
+        ),
     ];
     assert_outcomes(&client, &script).await;
-    assert_outcomes(&holder, &[("ROLLBACK", "")]).await;
-    assert_outcomes(&client, &[("FETCH ALL FROM c", "1")]).await;
 }

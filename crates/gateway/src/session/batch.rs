@@ -51,6 +51,8 @@ pub(super) enum Response {
     /// Sends nothing, and follows the step that runs this portal. The portal has failed if that step has.
     /// If the step was skipped and was its first, the portal gets these arguments back.
     PortalAdvanced(SmolStr, Option<Box<Arguments>>),
+    /// The same for the step that opens this portal before a write. A failed wait in it counts as a skip.
+    PortalOpened(SmolStr, Box<Arguments>),
     /// Describes a statement's parameters and columns. An earlier step obtains the description.
     StatementDescription(Rc<Prepared>),
     PortalDescription(Rc<Prepared>, Vec<Format>),

@@ -264,7 +264,9 @@ impl Session {
                 Response::Warning(warning) => {
                     backend::write_error(buffer, Severity::Warning, &warning);
                 }
-                Response::Step { .. } | Response::PortalAdvanced(..) => {}
+                Response::Step { .. }
+                | Response::PortalAdvanced(..)
+                | Response::PortalOpened(..) => {}
             }
         }
     }

@@ -89,12 +89,17 @@ impl Session {
         // Whichever transaction is left may have written before this batch ended it.
         self.has_write = is_in_block;
         while let Some(response) = self.batch.responses.pop_back() {
+            let was_skipped = self.batch.responses.len() > 1;
             match response {
                 Response::StatementChanged { name, previous, .. } => {
                     self.statements.replace(name, previous);
                 }
                 Response::PortalAdvanced(name, arguments) => {
-                    self.undo_portal_advance(&name, arguments)
+                    self.undo_portal_advance(&name, arguments, was_skipped)
+                }
+                Response::PortalOpened(name, arguments) => {
+                    let is_unused = was_skipped || is_failed_wait(&error);
+                    self.undo_portal_advance(&name, Some(arguments), is_unused)
                 }
                 _ => {}
             }
@@ -132,6 +137,13 @@ impl Session {
             backend::write_ready_for_query(output, TransactionStatus::Idle);
         }
     }
+}
+
+fn is_failed_wait(error: &SqlError) -> bool {
+    matches!(
+        error.state,
+        SqlState::LOCK_NOT_AVAILABLE | SqlState::QUERY_CANCELED | SqlState::DEADLOCK_DETECTED
+    )
 }
 
 fn create_loss_error(cause: &SqlError) -> SqlError {

@@ -142,16 +142,23 @@ impl Session {
         }
         for (name, arguments, execution) in executions {
             self.push_transactional_step(Step::Execute(execution), StepOutput::Discard, false);
-            (self.batch).push_response(Response::PortalAdvanced(name, Some(arguments.into())));
+            (self.batch).push_response(Response::PortalOpened(name, arguments.into()));
         }
     }
 
     /// Takes back a [`Response::PortalAdvanced`], which has just been removed from the end of a failed batch.
-    pub(super) fn undo_portal_advance(&mut self, name: &str, arguments: Option<Box<Arguments>>) {
-        let was_skipped = self.batch.responses.len() > 1;
+    /// The portal has failed unless `is_unused`.
+    pub(super) fn undo_portal_advance(
+        &mut self,
+        name: &str,
+        arguments: Option<Box<Arguments>>,
+        is_unused: bool,
+    ) {
         match (self.portals.get_mut(name), arguments) {
-            (Some(portal), _) if !was_skipped => portal.mark_failed(name),
+            (Some(portal), _) if !is_unused => portal.mark_failed(name),
             (Some(portal), Some(arguments)) => {
+                (self.open_cursors)
+                    .retain(|open| portal.progress != Progress::Started(Some(*open)));
                 (portal.progress, portal.arguments) = (Progress::Bound, *arguments);
             }
             _ => {}
