@@ -341,6 +341,7 @@ impl Task {
 
     /// Returns false if `SKIP LOCKED` skips `row`.
     pub fn can_lock_row(&self, row: RowKey) -> bool {
+        self.trace.record_examined_row(row);
         let apply_filter = |filter: &SkipFilter| {
             Some(
                 filter.inserted_rows.contains(&row)

@@ -5,10 +5,12 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
+use std::hash::BuildHasher;
 use std::rc::Rc;
 
 use chacha20::ChaCha12Rng;
 use rand::{Rng, SeedableRng};
+use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::statement::{IntervalStyle, TimeZoneId};
 use tenure_protocol::version::FieldSince;
@@ -93,6 +95,10 @@ pub struct TraceOptions {
     pub is_replay: bool,
 }
 
+/// For each table, a digest of the rows that `SKIP LOCKED` examined, and of the number of random bytes that
+/// were drawn before each. Executions with the same seed and digest gave each row the same values.
+pub type SkipDigests = BTreeMap<TableKey, u64>;
+
 #[derive(Default)]
 pub struct Footprint {
     pub inputs: Inputs,
@@ -105,6 +111,7 @@ pub struct Footprint {
     pub has_large_result: bool,
     /// How many random bytes the step drew.
     pub random_size: usize,
+    pub skip_digests: SkipDigests,
     options: TraceOptions,
     /// A named algorithm, which gives the same values in every build.
     generator: Option<Box<ChaCha12Rng>>,
@@ -258,6 +265,14 @@ impl Trace {
     pub fn exchange_interval_style(&self, session_style: IntervalStyle) -> IntervalStyle {
         self.update(|footprint| *footprint.inputs.interval_style.get_or_insert(session_style))
             .unwrap_or(session_style)
+    }
+
+    /// Adds `row` to [`Footprint::skip_digests`].
+    pub fn record_examined_row(&self, row: RowKey) {
+        self.update(|footprint| {
+            let digest = footprint.skip_digests.entry(row.table).or_default();
+            *digest = FxBuildHasher.hash_one((*digest, row.rowid, footprint.random_size));
+        });
     }
 
     /// Fills `target` from the step's generator, which `fill_fresh` seeds unless a seed is recorded.

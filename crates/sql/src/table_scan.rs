@@ -64,6 +64,10 @@ pub struct LockingClause {
     /// The stored names of the locked tables, other than those of views.
     pub tables: Vec<String>,
     pub has_view: bool,
+    /// Under `SKIP LOCKED`, a random value can exclude a row that the clause has locked.
+    pub has_random_condition: bool,
+    /// The same, but only if [`IS_ROW_CHOSEN_FUNCTION`] is false for that row.
+    pub has_exempt_condition: bool,
     /// The clause's query with the statement's parameters, whose last columns are the rowids of
     /// `tables`. It also returns the rows that `OFFSET` skips. `None` if it cannot run by itself.
     pub rowid_query: Option<String>,

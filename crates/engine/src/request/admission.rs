@@ -17,7 +17,7 @@ use super::replay::is_transient;
 use crate::connection::Plan;
 use crate::locks::{LockMode, LockPurpose, LockRequest, LockTarget, RowKey, TableKey};
 use crate::pages::Version;
-use crate::trace::Inputs;
+use crate::trace::{Inputs, SkipDigests};
 use crate::transaction::{Phase, Residence};
 
 /// A step that keeps finding more to lock becomes exclusive, which guarantees its progress.
@@ -54,6 +54,8 @@ pub(super) struct Admission {
     pub clause_inputs: Inputs,
     /// For each locking clause, how many random bytes its query drew. `None` if its rows are unlisted.
     pub clause_random_sizes: Vec<Option<usize>>,
+    /// For each `SKIP LOCKED` clause with a random condition, those with which it selects its locked rows.
+    pub required_digests: Vec<SkipDigests>,
     /// The rows of the clauses that have too many for a lock on each, by the clause's index.
     pub large_clause_rows: FxHashMap<usize, Vec<RowKey>>,
     /// It selects the rows of those queries only if it draws the same random values.

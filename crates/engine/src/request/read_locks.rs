@@ -16,7 +16,7 @@ use crate::locks::{
     TableKey,
 };
 use crate::task::SkipFilter;
-use crate::trace::TraceOptions;
+use crate::trace::{SkipDigests, TraceOptions};
 
 /// A locking clause or a write with more rows locks their key range instead.
 const MAX_LOCKED_ROW_COUNT: usize = 10_000;
@@ -38,6 +38,8 @@ struct ClauseRows {
     random_size: usize,
     /// Present if `SKIP LOCKED` selects `rows` again only from among all of these.
     available_rows: Option<Vec<RowKey>>,
+    /// The statement selects `rows` if it has the same.
+    skip_digests: SkipDigests,
 }
 
 impl RunningRequest<'_> {
@@ -247,10 +249,10 @@ impl RunningRequest<'_> {
             admission.clause_inputs.random_seed = footprint.inputs.random_seed;
             task.skipping_locker.set(None);
             task.skip_filter.take();
-            result.map(|rows| (rows, footprint.random_size))
+            result.map(|rows| (rows, footprint.random_size, footprint.skip_digests))
         };
         let filter = create_filter(None);
-        let (Some(rows), random_size) = run_query(filter.clone()).await? else {
+        let (Some(rows), random_size, mut skip_digests) = run_query(filter.clone()).await? else {
             return Ok(None);
         };
         let mut available_rows = None;
@@ -264,12 +266,11 @@ impl RunningRequest<'_> {
                 rows
             };
             let expected = Some(sort_rows(rows.clone()));
-            if run_query(create_filter(expected.clone()))
-                .await?
-                .0
-                .map(sort_rows)
-                != expected
-            {
+            let (repeated_rows, _, repeated_digests) =
+                run_query(create_filter(expected.clone())).await?;
+            if repeated_rows.map(sort_rows) == expected {
+                skip_digests = repeated_digests;
+            } else {
                 available_rows = filter.and_then(|filter| filter.available_rows.take());
             }
         }
@@ -277,6 +278,7 @@ impl RunningRequest<'_> {
             rows,
             random_size,
             available_rows,
+            skip_digests,
         }))
     }
 
@@ -342,6 +344,7 @@ impl RunningRequest<'_> {
         let is_inserted = |row: &RowKey| inserted_rows.as_ref().is_some_and(|it| it.contains(row));
         admission.clause_random_sizes = vec![None; clauses.len()];
         admission.large_clause_rows.clear();
+        admission.required_digests.clear();
         admission.needs_same_random_values = false;
         self.task.replace_step_time_us(None);
         for (index, clause) in clauses.iter().enumerate() {
@@ -356,6 +359,7 @@ impl RunningRequest<'_> {
                 mut rows,
                 random_size,
                 available_rows,
+                skip_digests,
             } = match selection.await {
                 Ok(Some(selected)) if selected.rows.len() > MAX_LOCKED_ROW_COUNT => {
                     if selected.random_size == 0 {
@@ -409,6 +413,12 @@ impl RunningRequest<'_> {
                 return Ok(Readiness::Restart);
             }
             admission.clause_random_sizes[index] = Some(random_size);
+            if random_size > 0
+                && (clause.has_random_condition
+                    || clause.has_exempt_condition && plan.has_repeated_locked_table())
+            {
+                admission.required_digests.push(skip_digests);
+            }
             admission.needs_same_random_values |= available_rows.is_some();
             let mut rows = available_rows.unwrap_or(rows);
             rows.retain(|row| !is_inserted(row));

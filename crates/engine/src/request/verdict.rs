@@ -4,8 +4,8 @@
 //! that were current when it got the lock. The exceptions are the row count and the error of a write to
 //! a single row, so that such a write needs no lock until its commit.
 
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::{Execution, Output, Step};
+use tenure_protocol::{SqlError, SqlState};
 
 use super::RunningRequest;
 use super::admission::Admission;
@@ -15,6 +15,7 @@ use crate::connection::Plan;
 use crate::id_floors::SEQUENCE_TABLE;
 use crate::locks::{LockMode, LockRequest, LockTarget, RowWrite, TableKey};
 use crate::task::{Interrupt, create_suspension_error};
+use crate::trace::Footprint;
 use crate::transaction::GeneratedRowids;
 
 pub(super) enum Verdict {
@@ -69,18 +70,16 @@ impl RunningRequest<'_> {
         admission: &mut Admission,
     ) -> Result<Verdict, SqlError> {
         admission.has_large_result = attempt.footprint.has_large_result;
-        let (footprint, mut random_sizes) = (
-            &attempt.footprint,
-            admission.clause_random_sizes.iter().flatten(),
-        );
-        if admission.needs_same_random_values
-            && !admission.is_declaration
-            && random_sizes.any(|size| ![0, footprint.random_size].contains(size))
-        {
-            match footprint.inputs.locked_rows {
-                Some(_) => admission.selects_only_locked_rows = true,
-                None => admission.has_unpredictable_rows = true,
-            }
+        let outputs = self.outputs.get_since(attempt.output_position);
+        // A row that was committed after the snapshot may be what the statement lacks.
+        let may_lack_row = attempt.result.is_err()
+            || !plan.is_read_only && outputs.last() == Some(&Output::Done { row_count: 0 });
+        let has_unread_rows = plan.is_read_only && outputs.last() == Some(&Output::Suspended);
+        let is_complete = match admission.has_large_result {
+            true => !plan.is_read_only,
+            false => attempt.result.is_ok() && !has_unread_rows,
+        };
+        if !check_random_choices(&attempt.footprint, is_complete, admission)? {
             return Ok(Verdict::Retry);
         }
         let mut requests = match plan.is_read_only {
@@ -103,11 +102,6 @@ impl RunningRequest<'_> {
         } else if admission.has_large_result || !admission.missing_sequences.is_empty() {
             return Ok(Verdict::Retry);
         }
-        let outputs = self.outputs.get_since(attempt.output_position);
-        // A row that was committed after the snapshot may be what the statement lacks.
-        let may_lack_row = attempt.result.is_err()
-            || !plan.is_read_only && outputs.last() == Some(&Output::Done { row_count: 0 });
-        let has_unread_rows = plan.is_read_only && outputs.last() == Some(&Output::Suspended);
         let is_outdated = (admission.has_locks || may_lack_row)
             && self.get_snapshot_version().lsn < admission.required_lsn
             && (has_unread_rows || self.get_workspace()?.is_step_outdated());
@@ -227,4 +221,38 @@ impl RunningRequest<'_> {
             });
         Ok(earlier_tables.chain(current_tables).copied().collect())
     }
+}
+
+/// Returns false if the statement must run again, because its random values may have selected other rows
+/// than it has locked. Fails if no further attempt would select those rows.
+fn check_random_choices(
+    footprint: &Footprint,
+    is_complete: bool,
+    admission: &mut Admission,
+) -> Result<bool, SqlError> {
+    if admission.is_declaration {
+        return Ok(true);
+    }
+    let has_other_values = (admission.required_digests.iter().flatten())
+        .any(|(table, digest)| footprint.skip_digests.get(table) != Some(digest));
+    let mut random_sizes = (admission.clause_random_sizes.iter().flatten()).filter(|it| **it > 0);
+    let are_digests_sufficient = is_complete
+        && footprint.inputs.locked_rows.is_some()
+        && admission.required_digests.len() == random_sizes.clone().count();
+    if admission.needs_same_random_values
+        && (has_other_values
+            || !are_digests_sufficient && random_sizes.any(|size| *size != footprint.random_size))
+    {
+        match footprint.inputs.locked_rows {
+            Some(_) => admission.selects_only_locked_rows = true,
+            None => admission.has_unpredictable_rows = true,
+        }
+        return Ok(false);
+    } else if has_other_values && is_complete && footprint.random_size > 0 {
+        let message = "SKIP LOCKED with this random condition is not supported";
+        return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message).with_hint(
+            "Compare random values only with constants, parameters and columns of the locked table, in WHERE.",
+        ));
+    }
+    Ok(true)
 }

@@ -668,34 +668,66 @@ async fn random_writes_skip_locked_rows_under_a_random_condition() {
     }
 }
 
-/// Asserts that the write locks 30 rows and changes no other, and returns how many it changes.
-async fn claim_jobs_by_a_random_term_with_a_subquery() -> usize {
-    let [mut holder, mut other] = create_jobs(ConcurrencyControl::Hybrid, 1000)
-        .await
-        .connect();
+/// Each selects 30 jobs by a random condition that depends on more than the job's row.
+const RANDOM_CLAIMS: [&str; 7] = [
+    "SELECT id FROM job WHERE random() < (SELECT count(*) / 4.0 FROM account) ORDER BY random() \
+     LIMIT 30 FOR UPDATE SKIP LOCKED",
+    "SELECT id FROM job WHERE random() < (SELECT count(*) / 4.0 FROM account) \
+     LIMIT 30 FOR UPDATE SKIP LOCKED",
+    "SELECT id FROM job WHERE random() < (SELECT count(*) / 4.0 FROM account WHERE value > -job.id) \
+     LIMIT 30 FOR UPDATE SKIP LOCKED",
+    "SELECT id FROM job WHERE id > (SELECT random() * max(value) FROM account) ORDER BY id \
+     LIMIT 30 FOR UPDATE SKIP LOCKED",
+    "SELECT j.id FROM job j JOIN account a ON a.id = 1 AND random() * j.id < a.value * 10 \
+     ORDER BY random() LIMIT 30 FOR UPDATE OF j SKIP LOCKED",
+    "SELECT j.id FROM job j, account a WHERE a.id = 1 AND random() * j.id < a.value * 10 \
+     ORDER BY random() LIMIT 30 FOR UPDATE OF j SKIP LOCKED",
+    "SELECT j.id FROM job j JOIN job k ON k.id = j.id WHERE random() * j.id < 100 \
+     ORDER BY random() LIMIT 30 FOR UPDATE SKIP LOCKED",
+];
+
+/// Asserts that `sql` returns exactly the 30 jobs that it locks, unless it fails.
+async fn claim_random_jobs(sql: &str) -> Result<(), SqlState> {
+    let fixture = create_jobs(ConcurrencyControl::Hybrid, 1000).await;
+    let [mut holder, mut other] = fixture.connect();
     other.query(&format_row_lock(1)).await;
-    let claim = "BEGIN;; UPDATE job SET state = random()::text WHERE id IN (SELECT id FROM job \
-        WHERE random() < (SELECT count(*) / 4.0 FROM account) ORDER BY random() LIMIT 30 \
-        FOR UPDATE SKIP LOCKED) RETURNING id";
-    let ids = holder.query(claim).await;
+    holder.query("BEGIN").await;
+    let ids = holder.try_query(sql).await.map_err(|error| error.state)?;
+    assert_eq!(ids.len(), 30, "{sql}");
     let free_ids = other
         .query("SELECT id FROM job FOR UPDATE SKIP LOCKED")
         .await;
-    assert_eq!(free_ids.len(), 970);
-    assert!(!ids.is_empty() && !ids.iter().any(|id| free_ids.contains(id)));
-    ids.len()
+    assert_eq!(free_ids.len(), 970, "{sql}");
+    assert!(!ids.iter().any(|id| free_ids.contains(id)), "{sql}");
+    hand_off(&fixture, [&mut holder, &mut other]);
+    holder.query("COMMIT").await;
+    Ok(())
 }
 
 #[tokio::test(start_paused = true)]
-async fn random_write_changes_only_locked_rows_if_its_condition_reads_another_table() {
-    assert!(claim_jobs_by_a_random_term_with_a_subquery().await <= 30);
+async fn random_term_with_a_subquery_changes_each_locked_row() {
+    for claim in RANDOM_CLAIMS {
+        let update = "UPDATE job SET state = random()::text";
+        for sql in [
+            claim.to_owned(),
+            format!("{update} WHERE id IN ({claim}) RETURNING id"),
+            format!("WITH c AS ({claim}) {update} FROM c WHERE job.id = c.id RETURNING job.id"),
+        ] {
+            assert_eq!(claim_random_jobs(&sql).await, Ok(()), "{sql}");
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
-#[should_panic(expected = "the write omits locked rows")]
-async fn known_issue_random_term_with_a_subquery_changes_each_locked_row() {
-    let row_count = claim_jobs_by_a_random_term_with_a_subquery().await;
-    assert_eq!(row_count, 30, "the write omits locked rows");
+async fn random_term_with_a_subquery_is_refused_after_other_random_values() {
+    for claim in RANDOM_CLAIMS {
+        let sql = format!(
+            "UPDATE job SET state = 'taken' WHERE id IN (SELECT -1 WHERE random() < 2 \
+             UNION ALL SELECT id FROM ({claim}) c) RETURNING id"
+        );
+        let expected = Err(SqlState::FEATURE_NOT_SUPPORTED);
+        assert_eq!(claim_random_jobs(&sql).await, expected, "{sql}");
+    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -30,6 +30,8 @@ struct LockedTables {
     names: Vec<String>,
     rowids: Vec<Expression>,
     has_view: bool,
+    has_random_condition: bool,
+    has_exempt_condition: bool,
     /// Describes a part of the query whose rows cannot be locked one by one.
     obstacle: Option<&'static str>,
 }
@@ -73,6 +75,8 @@ impl Resolver<'_> {
                 wait_policy,
                 tables: tables.names,
                 has_view: tables.has_view,
+                has_random_condition: tables.has_random_condition,
+                has_exempt_condition: tables.has_exempt_condition,
                 rowid_query: None,
             };
             locks.push((clause, tables.rowids));
@@ -127,10 +131,18 @@ impl Resolver<'_> {
                 _ => {}
             }
         }
-        if wait_policy == WaitPolicy::SkipLocked && !conditions.is_empty() {
+        if wait_policy == WaitPolicy::SkipLocked {
             if let Some(filter) = &mut select.filter {
-                exempt_chosen_rows(filter, &chosen_conditions);
+                exempt_chosen_rows(filter, &chosen_conditions, &mut tables);
             }
+            if let Some(from) = &select.from {
+                from.visit(&mut |part| {
+                    tables.has_random_condition |= is_random_call(part);
+                    true
+                });
+            }
+        }
+        if wait_policy == WaitPolicy::SkipLocked && !conditions.is_empty() {
             let terms = select.filter.take().into_iter().chain(conditions).collect();
             select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
         }
@@ -213,22 +225,32 @@ impl Resolver<'_> {
 /// Lets the rows that `SKIP LOCKED` has locked pass each random term of `filter`, which would draw other
 /// values than when it chose them. `chosen_conditions` tells those rows for each locked table. A term
 /// that reads any other row must still be evaluated.
-fn exempt_chosen_rows(filter: &mut Expression, chosen_conditions: &[(SourceId, Expression)]) {
+fn exempt_chosen_rows(
+    filter: &mut Expression,
+    chosen_conditions: &[(SourceId, Expression)],
+    tables: &mut LockedTables,
+) {
     if filter.kind == ExpressionKind::And {
         return (filter.operands.iter_mut())
-            .for_each(|it| exempt_chosen_rows(it, chosen_conditions));
+            .for_each(|it| exempt_chosen_rows(it, chosen_conditions, tables));
+    } else if !filter.contains(is_random_call) {
+        return;
     }
-    let is_random =
-        |part: &Expression| matches!(&part.kind, ExpressionKind::Call(it) if it.is_random());
     let reads_only =
         |source| !filter.contains(|it| it.as_column().is_some_and(|it| it.source != source));
-    if filter.contains(is_random)
-        && !filter.has_subquery()
+    if !filter.has_subquery()
         && let Some((_, is_chosen)) = chosen_conditions.iter().find(|(it, _)| reads_only(*it))
     {
         *filter =
             Expression::from_terms(ExpressionKind::Or, vec![is_chosen.clone(), filter.clone()]);
+        tables.has_exempt_condition = true;
+    } else {
+        tables.has_random_condition = true;
     }
+}
+
+fn is_random_call(expression: &Expression) -> bool {
+    matches!(&expression.kind, ExpressionKind::Call(it) if it.is_random())
 }
 
 /// Without its rows, a clause can only wait for their key range.

@@ -141,7 +141,7 @@ impl Query {
 }
 
 impl FromItem {
-    fn visit<'a>(&'a self, visitor: Visitor<'_, 'a>) {
+    pub fn visit<'a>(&'a self, visitor: Visitor<'_, 'a>) {
         match self {
             Self::Source(_, origin) => match &**origin {
                 Origin::Relation { arguments, .. }
