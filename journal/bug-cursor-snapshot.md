@@ -24,3 +24,23 @@
 its `Describe` inside the transaction, but a gateway sends that before the delayed `Begin`. The step now opens the snapshot. A portal had
 the same bug between its `Bind` and its first `Execute`, and now sends the same step. The tests are
 `first_statement_cursor_sees_no_commit_after_its_declaration` and `portal_sees_no_commit_after_its_bind` in `tests/drivers/cursors.rs`.
+
+**A cursor on locked rows cannot hide later inserts** without breaking another promise (`known_issue_cursor_on_locked_rows_sees_no_later_insert`).
+Let the holder of row 1 update it, insert row 2 and commit, all after the `DECLARE` was sent. These are all the possible outcomes:
+
+| Outcome | What it breaks |
+| --- | --- |
+| The fetch returns the old row 1 | `FOR UPDATE` returns a row that is not current, and a write to it gets `40001` |
+| It returns only the new row 1, as PostgreSQL 15 does under `READ COMMITTED` | Serializability: it shows half of a commit |
+| It fails with `40001`, as PostgreSQL 15 does under `SERIALIZABLE` | A transaction that starts with a locking clause waits instead of failing |
+| The holder's commit waits for the cursor, or fails | The fetch waits for the holder, so each such pair deadlocks |
+| `DECLARE` waits for the holder | A program that ends the holder's transaction after `DECLARE` hangs. This was built and undone, as described above |
+| It returns both new rows | The cursor's snapshot is that of its first fetch |
+
+Only the last is serializable and neither fails nor hangs a correct program. A transaction that waits for another lock before its first fetch
+releases its declaration's locks, since they would close cycles that PostgreSQL lacks, and is then in the same position.
+
+**`DECLARE ... FOR UPDATE` waits for an exclusive transaction,** which it did not in the last release. That is a necessary cost of the fix: such a
+holder can change any row, so by the table above a `DECLARE` that did not wait would show its commit. Unlike a wait for a row, this one has a
+counterpart in PostgreSQL 15, whose `DECLARE ... FOR UPDATE` waits behind `LOCK TABLE ... IN EXCLUSIVE MODE` while a plain one does not.
+The wait obeys `lock_timeout` (`declaration_waits_for_an_exclusive_transaction`).

@@ -159,6 +159,20 @@ async fn changed_result_fails_a_lock_call_only_after_another_holder() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "the reader fails for a conflict")]
+async fn known_issue_reader_gets_a_lock_whose_previous_holder_wrote_nothing() {
+    let fixture = create_fixture(ConcurrencyControl::Hybrid).await;
+    let [mut reader, mut writer, mut holder] = fixture.connect();
+    reader
+        .query(&format!("BEGIN READ ONLY;; {SELECT_FIRST}"))
+        .await;
+    writer.query(INCREMENT).await;
+    holder.query(LOCK_FOR_TRANSACTION).await;
+    let value = query_value(&mut reader, &format!("{LOCK};; {SELECT_FIRST}")).await;
+    assert_eq!(value, "10", "the reader fails for a conflict");
+}
+
+#[tokio::test]
 async fn limit_counts_each_key_once() {
     let [mut client] = create_fixture(ConcurrencyControl::Hybrid).await.connect();
     client.query("BEGIN").await;
