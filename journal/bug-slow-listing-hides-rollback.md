@@ -8,8 +8,11 @@
 
 **Fix.** Only the request for the object itself is excused. A missing object counts as lost unless its successor is found within 10 s. Bundles are checked too.
 
-**Cost.** One HEAD for each bundle. A failed listing can cause a needless verification, which needs listings too. So an outage of
-listings alone can take a page server down, as a tester found (`known_issue_superseded_index_is_no_lost_write_while_listings_hang`).
-The fix stays, since the bug lost uploads.
+**Regression.** In an outage of listings alone, a superseded index counted as lost, and the page server was `down`, since the verification needs
+listings too. A tester (a model) found that. Now a write is lost only if a listing of `epochs/` succeeds between the two searches. Otherwise the
+check fails and is repeated.
 
-**Tests.** `slow_listing_hides_no_rollback` and `rollback_is_detected_while_only_bundles_are_written` in `tenure-page-server`.
+**Cost.** One HEAD for each bundle. In such an outage that page server serves reads but writes nothing, since only a listing finds the successor.
+
+**Tests.** `slow_listing_hides_no_rollback`, `hung_listings_hide_no_rollback`, `superseded_index_is_no_lost_write_while_listings_hang` and
+`rollback_is_detected_while_only_bundles_are_written` in `tenure-page-server`.

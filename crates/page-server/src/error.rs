@@ -139,6 +139,8 @@ pub enum StorageError {
     UnorderedCommits(Lsn, Lsn),
     #[error("another process published a newer index")]
     IndexConflict,
+    #[error("a request to the object store timed out")]
+    Timeout,
     #[error("the task was cancelled")]
     Cancelled,
 }

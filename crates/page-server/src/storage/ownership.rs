@@ -129,7 +129,7 @@ impl Storage {
         Ok(())
     }
 
-    async fn find_newest_claim(&self) -> Result<Epoch, StorageError> {
+    pub(super) async fn find_newest_claim(&self) -> Result<Epoch, StorageError> {
         let epochs = self.list_names(CLAIM_PREFIX.into(), |name| name.parse().ok().map(Epoch));
         Ok(epochs.await?.into_iter().max().unwrap_or_default())
     }

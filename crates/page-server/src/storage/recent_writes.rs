@@ -7,7 +7,7 @@
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
-use futures::future::try_join_all;
+use futures::future::{try_join, try_join_all};
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::page_server::StoreWrite;
@@ -168,8 +168,11 @@ impl Storage {
         new_writes: &[StoreWrite],
     ) -> Result<Option<StoreWrite>, StorageError> {
         let search = |duration| self.search_for_write(write, new_writes, duration);
-        if let Ok(Some(found)) = search(SEARCH_TIMEOUT).await {
-            return Ok(Some(found));
+        match search(SEARCH_TIMEOUT).await {
+            Ok(Some(found)) => return Ok(Some(found)),
+            // While no listing works, the write is neither found nor lost, and the caller fails.
+            Ok(None) => drop(self.measure_listing_latency().await?),
+            Err(_) => {}
         }
         let started_at = Instant::now();
         self.check_owner().await?;
@@ -178,6 +181,14 @@ impl Storage {
             // An error or a hang for one database's objects must not stop the uploads of the others.
             _ => Ok(Some(write)),
         }
+    }
+
+    /// Fails unless a listing and a read that concern no database succeed.
+    pub async fn measure_listing_latency(&self) -> Result<Duration, StorageError> {
+        let started_at = Instant::now();
+        let requests = try_join(self.find_newest_claim(), self.check_owner());
+        (timeout(SUCCESSOR_TIMEOUT, requests).await).map_err(|_| StorageError::Timeout)??;
+        Ok(started_at.elapsed())
     }
 
     async fn search_for_write(

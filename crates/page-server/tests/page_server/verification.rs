@@ -155,7 +155,7 @@ async fn rollback_is_detected_while_only_bundles_are_written() {
 }
 
 /// Replaces the server's last index with one of a later generation, as another uploader would.
-async fn write_after_a_superseded_index(list_delay: Option<Duration>) -> Result<(), String> {
+async fn supersede_last_index(list_delay: Option<Duration>) -> (Cluster, TestServer) {
     let cluster = Cluster::start().await;
     let server = cluster.start_server(create_config()).await;
     let generation = cluster.controller.issue_generation();
@@ -167,17 +167,33 @@ async fn write_after_a_superseded_index(list_delay: Option<Duration>) -> Result<
         assert_ne!(path, new_path);
         cluster.store.rename(&path, &new_path).await.unwrap();
     }
-    write_tombstone(&server).await
+    (cluster, server)
 }
 
 #[tokio::test]
 async fn superseded_index_is_no_lost_write() {
-    assert_eq!(write_after_a_superseded_index(None).await, Ok(()));
+    let (_cluster, server) = supersede_last_index(None).await;
+    assert_eq!(write_tombstone(&server).await, Ok(()));
+}
+
+/// Only a listing tells it from a rollback, so writes fail until one succeeds.
+#[tokio::test]
+async fn superseded_index_is_no_lost_write_while_listings_hang() {
+    let (_cluster, server) = supersede_last_index(Some(Duration::from_secs(600))).await;
+    let error = write_tombstone(&server).await.unwrap_err();
+    assert!(error.contains("timed out"), "{error}");
+    *server.store.list_delay.lock() = None;
+    assert_eq!(write_tombstone(&server).await, Ok(()));
 }
 
 #[tokio::test]
-#[should_panic(expected = "replaced by a copy")]
-async fn known_issue_superseded_index_is_no_lost_write_while_listings_hang() {
-    let list_delay = Some(Duration::from_secs(600));
-    assert_eq!(write_after_a_superseded_index(list_delay).await, Ok(()));
+async fn hung_listings_hide_no_rollback() {
+    let cluster = Cluster::start().await;
+    let server = cluster.start_server(create_config()).await;
+    upload_and_roll_back(&cluster, &server).await;
+    *server.store.list_delay.lock() = Some(Duration::from_secs(600));
+    write_tombstone(&server).await.unwrap_err();
+    *server.store.list_delay.lock() = None;
+    let error = write_tombstone(&server).await.unwrap_err();
+    assert!(error.contains("replaced by a copy"), "{error}");
 }
