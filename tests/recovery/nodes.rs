@@ -49,6 +49,7 @@ async fn every_role_refuses_a_late_registration_and_outlasts_a_replaced_incarnat
             nonce: 0,
             replaced_incarnation: Revision::ZERO,
             store_location: None,
+            previous_store_locations: Vec::new(),
             build: tenure_protocol::Build::default(),
         };
         let request = ControllerRequest::Register(registration.clone());

@@ -8,9 +8,11 @@ use serde_json::json;
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
+use crate::released_upgrade::RELEASED_TENURE;
 use crate::start_cluster;
 use crate::store_copies::*;
-use crate::support::{TestCluster, wait_for_value, wait_until};
+use crate::support::{TENURE, TestCluster, wait_until};
+use crate::upgrades::replace_process;
 
 /// It exceeds each of the leader's samples.
 const OTHER_DATABASE_COUNT: usize = 17;
@@ -68,6 +70,13 @@ async fn rollback_is_refused_although_other_databases_were_read_after_its_missin
 
 /// Returns a copy that lacks one commit, although it has those of the databases that were sealed last.
 async fn create_copy_with_the_last_seals(cluster: &TestCluster) -> PathBuf {
+    let (copy_path, others) = create_copy_with_the_last_indexes(cluster).await;
+    wake_and_stop_ledgers(cluster, &others).await;
+    copy_path
+}
+
+/// Also returns the databases that were sealed last, whose newest indexes the copy has.
+async fn create_copy_with_the_last_indexes(cluster: &TestCluster) -> (PathBuf, Vec<Ledger>) {
     let mut ledger = create_stopped_ledger(cluster, "ledger").await;
     let others = create_other_ledgers(cluster).await;
     // A branch uploads its ancestor.
@@ -83,8 +92,7 @@ async fn create_copy_with_the_last_seals(cluster: &TestCluster) -> PathBuf {
     for ledger in std::iter::once(&ledger).chain(&others) {
         ledger.stop(cluster).await;
     }
-    wake_and_stop_ledgers(cluster, &others).await;
-    copy_path
+    (copy_path, others)
 }
 
 #[tokio::test]
@@ -99,12 +107,16 @@ async fn rollback_between_a_restart_of_the_cluster_and_its_first_upload_is_refus
     let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
     let copy_path = copy_store(&cluster, "copy");
     create_stopped_ledger(&cluster, "lost").await;
+    restart_page_server_and_leader(&cluster).await;
+    assert_live_rollback_is_refused(cluster, copy_path).await;
+}
+
+async fn restart_page_server_and_leader(cluster: &TestCluster) {
     cluster.kill_node("page-server-1").await;
     cluster.restart_node("controller-1").await;
     cluster.wait_for_node_state("page-server-1", "down").await;
     cluster.start_node("page-server-1");
     cluster.wait_for_node_state("page-server-1", "up").await;
-    assert_live_rollback_is_refused(cluster, copy_path).await;
 }
 
 async fn assert_live_rollback_is_refused(cluster: TestCluster, copy_path: PathBuf) {
@@ -129,26 +141,86 @@ async fn every_database_is_checked_in_a_copy() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outdated copy was accepted")]
-async fn known_issue_rollback_under_stopped_page_servers_is_always_refused() {
+async fn rollback_under_stopped_page_servers_is_refused_despite_the_last_seals() {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
     let copy_path = create_copy_with_the_last_seals(&cluster).await;
     assert_rollback_is_refused(&cluster, &copy_path).await;
 }
 
+/// A newer index shows that the store is later than the seal of `ledger`.
+#[tokio::test]
+async fn restart_reads_no_index_of_a_database_that_stopped_before_the_last_uploads() {
+    let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
+    let mut ledger = create_stopped_ledger(&cluster, "ledger").await;
+    let copy_path = copy_store(&cluster, "copy");
+    ledger.assert_complete(&cluster).await;
+    ledger.stop(&cluster).await;
+    for other in create_other_ledgers(&cluster).await {
+        other.stop(&cluster).await;
+    }
+    let directory = get_object_directory(&cluster, "ledger").await;
+    fs::remove_dir_all(&directory).unwrap();
+    fs::rename(copy_path.join(directory.file_name().unwrap()), &directory).unwrap();
+    restart_page_server_and_leader(&cluster).await;
+}
+
 #[tokio::test]
 async fn store_from_before_a_move_counts_as_a_copy() {
-    assert_previous_store_is_refused(true).await;
+    assert_previous_store_is_refused(start_cluster(&[]).await, true).await;
+}
+
+#[tokio::test]
+async fn page_server_that_missed_a_move_refuses_the_previous_store() {
+    assert_previous_store_is_refused(start_cluster(&[]).await, false).await;
 }
 
 #[tokio::test]
 #[should_panic(expected = "the outdated copy was accepted")]
-async fn known_issue_page_server_that_missed_a_move_refuses_the_previous_store() {
-    assert_previous_store_is_refused(false).await;
+async fn known_issue_previous_store_is_refused_before_cluster_version_4() {
+    assert_previous_store_is_refused(start_upgraded_cluster().await, false).await;
 }
 
-async fn assert_previous_store_is_refused(have_both_moved: bool) {
-    let cluster = start_cluster(&[]).await;
+/// Returns a cluster whose controllers and page servers run this build, at the last release's cluster version.
+async fn start_upgraded_cluster() -> TestCluster {
+    let arguments = ["--no-restart", "--compute", "small=1"];
+    let mut cluster = TestCluster::new(&arguments, &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    cluster.install_executable(TENURE);
+    let ids = ["controller", "page-server"].map(|role| cluster.list_node_ids(role));
+    for id in ids.iter().flatten() {
+        replace_process(&cluster, id, None).await;
+    }
+    cluster
+}
+
+#[tokio::test]
+#[should_panic(expected = "the outdated copy was accepted")]
+async fn known_issue_rollback_is_refused_without_the_acceptors_of_its_missing_commit() {
+    let cluster = start_cluster(&["--page-servers", "1", "--acceptors", "6"]).await;
+    let copy_path = copy_store(&cluster, "copy");
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    let _session = ledger.connect(&cluster).await;
+    let database = cluster.get_database("ledger").await;
+    cluster.kill_node("page-server-1").await;
+    cluster.start_node_with("page-server-1", |argv| {
+        argv.push("--upload-interval-ms=100".into())
+    });
+    wait_until("the log is trimmed", async || {
+        let log = cluster.get("/v1/databases/ledger/log").await.body;
+        let mut statuses = log["acceptors"].as_array().into_iter().flatten();
+        statuses.any(|it| it["trim_lsn"].as_u64() > Some(0))
+    })
+    .await;
+    let acceptors: Vec<String> = serde_json::from_value(database["acceptors"].clone()).unwrap();
+    for id in &acceptors {
+        cluster.kill_node(id).await;
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    assert_rollback_is_refused(&cluster, &copy_path).await;
+}
+
+async fn assert_previous_store_is_refused(cluster: TestCluster, have_both_moved: bool) {
     let (ids, moved_path) = (
         cluster.list_node_ids("page-server"),
         copy_store(&cluster, "moved"),
@@ -167,6 +239,21 @@ async fn assert_previous_store_is_refused(have_both_moved: bool) {
     cluster.wait_for_node_state("page-server-2", "down").await;
     start_on_store(&cluster, "page-server-1", &get_store_path(&cluster));
     assert_copy_is_refused(&cluster, "has been copied or moved").await;
+}
+
+#[tokio::test]
+async fn second_path_to_the_store_is_no_move() {
+    let cluster = start_cluster(&[]).await;
+    let link_path = cluster.get_data_path().join("link");
+    std::os::unix::fs::symlink(get_store_path(&cluster), &link_path).unwrap();
+    stop_page_server(&cluster, "page-server-2").await;
+    start_on_store(&cluster, "page-server-2", &link_path);
+    cluster.wait_for_node_state("page-server-2", "up").await;
+    stop_page_server(&cluster, "page-server-1").await;
+    cluster.pause_node("page-server-2");
+    cluster.wait_for_node_state("page-server-2", "down").await;
+    cluster.start_node("page-server-1");
+    cluster.wait_for_node_state("page-server-1", "up").await;
 }
 
 #[tokio::test]
@@ -194,26 +281,34 @@ async fn empty_acceptor_does_not_confirm_a_copy() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "one database keeps the page server out")]
-async fn known_issue_moved_store_is_accepted_despite_one_databases_read_errors() {
+async fn moved_store_is_accepted_despite_one_databases_read_errors() {
+    let cluster = start_on_copy_with_read_errors(&["ledger"]).await;
+    cluster.wait_for_node_state("page-server-1", "up").await;
+}
+
+#[tokio::test]
+async fn moved_store_is_refused_if_most_databases_have_read_errors() {
+    let cluster = start_on_copy_with_read_errors(&["ledger", "other"]).await;
+    assert_copy_is_refused(&cluster, "Not a directory").await;
+}
+
+async fn start_on_copy_with_read_errors(damaged_names: &[&str]) -> TestCluster {
     let cluster = start_cluster(&["--page-servers", "1"]).await;
-    // It displaces `ledger` from the leader's samples.
-    create_copy_with_the_last_seals(&cluster).await;
+    for name in ["ledger", "other"] {
+        create_stopped_ledger(&cluster, name).await;
+    }
     let moved_path = copy_store(&cluster, "moved");
-    let directory = get_object_directory(&cluster, "ledger").await;
-    let index_path = moved_path
-        .join(directory.file_name().unwrap())
-        .join("indexes");
-    fs::remove_dir_all(&index_path).unwrap();
-    fs::write(index_path, "").unwrap();
+    for name in damaged_names {
+        let directory = get_object_directory(&cluster, name).await;
+        let index_path = moved_path
+            .join(directory.file_name().unwrap())
+            .join("indexes");
+        fs::remove_dir_all(&index_path).unwrap();
+        fs::write(index_path, "").unwrap();
+    }
     stop_page_server(&cluster, "page-server-1").await;
     start_on_store(&cluster, "page-server-1", &moved_path);
-    let has_joined = wait_for_value("the store is checked", async || {
-        let log = cluster.read_log("page-server-1");
-        let has_joined = log.matches("registered incarnation").count() > 1;
-        (has_joined || log.contains("Not a directory")).then_some(has_joined)
-    });
-    assert!(has_joined.await, "one database keeps the page server out");
+    cluster
 }
 
 #[tokio::test]

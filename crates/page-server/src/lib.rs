@@ -40,6 +40,7 @@ mod snapshot;
 mod startup_image;
 mod storage;
 mod store_copies;
+mod upload_check;
 mod validator;
 mod verifier;
 mod write_exchange;

@@ -27,6 +27,7 @@ impl PageServer {
             let context = self.wait_for_verified_store().await;
             let mut registration = self.node.create_registration();
             registration.store_location = context.storage.compute_location();
+            registration.previous_store_locations = context.verifier.list_previous_locations();
             let incarnation = self.node.register(registration).await?;
             if self.node.get_catalog_id() != Some(context.owner.catalog) {
                 continue;
@@ -112,7 +113,7 @@ impl PageServer {
             }
             let status = self.storage.describe_store(None).await?;
             let (catalog, evidence) = request_acceptance(controller, status).await?;
-            check_recent_changes(&self.storage, &evidence).await?;
+            (check_recent_changes(&self.storage, &evidence).await?).finish_check()?;
             self.check_conditional_writes().await?;
             let store_id = rand::random();
             (self.storage.create_owner(StoreOwner { catalog, store_id })).await?;

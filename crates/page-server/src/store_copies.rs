@@ -5,17 +5,18 @@
 
 use std::time::Duration;
 
-use futures::future::{join_all, try_join_all};
+use futures::future::join_all;
 use tenure_node::Node;
 use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::{
-    PageServerRequest, PageServerResponse, PageServerService, StoreWrite, StoredDatabase,
+    PageServerRequest, PageServerResponse, PageServerService,
 };
-use tenure_protocol::{DatabaseId, Lsn, Peer, StoreOwner};
+use tenure_protocol::{Epoch, Peer, StoreOwner};
 use tenure_rpc::{Client, RpcError};
 
 use crate::error::OwnershipError;
 use crate::storage::Storage;
+use crate::upload_check::UploadCheck;
 
 const PEER_TIMEOUT: Duration = Duration::from_secs(1);
 const PEER_POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -34,67 +35,48 @@ enum ProbeResult {
         is_accepted: bool,
     },
     Unanswered,
-    /// The peer has the probe, is not running, or has no store of that owner.
+    Found {
+        location: (Epoch, u32),
+    },
+    /// The peer has the probe at an unknown location, is not running, or has no store of that owner.
     NoConflict,
 }
 
-/// Returns the indexes that have the recent uploads.
-pub async fn check_recent_changes(
-    storage: &Storage,
+/// What the other page servers answered to a probe.
+#[derive(Default)]
+pub struct ProbeReport {
+    pub silent_peers: Vec<Peer>,
+    /// The locations at which they found it.
+    pub shared_locations: Vec<(Epoch, u32)>,
+}
+
+/// Returns the check of the recent uploads, which the caller must finish.
+pub async fn check_recent_changes<'a>(
+    storage: &'a Storage,
     evidence: &StoreEvidence,
-) -> Result<Vec<StoreWrite>, OwnershipError> {
-    let indexes = check_uploads(storage, &evidence.recent_uploads).await?;
+) -> Result<UploadCheck<'a>, OwnershipError> {
+    let mut check = UploadCheck::new(storage);
+    check.check_uploads(&evidence.recent_uploads).await?;
     for &database in &evidence.recent_deletions {
         if !storage.has_tombstone(database).await? {
             return Err(OwnershipError::MissingTombstone(database));
         }
     }
-    Ok(indexes)
+    Ok(check)
 }
 
-/// Fails unless the store has each database of `uploads` through its LSN.
-pub async fn check_uploads(
-    storage: &Storage,
-    uploads: &[(DatabaseId, Lsn)],
-) -> Result<Vec<StoreWrite>, OwnershipError> {
-    let uploads = uploads.iter().filter(|(_, lsn)| *lsn > Lsn::ZERO);
-    let checks = Vec::from_iter(uploads.map(|&(id, lsn)| check_upload(storage, id, lsn)));
-    Ok(try_join_all(checks).await?.into_iter().flatten().collect())
-}
-
-/// A database that the store once had is damaged, which must not keep every page server out.
-async fn check_upload(
-    storage: &Storage,
-    database: DatabaseId,
-    lsn: Lsn,
-) -> Result<Option<StoreWrite>, OwnershipError> {
-    match storage.describe_database(database).await? {
-        StoredDatabase::Indexed(index) if index.end_lsn < lsn => {
-            Err(OwnershipError::OutdatedCopy { database, lsn })
-        }
-        StoredDatabase::NoIndex if !storage.has_ever_stored(database).await? => {
-            Err(OwnershipError::MissingDatabase(database))
-        }
-        StoredDatabase::Indexed(index) => Ok(Some(StoreWrite::Index {
-            database,
-            version: index.version,
-        })),
-        _ => Ok(None),
-    }
-}
-
-/// Fails if one of `peers` may have another store of `owner`. Returns those that did not answer.
+/// Fails if one of `peers` may have another store of `owner`.
 pub async fn check_store_is_shared(
     node: &Node,
     storage: &Storage,
     owner: StoreOwner,
     peers: &[Peer],
     filter: PeerFilter,
-) -> Result<Vec<Peer>, OwnershipError> {
+) -> Result<ProbeReport, OwnershipError> {
     let mut peers = peers.to_vec();
     peers.retain(|peer| peer.id != node.get_peer().id);
     if peers.is_empty() {
-        return Ok(peers);
+        return Ok(ProbeReport::default());
     }
     let nonce = rand::random();
     // A full store takes no probe, and needs one page server to free its space.
@@ -103,18 +85,19 @@ pub async fn check_store_is_shared(
     if write_result.is_ok() {
         storage.delete_probe(nonce).await?;
     }
-    let mut silent_peers = Vec::new();
+    let mut report = ProbeReport::default();
     for (peer, result) in peers.into_iter().zip(results) {
         match result {
             ProbeResult::Missing { is_accepted } if is_accepted || filter == PeerFilter::All => {
                 write_result?;
                 return Err(OwnershipError::OtherCopy(peer.id));
             }
-            ProbeResult::Unanswered => silent_peers.push(peer),
+            ProbeResult::Unanswered => report.silent_peers.push(peer),
+            ProbeResult::Found { location } => report.shared_locations.push(location),
             _ => {}
         }
     }
-    Ok(silent_peers)
+    Ok(report)
 }
 
 /// Returns once one of `peers` answers or has stopped running.
@@ -145,6 +128,7 @@ async fn find_probe(
                 Ok(Ok(PageServerResponse::MissingProbe { is_accepted })) => {
                     ProbeResult::Missing { is_accepted }
                 }
+                Ok(Ok(PageServerResponse::FoundProbe(location))) => ProbeResult::Found { location },
                 Err(RpcError::Timeout | RpcError::Closed | RpcError::Io(_)) => {
                     ProbeResult::Unanswered
                 }

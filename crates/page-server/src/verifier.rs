@@ -9,15 +9,16 @@ use std::time::Duration;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, ClusterVersion, Peer, StoreOwner};
+use tenure_protocol::{CatalogId, ClusterVersion, Epoch, Peer, Revision, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::error::OwnershipError;
 use crate::storage::{LocationStatus, Storage};
 use crate::store_copies::{
-    PeerFilter, check_recent_changes, check_store_is_shared, check_uploads, wait_for_any_peer,
+    PeerFilter, ProbeReport, check_recent_changes, check_store_is_shared, wait_for_any_peer,
 };
+use crate::upload_check::UploadCheck;
 
 const CONTROLLER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The catalog marks a page server that has stopped answering as down well within this time.
@@ -37,6 +38,8 @@ pub struct Verifier {
     last_failure: Mutex<Option<(Instant, Arc<OwnershipError>)>>,
     /// The page servers that were down at the last verification, and may only be paused or cut off.
     silent_peers: parking_lot::Mutex<Vec<Peer>>,
+    /// The registered locations that the store may have been moved from, as of the last verification.
+    previous_locations: parking_lot::Mutex<Vec<(Epoch, u32)>>,
 }
 
 impl Verifier {
@@ -50,6 +53,7 @@ impl Verifier {
             probe_lock: Mutex::default(),
             last_failure: Mutex::default(),
             silent_peers: parking_lot::Mutex::default(),
+            previous_locations: parking_lot::Mutex::default(),
         }
     }
 
@@ -60,6 +64,10 @@ impl Verifier {
     /// It is true from before the probe, so that of two page servers that join at once, one sees the other.
     pub fn is_accepted(&self) -> bool {
         self.probe_lock.try_lock().is_err() || self.is_verified()
+    }
+
+    pub fn list_previous_locations(&self) -> Vec<(Epoch, u32)> {
+        self.previous_locations.lock().clone()
     }
 
     pub async fn ensure_verified(&self) -> Result<(), Arc<OwnershipError>> {
@@ -106,20 +114,26 @@ impl Verifier {
         }
     }
 
+    /// Checks the awake databases, and the stopped ones whose last upload a snapshot may lack.
     async fn check_databases(
         &self,
+        check: &mut UploadCheck<'_>,
         evidence: &mut StoreEvidence,
-        includes_stopped: bool,
+        includes_all: bool,
     ) -> Result<(), OwnershipError> {
         let controller = self.controller.clone().with_catalog(self.owner.catalog);
         let mut after = None;
         loop {
-            let request = ControllerRequest::ListReleasedLsns((after, includes_stopped));
+            let verified_revision = match includes_all {
+                true => Revision::ZERO,
+                false => check.get_newest_generation(),
+            };
+            let request = ControllerRequest::ListReleasedLsns((after, verified_revision));
             let response = timeout(CONTROLLER_TIMEOUT, controller.call(&request)).await;
             let Some(ControllerResponse::ReleasedLsns(uploads)) = response.ok().transpose()? else {
                 return Err(OwnershipError::Undecided);
             };
-            check_uploads(&self.storage, &uploads.lsns).await?;
+            check.check_uploads(&uploads.lsns).await?;
             evidence.unreachable_log = evidence.unreachable_log.or(uploads.unreachable_log);
             match uploads.lsns.last() {
                 Some(&(id, _)) => after = Some(id),
@@ -153,26 +167,42 @@ impl Verifier {
         Ok(())
     }
 
+    /// Page servers can have different paths to one store, which only a probe shows.
+    fn record_previous_locations(
+        &self,
+        mut locations: Vec<(Epoch, u32)>,
+        shared_locations: &[(Epoch, u32)],
+    ) {
+        let is_new = (self.storage.compute_location()).is_some_and(|it| !locations.contains(&it));
+        locations.retain(|location| is_new && !shared_locations.contains(location));
+        *self.previous_locations.lock() = locations;
+    }
+
     async fn run_checks(&self) -> Result<(), OwnershipError> {
         let status = StoreStatus::Owned(self.owner);
         let (_, mut evidence) = request_acceptance(&self.controller, status).await?;
-        let recent_indexes = check_recent_changes(&self.storage, &evidence).await?;
+        let mut check = check_recent_changes(&self.storage, &evidence).await?;
+        let verified_writes = check.list_indexes();
         let location = self
             .storage
             .read_location_status(&evidence.locations)
             .await?;
         let version = (self.node.get_secret()).find_cluster_version(self.owner.catalog.cluster_id);
         if !self.is_verified() && version >= ClusterVersion(4) {
-            let includes_stopped = location.confirmation_path.is_some()
+            // Unlike a snapshot, a copy need not have the objects of a single moment.
+            let includes_all = location.confirmation_path.is_some()
                 || self.storage.is_rollback_suspected.load(Ordering::SeqCst);
-            self.check_databases(&mut evidence, includes_stopped)
+            self.check_databases(&mut check, &mut evidence, includes_all)
                 .await?;
         }
+        check.finish_check()?;
         self.storage.sync_store().await?;
         let _guard = self.probe_lock.lock().await;
         let (peers, filter) = (&evidence.page_servers, PeerFilter::Accepted);
-        let silent_peers =
-            check_store_is_shared(&self.node, &self.storage, self.owner, peers, filter).await?;
+        let ProbeReport {
+            silent_peers,
+            shared_locations,
+        } = check_store_is_shared(&self.node, &self.storage, self.owner, peers, filter).await?;
         let is_up = |peer: &&Peer| evidence.up_page_servers.contains(&peer.id);
         if let Some(peer) = silent_peers.iter().find(is_up) {
             return Err(OwnershipError::SilentPeer(peer.id.clone()));
@@ -181,13 +211,14 @@ impl Verifier {
             .await?;
         self.storage.check_owner().await?;
         *self.silent_peers.lock() = silent_peers;
+        self.record_previous_locations(evidence.locations, &shared_locations);
         if !self.storage.has_lost_write() {
             self.storage
                 .is_rollback_suspected
                 .store(false, Ordering::SeqCst);
         }
         // After a restart of the cluster, no node remembers another write.
-        for write in recent_indexes.into_iter().filter(|_| !self.is_verified()) {
+        for write in verified_writes.into_iter().filter(|_| !self.is_verified()) {
             self.storage.record_verified_write(write);
         }
         self.is_verified.store(true, Ordering::SeqCst);

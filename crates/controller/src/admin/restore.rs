@@ -210,6 +210,7 @@ fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registrat
         nonce: 0,
         replaced_incarnation: Revision::ZERO,
         store_location: None,
+        previous_store_locations: Vec::new(),
         build: Build {
             name: "unknown".into(),
             versions: VersionRange::new(version.0, version.0),

@@ -31,7 +31,8 @@ pub struct History {
     pub borrowed_objects: Vec<BorrowedObject>,
     /// The last revision that may have made garbage, until a complete collection has followed it.
     pub changed_at: Option<Revision>,
-    /// The revision of the last seal with new commits.
+    /// The revision from which the object store has the last sealed LSN: that of the seal, branch,
+    /// import or restore, or of the raise to cluster version 4.
     pub advanced_at: Option<Revision>,
     /// The Unix time of the deletion, until its grace period ends.
     pub deleted_at_us: Option<u64>,
@@ -164,6 +165,7 @@ impl Catalog {
                 // A drain ignores creations. No acceptor has this log yet, so nothing must move.
                 if self.get_version() >= ClusterVersion(4) {
                     while self.nodes.replace_one_acceptor(&mut database.acceptors) {}
+                    database.history.advanced_at = (lsn > Lsn::ZERO).then_some(self.revision);
                 }
                 database.verifier = verifier;
                 // Term 0 belongs to the empty log that an acceptor assumes for an unknown database.

@@ -178,12 +178,26 @@ impl Nodes {
             if node.incarnation > registration.replaced_incarnation {
                 return Ok(Effect::NotRegistered(node.incarnation));
             }
-            node.registration = registration;
+            node.registration = registration.clone();
             node.incarnation = revision;
             node.health = Health::Up;
             node.is_removed = false;
         }
-        Ok(Effect::Registered(node.incarnation))
+        let incarnation = node.incarnation;
+        if incarnation == revision {
+            self.record_store_move(&registration);
+        }
+        Ok(Effect::Registered(incarnation))
+    }
+
+    /// Otherwise the entry of a page server that is down would show the previous store as current.
+    fn record_store_move(&mut self, registration: &Registration) {
+        for node in self.0.values_mut() {
+            let location = &mut node.registration.store_location;
+            if location.is_some_and(|it| registration.previous_store_locations.contains(&it)) {
+                *location = registration.store_location;
+            }
+        }
     }
 
     pub(super) fn set_health(&mut self, changes: Vec<HealthChange>) {

@@ -7,7 +7,7 @@
 
 use tenure_protocol::messages::controller::{ControllerRequest, Registration};
 use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};
-use tenure_protocol::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
+use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Revision, Role};
 
 use super::editor::{EditResult, Editor};
 use super::{
@@ -223,6 +223,11 @@ impl Catalog {
         database.newest_term = self.revision.get_epoch().get_first_term();
         database.history.borrowed_objects = restored.borrowed_objects;
         database.history.changed_at = Some(self.revision);
+        if self.get_version() >= ClusterVersion(4)
+            && matches!(restored.log, RestoredLog::Uploaded(lsn) if lsn > Lsn::ZERO)
+        {
+            database.history.advanced_at = Some(self.revision);
+        }
         let mut editor = Editor {
             version: self.get_version(),
             time_us: self.time_us,

@@ -4,7 +4,7 @@
 //! build's registration sees the new version and fails.
 
 use tenure_protocol::messages::controller::Registration;
-use tenure_protocol::{Build, ClusterVersion, NodeId, Revision};
+use tenure_protocol::{Build, ClusterVersion, Lsn, NodeId, Revision};
 
 use super::{Catalog, CatalogError, Command, Effect, NodeEntry, Outcome, stored};
 
@@ -69,6 +69,12 @@ impl Catalog {
         let nodes = Vec::from_iter(self.nodes.iter().filter(is_unsupported).map(describe_build));
         if !nodes.is_empty() {
             return Err(CatalogError::NodesNotUpgraded { version, nodes });
+        }
+        if actual < ClusterVersion(4) && version >= ClusterVersion(4) {
+            let databases = self.databases.values_mut();
+            for database in databases.filter(|it| it.get_last_sealed_lsn() > Lsn::ZERO) {
+                database.history.advanced_at = Some(self.revision);
+            }
         }
         self.version = Some(version);
         Ok(Effect::Done)

@@ -110,6 +110,7 @@ impl CommandGenerator {
             nonce: self.draw_below(1 << 30),
             replaced_incarnation: Revision(u64::MAX * self.draw_below(2)),
             store_location: None,
+            previous_store_locations: Vec::new(),
             build: Build {
                 name: self.draw_below(9).to_string().into(),
                 versions: VersionRange::new(self.version.0, self.version.0),

@@ -101,6 +101,7 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             // This replica must apply what the others decode.
             if leader.read_catalog(Catalog::get_version) < ClusterVersion(4) {
                 registration.store_location = None;
+                registration.previous_store_locations.clear();
             }
             let node = registration.peer.id.clone();
             let command = Command::Register(registration);
@@ -128,8 +129,8 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             .await?;
             Ok(response)
         }
-        ControllerRequest::ListReleasedLsns((after, includes_stopped)) => {
-            object_store::list_released_lsns(leader, after, includes_stopped).await
+        ControllerRequest::ListReleasedLsns((after, verified_revision)) => {
+            object_store::list_released_lsns(leader, after, verified_revision).await
         }
         // During a restore, this makes a node that the backup lacks register.
         ControllerRequest::CheckIncarnation(check) => {

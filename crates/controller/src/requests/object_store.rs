@@ -7,7 +7,7 @@ use futures::future::{join_all, try_join_all};
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse, LogStatus};
 use tenure_protocol::messages::controller::{ControllerResponse, ReleasedLsns, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, DatabaseId, Lsn, Role};
+use tenure_protocol::{CatalogId, DatabaseId, Lsn, Revision, Role};
 
 use super::{Decision, Leader, RequestError, read_database, run_until};
 use crate::catalog::{Catalog, CatalogError, Command, Database, NodeEntry};
@@ -122,12 +122,16 @@ async fn list_recent_uploads(leader: &impl Leader) -> Decision<ReleasedLsns> {
 pub(super) async fn list_released_lsns(
     leader: &impl Leader,
     after: Option<DatabaseId>,
-    includes_stopped: bool,
+    verified_revision: Revision,
 ) -> Decision {
+    let has_later_upload = |database: &Database| {
+        database.get_last_sealed_lsn() > Lsn::ZERO
+            && (database.history.advanced_at).is_none_or(|revision| revision > verified_revision)
+    };
     let ids = leader.read_catalog(|catalog| {
         let databases = catalog.iter_entries_after(after);
         databases
-            .filter(|database| includes_stopped || database.get_assignment().is_some())
+            .filter(|database| database.get_assignment().is_some() || has_later_upload(database))
             .map(|it| it.id)
             .take(RELEASED_LSNS_PER_RESPONSE)
             .collect()

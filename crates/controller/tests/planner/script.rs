@@ -63,6 +63,7 @@ pub fn build_registration(name: &str, nonce: u64) -> Registration {
         nonce,
         replaced_incarnation: Revision(u64::MAX),
         store_location: None,
+        previous_store_locations: Vec::new(),
         build: tenure_protocol::Build::default(),
     }
 }

@@ -32,6 +32,7 @@ impl Node {
             nonce: rand::random(),
             replaced_incarnation: Revision::ZERO,
             store_location: None,
+            previous_store_locations: Vec::new(),
             build: get_build().clone(),
         }
     }

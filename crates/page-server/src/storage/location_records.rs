@@ -7,7 +7,7 @@
 use object_store::ObjectStoreExt;
 use tenure_protocol::Epoch;
 
-use super::Storage;
+use super::{OwnerObject, Storage};
 use crate::StorageError;
 
 const RECORD_PREFIX: &str = "locations";
@@ -22,11 +22,14 @@ pub struct LocationStatus {
 impl Storage {
     /// Returns the epoch and the checksum of this store's record.
     pub fn compute_location(&self) -> Option<(Epoch, u32)> {
-        let object = self.owner.as_ref()?;
+        Some(self.compute_owner_location(self.owner.as_ref()?))
+    }
+
+    pub(super) fn compute_owner_location(&self, object: &OwnerObject) -> (Epoch, u32) {
         let tag = object.metadata.e_tag.as_deref().unwrap_or_default();
         let time = object.metadata.last_modified.timestamp();
         let checksum = crc32fast::hash(format!("{} {tag} {time}", self.location).as_bytes());
-        Some((object.owner.catalog.epoch, checksum))
+        (object.owner.catalog.epoch, checksum)
     }
 
     /// `registered_locations` tell the store from the one before a move, which has its record too.

@@ -215,9 +215,16 @@ impl Storage {
         Ok(())
     }
 
-    pub async fn has_probe(&self, owner: StoreOwner, nonce: u64) -> Result<bool, StorageError> {
+    /// Returns this store's [location](Self::compute_location) if it has the probe.
+    pub async fn locate_probe(
+        &self,
+        owner: StoreOwner,
+        nonce: u64,
+    ) -> Result<Option<(Epoch, u32)>, StorageError> {
         let is_found = self.has_object(&get_probe_path(nonce)).await?;
-        self.require_owner(Some(owner)).await.map(|()| is_found)
+        let object = self.read_owner_object().await?;
+        let location = object.as_ref().map(|it| self.compute_owner_location(it));
+        compare_owners(object, Some(owner)).map(|()| location.filter(|_| is_found))
     }
 
     pub async fn delete_probe(&self, nonce: u64) -> Result<(), StorageError> {

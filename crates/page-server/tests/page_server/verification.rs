@@ -4,9 +4,9 @@ use std::time::Duration;
 
 use object_store::ObjectStoreExt;
 use tenure_page_server::Config;
-use tenure_protocol::Lsn;
 use tenure_protocol::messages::controller::StoreEvidence;
 use tenure_protocol::messages::page_server::{PageServerRequest, StoreWrite};
+use tenure_protocol::{DatabaseId, Lsn};
 
 use crate::support::reference::Reference;
 use crate::support::server::TestServer;
@@ -196,4 +196,24 @@ async fn hung_listings_hide_no_rollback() {
     *server.store.list_delay.lock() = None;
     let error = write_tombstone(&server).await.unwrap_err();
     assert!(error.contains("replaced by a copy"), "{error}");
+}
+
+#[tokio::test]
+async fn hung_reads_of_one_database_do_not_block_the_verification() {
+    let cluster = Cluster::start().await;
+    let uploader = cluster.start_server(create_config()).await;
+    let generation = cluster.controller.issue_generation();
+    cluster.commit_records(DATABASE, &Reference::new(1).generate_records(5));
+    uploader.flush_database(generation, Lsn(5)).await.unwrap();
+    for path in cluster.list_objects("7/indexes").await {
+        let copy_path = path.as_ref().replacen('7', "8", 1).into();
+        cluster.store.copy(&path, &copy_path).await.unwrap();
+    }
+    cluster.controller.set_evidence(StoreEvidence {
+        recent_uploads: vec![(DATABASE, Lsn(5)), (DatabaseId(8), Lsn(5))],
+        ..StoreEvidence::default()
+    });
+    let server = cluster.start_server(create_config()).await;
+    *server.store.hung_prefix.lock() = Some("8".into());
+    write_tombstone(&server).await.unwrap();
 }

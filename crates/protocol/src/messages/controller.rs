@@ -46,6 +46,9 @@ pub struct Registration {
     /// A page server's epoch, and the checksum that tells its object store from a copy.
     #[serde(with = "FieldSince::<4>")]
     pub store_location: Option<(Epoch, u32)>,
+    /// `store_location` replaces these in the other page servers' entries, since the store has moved.
+    #[serde(with = "FieldSince::<4>")]
+    pub previous_store_locations: Vec<(Epoch, u32)>,
 }
 
 /// A registered process that gets no probes asks whether it is still its node's current one.
@@ -132,9 +135,9 @@ pub enum ControllerRequest {
     #[serde(with = "VariantSince::<4>")]
     GetLeaderTime(()),
     /// Pages through the awake databases that follow this id, for a check of the object store.
-    /// With `true`, it includes the stopped ones.
+    /// It includes the stopped ones whose last upload may have ended after this revision.
     #[serde(with = "VariantSince::<4>")]
-    ListReleasedLsns((Option<DatabaseId>, bool)),
+    ListReleasedLsns((Option<DatabaseId>, Revision)),
     /// Names the disk of an acceptor's incarnation. If it replaces another disk, the answer is
     /// [`ControllerError::Unavailable`] until the object store has recorded that.
     #[serde(with = "VariantSince::<4>")]

@@ -360,6 +360,9 @@ pub enum PageServerResponse {
     /// A `Flush` with `is_log_end` has uploaded nothing, because the index is corrupt or missing.
     #[serde(with = "VariantSince::<4>")]
     DamagedIndex(()),
+    /// The epoch and checksum of the location at which the page server has found a probe.
+    #[serde(with = "VariantSince::<4>")]
+    FoundProbe((Epoch, u32)),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]

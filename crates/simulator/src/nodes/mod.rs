@@ -70,6 +70,7 @@ pub fn build_registration(id: NodeId, role: Role, nonce: u64) -> Registration {
         nonce,
         replaced_incarnation: Revision::ZERO,
         store_location: None,
+        previous_store_locations: Vec::new(),
         build: tenure_protocol::Build::default(),
     }
 }

@@ -139,6 +139,7 @@ store_structs! {
     Registration {
         peer, role, size, shard_count, max_writer_count, failure_domain, sql_address, nonce,
         replaced_incarnation, build since 2 = VERSION_1_BUILD, store_location since 4,
+        previous_store_locations since 4,
     }
     Build { name, versions }
     VersionRange { oldest, newest }

@@ -330,6 +330,7 @@ fn build_registration(role: Role) -> Registration {
         nonce: 42,
         replaced_incarnation: Revision(43),
         store_location: None,
+        previous_store_locations: Vec::new(),
         build: VERSION_1_BUILD,
     }
 }
