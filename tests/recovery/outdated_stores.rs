@@ -147,6 +147,14 @@ async fn rollback_under_stopped_page_servers_is_refused_despite_the_last_seals()
     assert_rollback_is_refused(&cluster, &copy_path).await;
 }
 
+#[tokio::test]
+async fn rollback_after_a_restart_is_refused_although_it_has_each_sampled_index() {
+    let cluster = start_cluster(&["--page-servers", "1", "--controllers", "1"]).await;
+    let (copy_path, _) = create_copy_with_the_last_indexes(&cluster).await;
+    restart_page_server_and_leader(&cluster).await;
+    assert_live_rollback_is_refused(cluster, copy_path).await;
+}
+
 /// A newer index shows that the store is later than the seal of `ledger`.
 #[tokio::test]
 async fn restart_reads_no_index_of_a_database_that_stopped_before_the_last_uploads() {

@@ -182,7 +182,7 @@ impl Verifier {
         let status = StoreStatus::Owned(self.owner);
         let (_, mut evidence) = request_acceptance(&self.controller, status).await?;
         let mut check = check_recent_changes(&self.storage, &evidence).await?;
-        let verified_writes = check.list_indexes();
+        let mut verified_writes = check.list_indexes();
         let location = self
             .storage
             .read_location_status(&evidence.locations)
@@ -210,6 +210,12 @@ impl Verifier {
         self.check_location(&evidence, &silent_peers, location)
             .await?;
         self.storage.check_owner().await?;
+        if !self.is_verified() {
+            match self.storage.write_join_marker().await {
+                Ok(write) => verified_writes.push(write),
+                Err(error) => tracing::warn!(%error, "cannot write a join marker"),
+            }
+        }
         *self.silent_peers.lock() = silent_peers;
         self.record_previous_locations(evidence.locations, &shared_locations);
         if !self.storage.has_lost_write() {

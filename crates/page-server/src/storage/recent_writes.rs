@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use futures::future::{try_join, try_join_all};
+use object_store::ObjectStoreExt;
+use object_store::path::Path;
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
 use tenure_protocol::messages::page_server::StoreWrite;
@@ -20,6 +22,7 @@ use crate::index::IndexVersion;
 
 const SEARCH_TIMEOUT: Duration = Duration::from_secs(1);
 const SUCCESSOR_TIMEOUT: Duration = Duration::from_secs(10);
+const JOIN_MARKER_TIMEOUT: Duration = Duration::from_secs(3);
 const LATENCY_FACTOR: u32 = 3;
 
 #[derive(Debug, Default)]
@@ -89,6 +92,15 @@ impl Storage {
             origin: Origin::Verified,
             recorded_at: Instant::now(),
         });
+    }
+
+    /// Writes an empty object, which follows even the writes that no running node remembers.
+    pub async fn write_join_marker(&self) -> Result<StoreWrite, StorageError> {
+        let nonce = rand::random();
+        let path = get_join_marker_path(nonce);
+        let put = self.object_store.put(&path, Default::default());
+        (timeout(JOIN_MARKER_TIMEOUT, put).await).map_err(|_| StorageError::Timeout)??;
+        Ok(StoreWrite::JoinMarker(nonce))
     }
 
     pub fn record_peer_write(&self, peer: NodeId, write: StoreWrite) {
@@ -203,6 +215,12 @@ impl Storage {
                     .await
                     .map_err(|_| StorageError::Cancelled)?;
             }
+            StoreWrite::JoinMarker(nonce) => {
+                let result =
+                    timeout(head_timeout, self.has_object(&get_join_marker_path(nonce))).await;
+                let is_found = result.map_err(|_| StorageError::Cancelled)??;
+                return Ok(is_found.then_some(write));
+            }
             StoreWrite::Index { database, version } => {
                 let version = build_version(version);
                 (database, version.get_path(database), version)
@@ -259,6 +277,10 @@ impl Storage {
 pub(super) fn describe_index_write(database: DatabaseId, version: IndexVersion) -> StoreWrite {
     let version = (version.generation, version.sequence);
     StoreWrite::Index { database, version }
+}
+
+fn get_join_marker_path(nonce: u64) -> Path {
+    format!("joins/{nonce:016x}").into()
 }
 
 fn build_version((generation, sequence): (Revision, u64)) -> IndexVersion {

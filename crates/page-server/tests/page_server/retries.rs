@@ -67,8 +67,8 @@ async fn failing_index_writes_leave_one_layer() {
         wait_until("the write has been repeated", has_retried).await;
         assert_eq!(cluster.list_objects("7").await.len(), 1);
         wait_for_notice(&server, "cannot upload to the object store: database 7").await;
-        // The location record, the layer and the creation marker.
-        assert_eq!(server.store.get_counters().write_count, 3);
+        // The location record, the join marker, the layer and the creation marker.
+        assert_eq!(server.store.get_counters().write_count, 4);
         server.store.set_write_fault(WriteFault::None);
     };
     let flush = server.flush_database(cluster.controller.issue_generation(), Lsn(100));

@@ -329,8 +329,8 @@ async fn delete_waits_for_the_write_of_a_failed_import() {
     assert!(early_result.is_err(), "{early_result:?}");
     server.store.set_write_fault(WriteFault::None);
     deletion.await.unwrap();
-    // The other writes are the location record and the tombstone.
-    assert_eq!(server.store.get_counters().write_count, 3);
+    // The other writes are the location record, the join marker and the tombstone.
+    assert_eq!(server.store.get_counters().write_count, 4);
     assert_eq!(cluster.list_objects("7").await, []);
 }
 

@@ -399,4 +399,6 @@ pub enum StoreWrite {
         version: (Revision, u64),
     },
     Tombstone(DatabaseId),
+    /// The nonce of the object that ends a verification of the store. It is never deleted.
+    JoinMarker(u64),
 }
