@@ -16,7 +16,10 @@ A branch of an earlier release gets that object when a page server of this build
 reports every unknown database that has a directory but no index and is no import. A skipped one with unknown pins gets a wildcard pin
 on each older database, which keeps the objects of earlier epochs. Listing those objects instead would not fit one command.
 
-**Limit.** If the store loses every trace of such a branch before that, and no acceptor has its log, nothing shows that it existed.
+**No fix is possible** if the store loses every object of such a branch before that, and no acceptor has its log
+(`known_issue_branch_without_any_object_keeps_its_layers`). The earlier release recorded a branch only in the catalog and under the branch's own
+prefix. So the backup, the store and the acceptors are then as if it had never existed, and a restore must treat both histories alike.
+Keeping the layers would mean never deleting any object from before a restore, including the data of deleted databases.
 
 **Cost.** One PUT for each branch, and one GET for each database at the upgrade. The wildcard keeps garbage and deleted data until the
 skipped database is given up. An interrupted first upload whose acceptors are lost now needs `--skip-damaged`. A command and a catalog field in cluster version 4. A restore into a catalog of version 3 refuses to skip a branch.
