@@ -20,7 +20,7 @@ const GRAMMAR: Grammar = &[
     ("condition", &["id = 1", "id = 2", "true"]),
 ];
 
-/// Tenure checks each row before the later actions of its statement, so it may also fail where PostgreSQL does not.
+/// Every other deletion succeeds, with the same result.
 #[tokio::test]
 async fn a_deletion_that_postgres_restricts_fails() {
     let restricted_count = std::sync::atomic::AtomicUsize::new(0);
@@ -34,10 +34,15 @@ async fn a_deletion_that_postgres_restricts_fails() {
         };
         run_rule("CREATE TABLE t0 (id int PRIMARY KEY)");
         run_rule("INSERT INTO t0 VALUES (1), (2)");
+        let render_reference = |index: usize| format!("REFERENCES {{parent{index}}} ON DELETE {{action}}");
         for index in 1..=4 {
-            let reference = format!("int REFERENCES {{parent{index}}} ON DELETE {{action}}");
-            run_rule(&format!("CREATE TABLE t{index} (id int PRIMARY KEY, a {reference}, b {reference})"));
+            run_rule(&format!("CREATE TABLE t{index} (id int PRIMARY KEY, a int {}, b int)", render_reference(index)));
             assert!(run_rule(&format!("INSERT INTO t{index} VALUES {{rows}}")).iter().all(Option::is_some));
+        }
+        // These keys are not in the order of their tables.
+        for index in [3, 1, 4, 2] {
+            let rule = format!("ALTER TABLE t{index} ADD FOREIGN KEY (b) {}", render_reference(index));
+            assert!(run_rule(&rule).iter().all(Option::is_some));
         }
         for _ in 0..4 {
             run_rule("BEGIN");
@@ -50,7 +55,7 @@ async fn a_deletion_that_postgres_restricts_fails() {
                     let [expected, actual] = run_rule("TABLE t1 UNION ALL TABLE t2 UNION ALL TABLE t3 UNION ALL TABLE t4 ORDER BY 1, 2, 3");
                     assert!(expected.is_some() && actual == expected, "seed {seed}");
                 }
-                [_, None] => {}
+                [_, None] => panic!("seed {seed}: only Tenure restricts the deletion"),
             }
             run_rule("ROLLBACK");
         }

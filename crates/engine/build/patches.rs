@@ -36,14 +36,58 @@ pub const PATCHES: &[(&str, &str)] = &[
          qsort(apTab, nTab, sizeof(Table*), compareTableNames); \
          for(iTab=0; iTab<nTab; iTab++){ Table *pTab = apTab[iTab]; const char *zType;",
     ),
-    // Check all `RESTRICT` keys to a row before the action of another key can change its children.
+    // `DELETE ... WHERE tenure_postpone_restrict((child, parent, ...), condition)` checks the immediate `RESTRICT` keys
+    // between those tables at its end, like `NO ACTION`. The translator's `resolve/restrictions.rs` selects them.
+    (
+        "Trigger *pTrigCoded;      /*",
+        "ExprList *postponedKeys; $0",
+    ),
+    (
+        "bComplex = pTrigger || sqlite3FkRequired(pParse, pTab, 0, 0);",
+        "$0 if( !pParse->pToplevel && pWhere && pWhere->op==TK_FUNCTION \
+           && strcmp(pWhere->u.zToken, \"tenure_postpone_restrict\")==0 && pWhere->x.pList \
+           && pWhere->x.pList->nExpr==2 && pWhere->x.pList->a[0].pExpr->op==TK_VECTOR ){ \
+           Expr *call = pWhere; \
+           pWhere = call->x.pList->a[1].pExpr; \
+           call->x.pList->a[1].pExpr = 0; \
+           if( sqlite3ExprDeferredDelete(pParse, call) ) goto delete_from_cleanup; \
+           pParse->postponedKeys = call->x.pList->a[0].pExpr->x.pList; \
+         }",
+    ),
+    (
+        "static Trigger *fkActionTrigger(",
+        "static int isTableName(Expr *part, const char *name){ \
+           return part->op==TK_STRING && sqlite3StrICmp(part->u.zToken, name)==0; \
+         } \
+         static int isPostponedKey(Parse *parse, FKey *key){ \
+           ExprList *names = sqlite3ParseToplevel(parse)->postponedKeys; \
+           for(int i=1; names && !key->isDeferred && i<names->nExpr; i+=2){ \
+             if( isTableName(names->a[i-1].pExpr, key->pFrom->zName) && isTableName(names->a[i].pExpr, key->zTo) ) return 1; \
+           } \
+           return 0; \
+         }\n$0",
+    ),
+    // One child's keys to a parent act from the oldest to the newest, as in PostgreSQL. They are adjacent in
+    // SQLite's list, which has the opposite order.
+    (
+        "static Trigger *fkActionTrigger(",
+        "static FKey *findOldestKey(FKey *key){ \
+           while( key && key->pNextTo && key->pNextTo->pFrom==key->pFrom ) key = key->pNextTo; \
+           return key; \
+         } \
+         static FKey *findNextAction(FKey *key){ \
+           if( key->pPrevTo && key->pPrevTo->pFrom==key->pFrom ) return key->pPrevTo; \
+           return findOldestKey(findOldestKey(key)->pNextTo); \
+         }\n$0",
+    ),
+    // Check all other `RESTRICT` keys to a row before the action of another key can change its children.
     (
         "if( aChange==0 || fkParentIsModified(pTab, pFKey, aChange, bChngRowid) ){",
-        "if( pFKey->aAction[pChanges!=0]!=OE_Restrict ) continue; \
+        "if( pFKey->aAction[pChanges!=0]!=OE_Restrict || (!pChanges && isPostponedKey(pParse, pFKey)) ) continue; \
          $0 Trigger *check = fkActionTrigger(pParse, pTab, pFKey, pChanges); \
            if( check ) sqlite3CodeRowTriggerDirect(pParse, check, pTab, regOld, OE_Abort, 0); \
          } } \
-         for(pFKey = sqlite3FkReferences(pTab); pFKey; pFKey=pFKey->pNextTo){ \
+         for(pFKey = findOldestKey(sqlite3FkReferences(pTab)); pFKey; pFKey=findNextAction(pFKey)){ \
            if( pFKey->aAction[pChanges!=0]==OE_Restrict ) continue; $0",
     ),
     // The height of an expression includes that of its subqueries. Adding both would make the depth of

@@ -4,7 +4,7 @@ use tenure_protocol::SqlState;
 
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
-use crate::quoting::quote_name;
+use crate::quoting::{quote_name, quote_string};
 use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
     Upsert,
@@ -48,6 +48,7 @@ impl Generator<'_> {
                 filter,
                 counts_matches,
                 restriction_check,
+                postponed_keys,
             } => {
                 sql += &self.render_target("DELETE", " FROM", &change.target);
                 let mut condition = self.render_list(filter);
@@ -64,6 +65,18 @@ impl Generator<'_> {
                         &format!("{COUNT_MATCH_FUNCTION}("),
                     );
                     condition = format!("({names}) IN ({query})");
+                }
+                if !postponed_keys.is_empty() {
+                    // A patch to SQLite removes this call.
+                    condition = format!(
+                        "tenure_postpone_restrict(({}), {})",
+                        join_list(postponed_keys.as_flattened(), |it| quote_string(it)),
+                        if condition.is_empty() {
+                            "1"
+                        } else {
+                            &condition
+                        }
+                    );
                 }
                 append_clause(&mut sql, "WHERE", &condition);
             }

@@ -75,7 +75,9 @@ impl Resolver<'_> {
                 assignments.push(Assignment {
                     column_indexes: vec![index],
                     value,
-                    restriction_check: self.find_restriction_check(target, Some(index), None)?,
+                    restriction_check: self
+                        .find_restriction_check(target, Some(index), None)?
+                        .check,
                 });
             }
         }

@@ -197,8 +197,7 @@ impl Resolver<'_> {
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };
-        let restriction_check =
-            self.find_restriction_check(target.source, None, filter.as_ref())?;
+        let restrictions = self.find_restriction_check(target.source, None, filter.as_ref())?;
         let counts_matches = self.stored_in.is_none()
             && !self.is_unique_search(target.source, filter.as_ref())
             && self
@@ -209,7 +208,8 @@ impl Resolver<'_> {
             Action::Delete {
                 filter,
                 counts_matches,
-                restriction_check,
+                restriction_check: restrictions.check,
+                postponed_keys: restrictions.postponed_keys,
             },
         ))
     }

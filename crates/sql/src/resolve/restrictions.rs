@@ -1,7 +1,8 @@
 //! Checks `RESTRICT` keys before another key's action can remove the referencing rows.
 //!
 //! SQLite runs actions depth first, and PostgreSQL breadth first. So in PostgreSQL a child escapes a check only through
-//! an action that is fewer keys away from the statement's rows. A recursive query computes those depths before the write.
+//! an action that precedes it in that order. A recursive query computes the order before the write.
+//! A deletion then omits SQLite's check after each row, which would fail for a child that is still to be removed.
 
 use std::collections::BTreeSet;
 
@@ -9,10 +10,10 @@ use tenure_protocol::SqlState;
 
 use super::{Resolver, Result};
 use crate::ddl::render_error;
-use crate::portable::list_readable_names;
-use crate::quoting::quote_name;
+use crate::lexer::Lexer;
+use crate::quoting::{quote_name, unquote_text};
 use crate::schema::definition::join_items;
-use crate::schema::key_actions::{KeyEvent, MAX_EVENT_DEPTH};
+use crate::schema::key_actions::{Key, KeyEvent, MAX_EVENT_DEPTH};
 use crate::schema::{Relation, RelationKind, Schema};
 use crate::tree::{Expression, SourceId};
 
@@ -20,7 +21,7 @@ use crate::tree::{Expression, SourceId};
 pub const ARE_KEYS_DEFERRED_FUNCTION: &str = "tenure_are_keys_deferred";
 
 /// The common tables of a check. Like SQLite's own checks of a key, their reads need no lock.
-pub const KEY_CHECK_TABLES: [&str; 2] = ["tenure_matches", "tenure_events"];
+pub const KEY_CHECK_TABLES: [&str; 3] = ["tenure_matches", "tenure_events", "tenure_order"];
 
 /// A depth is a count of spaces, all of which are equal under this collation. So `UNION` keeps only the first occurrence
 /// of an event, which has the smallest depth, and the traversal visits no row twice.
@@ -40,8 +41,16 @@ struct CheckBuilder<'a> {
     events: Vec<KeyEvent<'a>>,
 }
 
+#[derive(Default)]
+pub(super) struct Restrictions {
+    /// The SQLite expression that fails if a key forbids the write, and is else NULL.
+    pub check: Option<String>,
+    /// The child and parent tables whose `RESTRICT` keys SQLite needs to check only at the deletion's end.
+    pub postponed_keys: Vec<[String; 2]>,
+}
+
 impl Resolver<'_> {
-    /// Returns the SQLite expression that fails if such a key forbids a write to `target`, and is else NULL.
+    /// Returns how a write to `target` enforces the `RESTRICT` keys.
     ///
     /// With `column_index`, that column changes in the current row. Otherwise the rows are deleted whose rowids or
     /// primary keys are in `tenure_matches`, which applies `filter`.
@@ -50,7 +59,7 @@ impl Resolver<'_> {
         target: SourceId,
         column_index: Option<usize>,
         filter: Option<&Expression>,
-    ) -> Result<Option<String>> {
+    ) -> Result<Restrictions> {
         let table = &*self.sources[target].relation;
         let is_key = |index: usize| {
             table
@@ -60,7 +69,7 @@ impl Resolver<'_> {
         };
         // A stored definition would outlast the key.
         if self.stored_in.is_some() || !column_index.is_none_or(is_key) {
-            return Ok(None);
+            return Ok(Restrictions::default());
         }
         let column = column_index.map(|it| table.columns[it].name.to_ascii_lowercase());
         let builder = CheckBuilder {
@@ -74,10 +83,10 @@ impl Resolver<'_> {
             )?,
         };
         let checks = builder.list_checks();
-        if checks.is_empty()
+        if checks.is_empty() && builder.list_removable_keys().is_empty()
             || self.schema.query_rows("PRAGMA foreign_keys", &[])?[0][0].get_integer()? == 0
         {
-            return Ok(None);
+            return Ok(Restrictions::default());
         }
         let view_sizes = self.sources.iter().map(|it| match &it.relation.kind {
             RelationKind::View { query_sql } => query_sql.len(),
@@ -107,10 +116,11 @@ impl CheckBuilder<'_> {
             let removals = Vec::from_iter(
                 (0..self.events.len()).filter(|it| self.events[*it].removes_reference(check.key)),
             );
-            // For the statement's own rows, SQLite's order is right at equal depths.
+            // An update keeps SQLite's check, which precedes the other actions of the same row.
+            let min_depth = check.min_depth.max(usize::from(!self.is_deletion));
             if removals
                 .iter()
-                .any(|it| self.events[*it].max_depth >= check.min_depth.max(1))
+                .any(|it| self.events[*it].max_depth >= min_depth)
             {
                 checks.push((index, removals));
             }
@@ -118,25 +128,53 @@ impl CheckBuilder<'_> {
         checks
     }
 
+    /// Returns the `ON DELETE RESTRICT` keys whose children the statement or one of its actions can remove.
+    fn list_removable_keys(&self) -> Vec<&Key> {
+        let events = self.events.iter();
+        let restrictions = (events.clone())
+            .filter(|it| it.updated_column.is_none() && it.get_action() == "RESTRICT");
+        Vec::from_iter(restrictions.map(|it| it.key).filter(|key| {
+            key.child.eq_ignore_ascii_case(&self.table.name)
+                || events.clone().any(|it| it.removes_reference(key))
+        }))
+    }
+
     /// Returns the tables that the write's triggers may change. They could remove the children of a key in time.
     fn list_trigger_targets(&self) -> Result<BTreeSet<String>> {
         let children = self
             .events
             .iter()
-            .filter(|it| !it.list_changes().is_empty())
-            .map(|it| it.key.child.clone());
-        let written = BTreeSet::from_iter(children.chain([self.table.name.to_ascii_lowercase()]));
+            .filter_map(|it| Some((it.key.child.clone(), it.list_changes().first()?.is_none())));
+        let own_write = (self.table.name.to_ascii_lowercase(), self.is_deletion);
+        // Pairs of a table and whether the write is a deletion.
+        let writes = BTreeSet::from_iter(children.chain([own_write]));
         let (mut triggers, mut changed) = (
             self.schema.list_objects("type = 'trigger'", &[])?,
             BTreeSet::new(),
         );
         while let Some(index) = triggers.iter().position(|it| {
             let name = it.table_name.to_ascii_lowercase();
-            written.contains(&name) || changed.contains(&name)
+            // These keywords are reserved, so the first one is the trigger's event.
+            let event =
+                Lexer::for_stored(&it.sql).find(|it| it.is_any(&["DELETE", "INSERT", "UPDATE"]));
+            changed.contains(&name)
+                || event.is_some_and(|it| {
+                    !it.matches_text("INSERT")
+                        && writes.contains(&(name, it.matches_text("DELETE")))
+                })
         }) {
             let sql = triggers.swap_remove(index).sql.to_ascii_lowercase();
             let body = &sql[sql.find("begin").unwrap_or(0)..];
-            for name in list_readable_names(body) {
+            for [first, second, name, next] in
+                Vec::from_iter(Lexer::for_stored(&sql)).array_windows()
+            {
+                if second.text != "into"
+                    && next.text != "set"
+                    && [first.text, second.text] != ["delete", "from"]
+                {
+                    continue;
+                }
+                let name = unquote_text(name.text).into_owned();
                 if body.contains("delete") || body.contains("replace") {
                     let events = self
                         .schema
@@ -165,17 +203,22 @@ impl CheckBuilder<'_> {
         causes
     }
 
-    fn render_checks(&self, checks: &[Check], filter_size: usize) -> Result<Option<String>> {
+    fn render_checks(&self, checks: &[Check], filter_size: usize) -> Result<Restrictions> {
         let (mut branches, mut size) = (Vec::new(), 0);
         let (mut guard_events, mut guard_branches) = (BTreeSet::new(), String::new());
         let trigger_targets = self.list_trigger_targets()?;
+        let mut omitted_checks = BTreeSet::from_iter(checks.iter().map(|it| it.0));
         for check in checks {
             let (event, causes) = (&self.events[check.0], self.list_causes(check));
             if causes.len() > MAX_EVENT_COUNT || trigger_targets.contains(&event.key.child) {
                 continue;
             }
-            let (events, violations) =
-                (self.render_events(&causes)?, self.render_violations(check)?);
+            let has_ages = self.is_deletion
+                && (causes.iter()).all(|it| self.events[*it].key.creation_number.is_some());
+            let (events, violations) = (
+                self.render_events(&causes)?,
+                self.render_violations(check, has_ages)?,
+            );
             let measure =
                 |sql: &str| sql.len() + sql.matches("tenure_matches").count() * filter_size;
             size += measure(&violations) + (check.1.len() + 1) * measure(&events);
@@ -187,6 +230,7 @@ impl CheckBuilder<'_> {
                 "FOREIGN KEY constraint failed",
             );
             branches.push(format!(" WHEN EXISTS ({events} {violations}) THEN {error}"));
+            omitted_checks.remove(&check.0);
             guard_events.extend(self.list_causes(&(check.0, Vec::new())));
             let (table, condition) = (
                 self.render_table(&event.key.child),
@@ -207,12 +251,24 @@ impl CheckBuilder<'_> {
             branches.insert(0, guard);
         }
         let branches = branches.concat();
-        Ok((!branches.is_empty()).then(|| {
-            format!("(SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL{branches} END)")
-        }))
+        let get_tables = |key: &Key| [key.child.clone(), key.parent.clone()];
+        let mut postponed_keys =
+            BTreeSet::from_iter(self.list_removable_keys().into_iter().map(get_tables));
+        for index in omitted_checks {
+            postponed_keys.remove(&get_tables(self.events[index].key));
+        }
+        // A trigger could remove a child too late, or insert its parent again.
+        postponed_keys.retain(|tables| !tables.iter().any(|it| trigger_targets.contains(it)));
+        Ok(Restrictions {
+            check: (!branches.is_empty()).then(|| {
+                format!("(SELECT CASE WHEN {ARE_KEYS_DEFERRED_FUNCTION}() THEN NULL{branches} END)")
+            }),
+            postponed_keys: Vec::from_iter(postponed_keys),
+        })
     }
 
     /// Defines `tenure_events`, with the index, depth and parent's key of each occurrence of a `used` event.
+    /// SQLite's queue yields them in PostgreSQL's order.
     fn render_events(&self, used: &BTreeSet<usize>) -> Result<String> {
         let width = used
             .iter()
@@ -234,6 +290,11 @@ impl CheckBuilder<'_> {
                 }));
                 format!("CASE tenure_next.column1{branches} END")
             }));
+            let mut indexes = indexes.to_vec();
+            indexes.sort_by_key(|it| {
+                let key = self.events[*it].key;
+                (key.creation_number, -key.id)
+            });
             let values = join_items(indexes.iter().map(|index| format!("({index})")));
             format!(
                 "SELECT tenure_next.column1, {depth}, {fields} FROM {tables}(VALUES {values}) AS tenure_next WHERE {condition}"
@@ -291,9 +352,23 @@ impl CheckBuilder<'_> {
         ))
     }
 
-    /// Returns a query for the children whose first event is the check. Only that has an odd rank.
-    fn render_violations(&self, (index, removals): &Check) -> Result<String> {
+    /// Continues the definition of `tenure_events` with a query for the children whose first event is the check. Only that has an odd rank.
+    ///
+    /// At equal depths the order depends on the age of the keys that lead there. Unless `has_ages`, the check comes first.
+    fn render_violations(&self, (index, removals): &Check, has_ages: bool) -> Result<String> {
+        let render_rank = |is_check: bool| {
+            let is_late = !is_check && !has_ages;
+            format!(
+                "(length(tenure_events.depth) << 41) + (({} AND length(tenure_events.depth)) << 40) + tenure_events.position * 2 + {}",
+                u8::from(is_late),
+                u8::from(is_check)
+            )
+        };
         let check = &self.events[*index];
+        let tables = format!(
+            "tenure_order AS tenure_events CROSS JOIN {}",
+            self.render_table(&check.key.child)
+        );
         let identity = self.list_identity_columns(&check.key.child, "tenure_row")?;
         let outputs = join_items(
             identity
@@ -301,19 +376,22 @@ impl CheckBuilder<'_> {
                 .enumerate()
                 .map(|(position, it)| format!("{it} AS id{position}")),
         );
-        let (tables, mut condition) = self.render_children(*index)?;
+        let mut condition = self.render_children(*index)?.1;
         condition += &self.render_exclusions(&check.key.child)?;
         let mut terms = vec![format!(
-            "SELECT {outputs}, length(tenure_events.depth) * 4 + 1 AS rank FROM {tables} WHERE {condition}"
+            "SELECT {outputs}, {} AS rank FROM {tables} WHERE {condition}",
+            render_rank(true)
         )];
         for &index in removals {
-            let (tables, condition) = self.render_children(index)?;
-            // PostgreSQL breaks a tie by the age of the keys, which is not stored. So the check wins it.
-            terms.push(format!("SELECT {outputs}, length(tenure_events.depth) * 4 + iif(length(tenure_events.depth), 2, 0) FROM {tables} WHERE {condition}"));
+            let (rank, condition) = (render_rank(false), self.render_children(index)?.1);
+            terms.push(format!(
+                "SELECT {outputs}, {rank} FROM {tables} WHERE {condition}"
+            ));
         }
         let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
         Ok(format!(
-            "SELECT 1 FROM ({}) GROUP BY {names} HAVING min(rank) % 2",
+            ", tenure_order AS MATERIALIZED (SELECT *, row_number() OVER () AS position FROM tenure_events) \
+             SELECT 1 FROM ({}) GROUP BY {names} HAVING min(rank) % 2",
             terms.join(" UNION ALL ")
         ))
     }

@@ -94,6 +94,7 @@ pub struct SchemaCache {
     forms: forms::FormCache,
     /// For each [`Namespace`].
     keys: [OnceCell<key_actions::KeysByParent>; 2],
+    max_creation_number: OnceCell<u32>,
 }
 
 impl SchemaCache {

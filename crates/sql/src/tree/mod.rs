@@ -247,6 +247,8 @@ pub(crate) enum Action {
         counts_matches: bool,
         /// An expression in SQLite's dialect that must yield NULL before any of `tenure_matches` is deleted.
         restriction_check: Option<String>,
+        /// The child and parent tables whose `RESTRICT` keys SQLite checks only at the statement's end.
+        postponed_keys: Vec<[String; 2]>,
     },
 }
 

@@ -1,7 +1,7 @@
 //! The early checks of foreign keys: their cost, their exemptions, and actions whose order matters.
 
 use crate::database::Database;
-use crate::definitions::check_steps;
+use crate::definitions::{check_steps, get_outcome};
 
 const BLOGS: &str = "CREATE TABLE users (id int PRIMARY KEY); CREATE TABLE blogs (id int PRIMARY KEY REFERENCES users ON DELETE CASCADE);
     CREATE TABLE posts (id int PRIMARY KEY REFERENCES blogs ON DELETE CASCADE);
@@ -37,8 +37,7 @@ fn a_trigger_can_remove_a_child_indirectly() {
 }
 
 #[test]
-#[should_panic(expected = "expected: NULL|1|NULL")]
-fn known_issue_the_older_of_two_actions_on_a_shared_column_runs_first() {
+fn the_older_of_two_actions_on_a_shared_column_runs_first() {
     let sql = "CREATE TABLE users (org int, id int, PRIMARY KEY (org, id)); CREATE TABLE tasks (org int, author int, assignee int,
         FOREIGN KEY (org, assignee) REFERENCES users ON DELETE SET NULL, FOREIGN KEY (org, author) REFERENCES users ON DELETE CASCADE);
         INSERT INTO users VALUES (1, 1), (1, 2); INSERT INTO tasks VALUES (1, 1, 1)";
@@ -79,8 +78,7 @@ fn a_deletion_can_remove_a_child_before_its_restricted_parent() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   23503")]
-fn known_issue_an_older_cascade_precedes_restrict_at_the_same_depth() {
+fn an_older_cascade_precedes_restrict_at_the_same_depth() {
     let sql = "CREATE TABLE orgs (id int PRIMARY KEY); CREATE TABLE users (id int PRIMARY KEY);
         CREATE TABLE projects (id int PRIMARY KEY REFERENCES orgs ON DELETE CASCADE);
         CREATE TABLE tasks (project int REFERENCES projects ON DELETE CASCADE, author int REFERENCES users ON DELETE RESTRICT);
@@ -127,9 +125,87 @@ fn a_check_uses_the_index_of_a_column_that_was_analyzed_as_null() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   23503")]
-fn known_issue_restrict_allows_a_child_that_the_statement_deletes_too() {
+fn restrict_allows_a_child_that_the_statement_deletes_too() {
     let sql = "CREATE TABLE c (id int PRIMARY KEY, root int REFERENCES c ON DELETE RESTRICT, up int REFERENCES c ON DELETE CASCADE);
         INSERT INTO c VALUES (1, NULL, NULL), (2, 1, 1); DELETE FROM c";
     check_steps("", &[(sql, "")]);
+}
+
+const TREE: &str = "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE RESTRICT, version int);
+    INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2), (4, 1)";
+
+#[test]
+fn a_deletion_removes_a_restricted_tree_and_leaves_no_orphan() {
+    for triggers in [
+        "",
+        "CREATE TABLE log (name text); CREATE TRIGGER g AFTER DELETE ON tree BEGIN INSERT INTO log VALUES ('tree'); END;
+         CREATE TRIGGER h AFTER UPDATE ON tree BEGIN UPDATE tree SET version = version + 1 WHERE id = new.id; END",
+    ] {
+        check_steps(
+            "",
+            &[
+                (&format!("{TREE}; {triggers}"), ""),
+                ("DELETE FROM tree WHERE id < 4", "23503"),
+                ("DELETE FROM tree WHERE id IN (2, 3) RETURNING id", "2; 3"),
+                ("DELETE FROM tree; TABLE tree", ""),
+            ],
+        );
+    }
+}
+
+#[test]
+fn restrict_precedes_a_trigger_that_repairs_the_key() {
+    for body in [
+        "DELETE FROM tree WHERE up = old.id",
+        "UPDATE tree SET up = NULL",
+        "INSERT INTO tree (id) VALUES (old.id)",
+    ] {
+        let sql = format!("{TREE}; CREATE TRIGGER g AFTER DELETE ON tree BEGIN {body}; END");
+        check_steps(
+            "",
+            &[(&sql, ""), ("DELETE FROM tree WHERE id = 2", "23503")],
+        );
+    }
+}
+
+#[test]
+fn a_deferred_key_restricts_at_once() {
+    let sql = TREE.replace("RESTRICT", "RESTRICT DEFERRABLE INITIALLY DEFERRED");
+    let database = Database::new(&sql);
+    database.connection.execute_batch("BEGIN").unwrap();
+    assert_eq!(
+        get_outcome(&database, "DELETE FROM tree WHERE id = 2"),
+        "23503"
+    );
+}
+
+#[test]
+#[should_panic(expected = "actual:   23503")]
+fn known_issue_a_deferred_key_allows_deleting_a_restricted_tree() {
+    let sql = TREE.replace("RESTRICT", "RESTRICT DEFERRABLE INITIALLY DEFERRED");
+    check_steps("", &[(&format!("{sql}; DELETE FROM tree"), "")]);
+}
+
+#[test]
+#[should_panic(expected = "actual:   23503")]
+fn known_issue_an_earlier_releases_cascade_precedes_restrict_at_the_same_depth() {
+    let schema = "CREATE TABLE orgs (id int PRIMARY KEY); CREATE TABLE projects (id int PRIMARY KEY REFERENCES orgs ON DELETE CASCADE);
+        CREATE TABLE users (id int PRIMARY KEY REFERENCES orgs ON DELETE CASCADE);
+        CREATE TABLE tasks (project int REFERENCES projects ON DELETE CASCADE, author int REFERENCES users ON DELETE RESTRICT);
+        INSERT INTO orgs VALUES (1); INSERT INTO users VALUES (1); INSERT INTO projects VALUES (1); INSERT INTO tasks VALUES (1, 1)";
+    check_steps(schema, &[("DELETE FROM orgs", "")]);
+}
+
+#[test]
+#[should_panic(expected = "expected: NULL|1|NULL")]
+fn known_issue_the_nearer_of_two_actions_on_a_shared_column_runs_first() {
+    let sql = "CREATE TABLE users (org int, id int, PRIMARY KEY (org, id));
+        CREATE TABLE tasks (org int, board int, assignee int, FOREIGN KEY (org, assignee) REFERENCES users ON DELETE SET NULL);
+        CREATE TABLE boards (org int, id int, PRIMARY KEY (org, id), FOREIGN KEY (org, id) REFERENCES users ON DELETE CASCADE);
+        ALTER TABLE tasks ADD FOREIGN KEY (org, board) REFERENCES boards ON DELETE CASCADE;
+        INSERT INTO users VALUES (1, 1); INSERT INTO boards VALUES (1, 1); INSERT INTO tasks VALUES (1, 1, 1)";
+    check_steps(
+        "",
+        &[(sql, ""), ("DELETE FROM users; TABLE tasks", "NULL|1|NULL")],
+    );
 }

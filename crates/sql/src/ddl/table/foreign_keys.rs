@@ -57,6 +57,14 @@ impl TableEditor<'_, '_> {
         })
     }
 
+    /// Returns the [`ForeignKey::creation_number`] of a new key.
+    pub(super) fn choose_creation_number(&self) -> Result<u32, SqlError> {
+        let stored_max = (self.script.schema).get_max_creation_number()?;
+        let numbers = (self.current.table.constraints.iter())
+            .filter_map(|it| it.get_foreign_key()?.creation_number);
+        Ok(numbers.fold(stored_max, u32::max).saturating_add(1))
+    }
+
     /// Returns `None` for a parent that does not exist yet, which SQLite's dumps need.
     fn find_parent(
         &self,

@@ -68,6 +68,8 @@ pub(crate) struct ForeignKey {
     pub is_validated: Option<bool>,
     /// The stored text has a marker. It keeps one without `is_validated`, so the key never becomes legacy.
     pub has_marker: bool,
+    /// It is larger for a newer key of any table. Keys without an `ON DELETE` action and those of earlier releases have none.
+    pub creation_number: Option<u32>,
 }
 
 impl Constraint {
@@ -154,7 +156,15 @@ impl fmt::Display for Constraint {
             }
             ConstraintKind::Foreign(key) => {
                 let (columns, parent) = (join_names(&key.columns), quote_name(&key.parent));
-                write!(formatter, "FOREIGN KEY ({columns}) ")?;
+                formatter.write_str("FOREIGN KEY ")?;
+                if key.creation_number.is_some() {
+                    let marker = Marker {
+                        creation_number: key.creation_number,
+                        ..Marker::default()
+                    };
+                    write!(formatter, "{marker} ")?;
+                }
+                write!(formatter, "({columns}) ")?;
                 if let Some(is_validated) = key.is_validated {
                     write!(formatter, "{} ", Marker::for_constraint(is_validated))?;
                 } else if key.has_marker {
@@ -243,8 +253,12 @@ impl Parser<'_> {
                 is_validated,
             }
         } else if column.is_none() && self.accept("FOREIGN KEY") {
+            let creation_number = self.peek_marker().and_then(|it| it.creation_number);
             let columns = self.take_parenthesized_list(Self::take_name)?;
-            ConstraintKind::Foreign(self.take_reference(columns)?)
+            ConstraintKind::Foreign(ForeignKey {
+                creation_number,
+                ..self.take_reference(columns)?
+            })
         } else if let Some(column) = column.filter(|_| self.is_at("REFERENCES")) {
             ConstraintKind::Foreign(self.take_reference(vec![column.name.clone().into()])?)
         } else if self.is_at("EXCLUDE") {
@@ -314,6 +328,7 @@ impl Parser<'_> {
             is_deferrable: false,
             is_deferred: false,
             has_marker: marker.is_some(),
+            creation_number: None,
             is_validated: marker.and_then(|marker| marker.is_validated),
         };
         loop {

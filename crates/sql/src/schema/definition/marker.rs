@@ -55,6 +55,9 @@ pub(crate) struct Marker {
     /// Before `REFERENCES` or `CHECK`: see [`super::ForeignKey::is_validated`].
     #[serde(rename = "validated", skip_serializing_if = "Option::is_none")]
     pub is_validated: Option<bool>,
+    /// After `FOREIGN KEY`: see [`super::ForeignKey::creation_number`].
+    #[serde(rename = "created", skip_serializing_if = "Option::is_none")]
+    pub creation_number: Option<u32>,
     /// Before an expression or a query: what the client wrote.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<String>,
