@@ -254,16 +254,20 @@ fn an_earlier_releases_star_is_refused_if_the_added_names_differ() {
 }
 
 #[test]
-#[should_panic(expected = "the trigger omits a column")]
+#[should_panic(expected = "left: [false, false]")]
 fn known_issue_an_earlier_releases_star_is_refused_after_its_tables_were_copied() {
-    let database = crate::database::Database::new("");
-    let schema = format!(
-        "{EARLIER_ARCHIVE}; ALTER TABLE live ADD note text; ALTER TABLE archive ADD last_note text"
-    );
-    database.connection.execute_batch(&schema).unwrap();
-    let result =
-        tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
-    assert!(result.is_err(), "the trigger omits a column");
+    // A copy removes the columns' markers, and `VACUUM` puts the trigger after all tables.
+    let are_refused = ["last_note", "note"].map(|name| {
+        let database = crate::database::Database::new("");
+        let schema = format!(
+            "{EARLIER_ARCHIVE}; ALTER TABLE live ADD note text; ALTER TABLE archive ADD {name} text"
+        );
+        database.connection.execute_batch(&schema).unwrap();
+        tenure_sql::schema::Schema::new(&database, &Default::default())
+            .check_stored_query("g")
+            .is_err()
+    });
+    assert_eq!(are_refused, [true; 2], "the trigger omits a column");
 }
 
 #[test]
