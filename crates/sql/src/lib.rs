@@ -54,7 +54,7 @@ pub use codec::{RowWriter, decode_parameter};
 pub use copy::{
     CopyDecoder, CopyEncoder, CopyFormat, CopyOptions, CopyRow, build_copy_column_query, pack_row,
 };
-pub use datetime::{load_time_zone, parse_time_zone};
+pub use datetime::{has_zone_history, load_time_zone, parse_time_zone};
 pub use ddl::is_schema_edit;
 pub use directives::{EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE, is_grammar_error};
 pub use environment::{Environment, NoEnvironment};

@@ -26,6 +26,7 @@ mod temp_file;
 mod tests;
 mod text_functions;
 mod vfs;
+mod zone_hook;
 
 use std::sync::LazyLock;
 

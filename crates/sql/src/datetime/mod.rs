@@ -21,9 +21,12 @@ use tenure_protocol::{SqlError, SqlState};
 pub use self::clock_literal::ClockLiteral;
 pub(crate) use self::interval::{DAYS_PER_MONTH, Interval, compare_intervals};
 pub(crate) use self::parser::{parse_stored, parse_text};
-pub(crate) use self::time_zone::{convert_to_local, convert_to_utc, find_named_zone};
-pub use self::time_zone::{load_time_zone, parse_time_zone};
+pub(crate) use self::time_zone::{
+    add_zone_offset, convert_to_local, convert_to_utc, find_named_zone, subtract_zone_offset,
+};
+pub use self::time_zone::{has_zone_history, load_time_zone, parse_time_zone};
 pub(crate) use self::unit::{MICROS_PER_MINUTE, Unit};
+pub(crate) use self::zone_history::mark_zone_calls;
 use crate::types::Type;
 use crate::value::Value;
 

@@ -98,12 +98,25 @@ pub(crate) fn find_named_zone(name: &str) -> Option<TimeZone> {
     }
 }
 
+/// Returns whether the zone `name` has early offsets that differ from those of the compiled zone database.
+pub fn has_zone_history(name: &str) -> bool {
+    find_named_zone(name).is_some_and(|zone| find_history(&zone, i64::MIN).is_some())
+}
+
 pub(crate) fn convert_to_local(micros: i64, zone: &TimeZone) -> i64 {
+    add_zone_offset(micros, zone, true)
+}
+
+pub(crate) fn convert_to_utc(local_micros: i64, zone: &TimeZone) -> i64 {
+    subtract_zone_offset(local_micros, zone, true)
+}
+
+pub(crate) fn add_zone_offset(micros: i64, zone: &TimeZone, uses_history: bool) -> i64 {
     if !is_finite(micros) {
         return micros;
     }
     let unix_seconds = (micros + EPOCH_UNIX_MICROS).div_euclid(MICROS_PER_SECOND);
-    if let Some(history) = find_history(zone, unix_seconds) {
+    if uses_history && let Some(history) = find_history(zone, unix_seconds) {
         return micros + history.get_offset(unix_seconds) * MICROS_PER_SECOND;
     }
     let offset = zone.to_offset(Timestamp::from_second(unix_seconds).unwrap_or(Timestamp::MAX));
@@ -111,13 +124,13 @@ pub(crate) fn convert_to_local(micros: i64, zone: &TimeZone) -> i64 {
 }
 
 /// Like PostgreSQL, this takes the later instant where a transition skips or repeats `local_micros`.
-pub(crate) fn convert_to_utc(local_micros: i64, zone: &TimeZone) -> i64 {
+pub(crate) fn subtract_zone_offset(local_micros: i64, zone: &TimeZone, uses_history: bool) -> i64 {
     let whole_seconds = local_micros.saturating_sub(local_micros.rem_euclid(MICROS_PER_SECOND));
     let Some(datetime) = convert_to_civil(whole_seconds) else {
         return local_micros;
     };
     let local_seconds = (whole_seconds + EPOCH_UNIX_MICROS) / MICROS_PER_SECOND;
-    if let Some(history) = find_history(zone, local_seconds) {
+    if uses_history && let Some(history) = find_history(zone, local_seconds) {
         return local_micros - history.get_local_offset(local_seconds) * MICROS_PER_SECOND;
     }
     let (AmbiguousOffset::Unambiguous { offset }

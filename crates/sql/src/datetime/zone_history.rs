@@ -3,11 +3,17 @@
 //! IANA merges zones that agree since 1970, and keeps their own histories in its public domain file `backzone`,
 //! which Debian's PostgreSQL uses. `scripts/update-zone-history.py` writes them to `zone_history.txt`. A line has a
 //! name, [`ZoneHistory::end_seconds`], the first offset, and each transition's time and offset.
+//!
+//! Earlier releases lacked the histories, and the entries of their indexes must stay valid. So in an index, a generated
+//! column and a conflict target, a patch to SQLite replaces `pg_at_time_zone` with `pg_at_link_zone`, which ignores them,
+//! unless the call is marked or its zone has no history. Such an expression then matches none in a query.
 
 use std::collections::HashMap;
 use std::sync::LazyLock;
 
 use jiff::tz::TimeZone;
+
+use crate::lexer::Lexer;
 
 /// No history ends later than 1997.
 const MAX_END_SECONDS: i64 = 852_076_800;
@@ -55,6 +61,16 @@ pub(super) fn find_history(zone: &TimeZone, seconds: i64) -> Option<&'static Zon
     HISTORIES
         .get(zone.iana_name()?)
         .filter(|it| seconds < it.end_seconds)
+}
+
+/// Marks each call of `pg_at_time_zone` in the generated text `sql` as using the histories. The mark is a name in upper
+/// case, which SQLite still matches with a query's call, and which the last release can evaluate. This is a stored format.
+pub(crate) fn mark_zone_calls(sql: &str) -> String {
+    let mut marked = sql.to_owned();
+    for token in Lexer::for_stored(sql).filter(|it| it.text == "pg_at_time_zone") {
+        marked[token.start..token.get_end_offset()].make_ascii_uppercase();
+    }
+    marked
 }
 
 fn parse_line(line: &str) -> Option<(&str, ZoneHistory)> {

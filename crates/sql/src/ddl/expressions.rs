@@ -6,6 +6,7 @@ use super::names::check_column_name;
 use crate::compile::{
     CompiledExpression, CompiledQuery, compile_stored_query, compile_table_expression,
 };
+use crate::datetime::mark_zone_calls;
 use crate::identifier::Identifier;
 use crate::routines::{CastContext, Volatility, find_cast};
 use crate::schema::definition::Expression;
@@ -39,6 +40,7 @@ pub(super) fn translate_immutable_source(
         let message = "functions in an index or a generated column must be immutable";
         return Err(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
     }
+    expression.sql = mark_zone_calls(&expression.sql);
     Ok(translation.data_type)
 }
 

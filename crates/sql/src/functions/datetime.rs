@@ -6,9 +6,9 @@ use tenure_protocol::SqlError;
 use super::{FunctionResult, get_type_argument};
 use crate::codec::format_value;
 use crate::datetime::{
-    EPOCH_UNIX_MICROS, FINITE_RANGE, MICROS_PER_DAY, MICROS_PER_SECOND, convert_to_civil,
-    convert_to_local, convert_to_utc, create_overflow_error, create_value, find_named_zone,
-    is_finite, parse_stored,
+    EPOCH_UNIX_MICROS, FINITE_RANGE, MICROS_PER_DAY, MICROS_PER_SECOND, add_zone_offset,
+    convert_to_civil, convert_to_local, create_overflow_error, create_value, find_named_zone,
+    is_finite, parse_stored, subtract_zone_offset,
 };
 use crate::decimal::{Decimal, create_non_finite_error};
 use crate::environment::Environment;
@@ -129,7 +129,7 @@ fn get_time_field(name: &str, micros: i64) -> Option<(i64, u8)> {
 }
 
 /// `pg_at_time_zone(zone, value, type code)`.
-pub(super) fn convert_time_zone(arguments: &[Value<'_>], _: &dyn Environment) -> FunctionResult {
+pub(super) fn convert_time_zone(arguments: &[Value<'_>], uses_history: bool) -> FunctionResult {
     let name = format_value(&arguments[0]);
     let zone = find_named_zone(&name).ok_or_else(|| {
         create_argument_error(format!(
@@ -141,8 +141,14 @@ pub(super) fn convert_time_zone(arguments: &[Value<'_>], _: &dyn Environment) ->
     let source = get_type_argument(&arguments[2])?;
     let micros = parse_stored(source, &arguments[1])?;
     match source {
-        Type::TIMESTAMPTZ => create_value(Type::TIMESTAMP, convert_to_local(micros, &zone)),
-        _ => create_value(Type::TIMESTAMPTZ, convert_to_utc(micros, &zone)),
+        Type::TIMESTAMPTZ => create_value(
+            Type::TIMESTAMP,
+            add_zone_offset(micros, &zone, uses_history),
+        ),
+        _ => create_value(
+            Type::TIMESTAMPTZ,
+            subtract_zone_offset(micros, &zone, uses_history),
+        ),
     }
 }
 

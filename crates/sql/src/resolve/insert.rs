@@ -11,6 +11,7 @@ use super::names::strip_parentheses;
 use super::queries::check_row_lengths;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
+use crate::datetime::mark_zone_calls;
 use crate::errors::{abbreviate_text, create_syntax_error};
 use crate::lexer::{Lexer, Token};
 use crate::parse::{self, ConflictTarget, fold_identifier};
@@ -240,18 +241,21 @@ impl Resolver<'_> {
             .unique_keys
             .iter()
             .flat_map(|it| &it.translations);
-        if self.has_local_time_literal
-            || translations
-                .clone()
-                .any(|(_, stored_sql)| *stored_sql == sql)
+        if translations
+            .clone()
+            .any(|(_, stored_sql)| *stored_sql == sql)
         {
             return Ok(value);
         }
         let has_same_source = |text: &str| {
-            parse::parse_expression(text)
-                .is_ok_and(|it| strip_parentheses(&it) == strip_parentheses(source))
+            !self.has_local_time_literal
+                && parse::parse_expression(text)
+                    .is_ok_and(|it| strip_parentheses(&it) == strip_parentheses(source))
         };
-        Ok(match translations.find(|(text, _)| has_same_source(text)) {
+        let marked_sql = mark_zone_calls(&sql);
+        let translation =
+            translations.find(|(text, sql)| *sql == marked_sql || has_same_source(text));
+        Ok(match translation {
             // Two operands are not rendered. They tell which columns the text reads.
             Some((_, sql)) => Expression {
                 kind: ExpressionKind::Stored(sql.as_str().into()),
