@@ -110,6 +110,25 @@ pub const PATCHES: &[(&str, &str)] = &[
          nCounted = MAX(0, MIN(nCounted, pNC->nExprHeight-1)); \
          pParse->nHeight -= nCounted; $0 pParse->nHeight += nCounted;",
     ),
+    // An earlier release's index keeps the zone offsets that it was built with, as the translator's
+    // `datetime/zone_history.rs` describes. Both names have the same length.
+    (
+        "u32 nNestedSelect;   /* Number of nested selects using this NC */",
+        "$0 int isConflictTarget;",
+    ),
+    (
+        "for(; pUpsert && pUpsert->pUpsertTarget;",
+        "sNC.isConflictTarget = 1; $0",
+    ),
+    (
+        "if( pNC->ncFlags & NC_FromDDL ) ExprSetProperty(pExpr, EP_FromDDL);\n\n      pDef",
+        "int tenure_has_zone_history(const char*); \
+         if( (pNC->isConflictTarget || (pNC->ncFlags & (NC_IdxExpr|NC_PartIdx|NC_GenCol))) \
+           && n==3 && strcmp(zId, \"pg_at_time_zone\")==0 \
+           && (pList->a[0].pExpr->op!=TK_STRING || tenure_has_zone_history(pList->a[0].pExpr->u.zToken)) ){ \
+           strcpy(pExpr->u.zToken, \"pg_at_link_zone\"); \
+         } $0",
+    ),
     // A seek-scan omits the second pass that `NULLS LAST` needs.
     ("nInMul<2 && OptimizationEnabled(db, SQLITE_SeekScan)", "0"),
     // To estimate a row count, the planner would call a function with arguments that it has converted to

@@ -10,7 +10,7 @@ use crate::ddl::names::{create_kind_error, create_missing_error, qualify_name};
 use crate::errors::create_unsupported_error;
 use crate::identifier::Identifier;
 use crate::quoting::quote_name;
-use crate::schema::definition::{Constraint, ForeignKey};
+use crate::schema::definition::{Constraint, ConstraintKind, ForeignKey};
 use crate::schema::{Column, ObjectKind, Relation, RelationKind, UniqueKey, matches_name};
 use crate::types::Type;
 
@@ -60,9 +60,36 @@ impl TableEditor<'_, '_> {
     /// Returns the [`ForeignKey::creation_number`] of a new key.
     pub(super) fn choose_creation_number(&self) -> Result<u32, SqlError> {
         let stored_max = (self.script.schema).get_max_creation_number()?;
-        let numbers = (self.current.table.constraints.iter())
+        let numbers = (self.current.iter_tables().flat_map(|it| &it.constraints))
             .filter_map(|it| it.get_foreign_key()?.creation_number);
         Ok(numbers.fold(stored_max, u32::max).saturating_add(1))
+    }
+
+    /// Makes the keys from and to the column at `index` the newest, since PostgreSQL creates them again when its type changes.
+    pub(super) fn renew_foreign_keys(&mut self, index: usize) -> Result<(), SqlError> {
+        let (relation, mut next_number) = (self.build_relation(), self.choose_creation_number()?);
+        let mut numbers = Vec::new();
+        for table in std::iter::once(&mut self.current.table).chain(&mut self.current.children) {
+            let has_column = |constraint: &Constraint| {
+                constraint.get_foreign_key().is_some_and(|key| {
+                    table.name == relation.name
+                        && find_stored_columns(&relation, &key.columns).contains(&index)
+                        || key.parent.eq_ignore_ascii_case(&relation.name)
+                            && find_parent_columns(&relation, key).contains(&index)
+                })
+            };
+            table.constraints.sort_by_cached_key(has_column);
+            for constraint in table.constraints.iter_mut().filter(|it| has_column(it)) {
+                if let ConstraintKind::Foreign(key) = &mut constraint.kind {
+                    numbers.extend(key.creation_number.as_mut());
+                }
+            }
+        }
+        numbers.sort();
+        for number in numbers {
+            (*number, next_number) = (next_number, next_number.saturating_add(1));
+        }
+        Ok(())
     }
 
     /// Returns `None` for a parent that does not exist yet, which SQLite's dumps need.
