@@ -90,6 +90,35 @@ pub const PATCHES: &[(&str, &str)] = &[
          for(pFKey = findOldestKey(sqlite3FkReferences(pTab)); pFKey; pFKey=findNextAction(pFKey)){ \
            if( pFKey->aAction[pChanges!=0]==OE_Restrict ) continue; $0",
     ),
+    // `ALTER TABLE` resolves every view and trigger again. A reference into a parenthesized join must then be
+    // found, and denote the joined table's own column, so that a rename reaches it.
+    (
+        "(selFlags & SF_NestedFrom)!=0 && !IN_RENAME_OBJECT",
+        "(selFlags & SF_NestedFrom)!=0",
+    ),
+    (
+        "static int lookupName(",
+        "static int hasNestedAlias(SrcItem *item, const char *name){ \
+           if( item->zAlias && sqlite3StrICmp(item->zAlias, name)==0 ) return 1; \
+           SrcList *items = item->fg.isNestedFrom ? item->u4.pSubq->pSelect->pSrc : 0; \
+           for(int i=0; items && i<items->nSrc; i++) if( hasNestedAlias(&items->a[i], name) ) return 1; \
+           return 0; \
+         }\n$0",
+    ),
+    (
+        "if( hit || zTab==0 ) continue;",
+        "if( hit && zTab && IN_RENAME_OBJECT && hasNestedAlias(pItem, zTab) ){ \
+           sqlite3RenameTokenRemap(pParse, 0, &pExpr->y.pTab); \
+         } $0",
+    ),
+    (
+        "\nlookupname_end:",
+        "if( IN_RENAME_OBJECT && cnt==1 && eNewExprOp==TK_COLUMN && pMatch && pMatch->fg.isNestedFrom \
+           && pExpr->iColumn>=0 ){ \
+           Expr *column = pMatch->u4.pSubq->pSelect->pEList->a[pExpr->iColumn].pExpr; \
+           if( column->op==TK_COLUMN ){ pExpr->y.pTab = column->y.pTab; pExpr->iColumn = column->iColumn; } \
+         }$0",
+    ),
     // The height of an expression includes that of its subqueries. Adding both would make the depth of
     // nested subqueries quadratic.
     (

@@ -117,6 +117,10 @@ impl Resolver<'_> {
             return self.add_derived_item(Origin::Subquery(query.into()), columns, None, alias);
         }
         if let Some(relation) = self.find_relation(&path)? {
+            // A stored definition would outlast the view that stands for the sequence.
+            if self.stored_in.is_some() && self.schema.is_sequence(&relation)? {
+                return refuse("reading a sequence", "Read the largest id of its table.");
+            }
             self.read_relations.push(relation.clone());
             let arguments = Vec::new();
             return self.add_relation_item(

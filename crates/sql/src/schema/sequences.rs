@@ -4,7 +4,8 @@ use tenure_protocol::{SqlError, SqlState};
 
 use super::definition::{ColumnDefinition, Placeholder, QualifiedName, Sequence, TableDefinition};
 use super::{
-    ObjectKind, Schema, StoredObject, join_table_schema, split_stored_name, truncate_name,
+    ObjectKind, Relation, RelationKind, Schema, StoredObject, join_table_schema, split_stored_name,
+    truncate_name,
 };
 use crate::errors::abbreviate_text;
 
@@ -57,6 +58,19 @@ impl Schema<'_> {
                     .is_none_or(|namespace| namespace == it.object.namespace)
                     && join_table_schema(&it.object.name, &it.sequence.name) == stored_name
             }))
+    }
+
+    /// Returns whether `relation` is the placeholder of a sequence.
+    pub(crate) fn is_sequence(&self, relation: &Relation) -> Result<bool, SqlError> {
+        let name = QualifiedName {
+            namespace: Some(relation.namespace),
+            name: relation.name.clone().into(),
+        };
+        Ok(matches!(relation.kind, RelationKind::View { .. })
+            && relation.is_legacy
+            && self
+                .find_sequence(&name)?
+                .is_some_and(|it| it.column.is_none()))
     }
 
     pub(crate) fn get_sequence(&self, name: &QualifiedName) -> Result<StoredSequence, SqlError> {

@@ -17,6 +17,7 @@ mod legacy_oracle;
 mod legacy_scans;
 mod plans;
 mod portable;
+mod renames;
 mod results;
 mod robustness;
 mod routines;

@@ -1,0 +1,63 @@
+//! Renames that must reach, or leave alone, the text of other definitions.
+
+use crate::definitions::check_steps;
+
+const TABLES: &str = "CREATE TABLE a (id int); CREATE TABLE b (id int, a_id int); CREATE TABLE c (id int, z int);
+    CREATE TABLE other (p int, q int); INSERT INTO a VALUES (1); INSERT INTO b VALUES (2, 1); INSERT INTO c VALUES (2, 7)";
+
+#[test]
+fn a_rename_reaches_into_a_parenthesized_join() {
+    for query in [
+        "SELECT c.z FROM a LEFT JOIN (b JOIN c ON c.id = b.id) ON b.a_id = a.id",
+        "SELECT max(z) FROM a LEFT JOIN (b JOIN c AS c ON c.id = b.id) ON a_id = a.id GROUP BY c.id",
+        "SELECT (SELECT d.z) FROM a LEFT JOIN (b LEFT JOIN (c JOIN c AS d ON d.z = c.z) ON c.id = b.id) ON b.a_id = a.id",
+    ] {
+        let schema = format!("{TABLES}; CREATE TABLE log (n int); CREATE VIEW v (n) AS {query};
+            CREATE TRIGGER g AFTER UPDATE ON a BEGIN INSERT INTO log {query}; UPDATE log SET n = n + c.z FROM b JOIN c ON c.id = b.id; END");
+        for (legacy_schema, sql) in [("", &*schema), (&*schema, "")] {
+            let changes = "ALTER TABLE other DROP COLUMN q; ALTER TABLE other RENAME p TO r; ALTER TABLE other RENAME TO renamed;
+                ALTER TABLE c RENAME z TO y; ALTER TABLE c RENAME id TO z; ALTER TABLE c RENAME TO e; ALTER TABLE b RENAME TO f";
+            let steps = [
+                (sql, ""),
+                (changes, ""),
+                ("TABLE v", "7"),
+                ("UPDATE a SET id = 1; TABLE log", "14"),
+            ];
+            check_steps(legacy_schema, &steps);
+        }
+    }
+}
+
+#[test]
+fn a_rename_leaves_a_keyword_with_the_columns_name() {
+    let sql = "CREATE TABLE t (day int, hour int, precision int, at timestamp,
+            CHECK (at + day * interval '1' day + hour * interval '1 2' day to hour > at AND precision::double precision > 0));
+        ALTER TABLE t RENAME day TO d; ALTER TABLE t RENAME hour TO h; ALTER TABLE t RENAME precision TO p; ALTER TABLE t ALTER p TYPE bigint";
+    check_steps(
+        "",
+        &[(sql, ""), ("INSERT INTO t VALUES (1, 1, 0)", "23514")],
+    );
+}
+
+#[test]
+fn a_view_of_a_sequence_is_refused() {
+    check_steps(
+        "",
+        &[(
+            "CREATE SEQUENCE s; CREATE VIEW v AS SELECT * FROM s",
+            "0A000",
+        )],
+    );
+}
+
+#[test]
+#[should_panic(expected = "actual:   42000")]
+fn known_issue_a_rename_reaches_a_correlated_common_table() {
+    let sql = format!(
+        "{TABLES}; CREATE VIEW v AS SELECT (WITH w AS (SELECT id FROM b WHERE a_id = a.id) SELECT max(id) FROM w) FROM a"
+    );
+    check_steps(
+        "",
+        &[(&sql, ""), ("ALTER TABLE a RENAME id TO pk; TABLE v", "2")],
+    );
+}
