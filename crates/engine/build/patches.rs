@@ -158,6 +158,17 @@ pub const PATCHES: &[(&str, &str)] = &[
            strcpy(pExpr->u.zToken, \"pg_at_link_zone\"); \
          } $0",
     ),
+    // A write to a view counts each row that no `RAISE(IGNORE)` has skipped, as in PostgreSQL.
+    (
+        "Trigger *p;          /* Used to iterate through pTrigger list */",
+        "$0 if( tr_tm==TRIGGER_AFTER && IsView(pTab) && !pParse->pToplevel ){ \
+           sqlite3VdbeAddOp1(pParse->pVdbe, OP_ResetCount, 1); \
+         }",
+    ),
+    (
+        "case OP_ResetCount: {",
+        "$0 if( pOp->p1 ){ p->nChange++; break; }",
+    ),
     // A seek-scan omits the second pass that `NULLS LAST` needs.
     ("nInMul<2 && OptimizationEnabled(db, SQLITE_SeekScan)", "0"),
     // To estimate a row count, the planner would call a function with arguments that it has converted to

@@ -280,3 +280,23 @@ fn known_issue_restrict_applies_before_a_cascade_in_a_trigger() {
         INSERT INTO g VALUES (1); INSERT INTO p VALUES (1); INSERT INTO q VALUES (1); INSERT INTO c VALUES (1, 1); INSERT INTO e VALUES (1)";
     check_steps("PRAGMA foreign_keys = ON", &[(sql, "23503")]);
 }
+
+#[test]
+fn a_write_to_a_view_counts_its_rows() {
+    let database = crate::database::Database::new("CREATE TABLE t (n int); CREATE VIEW v AS SELECT n FROM t;
+        CREATE TRIGGER i INSTEAD OF INSERT ON v BEGIN SELECT RAISE(IGNORE) WHERE new.n = 0; INSERT INTO t VALUES (new.n); END;
+        CREATE TRIGGER u INSTEAD OF UPDATE ON v BEGIN UPDATE t SET n = new.n WHERE n = old.n; END;
+        CREATE TRIGGER d INSTEAD OF DELETE ON v BEGIN DELETE FROM t WHERE n = old.n; END");
+    for (sql, expected_count) in [
+        ("INSERT INTO v VALUES (0), (1), (2), (3)", 3),
+        ("UPDATE v SET n = n + 10 WHERE n > 1 RETURNING n", 2),
+        (
+            "UPDATE v SET n = x.n FROM (VALUES (5)) x (n) WHERE v.n = 1",
+            1,
+        ),
+        ("DELETE FROM v", 3),
+    ] {
+        database.run_script(sql).unwrap();
+        assert_eq!(database.connection.changes(), expected_count, "{sql}");
+    }
+}
