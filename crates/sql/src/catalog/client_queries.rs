@@ -4,6 +4,9 @@
 //! in a database without policies, publications, partitions or storage options.
 
 use std::borrow::Cow;
+use std::collections::HashSet;
+
+use crate::lexer::{Kind, Lexer};
 
 enum Adaptation {
     /// The whole query.
@@ -271,7 +274,30 @@ pub(crate) fn adapt_client_query(sql: &str) -> Cow<'_, str> {
         .iter()
         .filter(|(prefix, _)| has_prefix(sql, prefix));
     let adapted = candidates.find_map(|(_, adaptation)| adaptation.apply_to(sql));
-    adapted.map_or(Cow::Borrowed(sql), Cow::Owned)
+    adapted.map_or(Cow::Borrowed(sql), |it| {
+        keep_parameter_types(sql, it).into()
+    })
+}
+
+/// Adds the casts of the parameters that only `original` has. asyncpg refuses a value of another type than the described one.
+fn keep_parameter_types(original: &str, adapted: String) -> String {
+    let kept_texts = HashSet::<_>::from_iter(Lexer::new(&adapted).map(|it| it.text));
+    let mut casts = Vec::new();
+    for [parameter, operator, name] in Vec::from_iter(Lexer::new(original)).array_windows() {
+        if parameter.kind == Kind::Parameter
+            && operator.text == "::"
+            && !kept_texts.contains(parameter.text)
+        {
+            casts.push(&original[parameter.start..name.get_end_offset()]);
+        }
+    }
+    match casts.is_empty() {
+        true => adapted,
+        false => format!(
+            "WITH unused_parameters AS (SELECT {}) {adapted}",
+            casts.join(", ")
+        ),
+    }
 }
 
 /// Ignores whitespace, which differs between a client's versions.
