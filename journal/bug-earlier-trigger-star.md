@@ -14,4 +14,8 @@ update that way. So the source's column must now be marked as added, or the orde
 **Different names.** deaca46 marks an added column, so the trigger is also refused if both tables have gained equally many. Copying a table removes those
 marks. The stored schema then equals that of a common explicit list, so no rule can refuse only the `*`, and that case is left.
 
+**No exact fix is possible.** deaca46 stores the same text for `*` and for the explicit list, so replacing one with the other in any history leaves the same database.
+On its binary, a `*` followed by two added `DEFAULT now()` columns and `VACUUM` gave the same `sqlite_schema`, with the same rowids, as tables that had those columns from
+the start and a trigger that omits them on purpose. The first fix refused both, which blocked that ordinary trigger.
+
 **Tests.** `an_earlier_releases_star_*` in the suite `sql`.

@@ -25,9 +25,8 @@ The depth at which SQLite deletes a row is not that of its shortest path, so a h
 **Cost.** One traversal first shows whether any `RESTRICT` key has a child, and each key then needs another. With 39 such keys and no child, deleting a tenant of 8,000 rows
 took 0.7 s in a test build, against 0.03 s without them. With children under many such keys, a tester measured 2.7 to 4.9 s.
 
-**Left.** `UPDATE OR ...`, which may skip a row, and a write inside a trigger keep SQLite's order between different parents, and `NO ACTION` waits for the statement's end. For cascades of equal length PostgreSQL's
-result depends on the age of the keys, which is not stored, so Tenure fails. SQLite's check after each row also fails for a child that the statement deletes later.
-In a tester's 10,000 generated writes, 143 failed that PostgreSQL allows. deaca46 allows 10 of their 131 distinct cases.
+**Left.** `UPDATE OR ...`, which may skip a row, and a write inside a trigger keep SQLite's order between different parents, and `NO ACTION` waits for the statement's end.
+[Its false errors](bug-restrict-false-errors.md) have their own entry.
 
 **Tests.** `restrictions.rs` and `cases/restrictions.sql` in the suite `postgres` compare with PostgreSQL. `restrictions.rs` in the suite `engine` has the exemptions,
 and `key_actions.rs` in the suite `sql` the cost.

@@ -10,7 +10,7 @@
 
 **Rejected.** An error would fail every early birth date in Amsterdam or Stockholm. The system's zone files could differ between nodes.
 
-**Cost.** An index or generated column that converts such a time must be rebuilt, and silently misses those rows until then, which is a known issue. A PostgreSQL that uses its own zone files has the merged histories, and now differs instead.
+**Cost.** [An earlier release's index](bug-earlier-zone-index.md) in such a zone serves no query. A PostgreSQL that uses its own zone files has the merged histories, and now differs instead.
 The other zones follow tzdata 2026f, which differs from Debian's 2025b on some dates, as in Baja California and Brazil.
 
 **Test.** `a_linked_zone_has_its_own_history` in the suite `sql`.

@@ -1,10 +1,14 @@
 """SQLAlchemy's ORM over psycopg, which adds casts to parameters and reads the catalog."""
 
+import asyncio
 import datetime as dt
 import uuid
 
+import asyncpg
 import pytest
 from sqlalchemy import JSON, ForeignKey, MetaData, String, create_engine, func, inspect, select
+from sqlalchemy.engine import make_url
+from sqlalchemy.event import listen
 from sqlalchemy.exc import IntegrityError
 from sqlalchemy.orm import DeclarativeBase, Mapped, Session, mapped_column, relationship
 
@@ -88,3 +92,27 @@ def test_reflects_columns_keys_and_indexes(database: Database) -> None:
         result = connection.execute(metadata.tables["parent"].insert().values(code="x"))
         assert result.inserted_primary_key == (1,)
     engine.dispose()
+
+
+def test_reflection_through_asyncpg(database: Database) -> None:
+    """Sends the reflection's queries as the asyncpg dialect compiles them, with typed values."""
+    engine = create_engine(database.uri.replace("postgresql:", "postgresql+psycopg:"))
+    Base.metadata.create_all(engine)
+    calls = []
+    listen(engine, "before_execute", lambda *arguments: calls.append(arguments))
+    MetaData().reflect(engine)
+    engine.dispose()
+    dialect = make_url("postgresql+asyncpg://").get_dialect()(paramstyle="numeric_dollar")
+
+    async def fetch_results() -> list[object]:
+        connection = await asyncpg.connect(database.uri)
+        rows: list[object] = []
+        for _, query, _, parameters, _ in calls:
+            state = query.compile(dialect=dialect).construct_expanded_state(parameters)
+            rows += await connection.fetch(state.statement, *state.positional_parameters)
+        await connection.close()
+        return rows
+
+    results = str(asyncio.run(fetch_results()))
+    assert "authors_name_key" in results
+    assert "ix_books_author_id" in results

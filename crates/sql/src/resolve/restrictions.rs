@@ -243,7 +243,7 @@ impl CheckBuilder<'_> {
             );
         }
         // Mostly no `RESTRICT` key has a child, which one traversal shows for all of them.
-        if branches.len() > 1 && guard_events.len() <= MAX_EVENT_COUNT {
+        if !branches.is_empty() && guard_events.len() <= MAX_EVENT_COUNT {
             let events = self.render_events(&guard_events)?;
             let guard = format!(
                 " WHEN NOT EXISTS ({events} SELECT 1 FROM tenure_events WHERE CASE event{guard_branches} END) THEN NULL"

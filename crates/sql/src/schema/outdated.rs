@@ -209,11 +209,12 @@ impl Schema<'_> {
     }
 
     /// Returns whether the relation `name` may have been copied or replaced after `trigger` was created. A copy moves a
-    /// table to the end of `sqlite_schema`, directly before its own triggers.
+    /// table to the end of `sqlite_schema`, directly before its own triggers, and leaves a gap in the rowids before it.
     fn may_be_newer(&self, name: &str, trigger: &StoredObject) -> Result<bool, SqlError> {
-        const QUERY: &str = "SELECT 1 FROM main.sqlite_schema g WHERE type = 'trigger' AND name = ?2 \
-            AND g.rowid > (SELECT rowid FROM main.sqlite_schema WHERE type <> 'trigger' AND name = ?1) \
-            AND g.tbl_name <> (SELECT tbl_name FROM main.sqlite_schema WHERE type = 'table' AND rowid < g.rowid ORDER BY rowid DESC) COLLATE NOCASE";
+        const QUERY: &str = "SELECT 1 FROM main.sqlite_schema g, main.sqlite_schema r \
+            WHERE g.type = 'trigger' AND g.name = ?2 AND r.type <> 'trigger' AND r.name = ?1 AND g.rowid > r.rowid \
+            AND (g.tbl_name <> (SELECT tbl_name FROM main.sqlite_schema WHERE type = 'table' AND rowid < g.rowid ORDER BY rowid DESC) COLLATE NOCASE \
+            OR r.rowid = (SELECT count(*) FROM main.sqlite_schema WHERE rowid <= r.rowid))";
         Ok(self.query_rows(QUERY, &[name, &trigger.name])?.is_empty())
     }
 

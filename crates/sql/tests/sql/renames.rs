@@ -30,13 +30,9 @@ fn a_rename_reaches_into_a_parenthesized_join() {
 
 #[test]
 fn a_rename_leaves_a_keyword_with_the_columns_name() {
-    let sql = "CREATE TABLE t (day int, hour int, precision int, at timestamp,
-            CHECK (at + day * interval '1' day + hour * interval '1 2' day to hour > at AND precision::double precision > 0));
-        ALTER TABLE t RENAME day TO d; ALTER TABLE t RENAME hour TO h; ALTER TABLE t RENAME precision TO p; ALTER TABLE t ALTER p TYPE bigint";
-    check_steps(
-        "",
-        &[(sql, ""), ("INSERT INTO t VALUES (1, 1, 0)", "23514")],
-    );
+    let sql = "CREATE TABLE t (precision int, varying int, CHECK (precision::double precision > length(varying::character varying)));
+        ALTER TABLE t RENAME precision TO p; ALTER TABLE t RENAME varying TO v; ALTER TABLE t ALTER p TYPE bigint";
+    check_steps("", &[(sql, ""), ("INSERT INTO t VALUES (1, 1)", "23514")]);
 }
 
 #[test]

@@ -227,6 +227,31 @@ fn an_earlier_releases_explicit_list_is_not_taken_for_a_star() {
     check_steps(&schema, &[("ALTER TABLE live ADD note text", "")]);
 }
 
+/// Creates an earlier release's trigger directly after its table, and returns whether it is usable. It omits `at` on purpose.
+fn is_adjacent_trigger_usable(earlier_sql: &str) -> bool {
+    let columns = "(a int, b int, at timestamptz DEFAULT now())";
+    let database = crate::database::Database::new(&format!(
+        "{earlier_sql}; CREATE TABLE archive {columns}; CREATE TABLE live {columns}"
+    ));
+    let trigger = &EARLIER_ARCHIVE[EARLIER_ARCHIVE.find("CREATE TRIGGER").unwrap()..];
+    database.connection.execute_batch(trigger).unwrap();
+    tenure_sql::schema::Schema::new(&database, &Default::default())
+        .check_stored_query("g")
+        .is_ok()
+}
+
+#[test]
+fn an_earlier_releases_explicit_list_can_follow_its_table() {
+    assert!(is_adjacent_trigger_usable("CREATE TABLE t (id int UNIQUE)"));
+}
+
+#[test]
+#[should_panic(expected = "the trigger is refused")]
+fn known_issue_an_earlier_releases_explicit_list_works_after_a_drop() {
+    let sql = "CREATE TABLE t (id int); CREATE TABLE u (id int); DROP TABLE t";
+    assert!(is_adjacent_trigger_usable(sql), "the trigger is refused");
+}
+
 #[test]
 fn an_earlier_releases_star_is_refused_if_the_added_names_differ() {
     let (tables, trigger) =

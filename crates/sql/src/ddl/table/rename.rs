@@ -199,11 +199,7 @@ pub(super) fn replace_column(source: &str, name: &str, replacement: &str) -> Str
         let follows = |distance: usize, texts: &[&str]| {
             index >= distance && tokens[index - distance].is_any(texts)
         };
-        let follows_string =
-            |distance: usize| index >= distance && tokens[index - distance].is_string();
         let is_keyword = token.is_any(&RESERVED_WORDS)
-            || follows_string(1)
-            || follows(1, &["TO"]) && follows(4, &["INTERVAL"])
             || token.matches_text("PRECISION") && follows(1, &["DOUBLE"])
             || token.matches_text("VARYING") && follows(1, &["CHARACTER", "CHAR"])
             || token.matches_text("ZONE") && follows(1, &["TIME"])
