@@ -19,3 +19,4 @@ showed that this was too narrow.
 
 **Not a bug of the server.** pg-cursor asks for the tag with `Flush`, and ignores an error of the commit at the later `Sync`: its
 `read()` never returns, so it reports no commit. It does the same on PostgreSQL 15 with a deferred foreign key.
+For a lost writer, see [the errors at a cursor's `Sync`](bug-error-at-cursor-sync.md).

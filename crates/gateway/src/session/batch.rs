@@ -150,6 +150,19 @@ impl Batch {
         self.responses.len() >= MAX_RESPONSE_COUNT || self.size >= MAX_SIZE
     }
 
+    /// Returns whether its steps only close cursors and commit an implicit transaction.
+    pub fn is_only_implicit_commit(&self) -> bool {
+        matches!(&self.steps[..], [steps @ .., Step::Commit]
+            if steps.iter().all(|step| matches!(step, Step::CloseCursor(_))))
+            && matches!(
+                self.responses.back(),
+                Some(Response::Step {
+                    output: StepOutput::ImplicitCommit,
+                    ..
+                })
+            )
+    }
+
     pub fn is_describing(&self, statement: &Rc<Prepared>) -> bool {
         self.responses.iter().rev().any(|response| {
             matches!(response, Response::Step { output: StepOutput::Description(described), .. }

@@ -47,9 +47,10 @@ impl Session {
 
     async fn exchange_request(&mut self) -> Outcome {
         let may_commit = self.batch.may_commit;
+        let is_cursor_commit = self.has_implicit_cursor && self.batch.is_only_implicit_commit();
         self.submit_request();
         let submitted_at = Instant::now();
-        loop {
+        let error = loop {
             match self.handle.wait_for_delivery(&mut self.client).await? {
                 Delivery::Partial(outputs) => {
                     self.has_unreported_commit |= may_commit;
@@ -60,10 +61,10 @@ impl Session {
                     self.state = reply.state;
                     self.has_unreported_commit |= may_commit && !reply.outputs.is_empty();
                     self.write_outputs(reply.outputs)?;
-                    return match reply.error {
-                        None => self.check_completion(),
-                        Some(error) => self.fail_batch(error),
-                    };
+                    match reply.error {
+                        None => return self.check_completion(),
+                        Some(error) => break error,
+                    }
                 }
                 Delivery::Failed(error) => {
                     // A request that was interrupted while held leaves its transaction intact. If the
@@ -83,7 +84,7 @@ impl Session {
                     }
                     self.has_unreported_commit |=
                         error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN;
-                    return self.fail_batch(error);
+                    break error;
                 }
                 Delivery::Terminated(error) => return Err(Interrupt::Fatal(error)),
                 Delivery::Opened => return Err(create_mismatch_error()),
@@ -91,6 +92,10 @@ impl Session {
             self.batch.bind_offset = None;
             self.flush_all_but_uncommitted_tag().await?;
             self.handle.continue_request();
+        };
+        match is_cursor_commit {
+            true => self.fail_cursor_commit(error, may_commit),
+            false => self.fail_batch(error),
         }
     }
 

@@ -251,6 +251,7 @@ impl Session {
     ) -> Outcome {
         self.cursor_count = self.cursor_count.wrapping_add(1) % CursorId::UNUSED.0;
         let cursor = (row_count > 0).then_some(CursorId(self.cursor_count));
+        self.has_implicit_cursor |= row_count > 0 && tag.is_none() && !self.transaction.is_block();
         let portal = self.get_portal(name)?;
         let cursor = portal.declared_cursor.or(cursor);
         let row_count = if row_count == 0 {

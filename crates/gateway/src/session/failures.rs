@@ -49,6 +49,33 @@ impl Session {
         Err(self.skip_responses(error))
     }
 
+    /// Handles the failure of the `Sync` that ends a cursor outside a block. Drivers expect no error
+    /// there: postgres.js then gives each later query the previous one's rows, and pg-cursor hangs.
+    pub(super) fn fail_cursor_commit(&mut self, error: SqlError, has_write: bool) -> Outcome {
+        match (error.state, has_write) {
+            (SqlState::SERIALIZATION_FAILURE | SqlState::TRANSACTION_RESOLUTION_UNKNOWN, true) => {
+                let message = format!(
+                    "terminating connection because the commit of a cursor outside a transaction block failed ({error})"
+                );
+                Err(Interrupt::Fatal(SqlError::new(
+                    SqlState::CRASH_SHUTDOWN,
+                    message,
+                )))
+            }
+            // The client has its rows, and they need no commit.
+            (SqlState::SERIALIZATION_FAILURE | SqlState::QUERY_CANCELED, false)
+                if self.state.transaction.is_none() =>
+            {
+                backend::write_error(&mut self.client.output, Severity::Warning, &error);
+                while !self.batch.responses.is_empty() {
+                    self.finish_step();
+                }
+                Ok(())
+            }
+            _ => self.fail_batch(error),
+        }
+    }
+
     /// Answers the batch of a lost block without the writer.
     pub(super) fn run_lost_batch(&mut self, loss: SqlError) -> Outcome {
         self.batch.steps.clear();

@@ -76,6 +76,8 @@ pub(crate) struct Session {
     /// The cursors that are suspended on the writer, or will be unless their statement finishes.
     open_cursors: Vec<CursorId>,
     cursor_count: u32,
+    /// Whether a portal has run with a row limit outside a block, since the last `ReadyForQuery`.
+    has_implicit_cursor: bool,
     /// Since the session last waited for its turn.
     parsed_size: usize,
     /// Set during a `Query` of several statements, which share a transaction.
@@ -111,6 +113,7 @@ impl Session {
             open_cursors: Vec::new(),
             cursor_count: 0,
             parsed_size: 0,
+            has_implicit_cursor: false,
             pool_reset: PoolReset::default(),
             is_running_script: false,
             is_skipping_to_sync: false,
@@ -305,6 +308,7 @@ impl Session {
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
         self.client.is_copying_in = false;
+        self.has_implicit_cursor = false;
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
         self.client.charge_output()?;
         if std::mem::take(&mut self.has_unreported_commit) {

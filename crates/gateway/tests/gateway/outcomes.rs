@@ -157,3 +157,31 @@ async fn pool_reset_without_advisory_locks_needs_no_writer() {
         "T D() C(SELECT 1) C(CLOSE CURSOR ALL) C(UNLISTEN) C(RESET) Z(I)"
     );
 }
+
+/// After an error of this `Sync`, postgres.js gives each query the previous one's rows, and pg-cursor hangs.
+#[tokio::test]
+async fn sync_after_a_lost_cursor_succeeds_or_closes_the_session() {
+    for (sql, row_count, is_closed, expected) in [
+        ("SELECT 9", 2, true, "N(40001) 3 Z(I)"),
+        ("SELECT 1", 2, true, "3 N(40001) Z(I)"),
+        ("SELECT 9", 2, false, "N(40001) Z(I)"),
+        ("INSERT INTO t SELECT 9", 2, true, "E(FATAL 57P02) EOF"),
+        ("INSERT INTO t SELECT 1", 2, false, "E(FATAL 57P02) EOF"),
+        ("INSERT INTO t SELECT 1", 0, false, "E(40001) Z(I)"),
+    ] {
+        let cluster = Cluster::start().await;
+        let mut client = cluster.connect_raw().await;
+        client.push_parse("", sql);
+        client.push_bind("", "", &[]).push_execute("", row_count);
+        let last_tag = if sql.ends_with('9') { 's' } else { 'C' };
+        client.push_message(b'H', &[]).read_until(last_tag).await;
+        cluster.writer.lock_state().has_dropped_state = true;
+        if is_closed {
+            client.push_message(b'C', &[b"P\0"]);
+        }
+        assert_eq!(client.run_sync().await, expected, "{sql}");
+        if expected.ends_with("Z(I)") {
+            assert_eq!(client.run_query("UPDATE a").await, "C(UPDATE 1) Z(I)");
+        }
+    }
+}
