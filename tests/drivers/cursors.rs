@@ -287,3 +287,23 @@ async fn held_cursor_shows_no_time_in_an_earlier_time_zone() {
     ];
     assert_outcomes(&cluster.connect(&database).await, &script).await;
 }
+
+/// psycopg sends this query after a failed `DECLARE`, and would raise its error instead.
+#[tokio::test]
+async fn psycopg_can_look_up_a_cursor_before_closing_it() {
+    let (cluster, database) = start_shop().await;
+    let lookup = "SELECT 1 FROM pg_catalog.pg_cursors WHERE name = 'It''s'";
+    let script = [
+        (
+            "DECLARE \"It's\" CURSOR WITH HOLD FOR SELECT 1 / 0",
+            "22012",
+        ),
+        (lookup, ""),
+        ("DECLARE \"It's\" CURSOR WITH HOLD FOR SELECT 2", ""),
+        (lookup, "1"),
+        (&format!("{lookup} OR name = 'other'"), "42P01"),
+        ("CLOSE ALL", ""),
+        (lookup, ""),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
+}

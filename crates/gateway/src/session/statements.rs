@@ -11,6 +11,7 @@ use tenure_sql::{
 
 use super::Session;
 use super::batch::{Announcement, Response, StepOutput};
+use super::local::parse_cursor_lookup;
 use super::portals::Arguments;
 use super::transaction::Transaction;
 use crate::routing::create_cancel_error;
@@ -114,10 +115,15 @@ impl Session {
             Statement::Engine(_) if self.is_needless_unlock(sql, &options) => {
                 Box::pin(self.answer_needless_unlock()).await?
             }
-            Statement::Engine(statement) => {
-                self.push_execution(Execution::new(sql.clone()), statement, options);
-                return Ok(());
-            }
+            Statement::Engine(statement) => match parse_cursor_lookup(sql) {
+                Some(name) if matches!(options.announcement, Announcement::IfAny) => {
+                    Box::pin(self.answer_cursor_lookup(name)).await?
+                }
+                _ => {
+                    self.push_execution(Execution::new(sql.clone()), statement, options);
+                    return Ok(());
+                }
+            },
             Statement::Begin { options, tag } => {
                 self.begin_block(options)?;
                 tag
