@@ -16,6 +16,10 @@ cluster's own acceptors take part.
 **Rejected:** Telling a copy of a 0.1.0 store by its modification times, which `cp -a` keeps.
 
 **Cost and limits:** A rehearsal beside a running 0.1.0 cluster needs an `owner` line in the copy. A 0.1.0 cluster on
-loopback addresses is invisible from another machine, so on S3 its store always needs that line. A shared directory is not detected. A rehearsal on the store of a stopped cluster is [undone](bug-rehearsal-outlasts-restore.md).
+loopback addresses is invisible from another machine, so on S3 or a network file system its store always needs that line, also if the new cluster has the same ports.
+The file system's type comes from `statfs`. No test mounts such a file system. A rehearsal on the store of a stopped cluster is [undone](bug-rehearsal-outlasts-restore.md).
+
+**Still open:** A directory on this machine's disk, which another machine or container mounts, looks like a copy. An attempt treated loopback addresses as unknown for every store.
+That refused `tenure up --restore` on a copy of a stopped local 0.1.0 cluster's store, which is the documented rehearsal, and would refuse every restore of such a cluster without its acceptors. It was undone.
 
 **Tests:** `tests/recovery/rehearsal.rs`, and the test in `crates/controller/src/driver/store_takeover.rs`.

@@ -24,7 +24,7 @@ const STORE_SEARCH_INTERVAL: Duration = Duration::from_millis(500);
 struct FoundStore {
     page_server: Peer,
     owner: Option<StoreOwner>,
-    /// Whether it has no owner and is on S3.
+    /// Whether it has no owner and is on S3 or a network file system.
     is_remote: bool,
     /// Every page server whose store would do.
     peers: Vec<Peer>,
@@ -45,9 +45,8 @@ impl Controller {
         wait_at_failpoint("restore-checked").await;
         let store = self.find_object_store(backup, backup_id, nodes).await?;
         if store.owner.is_none() && !self.has_acceptor_with_logs(acceptors).await {
-            let mut peers = Vec::from_iter(iter_peers(backup.get_nodes().iter(), Role::PageServer));
-            peers.retain(|peer| store.peers.iter().all(|it| it.address != peer.address));
-            check_ports_are_closed(peers, backup_id, store.is_remote).await?;
+            let peers = Vec::from_iter(iter_peers(backup.get_nodes().iter(), Role::PageServer));
+            check_ports_are_closed(peers, &store.peers, backup_id, store.is_remote).await?;
         }
         let owner = self.replace_store_owner(&store, backup_id, nodes).await?;
         Ok((store.page_server, owner))
@@ -185,9 +184,11 @@ impl Controller {
 }
 
 /// The page servers of version 0.1.0 can neither object to a restore nor answer this build. If
-/// `is_store_remote`, a loopback address may be that of another machine, so its closed port proves nothing.
+/// `is_store_remote`, a loopback address may be that of another machine, so neither its closed port
+/// nor one of `upgraded_peers` on that port proves anything.
 async fn check_ports_are_closed(
     page_servers: Vec<Peer>,
+    upgraded_peers: &[Peer],
     backup_id: CatalogId,
     is_store_remote: bool,
 ) -> Result<(), InventoryError> {
@@ -196,9 +197,9 @@ async fn check_ports_are_closed(
         let is_unknown = is_store_remote
             && (lookup_host(peer.address.as_str()).await)
                 .is_ok_and(|mut addresses| addresses.any(|it| it.ip().is_loopback()));
-        if is_unknown
-            || !matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused)
-        {
+        let is_stopped = upgraded_peers.iter().any(|it| it.address == peer.address)
+            || matches!(result, Ok(Err(error)) if error.kind() == ErrorKind::ConnectionRefused);
+        if is_unknown || !is_stopped {
             let owner = StoreOwner {
                 catalog: backup_id,
                 store_id: backup_id.cluster_id,
@@ -233,25 +234,34 @@ mod tests {
         (socket, peers, id)
     }
 
-    /// The page server listens on another machine, which shares the store's directory with this one.
+    /// The page server listens on another machine, which mounts the store's directory from this one's disk.
     #[tokio::test]
     #[should_panic(expected = "the shared directory was accepted")]
     async fn known_issue_shared_directory_of_a_loopback_cluster_is_refused() {
         let (_socket, peers, id) = bind_page_server_port();
-        let result = check_ports_are_closed(peers, id, false).await;
+        let result = check_ports_are_closed(peers, &[], id, false).await;
         assert!(result.is_err(), "the shared directory was accepted");
+    }
+
+    #[tokio::test]
+    async fn remote_store_is_refused_although_a_new_page_server_has_the_loopback_address() {
+        let (socket, peers, id) = bind_page_server_port();
+        let _listener = socket.listen(2).unwrap();
+        (check_ports_are_closed(peers.clone(), &peers, id, false).await).unwrap();
+        let result = check_ports_are_closed(peers.clone(), &peers, id, true).await;
+        assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
     }
 
     #[tokio::test]
     async fn a_store_without_an_owner_is_refused_while_a_former_page_server_listens() {
         let (socket, peers, id) = bind_page_server_port();
-        check_ports_are_closed(peers.clone(), id, false)
+        check_ports_are_closed(peers.clone(), &[], id, false)
             .await
             .unwrap();
-        let result = check_ports_are_closed(peers.clone(), id, true).await;
+        let result = check_ports_are_closed(peers.clone(), &[], id, true).await;
         assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
         let _listener = socket.listen(1).unwrap();
-        let result = check_ports_are_closed(peers, id, false).await;
+        let result = check_ports_are_closed(peers, &[], id, false).await;
         assert!(matches!(result, Err(InventoryError::UnownedStoreInUse(..))));
     }
 }

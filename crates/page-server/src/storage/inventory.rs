@@ -26,6 +26,17 @@ use crate::index::{Index, IndexVersion};
 const SAMPLE_SIZE: usize = 32;
 const TOMBSTONE_PREFIX: &str = "deleted";
 pub(super) const CREATION_MARKER_PREFIX: &str = "created";
+/// The `f_type` values of `statfs` for the file systems that several machines can mount.
+const NETWORK_FILE_SYSTEM_TYPES: [u32; 8] = [
+    0x0000_6969, // NFS
+    0xff53_4d42, // CIFS
+    0xfe53_4d42, // SMB2
+    0x00c3_6400, // CephFS
+    0x6573_5546, // FUSE, which includes sshfs, GlusterFS and virtiofs
+    0x0102_1997, // 9P
+    0x0116_1970, // GFS2
+    0x7461_636f, // OCFS2
+];
 
 impl Storage {
     pub async fn describe_store(
@@ -47,8 +58,19 @@ impl Storage {
             ids,
             databases,
             has_tombstones: !self.list_tombstones().await?.is_empty(),
-            is_remote: self.object_directory.is_none(),
+            is_remote: self.is_remote().await,
         }))
+    }
+
+    /// Returns whether the store is on S3 or on a network file system. If `statfs` fails, it may be.
+    async fn is_remote(&self) -> bool {
+        let Some(directory) = self.object_directory.clone() else {
+            return true;
+        };
+        match tokio::task::spawn_blocking(move || rustix::fs::statfs(directory)).await {
+            Ok(Ok(status)) => NETWORK_FILE_SYSTEM_TYPES.contains(&(status.f_type as u32)),
+            _ => true,
+        }
     }
 
     /// Returns, in ascending order, the databases that have any object.

@@ -248,7 +248,7 @@ pub struct StoreSample {
     pub databases: Vec<(DatabaseId, StoredDatabase)>,
     /// Only a store that had an owner has any.
     pub has_tombstones: bool,
-    /// Whether it is on S3, where a cluster on any machine may use it.
+    /// Whether it is on S3 or a network file system, where a cluster on any machine may use it.
     #[serde(with = "FieldSince::<4>")]
     pub is_remote: bool,
 }
