@@ -25,6 +25,10 @@ before that point. It truncates only after its checks, since a restore onto the 
 survivor and the store then look as they would had the tail been committed, so it takes effect. Closing that needs a
 PUT before each failover serves, which would stop failovers while the store is down.
 
+**Failed attempt:** The restore truncated a sole survivor's log at its own commit LSN. That dropped the discarded records in
+`known_issue_restore_ignores_the_discarded_records_of_an_unrecorded_election`. But an acceptor learns of a commit only with a later message, and journals that only with a later entry, so
+`replaced_disk_is_restorable_once_its_replacement_is_lost` lost the last of its ten acknowledged rows. That needs no failover at all, so it was undone.
+
 **Tests:** `restore_ignores_the_discarded_records_of_the_only_surviving_acceptor` and
 `restore_ignores_discarded_records_before_the_next_upload` in `tests/recovery`, and
 `records_beyond_the_seal_of_a_later_term_are_ignored`.
