@@ -49,6 +49,12 @@ pub struct RestoreOptions {
     /// Neither add nor contact the nodes that the backup names, because every node is new
     #[arg(long)]
     pub ignore_backup_nodes: bool,
+    /// Declare that each acceptor has the disk that it last ran on, where the object store has no
+    /// record of that. If one was replaced, commits can be lost
+    #[arg(long)]
+    // Controllers of the last release refuse an unknown field.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub trust_disks: bool,
 }
 
 pub async fn run_catalog_command(invocation: Invocation<CatalogCommand>) -> anyhow::Result<()> {

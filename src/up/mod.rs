@@ -62,6 +62,9 @@ pub struct Options {
     /// With --restore, leave out the databases whose objects are missing or corrupt
     #[arg(long, requires = "restore")]
     skip_damaged: bool,
+    /// With --restore, declare that each acceptor has the disk that it last ran on
+    #[arg(long, requires = "restore")]
+    trust_disks: bool,
     /// Leave a node that exits down, for fault tests. The other nodes keep running
     #[arg(long)]
     no_restart: bool,
@@ -129,7 +132,15 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
     let client = AdminClient::new(&plan.admin_urls, &admin_token, None)?;
     let prepare_cluster = async {
         if let Some(file) = &options.restore {
-            startup::restore_backup(&client, &plan, directory, file, options.skip_damaged).await?;
+            startup::restore_backup(
+                &client,
+                &plan,
+                directory,
+                file,
+                options.skip_damaged,
+                options.trust_disks,
+            )
+            .await?;
             settings.is_demo_created = true;
             settings.save(directory)?;
         }

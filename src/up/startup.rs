@@ -188,6 +188,7 @@ pub async fn restore_backup(
     directory: &ClusterDirectory,
     file: &Path,
     skip_damaged: bool,
+    trust_disks: bool,
 ) -> anyhow::Result<()> {
     // Nodes that have data join only the restored catalog.
     let (storage_nodes, other_nodes): (Vec<_>, Vec<_>) = (plan.nodes.iter().cloned())
@@ -200,6 +201,7 @@ pub async fn restore_backup(
         acceptors: acceptors.map(|node| node.id).collect(),
         skip_damaged,
         ignore_backup_nodes: true,
+        trust_disks,
     };
     admin::restore_catalog(client, file, &options, Output::new(false)).await
 }

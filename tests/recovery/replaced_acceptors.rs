@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use serde_json::json;
+
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
@@ -12,6 +14,7 @@ use crate::support::{TENURE, TestCluster, wait_until};
 
 const SURVIVORS: &str = "acceptor-1,acceptor-3";
 const REPLACEMENT_ERROR: &str = "was replaced by a process at";
+const UNRECORDED_ERROR: &str = "has no record of the disk";
 
 /// Pauses acceptor-1 and replaces it after the backup. The last rows are then only on the
 /// replacement and on acceptor-2, which is lost with the catalog.
@@ -42,14 +45,23 @@ async fn commit_and_lose_catalog(cluster: &TestCluster, ledger: &mut Ledger) {
 
 /// Restarts acceptor-1 at the same address on its other disk, which is empty at first.
 async fn swap_disks(cluster: &TestCluster) {
-    cluster.kill_node("acceptor-1").await;
-    let path = cluster.get_node("acceptor-1").data_dir.unwrap();
+    swap_node_disks(cluster, "acceptor-1").await;
+}
+
+async fn swap_node_disks(cluster: &TestCluster, id: &str) {
+    cluster.kill_node(id).await;
+    start_on_other_disk(cluster, id);
+}
+
+fn start_on_other_disk(cluster: &TestCluster, id: &str) {
+    let path = cluster.get_node(id).data_dir.unwrap();
     let [other_path, temporary_path] = ["other", "tmp"].map(|it| path.with_extension(it));
+    fs::create_dir_all(&path).unwrap();
     fs::create_dir_all(&other_path).unwrap();
     fs::rename(&path, &temporary_path).unwrap();
     fs::rename(&other_path, &path).unwrap();
     fs::rename(&temporary_path, &other_path).unwrap();
-    cluster.start_node("acceptor-1");
+    cluster.start_node(id);
 }
 
 async fn lose_catalog_after_disk_swap(cluster: &TestCluster) -> Ledger {
@@ -72,9 +84,9 @@ async fn expect_refusal(cluster: &TestCluster, expected: &str) {
     expect_restore_failure_with(cluster, SURVIVORS, expected).await;
 }
 
-async fn assert_restore_keeps_commits(cluster: &TestCluster, mut ledger: Ledger) {
+async fn assert_restore_keeps_commits(cluster: &TestCluster, mut ledger: Ledger, flags: &[&str]) {
     cluster.kill_node("acceptor-1").await;
-    restore_backup(cluster, SURVIVORS).await;
+    restore_with_flags(cluster, &[&["--acceptors", SURVIVORS], flags].concat()).await;
     cluster.wipe_node("acceptor-2");
     cluster.start_node("acceptor-2");
     ledger.assert_complete(cluster).await;
@@ -86,7 +98,7 @@ async fn restore_refuses_a_replaced_acceptor_that_has_restarted() {
     cluster.restart_node("acceptor-1").await;
     wait_for_log(&cluster, "acceptor-1", "belong to another catalog").await;
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
-    assert_restore_keeps_commits(&cluster, ledger).await;
+    assert_restore_keeps_commits(&cluster, ledger, &[]).await;
 }
 
 #[tokio::test]
@@ -96,7 +108,7 @@ async fn restore_refuses_a_replaced_acceptor_while_its_replacement_is_down() {
     cluster.restart_node("acceptor-1").await;
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
     cluster.start_duplicate("acceptor-1", "replacement", |_| {});
-    assert_restore_keeps_commits(&cluster, ledger).await;
+    assert_restore_keeps_commits(&cluster, ledger, &[]).await;
 }
 
 /// The previous process never learns of its successor, and the store has no record of either.
@@ -106,7 +118,7 @@ async fn restore_refuses_two_processes_with_one_id() {
     fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
     cluster.resume_node("acceptor-1");
     expect_refusal(&cluster, "both run as acceptor-1").await;
-    assert_restore_keeps_commits(&cluster, ledger).await;
+    assert_restore_keeps_commits(&cluster, ledger, &["--trust-disks"]).await;
 }
 
 #[tokio::test]
@@ -172,19 +184,104 @@ async fn restore_refuses_a_disk_that_was_replaced_before_the_upgrade() {
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
 }
 
-#[tokio::test]
-#[should_panic(expected = "Databases from the backup")]
-async fn known_issue_restore_refuses_a_replaced_disk_before_cluster_version_4() {
-    let mut cluster = start_released_cluster().await;
-    lose_catalog_after_disk_swap(&cluster).await;
+/// Starts the last release with a backup that lacks acceptor-2, which is then added.
+async fn start_released_cluster_with_added_acceptor() -> TestCluster {
+    let cluster = start_released_cluster().await;
+    expect_success(&cluster, &["db", "delete", "demo", "--yes"]).await;
+    cluster.kill_node("acceptor-2").await;
+    cluster.wait_for_node_state("acceptor-2", "down").await;
+    expect_success(&cluster, &["node", "remove", "acceptor-2"]).await;
+    create_backup(&cluster).await;
+    cluster.start_node("acceptor-2");
+    cluster.wait_for_node_state("acceptor-2", "up").await;
+    cluster
+}
+
+/// Upgrades every node but acceptor-2, and leaves the controllers empty.
+async fn upgrade_survivors(cluster: &mut TestCluster) {
     cluster.install_executable(TENURE);
     let nodes = cluster.manifest.nodes.iter();
     for node in nodes.filter(|node| node.role != "controller" && node.id != "acceptor-2") {
         cluster.restart_node(&node.id).await;
     }
-    wipe_nodes(&cluster, "controller").await;
+    wipe_nodes(cluster, "controller").await;
+}
+
+async fn expect_refusal_with_empty_peer(cluster: &TestCluster) {
+    cluster.wipe_node("acceptor-2");
+    cluster.start_node("acceptor-2");
+    expect_restore_failure(cluster, UNRECORDED_ERROR).await;
+}
+
+async fn assert_only_trusted_disks_are_restored(cluster: &TestCluster, mut ledger: Ledger) {
+    swap_disks(cluster).await;
+    expect_refusal(cluster, UNRECORDED_ERROR).await;
+    expect_refusal_with_empty_peer(cluster).await;
+    swap_disks(cluster).await;
+    restore_with_flags(cluster, &["--acceptors", ACCEPTORS, "--trust-disks"]).await;
+    ledger.assert_complete(cluster).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_a_replaced_disk_before_cluster_version_4() {
+    let mut cluster = start_released_cluster().await;
+    let ledger = lose_catalog_after_disk_swap(&cluster).await;
+    upgrade_survivors(&mut cluster).await;
+    assert_only_trusted_disks_are_restored(&cluster, ledger).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_a_replaced_disk_after_the_store_has_lost_its_records() {
+    let cluster = start_cluster(&[]).await;
+    let ledger = lose_catalog_after_disk_swap(&cluster).await;
+    fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
+    assert_only_trusted_disks_are_restored(&cluster, ledger).await;
+}
+
+#[tokio::test]
+async fn restore_with_every_acceptor_needs_no_records_and_survives_a_replaced_disk() {
+    let cluster = start_cluster(&[]).await;
+    let mut ledger = lose_catalog_after_disk_swap(&cluster).await;
+    fs::remove_dir_all(get_store_path(&cluster).join("acceptors")).unwrap();
     swap_disks(&cluster).await;
-    expect_refusal(&cluster, REPLACEMENT_ERROR).await;
+    cluster.start_node("acceptor-2");
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_refuses_a_replaced_disk_beside_a_lost_acceptor_that_the_backup_lacks() {
+    let mut cluster = start_released_cluster_with_added_acceptor().await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    swap_disks(&cluster).await;
+    wait_for_second_recovery(&cluster, "acceptor-1").await;
+    commit_and_lose_catalog(&cluster, &mut ledger).await;
+    upgrade_survivors(&mut cluster).await;
+    swap_disks(&cluster).await;
+    expect_refusal_with_empty_peer(&cluster).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "Databases from the backup")]
+async fn known_issue_restore_refuses_a_replaced_disk_without_any_sign_of_a_lost_acceptor() {
+    let mut cluster = start_released_cluster_with_added_acceptor().await;
+    let database = cluster.create_database("ledger", json!({})).await;
+    swap_disks(&cluster).await;
+    wait_for_second_recovery(&cluster, "acceptor-1").await;
+    cluster.kill_node("acceptor-3").await;
+    let session = cluster.connect(&database).await;
+    let sql = "CREATE TABLE entries (id int)";
+    session.batch_execute(sql).await.unwrap();
+    for id in ["acceptor-2", "compute-small-1"] {
+        cluster.kill_node(id).await;
+    }
+    wipe_nodes(&cluster, "controller").await;
+    for id in ["acceptor-3", "compute-small-1"] {
+        cluster.start_node(id);
+    }
+    upgrade_survivors(&mut cluster).await;
+    swap_disks(&cluster).await;
+    expect_refusal_with_empty_peer(&cluster).await;
 }
 
 #[tokio::test]
@@ -240,32 +337,33 @@ async fn restore_refuses_an_acceptor_that_was_replaced_during_an_earlier_restore
     expect_restore_failure(&cluster, REPLACEMENT_ERROR).await;
 }
 
-#[tokio::test]
-async fn original_disks_are_restorable_after_a_start_on_empty_mount_points() {
+async fn start_cluster_with_recorded_disks() -> (TestCluster, Ledger) {
     let cluster = start_cluster(&[]).await;
-    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
-    cluster.kill_node("compute-small-1").await;
-    let directory = get_store_path(&cluster).join("acceptors/acceptor-1");
-    for record_count in [1, 2] {
+    for id in ACCEPTORS.split(',') {
+        let directory = get_store_path(&cluster).join("acceptors").join(id);
         wait_until("the disk is recorded", async || {
-            directory.exists() && list_stored_ids(&directory).len() >= record_count
+            directory.exists() && !list_stored_ids(&directory).is_empty()
         })
         .await;
-        if record_count == 2 {
-            wipe_nodes(&cluster, "controller").await;
-        }
-        swap_disks(&cluster).await;
     }
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn replaced_disk_is_restorable_once_its_replacement_is_lost() {
+    let (cluster, mut ledger) = start_cluster_with_recorded_disks().await;
+    swap_disks(&cluster).await;
+    wait_for_second_recovery(&cluster, "acceptor-1").await;
+    cluster.kill_node("compute-small-1").await;
+    for role in ["controller", "acceptor"] {
+        wipe_nodes(&cluster, role).await;
+    }
+    swap_disks(&cluster).await;
     cluster.start_node("compute-small-1");
-    cluster.wait_for_node_state("compute-small-1", "up").await;
-    for id in ["acceptor-2", "acceptor-3"] {
-        cluster.kill_node(id).await;
-        cluster.wipe_node(id);
-        cluster.start_node(id);
-    }
-    expect_restore_failure(&cluster, "by mistake, keep this one").await;
-    fs::remove_dir_all(directory).unwrap();
-    restore_backup(&cluster, ACCEPTORS).await;
+    expect_restore_failure(&cluster, "remove `acceptors/acceptor-1/`").await;
+    fs::remove_dir_all(get_store_path(&cluster).join("acceptors/acceptor-1")).unwrap();
+    restore_with_flags(&cluster, &["--acceptors", ACCEPTORS, "--trust-disks"]).await;
     ledger.assert_complete(&cluster).await;
 }

@@ -370,6 +370,9 @@ paths:
                 ignore_backup_nodes:
                   type: boolean
                   description: Neither add nor contact the nodes that the backup names
+                trust_disks:
+                  type: boolean
+                  description: Declare that each acceptor without a record in the object store has the disk that it last ran on
       responses:
         "200":
           description: What was restored

@@ -32,6 +32,8 @@ pub(super) struct RestoreBody {
     skip_damaged: bool,
     #[serde(default)]
     ignore_backup_nodes: bool,
+    #[serde(default)]
+    trust_disks: bool,
 }
 
 /// A restore that fails leaves the catalog closed to everything but another restore.
@@ -145,6 +147,11 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         skipped_pins,
     } = restoration;
     report_damage(&damaged_databases, body.skip_damaged)?;
+    if !body.trust_disks {
+        // A late process may have the disk that is missing.
+        controller.check_no_late_acceptor(&fenced_acceptors)?;
+        controller.check_disks_are_recorded(&inventory, &backup, &databases)?;
+    }
     (controller.fence_object_store(&store, &inventory, &databases)).await?;
     (controller.truncate_logs(epoch, &inventory, &databases)).await?;
     let steps = databases.split_inclusive(|database| !database.borrowed_objects.is_empty());

@@ -16,7 +16,7 @@ use tenure_protocol::{Epoch, NodeId, Peer, Revision, Role};
 
 use super::inventory::iter_peers;
 use super::{Controller, InventoryError, StoreEndpoint};
-use crate::catalog::{Catalog, Command, RestoreStep};
+use crate::catalog::{Catalog, Command, RestoreStep, RestoredDatabase};
 use crate::planner::Inventory;
 use crate::requests::RequestError;
 
@@ -107,6 +107,27 @@ impl Controller {
                 other.address,
             )),
             None => Ok(()),
+        }
+    }
+
+    /// Fails if commits depend on a disk of which the store has no record, since it may have been
+    /// replaced. It must follow [`Self::restore_acceptor_records`].
+    pub fn check_disks_are_recorded(
+        &self,
+        inventory: &Inventory,
+        backup: &Catalog,
+        databases: &[RestoredDatabase],
+    ) -> Result<(), InventoryError> {
+        let mut ids = Vec::from_iter(inventory.disks.keys());
+        self.read_catalog(|catalog| {
+            let records = catalog.get_acceptor_records();
+            ids.retain(|id| inventory.has_complete_disk(id) && records.get_disk_id(id).is_none());
+        });
+        match ids.is_empty() || !inventory.has_lost_acceptor(backup, databases) {
+            true => Ok(()),
+            false => Err(InventoryError::UnrecordedDisks(
+                ids.iter().map(ToString::to_string).collect(),
+            )),
         }
     }
 

@@ -67,11 +67,18 @@ pub(crate) enum InventoryError {
     #[error(
         "the disk of {id} at {address} was replaced by a process at {1}, and restoring with the wrong one \
          loses commits. If the replacement took over this disk's data and still exists, start it instead \
-         of this one. If it is lost, or never got that data after an empty start by mistake, keep this one and remove \
+         of this one. If it is lost, or was an empty start by mistake whose commits you can give up, keep this one and remove \
          `acceptors/{id}/` from the object store. Then repeat the restore",
         address = .0.address, id = .0.id
     )]
     ReplacedAcceptor(Peer, SmolStr),
+    #[error(
+        "an acceptor is missing or empty, and the object store has no record of the disk of {}, as before \
+         cluster version 4. A disk that had been replaced would now lose commits. Start each acceptor \
+         that still exists on the disk that it last ran on, and repeat the restore with --trust-disks",
+        .0.join(", ")
+    )]
+    UnrecordedDisks(Vec<String>),
     #[error("{0} runs but does not register; restart it with these controllers, or stop it")]
     Unregistered(NodeId),
     #[error("acceptor {0} started during the restore, and may hold commits; repeat the restore")]

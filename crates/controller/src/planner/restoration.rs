@@ -15,9 +15,11 @@ use tenure_protocol::messages::page_server::{
     AcceptorRecord, AccessRecord, BorrowedObject, StoredDatabase, StoredIndex,
 };
 use tenure_protocol::messages::usage::DataSize;
-use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Term};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, NodeId, Revision, Role, Term};
 
-use crate::catalog::{Catalog, Database, Lifecycle, NewDatabase, RestoredDatabase, RestoredLog};
+use crate::catalog::{
+    Catalog, Database, Lifecycle, NewDatabase, NodeEntry, RestoredDatabase, RestoredLog,
+};
 
 #[derive(Clone, Debug, Default)]
 pub struct Inventory {
@@ -86,6 +88,31 @@ impl Inventory {
             }
             _ => false,
         }
+    }
+
+    /// Returns whether `acceptor` takes part with a disk that has caught up at some time.
+    pub fn has_complete_disk(&self, acceptor: &NodeId) -> bool {
+        self.disks.get(acceptor).is_some_and(|disk| !disk.is_new)
+    }
+
+    /// Returns whether an acceptor of `backup`, or a copy of the log of one of `databases`, is
+    /// missing. Otherwise the restore survives one outdated disk.
+    pub fn has_lost_acceptor(&self, backup: &Catalog, databases: &[RestoredDatabase]) -> bool {
+        // An acceptor without logs joins the empty catalog, and then looks like one on a new disk.
+        let is_lost = |node: &NodeEntry| match self.disks.get(node.get_id()) {
+            Some(disk) => disk.is_new && node.database_count > 0,
+            None => true,
+        };
+        let lacks_copy = |database: &RestoredDatabase| {
+            let mut logs = self.list_logs(database.id);
+            logs.retain(|(acceptor, _)| self.has_complete_disk(acceptor));
+            // Until its first writer, only the acceptors that have restarted know a log.
+            !database.log.is_deleted()
+                && logs.len() < database.definition.acceptor_count
+                && logs.iter().any(|(_, log)| log.position.term > Term::ZERO)
+        };
+        backup.get_nodes().iter_role(Role::Acceptor).any(is_lost)
+            || databases.iter().any(lacks_copy)
     }
 
     /// Fails if a rehearsal has extended or deleted a database that has no log to show that.
