@@ -10,7 +10,7 @@ use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
 use crate::released_stores::start_released_cluster;
 use crate::start_cluster;
-use crate::support::{TENURE, TestCluster, wait_until};
+use crate::support::{TENURE, TestCluster, get_sqlstate, wait_until};
 
 const SURVIVORS: &str = "acceptor-1,acceptor-3";
 const REPLACEMENT_ERROR: &str = "was replaced by a process at";
@@ -46,6 +46,18 @@ async fn commit_and_lose_catalog(cluster: &TestCluster, ledger: &mut Ledger) {
 /// Restarts acceptor-1 at the same address on its other disk, which is empty at first.
 async fn swap_disks(cluster: &TestCluster) {
     swap_node_disks(cluster, "acceptor-1").await;
+}
+
+async fn swap_all_disks(cluster: &TestCluster) {
+    for id in ACCEPTORS.split(',') {
+        cluster.kill_node(id).await;
+    }
+    for id in ACCEPTORS.split(',') {
+        cluster.wait_for_node_state(id, "down").await;
+    }
+    for id in ACCEPTORS.split(',') {
+        start_on_other_disk(cluster, id);
+    }
 }
 
 async fn swap_node_disks(cluster: &TestCluster, id: &str) {
@@ -349,6 +361,46 @@ async fn start_cluster_with_recorded_disks() -> (TestCluster, Ledger) {
         .await;
     }
     (cluster, ledger)
+}
+
+#[tokio::test]
+async fn original_disks_are_restorable_after_a_start_on_empty_mount_points() {
+    let (cluster, mut ledger) = start_cluster_with_recorded_disks().await;
+    cluster.kill_node("compute-small-1").await;
+    swap_all_disks(&cluster).await;
+    cluster.start_node("compute-small-1");
+    let attempt = cluster.try_connect(&ledger.database, 0).await;
+    assert_eq!(get_sqlstate(&attempt), Some("57P03"), "{attempt:?}");
+    wipe_nodes(&cluster, "controller").await;
+    for id in ACCEPTORS.split(',') {
+        swap_node_disks(&cluster, id).await;
+    }
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+/// Only the store's records tell this history from one in which the empty disks never started.
+#[tokio::test]
+async fn original_disks_are_refused_once_the_empty_ones_have_a_commit() {
+    let (cluster, mut ledger) = start_cluster_with_recorded_disks().await;
+    ledger.stop(&cluster).await;
+    swap_all_disks(&cluster).await;
+    for id in ACCEPTORS.split(',') {
+        cluster.wait_for_node_state(id, "up").await;
+    }
+    ledger.assert_complete(&cluster).await;
+    cluster.kill_node("compute-small-1").await;
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_node("compute-small-1");
+    for id in ACCEPTORS.split(',') {
+        swap_node_disks(&cluster, id).await;
+    }
+    expect_restore_failure(&cluster, REPLACEMENT_ERROR).await;
+    for id in ACCEPTORS.split(',') {
+        swap_node_disks(&cluster, id).await;
+    }
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
 }
 
 #[tokio::test]

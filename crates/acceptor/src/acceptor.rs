@@ -14,6 +14,7 @@ use tenure_protocol::{DatabaseId, NodeId, Revision};
 use tenure_rpc::Sender;
 use tokio::sync::{Notify, watch};
 
+use crate::disk_record::WriterAccess;
 use crate::journal::{Batch, Position};
 use crate::services::ChangeSet;
 use crate::store::{ReplayedLogs, Store, StoredLog};
@@ -56,8 +57,8 @@ pub struct Acceptor {
     /// Set until a directory that started empty has caught up.
     pub is_disk_new: Cell<bool>,
     pub disk_id: u64,
-    /// False while the disk may lack its [record](crate::disk_record).
-    pub may_serve_writers: watch::Sender<bool>,
+    /// Restricted while the disk may lack its [record](crate::disk_record).
+    pub writer_access: watch::Sender<WriterAccess>,
     /// The newest registration of this process.
     pub node_incarnation: Cell<Revision>,
     /// For a log that is created now. The node has forgotten no term that was issued after it.
@@ -102,7 +103,7 @@ impl Acceptor {
             is_write_blocked: Cell::new(false),
             is_disk_new: Cell::new(false),
             disk_id,
-            may_serve_writers: watch::Sender::new(false),
+            writer_access: watch::Sender::new(WriterAccess::Denied),
             node_incarnation: incarnation.into(),
             incarnation: incarnation.into(),
             sync_timer: SyncTimer::default(),

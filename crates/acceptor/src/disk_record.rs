@@ -1,7 +1,8 @@
 //! Gives the data directory an id, by which a restore tells it from a disk that it has replaced.
 //!
-//! A replacement serves no writer until the object store has its id. So each disk that may have
-//! acknowledged a commit is on record, and a restore refuses the earlier ones.
+//! A replacement stores no log record until the object store has its id. So each disk that may have
+//! acknowledged a commit is on record, and a restore refuses the earlier ones. An empty disk that neither
+//! gets a log record nor finishes its recovery replaces nothing.
 
 use std::fs;
 use std::path::Path;
@@ -10,7 +11,7 @@ use std::time::Duration;
 use tenure_node::Node;
 use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::acceptor_control::DiskStatus;
-use tenure_protocol::messages::controller::ControllerRequest;
+use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tokio::time::{sleep, timeout};
 
 use crate::acceptor::Acceptor;
@@ -21,6 +22,17 @@ const FILE_NAME: &str = "disk.id";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 /// After a restart on the same disk, a writer's connection waits only for one call to the leader.
 const CONNECTION_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// What writers may do with the disk. It only rises during one registration.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WriterAccess {
+    Denied,
+    /// Everything but appending log records.
+    MetadataOnly,
+    /// The same, while the disk is being recorded.
+    FullRequested,
+    Full,
+}
 
 /// Returns 0 if `directory` has no id and cannot store one.
 pub fn ensure_disk_id(directory: &Path) -> u64 {
@@ -41,31 +53,69 @@ impl Acceptor {
         }
     }
 
-    /// Returns false if the disk may not serve a writer yet.
-    pub async fn wait_for_disk_record(&self) -> bool {
-        let mut receiver = self.may_serve_writers.subscribe();
-        (timeout(CONNECTION_TIMEOUT, receiver.wait_for(|it| *it)).await).is_ok()
+    pub fn request_full_access(&self) {
+        if *self.writer_access.borrow() == WriterAccess::MetadataOnly {
+            self.writer_access.send_replace(WriterAccess::FullRequested);
+        }
+    }
+
+    /// Returns false if writers do not get the `required` access within the timeout.
+    pub async fn wait_for_access(&self, required: WriterAccess) -> bool {
+        let mut receiver = self.writer_access.subscribe();
+        (timeout(CONNECTION_TIMEOUT, receiver.wait_for(|it| *it >= required)).await).is_ok()
     }
 }
 
-/// Returns once the disk may serve writers. Before cluster version 4 it needs no record.
-pub async fn admit_writers(acceptor: &Acceptor, node: &Node) {
-    if node.get_secret().get_cluster_version() >= ClusterVersion(4) {
-        record_disk(acceptor, node).await;
+/// Runs `recover_logs`, and returns once that has ended and writers have full access. Before cluster
+/// version 4 the disk needs no record.
+pub async fn admit_writers(
+    acceptor: &Acceptor,
+    node: &Node,
+    recover_logs: impl Future<Output = ()>,
+) {
+    let access = &acceptor.writer_access;
+    let needs_record = node.get_secret().get_cluster_version() >= ClusterVersion(4);
+    if needs_record && acceptor.is_disk_new.get() {
+        access.send_replace(WriterAccess::MetadataOnly);
     }
-    acceptor.may_serve_writers.send_replace(true);
+    let grant_full_access = async {
+        let mut receiver = access.subscribe();
+        _ = receiver
+            .wait_for(|it| *it != WriterAccess::MetadataOnly)
+            .await;
+        if needs_record {
+            record_disk(acceptor, node).await;
+        }
+        access.send_replace(WriterAccess::Full);
+    };
+    // A node that is `up` must be able to commit while the object store is down.
+    let request_after_recovery = async {
+        recover_logs.await;
+        acceptor.request_full_access();
+    };
+    tokio::join!(grant_full_access, request_after_recovery);
+}
+
+/// Records the disk, and returns once it is not the current disk of another acceptor too.
+pub async fn wait_for_sole_ownership(acceptor: &Acceptor, node: &Node) {
+    while record_disk(acceptor, node).await != ControllerResponse::Done {
+        sleep(RETRY_DELAY).await;
+    }
 }
 
 /// Waits for cluster version 4, and reports the disk to the leader.
-pub async fn record_disk(acceptor: &Acceptor, node: &Node) {
+async fn record_disk(acceptor: &Acceptor, node: &Node) -> ControllerResponse {
     wait_for_upgrade(node).await;
     let (id, incarnation) = (acceptor.id.clone(), acceptor.node_incarnation.get());
     let request =
         ControllerRequest::RecordAcceptorDisk((id, incarnation, acceptor.describe_disk()));
     let client = node.create_controller_client();
     let send_request = async {
-        while client.call(&request).await.is_err() {
-            sleep(RETRY_DELAY).await;
+        loop {
+            match client.call(&request).await {
+                Ok(response) => return response,
+                Err(_) => sleep(RETRY_DELAY).await,
+            }
         }
     };
     let describe_wait = || {
@@ -74,7 +124,7 @@ pub async fn record_disk(acceptor: &Acceptor, node: &Node) {
             .to_owned()
     };
     tokio::select! {
-        () = send_request => {}
+        response = send_request => response,
         never = node.get_operator_channel().report_wait(describe_wait) => match never {},
     }
 }

@@ -30,6 +30,7 @@ use tenure_protocol::{Epoch, NodeId, Revision, Role};
 use tokio::task::JoinSet;
 
 use crate::acceptor::Acceptor;
+use crate::disk_record::WriterAccess;
 pub use crate::journal::{JournalError, Position};
 use crate::store::Store;
 #[doc(hidden)]
@@ -176,10 +177,10 @@ async fn follow_catalog(
             let is_trustable = is_verified
                 && disk_identity::is_trustable(directory)
                 && !acceptor.state.borrow().store.journal.has_torn_tail;
+            let recover_logs = recovery::recover_logs(acceptor, node, is_trustable);
             // Another catalog would know other databases under the same ids.
-            let ((), (), has_unlisted_log) = tokio::join!(
-                disk_record::admit_writers(acceptor, node),
-                recovery::recover_logs(acceptor, node, is_trustable),
+            let ((), has_unlisted_log) = tokio::join!(
+                disk_record::admit_writers(acceptor, node, recover_logs),
                 async { is_verified && obsolete_logs::remove_obsolete_logs(acceptor, node).await },
             );
             let path = directory.to_owned();
@@ -190,9 +191,9 @@ async fn follow_catalog(
             node.set_recovering(false);
             tokio::join!(
                 tombstones::forget_tombstones(acceptor, node),
-                disk_record::record_disk(acceptor, node),
                 obsolete_logs::retry_removal(acceptor, node, has_unlisted_log),
                 async {
+                    disk_record::wait_for_sole_ownership(acceptor, node).await;
                     if is_id_confirmed {
                         disk_identity::record_id_after_upgrade(node, directory).await
                     }
@@ -200,12 +201,12 @@ async fn follow_catalog(
             )
         };
         tokio::select! {
-            (never, (), (), ()) = recover => match never {},
+            (never, (), ()) = recover => match never {},
             () = node.wait_until_superseded(registration.incarnation) => {}
             () = node.wait_for_other_cluster(|| !acceptor.state.borrow().logs.is_empty()) => {}
         }
         node.set_recovering(true);
-        acceptor.may_serve_writers.send_replace(false);
+        acceptor.writer_access.send_replace(WriterAccess::Denied);
         let log_epoch = (acceptor.state.borrow().logs.iter())
             .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
             .max();

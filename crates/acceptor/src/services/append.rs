@@ -12,6 +12,7 @@ use tokio::task::JoinSet;
 
 use super::ServiceError;
 use crate::acceptor::{Acceptor, ReplySender};
+use crate::disk_record::WriterAccess;
 use crate::journal::JournalError;
 
 // Past any of these limits the connection is not read, so TCP slows the writer.
@@ -37,6 +38,7 @@ pub async fn serve_appends(
         sender,
         reads: JoinSet::new(),
     };
+    let mut has_full_access = *acceptor.writer_access.borrow() == WriterAccess::Full;
     loop {
         let mut received = tokio::select! {
             biased;
@@ -44,6 +46,15 @@ pub async fn serve_appends(
             received = receiver.receive() => Some(received?),
         };
         while let Some((database, message)) = received {
+            if !has_full_access
+                && matches!(&message, ProposerMessage::Append(append) if !append.records.is_empty())
+            {
+                acceptor.request_full_access();
+                has_full_access = acceptor.wait_for_access(WriterAccess::Full).await;
+                if !has_full_access {
+                    return Err(ServiceError::DiskUnrecorded);
+                }
+            }
             if !has_space(acceptor, &message) {
                 // A full disk lowers the threshold, and no sync may follow to check it.
                 acceptor.compaction_needed.notify_one();

@@ -13,6 +13,7 @@ use tenure_rpc::{Incoming, RpcError};
 pub use self::control::adopt_logs;
 pub use self::feed::ChangeSet;
 use crate::acceptor::Acceptor;
+use crate::disk_record::WriterAccess;
 use crate::journal::JournalError;
 
 /// Why a connection ended.
@@ -24,6 +25,8 @@ enum ServiceError {
     Journal(#[from] JournalError),
     #[error("the disk is full")]
     DiskFull,
+    #[error("the object store has not recorded this disk yet")]
+    DiskUnrecorded,
 }
 
 impl From<tokio::task::JoinError> for ServiceError {
@@ -40,7 +43,9 @@ pub async fn serve_connection(
 ) -> Result<(), JournalError> {
     let service = incoming.get_service();
     let Err(error) = match service {
-        ServiceKind::Append if !acceptor.wait_for_disk_record().await => return Ok(()),
+        ServiceKind::Append if !acceptor.wait_for_access(WriterAccess::MetadataOnly).await => {
+            return Ok(());
+        }
         ServiceKind::Append => append::serve_appends(&acceptor, incoming).await,
         ServiceKind::LogFeed => feed::serve_feed(&acceptor, incoming).await,
         ServiceKind::AcceptorControl => {
