@@ -14,9 +14,10 @@ The first start with a peer's id moves that id's address, so a second one saw no
 in `moved.ids` before it registers (`unlabeled_directory_survives_two_starts_with_a_peers_id`). So a directory that loses `node.id`
 and changes its address at once stays without the file.
 
-**Limit.** A directory without `node.id` that starts with both the id and the address of a peer replaces that peer's disk, and gets its id.
-Nothing tells it from the peer's own directory. A later start under another id is refused, and the error names the file to delete
-(`known_issue_unlabeled_directory_survives_a_peers_id_and_address`).
+A start with both the id and the address of a peer shows no move. But the catalog has the directory's `disk.id` as the current disk of its real owner. The leader now
+says so, and the directory gets no label while that holds (`unlabeled_directory_survives_a_peers_id_and_address`). Meanwhile it asks once a second.
+
+**Limit.** A directory that has lost `disk.id` too has no identity left, so it becomes the peer's disk. The error of a later start under another id names the file to delete.
 
 **Cost.** Until `cluster upgrade`, an upgraded acceptor starts under any id. It keeps the logs that are not listed for that id.
 

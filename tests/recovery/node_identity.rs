@@ -455,10 +455,9 @@ async fn unlabeled_directory_survives_two_starts_with_a_peers_id() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "node.id names acceptor-2")]
-async fn known_issue_unlabeled_directory_survives_a_peers_id_and_address() {
+async fn unlabeled_directory_survives_a_peers_id_and_address() {
     let (cluster, id) = (start_cluster(&[]).await, "acceptor-1");
-    let _ledger = Ledger::create(&cluster, "ledger").await;
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
     cluster.kill_node("acceptor-2").await;
     cluster.kill_node(id).await;
     let path = cluster.get_node(id).data_dir.unwrap().join("node.id");
@@ -471,4 +470,10 @@ async fn known_issue_unlabeled_directory_survives_a_peers_id_and_address() {
     let wait_for_label = wait_until("node.id exists", async || path.exists());
     let _ = tokio::time::timeout(TIMEOUT / 2, wait_for_label).await;
     assert!(!path.exists(), "node.id names acceptor-2");
+
+    cluster.restart_node(id).await;
+    cluster.start_node("acceptor-2");
+    wait_until("node.id exists", async || path.exists()).await;
+    assert!(std::fs::read_to_string(&path).unwrap().contains(id));
+    ledger.assert_complete(&cluster).await;
 }

@@ -22,8 +22,15 @@ pub(super) async fn record_disk(
         };
         leader.commit_command(command).await?;
     }
-    match leader.read_catalog(|it| it.get_acceptor_records().unrecorded_ids.contains(&id)) {
-        true => Err(RequestError::Timeout("the object store")),
-        false => Ok(ControllerResponse::Done),
-    }
+    leader.read_catalog(|catalog| {
+        let records = catalog.get_acceptor_records();
+        let mut ids = catalog.get_nodes().iter().map(|node| node.get_id());
+        if records.unrecorded_ids.contains(&id) {
+            Err(RequestError::Timeout("the object store"))
+        } else if ids.any(|other| *other != id && records.get_disk_id(other) == Some(disk.id)) {
+            Ok(ControllerResponse::SharedDisk(()))
+        } else {
+            Ok(ControllerResponse::Done)
+        }
+    })
 }

@@ -284,6 +284,9 @@ pub enum ControllerResponse {
     /// The last write that each page server has reported to this controller.
     #[serde(with = "VariantSince::<4>")]
     StoreWrites(Vec<(NodeId, StoreWrite)>),
+    /// The acceptor's disk is recorded, and is the current disk of another acceptor too.
+    #[serde(with = "VariantSince::<4>")]
+    SharedDisk(()),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
