@@ -36,9 +36,22 @@ mod suspension;
 mod trusted_disks;
 mod upgrades;
 
-use support::TestCluster;
+use support::{TestCluster, wait_until};
 
 /// Starts a cluster with one compute node, whose nodes stay down once they exit.
 async fn start_cluster(arguments: &[&str]) -> TestCluster {
-    TestCluster::start(&[&["--no-restart", "--compute", "small=1"], arguments].concat()).await
+    let arguments = [&["--no-restart", "--compute", "small=1"], arguments].concat();
+    let cluster = TestCluster::start(&arguments).await;
+    // The leader records a new cluster's disks in the background, and a restore needs those records.
+    let store_path = disasters::get_store_path(&cluster);
+    for id in cluster.list_node_ids("acceptor") {
+        let directory = store_path.join("acceptors").join(id);
+        let is_recorded =
+            || directory.exists() && !disasters::list_stored_ids(&directory).is_empty();
+        wait_until("the disk is recorded", async || {
+            !store_path.is_dir() || is_recorded()
+        })
+        .await;
+    }
+    cluster
 }

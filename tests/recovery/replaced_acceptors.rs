@@ -349,23 +349,16 @@ async fn restore_refuses_an_acceptor_that_was_replaced_during_an_earlier_restore
     expect_restore_failure(&cluster, REPLACEMENT_ERROR).await;
 }
 
-async fn start_cluster_with_recorded_disks() -> (TestCluster, Ledger) {
+async fn start_cluster_with_backup() -> (TestCluster, Ledger) {
     let cluster = start_cluster(&[]).await;
     let ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
-    for id in ACCEPTORS.split(',') {
-        let directory = get_store_path(&cluster).join("acceptors").join(id);
-        wait_until("the disk is recorded", async || {
-            directory.exists() && !list_stored_ids(&directory).is_empty()
-        })
-        .await;
-    }
     (cluster, ledger)
 }
 
 #[tokio::test]
 async fn original_disks_are_restorable_after_a_start_on_empty_mount_points() {
-    let (cluster, mut ledger) = start_cluster_with_recorded_disks().await;
+    let (cluster, mut ledger) = start_cluster_with_backup().await;
     cluster.kill_node("compute-small-1").await;
     swap_all_disks(&cluster).await;
     cluster.start_node("compute-small-1");
@@ -382,7 +375,7 @@ async fn original_disks_are_restorable_after_a_start_on_empty_mount_points() {
 /// Only the store's records tell this history from one in which the empty disks never started.
 #[tokio::test]
 async fn original_disks_are_refused_once_the_empty_ones_have_a_commit() {
-    let (cluster, mut ledger) = start_cluster_with_recorded_disks().await;
+    let (cluster, mut ledger) = start_cluster_with_backup().await;
     ledger.stop(&cluster).await;
     swap_all_disks(&cluster).await;
     for id in ACCEPTORS.split(',') {
@@ -405,7 +398,7 @@ async fn original_disks_are_refused_once_the_empty_ones_have_a_commit() {
 
 #[tokio::test]
 async fn replaced_disk_is_restorable_once_its_replacement_is_lost() {
-    let (cluster, mut ledger) = start_cluster_with_recorded_disks().await;
+    let (cluster, mut ledger) = start_cluster_with_backup().await;
     swap_disks(&cluster).await;
     wait_for_second_recovery(&cluster, "acceptor-1").await;
     cluster.kill_node("compute-small-1").await;
