@@ -102,3 +102,31 @@ async fn binary_copy_fails_only_if_a_migration_changes_a_listed_type() {
         assert_eq!(count.unwrap(), 1);
     }
 }
+
+#[tokio::test]
+async fn copy_counts_no_row_that_a_trigger_skips() {
+    let (cluster, database) = start_shop().await;
+    let client = cluster.connect(&database).await;
+    let schema = "CREATE TABLE t (n int); CREATE TABLE log (n int);
+        CREATE TRIGGER skip BEFORE INSERT ON t BEGIN
+            INSERT INTO log VALUES (new.n); SELECT RAISE(IGNORE) WHERE new.n % 4 = 0;
+        END;
+        CREATE VIEW v AS SELECT n FROM log;
+        CREATE TRIGGER redirect INSTEAD OF INSERT ON v BEGIN INSERT INTO log VALUES (new.n); END;
+        CREATE VIRTUAL TABLE document USING fts5(body)";
+    client.batch_execute(schema).await.unwrap();
+    // The last one takes several requests.
+    for (table, row_count, expected) in [
+        ("v", 2, 2),
+        ("document", 2, 2),
+        ("t", 1, 0),
+        ("t", 2, 1),
+        ("t", 40_000, 30_000),
+    ] {
+        let sql = format!("COPY {table} FROM STDIN");
+        let mut sink = pin!(client.copy_in(&sql).await.unwrap());
+        let rows: String = (0..row_count).map(|n| format!("{n}\n")).collect();
+        sink.send(Bytes::from(rows)).await.unwrap();
+        assert_eq!(sink.finish().await.unwrap(), expected);
+    }
+}

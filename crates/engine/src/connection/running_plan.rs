@@ -10,10 +10,10 @@ use std::rc::Rc;
 use tenure_protocol::statement::{Column, Execution, Format, TypeOid};
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::{
-    CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter,
+    CopyRow, Environment, Literals, ParameterSource, RowWriter, Value, decode_parameter, oid,
 };
 
-use super::Plan;
+use super::{Connection, Plan};
 use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
@@ -187,8 +187,13 @@ impl RunningPlan {
     }
 
     /// Runs the `INSERT` of a `COPY FROM` for each of its rows. A failure leaves the earlier rows for
-    /// the transaction's rollback.
-    pub fn copy_rows(&mut self, execution: &Execution) -> Result<Progress, SqlError> {
+    /// the transaction's rollback. If triggers skip any rows, `output` gets one row with their count, as a binary `int8`.
+    pub fn copy_rows(
+        &mut self,
+        execution: &Execution,
+        connection: &Connection,
+        output: &mut Vec<u8>,
+    ) -> Result<Progress, SqlError> {
         let (Some(statement), [Some(rows)]) = (&self.plan.statement, &execution.parameters[..])
         else {
             return Ok(Progress::Done);
@@ -196,6 +201,7 @@ impl RunningPlan {
         let (mut statement, mut rows) = (statement.borrow_mut(), &rows[..]);
         let format = Format::select(&execution.parameter_formats, 0);
         let types = &self.plan.translation.parameter_types[..statement.get_parameter_count()];
+        let mut skipped_count = 0;
         while !rows.is_empty() {
             let row = CopyRow::take(&mut rows, types.len())?;
             let mut insert_row = || {
@@ -220,6 +226,13 @@ impl RunningPlan {
                 return Ok(Progress::NeedsWriteLock);
             }
             statement.reset();
+            skipped_count += i64::from(connection.handle.get_change_count() == 0);
+        }
+        if skipped_count > 0 {
+            let (value, column) = (Value::Integer(skipped_count), Column::new("", oid::INT8));
+            let mut writer = RowWriter::begin(output, 1);
+            writer.write_value(&value, &column, Format::Binary, &SystemEnvironment)?;
+            writer.finish();
         }
         Ok(Progress::Done)
     }

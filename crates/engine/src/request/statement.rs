@@ -244,7 +244,7 @@ impl RunningRequest<'_> {
             count_changes(connection, task, plan.is_row_change(), || {
                 let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
                 if plan.translation.parameter_source == ParameterSource::CopyRows {
-                    return running_plan.copy_rows(execution);
+                    return running_plan.copy_rows(execution, connection, &mut rows);
                 }
                 columns = running_plan.get_columns();
                 let result = match running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX) {

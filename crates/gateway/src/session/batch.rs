@@ -32,6 +32,8 @@ pub(super) struct Batch {
     pub may_commit: bool,
     /// Where the output buffer has a `BindComplete` that only its portal's description follows.
     pub bind_offset: Option<usize>,
+    /// The rows that triggers have skipped, in all batches of the current `COPY FROM`.
+    pub skipped_row_count: u64,
 }
 
 pub(super) enum Response {
@@ -75,6 +77,8 @@ pub(super) enum StepOutput {
         row_limit: Option<RowLimit>,
     },
     Copy(Box<CopyOutput>),
+    /// Any row of a `COPY FROM` has one `int8`, which adds to [`Batch::skipped_row_count`].
+    SkippedRowCount,
     Hold(Rc<RefCell<HeldRows>>),
 }
 

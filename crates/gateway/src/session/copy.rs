@@ -60,6 +60,7 @@ impl Session {
         self.client.is_copying_in = true;
         self.flush_output().await?;
 
+        self.batch.skipped_row_count = 0;
         let (decoder, mut rows) = (CopyDecoder::new(options, column_count), Vec::new());
         let result = self
             .read_rows(decoder, &statement, format, &mut rows, &mut timer)
@@ -68,7 +69,8 @@ impl Session {
         self.push_rows(&statement, format, rows);
         let row_count = result?;
         self.run_batch().await?;
-        let tag = CommandTag::COPY.with_row_count(row_count);
+        let tag =
+            CommandTag::COPY.with_row_count(row_count.saturating_sub(self.batch.skipped_row_count));
         backend::write_command_complete(&mut self.client.output, tag);
         Ok(())
     }
@@ -174,6 +176,6 @@ impl Session {
             result_types: Some(Vec::new()),
             ..Execution::new(statement.sql.clone())
         });
-        self.push_transactional_step(step, StepOutput::Discard, true);
+        self.push_transactional_step(step, StepOutput::SkippedRowCount, true);
     }
 }

@@ -231,8 +231,13 @@ impl Session {
                     self.handle.cancel_request();
                 }
             }
+            (StepOutput::SkippedRowCount, Output::Rows(row)) => {
+                let count = row.last_chunk().ok_or_else(create_mismatch_error)?;
+                self.batch.skipped_row_count += u64::from_be_bytes(*count);
+            }
             (
                 StepOutput::Discard
+                | StepOutput::SkippedRowCount
                 | StepOutput::ImplicitCommit
                 | StepOutput::Bookkeeping(_)
                 | StepOutput::Hold(_)
