@@ -256,13 +256,7 @@ impl Database {
 
     /// Returns whether a later writer could repeat an id or undo a `setval` of an uncommitted transaction.
     pub fn has_id_floors(&self) -> bool {
-        !self
-            .shared
-            .task_context
-            .id_floors
-            .borrow()
-            .get_active_floors()
-            .is_empty()
+        (self.shared.task_context.id_floors.borrow()).has_active_floors()
     }
 
     /// Commits a transaction that prevents this, unless a request is running or a freeze intervenes. An

@@ -4,6 +4,8 @@
 //! transaction. A table's *floor* is outside transactions: the largest id that a client may have seen
 //! before its commit, or the value of an uncommitted `setval`. New ids are above both.
 //!
+//! A floor cannot lower a sequence. So after the rollback of a `setval` that did, the floor replaces the row.
+//!
 //! Floors move with a handoff, and are written to `sqlite_sequence` before a stop or a schema change. A
 //! crash loses them, as PostgreSQL's can lose the values that no committed transaction has used.
 
@@ -21,13 +23,17 @@ pub const ID_FLOOR_VERSION: ClusterVersion = ClusterVersion(4);
 pub const SEQUENCE_TABLE: &[u8] = b"sqlite_sequence";
 
 /// See [`GeneratedIds::has_jump`].
-const MAX_JUMP_SIZE: i64 = 10_000;
+pub const MAX_JUMP_SIZE: i64 = 10_000;
 
 pub type FloorMap = BTreeMap<TableKey, i64>;
+/// The tables whose floors replace their rows of `sqlite_sequence` after a rollback, each with the session
+/// that called `setval`. That is `None` once its transaction has rolled back.
+type AssignmentMap = BTreeMap<TableKey, Option<SessionId>>;
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct IdFloors {
     active: FloorMap,
+    assignments: AssignmentMap,
     stored: Vec<StoredFloors>,
 }
 
@@ -38,6 +44,7 @@ struct StoredFloors {
     /// How many of the transaction's savepoints precede that write.
     savepoint_count: usize,
     floors: FloorMap,
+    assignments: AssignmentMap,
     /// The schema change has given these names other sequences, whose floors must end with it.
     redefined_tables: Vec<TableKey>,
     /// Those of them that continue an earlier sequence.
@@ -119,8 +126,51 @@ impl IdFloors {
         }
     }
 
+    /// Sets a floor that also replaces a larger value in `sqlite_sequence` if `session` rolls back.
+    pub fn assign_floor(&mut self, table: TableKey, id: i64, session: SessionId) {
+        self.set_floor(table, id);
+        self.assignments.insert(table, Some(session));
+    }
+
+    /// Returns the floors that the open transaction of `session` has assigned, or for `None` those of
+    /// transactions that have rolled back.
+    pub fn list_assigned_floors(&self, session: Option<SessionId>) -> FloorMap {
+        (self.assignments.iter())
+            .filter(|(_, owner)| **owner == session)
+            .map(|(table, _)| (*table, self.get_floor(*table)))
+            .collect()
+    }
+
+    /// `session` has the same meaning as for [`Self::list_assigned_floors`].
+    pub fn has_assignments(&self, session: Option<SessionId>) -> bool {
+        self.assignments.values().any(|owner| *owner == session)
+    }
+
+    /// Keeps their floors.
+    pub fn remove_assignments(&mut self, session: Option<SessionId>) {
+        self.assignments.retain(|_, owner| *owner != session);
+    }
+
+    pub fn remove_floor(&mut self, table: TableKey) {
+        self.active.remove(&table);
+        self.assignments.remove(&table);
+    }
+
     pub fn clear_floors(&mut self) {
         self.active.clear();
+        self.assignments.clear();
+    }
+
+    pub fn has_active_floors(&self) -> bool {
+        !self.active.is_empty() || !self.assignments.is_empty()
+    }
+
+    /// Follows the end of the transaction of `session`. After [`Self::confirm_stored`], it has no effect.
+    pub fn roll_back_transaction(&mut self, session: SessionId) {
+        self.restore_floors(session, 0);
+        for owner in self.assignments.values_mut() {
+            owner.take_if(|owner| *owner == session);
+        }
     }
 
     /// Makes all floors inactive, unless `session` rolls back to before this call.
@@ -132,6 +182,7 @@ impl IdFloors {
             session,
             savepoint_count,
             floors,
+            assignments: std::mem::take(&mut self.assignments),
         });
     }
 
@@ -139,17 +190,27 @@ impl IdFloors {
     pub fn restore_floors(&mut self, session: SessionId, savepoint_count: usize) {
         let is_undone =
             |it: &mut StoredFloors| it.session == session && it.savepoint_count >= savepoint_count;
-        while let Some(stored) = self.stored.pop_if(is_undone) {
+        while let Some(mut stored) = self.stored.pop_if(is_undone) {
             let continued_floors =
                 Vec::from_iter(stored.continued_sequences.iter().filter_map(|it| {
                     let floor = self.get_floor(it.new_table);
                     (floor < it.old_max_id).then_some((it.old_table, floor))
                 }));
+            let continued_assignments = Vec::from_iter(
+                (stored.continued_sequences.iter())
+                    .filter(|it| self.get_floor(it.new_table) < it.old_max_id)
+                    .filter_map(|it| Some((it.old_table, *self.assignments.get(&it.new_table)?))),
+            );
             for table in stored.redefined_tables {
-                self.active.remove(&table);
+                self.remove_floor(table);
             }
+            self.assignments.extend(continued_assignments);
+            (stored.floors).retain(|table, _| !self.assignments.contains_key(table));
             for (table, id) in stored.floors.into_iter().chain(continued_floors) {
                 self.raise_floor(table, id);
+            }
+            for (table, owner) in stored.assignments {
+                self.assignments.entry(table).or_insert(owner);
             }
         }
     }
@@ -195,6 +256,7 @@ impl IdFloors {
 
     pub fn confirm_stored(&mut self, session: SessionId) {
         self.stored.retain(|it| it.session != session);
+        self.remove_assignments(Some(session));
     }
 }
 
@@ -241,7 +303,16 @@ impl Task {
         }
     }
 
+    /// Keeps the rollback of another transaction's `setval` from freeing an id that is generated now.
+    fn cancel_foreign_assignment(&self, table: TableKey) {
+        let assignments = &mut self.context.id_floors.borrow_mut().assignments;
+        if (assignments.get(&table)).is_some_and(|it| it.is_none() || *it != self.session.get()) {
+            assignments.remove(&table);
+        }
+    }
+
     pub fn record_generated_id(&self, table: TableKey, id: i64) {
+        self.cancel_foreign_assignment(table);
         self.trace.record_ids(
             table,
             GeneratedIds {

@@ -82,7 +82,7 @@ impl Session {
             (shared.task_context.id_floors.borrow_mut()).raise_floor(*table, ids.last);
         }
         self.roll_back(shared);
-        (shared.task_context.id_floors.borrow_mut()).restore_floors(id, 0);
+        (shared.task_context.id_floors.borrow_mut()).roll_back_transaction(id);
         if !self.advisory_locks.is_empty() {
             (self.advisory_locks).release_scopes(shared, id, |it| it > LockScope::Session);
         }

@@ -99,6 +99,8 @@ pub struct SkipFilter {
 
 pub struct Task {
     pub context: Rc<TaskContext>,
+    /// `None` unless the task runs a session's request outside a batch.
+    pub session: Cell<Option<SessionId>>,
     /// The session's state, which SQL functions read and statements update.
     pub state: Cell<SessionState>,
     /// The request's. A replay resets `state` to that of an earlier request.
@@ -162,6 +164,7 @@ impl Task {
     pub fn new(context: Rc<TaskContext>, state: SessionState) -> Self {
         Self {
             context,
+            session: Cell::new(None),
             state: Cell::new(state),
             time_zone: state.time_zone,
             interval_style: state.interval_style,

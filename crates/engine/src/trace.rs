@@ -61,6 +61,9 @@ pub struct Inputs {
     /// The value in `sqlite_sequence` that its `setval` replaced.
     #[serde(with = "FieldSince::<4>")]
     pub replaced_id: Option<i64>,
+    /// The sequences that its `ROLLBACK TO` lowered again, each with the old and the new value.
+    #[serde(with = "FieldSince::<4>")]
+    pub lowered_ids: Vec<(TableKey, i64, i64)>,
     /// `locked_rows` has every row that was available, from which random values choose the locked ones.
     #[serde(with = "FieldSince::<4>")]
     pub has_unlocked_rows: bool,
@@ -69,6 +72,7 @@ pub struct Inputs {
 impl Inputs {
     pub fn get_heap_size(&self) -> usize {
         size_of_val(&*self.rowids)
+            + size_of_val(&*self.lowered_ids)
             + self.id_floors.len() * size_of::<(TableKey, i64)>()
             + self.locked_rows.as_deref().map_or(0, size_of_val)
     }
@@ -107,6 +111,8 @@ pub struct Footprint {
     pub digest: u64,
     pub writes: Vec<RowWrite>,
     pub generated_ids: BTreeMap<TableKey, GeneratedIds>,
+    /// Present for a `setval`: whether its value is below that in `sqlite_sequence`.
+    pub is_setval_lowering: Option<bool>,
     pub is_too_large: bool,
     pub has_large_result: bool,
     /// How many random bytes the step drew.
@@ -239,6 +245,26 @@ impl Trace {
     pub fn exchange_replaced_id(&self, id: i64) -> i64 {
         self.update(|footprint| *footprint.inputs.replaced_id.get_or_insert(id))
             .unwrap_or(id)
+    }
+
+    /// Returns the recorded [`Inputs::lowered_ids`]. A first execution records `ids`.
+    pub fn exchange_lowered_ids(
+        &self,
+        ids: Vec<(TableKey, i64, i64)>,
+    ) -> Vec<(TableKey, i64, i64)> {
+        let exchange = |footprint: &mut Footprint| {
+            if !footprint.options.is_replay {
+                footprint.inputs.lowered_ids = ids;
+            }
+            footprint.inputs.lowered_ids.clone()
+        };
+        self.update(exchange).unwrap_or_default()
+    }
+
+    pub fn record_setval(&self, id: i64) {
+        self.update(|footprint| {
+            footprint.is_setval_lowering = Some(Some(id) < footprint.inputs.replaced_id)
+        });
     }
 
     pub fn record_ids(&self, table: TableKey, ids: GeneratedIds) {

@@ -134,6 +134,7 @@ fn find_execution<'a>(
 fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
     if shared.is_closed.get()
         || shared.is_frozen.get()
+        || (shared.task_context.id_floors.borrow()).has_assignments(None)
         || shared.pool.get_idle_connection_count() == 0
     {
         return None;

@@ -5,19 +5,20 @@ use std::collections::BTreeMap;
 
 use tenure_protocol::statement::{Request, TransactionMode};
 use tenure_protocol::{Revision, SessionId, SqlError};
+use tenure_sql::schema::Namespace;
 
 use super::RunningRequest;
 use super::statement::Effect;
 use crate::connection::{Connection, Plan};
 use crate::database::Shared;
 use crate::id_floors::{FloorMap, ID_FLOOR_VERSION, IdFloors, SEQUENCE_TABLE, SequenceState};
-use crate::locks::TableKey;
+use crate::locks::{LockMode, LockTarget, TableKey};
 use crate::task::Task;
-use crate::trace::Inputs;
+use crate::trace::{Footprint, Inputs};
 use crate::transaction::{Phase, Transaction, WriteSet};
 
 /// The `DataRow` of a `setval` that has no effect, because an argument is NULL.
-const NULL_ROW: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
+pub(super) const NULL_ROW: &[u8] = b"D\0\0\0\x0a\0\x01\xff\xff\xff\xff";
 /// No gateway has this incarnation.
 const ENGINE_SESSION: SessionId = SessionId {
     gateway: Revision(0),
@@ -39,6 +40,7 @@ pub async fn commit_all_floors(shared: &Shared) -> Result<(), SqlError> {
     request.prepare_plan(b"", &[]).await?;
     request.buffer_cursors().await?;
     request.begin_transaction(TransactionMode::Deferred).await?;
+    request.lower_sequences(None).await?;
     request.store_id_floors().await?;
     request.commit_transaction().await
 }
@@ -91,27 +93,35 @@ impl<'a> RunningRequest<'a> {
     }
 
     /// Gives the floors the values that a step has written to `sqlite_sequence`, once that step is kept.
-    pub(super) fn apply_assignments(&self, step_writes: &WriteSet) {
-        for (table, ids) in step_writes.get_generated_ids() {
-            if ids.is_shown {
-                self.get_id_floors().set_floor(*table, ids.last);
+    pub(super) fn apply_assignments(&self, step_writes: &WriteSet, footprint: &Footprint) {
+        let mut floors = self.get_id_floors();
+        for (&table, ids) in (step_writes.get_generated_ids().iter()).filter(|(_, it)| it.is_shown)
+        {
+            match footprint.is_setval_lowering {
+                Some(true) => floors.assign_floor(table, ids.last, self.id),
+                Some(false) => floors.set_floor(table, ids.last),
+                None => floors.remove_floor(table),
             }
         }
     }
 
     /// A replay repeats the changes to the floors that follow a schema change, since that deactivates
     /// them. Repeating earlier ones could overwrite those of other sessions.
-    pub(super) fn repeat_assignments(&self, step_writes: &WriteSet) {
-        if self.get_id_floors().has_schema_change(self.id) {
-            self.apply_assignments(step_writes);
+    pub(super) fn repeat_assignments(&self, step_writes: &WriteSet, footprint: &Footprint) {
+        if self.has_stored_floors() {
+            self.apply_assignments(step_writes, footprint);
         }
+    }
+
+    fn has_stored_floors(&self) -> bool {
+        (self.session.transaction.as_ref()).is_some_and(|it| it.workspace.has_stored_floors)
     }
 
     /// Takes the place of [`publish_ids`] after the replay of a step with `inputs`.
     pub(super) fn repeat_publication(&mut self, inputs: &Inputs) {
         if let Some(transaction) = &mut self.session.transaction {
             (transaction.workspace.write_set).mark_ids_shown(&inputs.shown_id_tables);
-            if (self.shared.task_context.id_floors.borrow()).has_schema_change(self.id) {
+            if transaction.workspace.has_stored_floors {
                 publish_ids(self.shared, transaction);
             }
         }
@@ -127,13 +137,13 @@ impl<'a> RunningRequest<'a> {
             .flat_map(WriteSet::get_generated_ids)
         {
             if floors.get_floor(*table) <= ids.last {
-                floors.set_floor(*table, 0);
+                floors.remove_floor(*table);
             }
         }
-        if let Some(transaction) = &mut self.session.transaction
-            && !transaction.workspace.write_set.has_rollback()
-        {
-            transaction.workspace.write_set.clear_generated_ids();
+        if let Some(transaction) = &mut self.session.transaction {
+            if !transaction.workspace.write_set.has_rollback() {
+                transaction.workspace.write_set.clear_generated_ids();
+            }
         }
     }
 
@@ -145,8 +155,10 @@ impl<'a> RunningRequest<'a> {
                 && are_floors_enabled(self.shared);
             if result != NULL_ROW {
                 (self.task).record_assigned_id(table, if is_uncommitted_setval { id } else { 0 });
-                if self.session.transaction.is_none() {
-                    self.get_id_floors().set_floor(table, 0);
+                if is_uncommitted_setval && plan.table_use.is_insert() {
+                    self.task.trace.record_setval(id);
+                } else if self.session.transaction.is_none() {
+                    self.get_id_floors().remove_floor(table);
                 }
             }
         }
@@ -154,7 +166,7 @@ impl<'a> RunningRequest<'a> {
             .is_some_and(|it| it == TableKey::new(SEQUENCE_TABLE))
             && plan.effects.writes_main_database
         {
-            if !self.task.trace.is_replay() || self.get_id_floors().has_schema_change(self.id) {
+            if !self.task.trace.is_replay() || self.has_stored_floors() {
                 self.get_id_floors().clear_floors();
             }
             self.clear_generated_ids();
@@ -190,17 +202,21 @@ impl<'a> RunningRequest<'a> {
             self.get_workspace()?.savepoints.len(),
         );
         self.get_id_floors().mark_stored(self.id, savepoint_count);
+        self.get_workspace()?.has_stored_floors = true;
         self.raise_stored_sequences(&floors).await
     }
 
-    pub(super) async fn read_sequence_state(&mut self) -> Result<SequenceState, SqlError> {
+    pub(super) async fn read_sequence_state(
+        &mut self,
+        namespace: Namespace,
+    ) -> Result<SequenceState, SqlError> {
         let read = |connection: &mut Connection, _: &Task| {
-            let mut values = read_sequences(connection)?;
+            let mut values = read_sequences(connection, namespace)?;
             // The rebuild of an empty table adds a row with 0.
             values.retain(|_, id| *id != 0);
             Ok(SequenceState {
                 values,
-                definitions: read_table_definitions(connection)?,
+                definitions: read_table_definitions(connection, namespace)?,
             })
         };
         self.run_in_transaction(Effect::Read, read).await
@@ -210,12 +226,15 @@ impl<'a> RunningRequest<'a> {
         if floors.is_empty() {
             return Ok(());
         }
-        let raise = |connection: &mut Connection, _: &Task| raise_sequences(connection, floors);
+        let raise = |connection: &mut Connection, _: &Task| {
+            write_sequences(connection, Namespace::Main, floors, &FloorMap::new())
+        };
         self.run_in_transaction(Effect::Write, raise).await
     }
 
     pub(super) async fn read_stored_sequences(&mut self) -> Result<FloorMap, SqlError> {
-        let read = |connection: &mut Connection, _: &Task| read_sequences(connection);
+        let read =
+            |connection: &mut Connection, _: &Task| read_sequences(connection, Namespace::Main);
         self.run_in_transaction(Effect::Read, read).await
     }
 
@@ -232,6 +251,77 @@ impl<'a> RunningRequest<'a> {
         }
         self.task.sequence_writes.replace(writes);
         Ok(())
+    }
+
+    /// Returns whether [`Self::commit_rolled_back_sequences`] may have something to write.
+    pub(super) fn has_rolled_back_sequences(&self) -> bool {
+        self.get_id_floors().has_assignments(None)
+    }
+
+    /// Commits the values of sequences that rollbacks have undone. The session must have no transaction.
+    /// It waits for no lock, and so leaves the main database to a later step while another transaction writes.
+    pub(super) async fn commit_rolled_back_sequences(&mut self) -> Result<(), SqlError> {
+        if self.get_id_floors().has_assignments(None)
+            && !(self.shared.get_locks()).is_requested(&LockTarget::Schema, LockMode::Shared)
+        {
+            self.session.write_guard = self.shared.write_lock.try_acquire(self.id);
+        }
+        let (writes_main, has_committed) = (self.session.write_guard.is_some(), self.has_committed);
+        if !writes_main {
+            return Ok(());
+        }
+        let commit = async {
+            self.begin_transaction(TransactionMode::Deferred).await?;
+            if writes_main {
+                self.lower_sequences(None).await?;
+            }
+            self.commit_transaction().await
+        };
+        let result = commit.await;
+        self.end_transaction();
+        self.has_committed = has_committed;
+        // The next step tries again after an interrupt. Any other error must not fail all later steps.
+        if result.is_err() {
+            self.task.check_interrupt()?;
+        }
+        if writes_main {
+            self.get_id_floors().remove_assignments(None);
+        }
+        Ok(())
+    }
+
+    /// Follows `ROLLBACK TO`, and writes the values of sequences again that it must not undo.
+    pub(super) async fn rewrite_rolled_back_sequences(&mut self) -> Result<(), SqlError> {
+        if !(self.task.trace.exchange_lowered_ids(Vec::new())).is_empty()
+            || !self.task.trace.is_replay() && self.get_id_floors().has_assignments(Some(self.id))
+        {
+            self.lower_sequences(Some(self.id)).await?;
+        }
+        Ok(())
+    }
+
+    /// Writes [`IdFloors::list_assigned_floors`] of `session` to `sqlite_sequence`. A replay skips each
+    /// sequence that has changed since the first execution.
+    async fn lower_sequences(&mut self, session: Option<SessionId>) -> Result<(), SqlError> {
+        self.prepare_plan(b"", &[]).await?;
+        self.buffer_cursors().await?;
+        let stored_values = self.read_stored_sequences().await?;
+        let floors = self.get_id_floors().list_assigned_floors(session);
+        let mut changes = Vec::from_iter(floors.into_iter().filter_map(|(table, floor)| {
+            let old_id = *stored_values.get(&table)?;
+            (old_id > floor).then_some((table, old_id, floor))
+        }));
+        if session.is_some() {
+            changes = self.task.trace.exchange_lowered_ids(changes);
+        }
+        let values =
+            FloorMap::from_iter(changes.into_iter().filter_map(|(table, old_id, new_id)| {
+                (stored_values.get(&table) == Some(&old_id)).then_some((table, new_id))
+            }));
+        let lower = |connection: &mut Connection, _: &Task| {
+            write_sequences(connection, Namespace::Main, &FloorMap::new(), &values)
+        };
+        self.run_in_transaction(Effect::Write, lower).await
     }
 
     /// Treats [`Task::raised_ids`] as explicit ids. Generated ids follow them, although they change no sequence.
@@ -254,26 +344,37 @@ impl<'a> RunningRequest<'a> {
     }
 }
 
-/// Ignores the floors of tables that do not exist. Runs on a coroutine.
-fn raise_sequences(connection: &Connection, floors: &FloorMap) -> Result<(), SqlError> {
-    const TABLES_SQL: &str = "SELECT name FROM main.sqlite_schema WHERE type = 'table' \
-        AND instr(lower(sql), 'autoincrement') \
-        AND EXISTS (SELECT 1 FROM main.sqlite_schema WHERE name = 'sqlite_sequence')";
-    const RAISE_SQL: [&str; 2] = [
-        "UPDATE main.sqlite_sequence SET seq = ?2 WHERE name = ?1 AND seq < ?2",
-        "INSERT INTO main.sqlite_sequence SELECT ?1, ?2 \
-         WHERE NOT EXISTS (SELECT 1 FROM main.sqlite_sequence WHERE name = ?1)",
-    ];
+/// Raises sequences to `floors`, and sets them to `assigned_values`, which take precedence. Ignores tables
+/// that do not exist. Runs on a coroutine.
+pub(super) fn write_sequences(
+    connection: &Connection,
+    namespace: Namespace,
+    floors: &FloorMap,
+    assigned_values: &FloorMap,
+) -> Result<(), SqlError> {
+    let schema = namespace.get_sqlite_name();
+    let tables_sql = format!(
+        "SELECT name FROM {schema}.sqlite_schema WHERE type = 'table' AND instr(lower(sql), 'autoincrement') \
+         AND EXISTS (SELECT 1 FROM {schema}.sqlite_schema WHERE name = 'sqlite_sequence')"
+    );
+    let update_sql = format!(
+        "UPDATE {schema}.sqlite_sequence SET seq = ?2 WHERE name = ?1 AND (seq < ?2 OR ?3)"
+    );
+    let insert_sql = format!(
+        "INSERT INTO {schema}.sqlite_sequence SELECT ?1, ?2 \
+         WHERE NOT EXISTS (SELECT 1 FROM {schema}.sqlite_sequence WHERE name = ?1)"
+    );
     connection.handle.run_trusted(|connection| {
         let names: Vec<String> = (connection
-            .prepare(TABLES_SQL)?
+            .prepare(&tables_sql)?
             .query_map([], |row| row.get(0))?)
         .collect::<Result<_, _>>()?;
         for name in names {
-            if let Some(floor) = floors.get(&TableKey::new(name.as_bytes())) {
-                for sql in RAISE_SQL {
-                    connection.execute(sql, (&name, floor))?;
-                }
+            let table = TableKey::new(name.as_bytes());
+            let assigned_id = assigned_values.get(&table);
+            if let Some(id) = assigned_id.or(floors.get(&table)) {
+                connection.execute(&update_sql, (&name, id, assigned_id.is_some()))?;
+                connection.execute(&insert_sql, (&name, id))?;
             }
         }
         Ok(())
@@ -281,13 +382,19 @@ fn raise_sequences(connection: &Connection, floors: &FloorMap) -> Result<(), Sql
 }
 
 /// Runs on a coroutine.
-fn read_sequences(connection: &Connection) -> Result<FloorMap, SqlError> {
-    const SQL: &str = "SELECT CAST(name AS BLOB), CAST(seq AS INTEGER) FROM main.sqlite_sequence WHERE name || seq NOT NULL";
+pub(super) fn read_sequences(
+    connection: &Connection,
+    namespace: Namespace,
+) -> Result<FloorMap, SqlError> {
+    let schema = namespace.get_sqlite_name();
+    let sql = format!(
+        "SELECT CAST(name AS BLOB), CAST(seq AS INTEGER) FROM {schema}.sqlite_sequence WHERE name || seq NOT NULL"
+    );
     connection.handle.run_trusted(|connection| {
-        if !connection.table_exists(Some("main"), "sqlite_sequence")? {
+        if !connection.table_exists(Some(schema), "sqlite_sequence")? {
             return Ok(FloorMap::new());
         }
-        let mut statement = connection.prepare(SQL)?;
+        let mut statement = connection.prepare(&sql)?;
         statement
             .query_map([], |row| {
                 Ok((TableKey::new(&row.get::<_, Vec<u8>>(0)?), row.get(1)?))
@@ -297,10 +404,14 @@ fn read_sequences(connection: &Connection) -> Result<FloorMap, SqlError> {
 }
 
 /// Runs on a coroutine.
-fn read_table_definitions(connection: &Connection) -> Result<BTreeMap<TableKey, String>, SqlError> {
-    const SQL: &str = "SELECT name, sql FROM main.sqlite_schema WHERE type = 'table'";
+fn read_table_definitions(
+    connection: &Connection,
+    namespace: Namespace,
+) -> Result<BTreeMap<TableKey, String>, SqlError> {
+    let schema = namespace.get_sqlite_name();
+    let sql = format!("SELECT name, sql FROM {schema}.sqlite_schema WHERE type = 'table'");
     connection.handle.run_trusted(|connection| {
-        let mut statement = connection.prepare(SQL)?;
+        let mut statement = connection.prepare(&sql)?;
         statement
             .query_map([], |row| {
                 let [name, sql] = [row.get_ref(0)?, row.get_ref(1)?]

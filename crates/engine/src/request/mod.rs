@@ -169,6 +169,7 @@ impl<'a> RunningRequest<'a> {
             return Ok(None);
         }
         let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
+        task.session.set(Some(id));
         let session = match shared.sessions.borrow_mut().entry(id) {
             Entry::Vacant(entry) => {
                 entry.insert(SessionSlot::Running(task.clone()));
@@ -305,9 +306,11 @@ impl<'a> RunningRequest<'a> {
         self.task.progress.mobility.set(mobility);
         let flush_result = self.flush_outputs(sink).await;
         let (output_position, state) = (self.outputs.get_position(), self.task.state.get());
-        let start_result = flush_result
-            .and_then(|()| self.task.start_step(timeout_ms))
-            .and_then(|()| self.suspend_if_frozen());
+        let mut start_result = flush_result.and_then(|()| self.start_step(timeout_ms));
+        if start_result.is_ok() && !was_in_transaction && self.has_rolled_back_sequences() {
+            start_result = (Box::pin(self.commit_rolled_back_sequences()).await)
+                .and_then(|()| self.start_step(timeout_ms));
+        }
         if !was_in_transaction {
             self.task
                 .set_transaction_time(matches!(step, Step::Begin(_)));
@@ -350,6 +353,11 @@ impl<'a> RunningRequest<'a> {
         }
         self.finish_step(step, result)
             .map(|()| StepOutcome::Finished)
+    }
+
+    fn start_step(&self, timeout_ms: u32) -> Result<(), SqlError> {
+        self.task.start_step(timeout_ms)?;
+        self.suspend_if_frozen()
     }
 
     fn finish_step(&mut self, step: &Step, result: Result<(), SqlError>) -> Result<(), SqlError> {

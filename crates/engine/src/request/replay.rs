@@ -316,7 +316,7 @@ impl RunningRequest<'_> {
         }
         let account = &self.shared.task_context.memory_account;
         let writes = WriteSet::from_step(&mut footprint);
-        self.repeat_assignments(&writes);
+        self.repeat_assignments(&writes, &footprint);
         self.get_workspace()?.add_writes(writes, account);
         self.repeat_publication(&logged.inputs);
         if let Some(log) = self.get_log().filter(|_| footprint.inputs != logged.inputs) {

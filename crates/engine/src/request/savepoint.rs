@@ -70,7 +70,16 @@ impl RunningRequest<'_> {
             snapshot.roll_back_to(workspace.savepoints[index].undo_position);
             self.session.release_connection(self.shared);
         }
-        Ok(())
+        let result = Box::pin(self.rewrite_rolled_back_sequences()).await;
+        // The log lacks this step after an interrupt.
+        match (&result, self.get_log()) {
+            (Ok(()), _) => {}
+            (Err(error), Some(_)) if is_transient(error) => {
+                self.session.discard_workspace(self.shared)
+            }
+            (Err(_), _) => self.end_transaction(),
+        }
+        result
     }
 
     /// The last release's gateway truncates no name, and can exchange a session with one that does.

@@ -6,7 +6,7 @@ use tenure_protocol::statement::{
     Column, Description, Execution, Output, SessionState, TransactionMode, TypeOid,
 };
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::schema::ConstraintMode;
+use tenure_sql::schema::{ConstraintMode, Namespace};
 use tenure_sql::{CommandTag, ParameterSource};
 
 use super::RunningRequest;
@@ -316,7 +316,7 @@ impl RunningRequest<'_> {
         self.store_id_floors().await?;
         let old_sequences = match is_autocommit {
             true => None,
-            false => Some(self.read_sequence_state().await?),
+            false => Some(self.read_sequence_state(Namespace::Main).await?),
         };
         let mut cursor = Cursor::create_empty();
         for index in 0..script.translation.statements.len() {
@@ -343,7 +343,7 @@ impl RunningRequest<'_> {
         }
         self.clear_generated_ids();
         if let Some(old_sequences) = old_sequences {
-            let new_sequences = self.read_sequence_state().await?;
+            let new_sequences = self.read_sequence_state(Namespace::Main).await?;
             self.get_id_floors()
                 .record_redefinitions(&old_sequences, &new_sequences);
         } else {

@@ -364,7 +364,7 @@ impl RunningRequest<'_> {
 
     fn keep_attempt(&mut self, step: &Step, attempt: Attempt) -> Result<(), SqlError> {
         self.confirm_predictions(&attempt.writes);
-        self.apply_assignments(&attempt.writes);
+        self.apply_assignments(&attempt.writes, &attempt.footprint);
         let may_depend_on_writes = self.may_depend_on_writes(step);
         let account = &self.task.context.memory_account;
         let Some(transaction) = &mut self.session.transaction else {

@@ -56,6 +56,8 @@ pub struct Workspace {
     pub savepoints: Vec<Savepoint>,
     pub cursors: Vec<(CursorId, Cursor)>,
     pub write_set: WriteSet,
+    /// A schema change has stored the id floors. A rollback to a savepoint does not clear this.
+    pub has_stored_floors: bool,
     pub defers_foreign_keys: bool,
     /// Private pages were committed while a deferred foreign key was violated. Only a replay in a
     /// single SQLite transaction shows whether it still is.

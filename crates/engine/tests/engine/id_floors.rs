@@ -16,6 +16,10 @@ const INSERT: &str = "INSERT INTO t DEFAULT VALUES RETURNING id";
 /// A table into which a trigger inserts reserves no ids.
 const CREATE_TRIGGER: &str = "CREATE TABLE u(x int);; \
     CREATE TRIGGER g AFTER INSERT ON u BEGIN INSERT INTO t(tag) VALUES ('u'); END";
+const CREATE_COPY: &str = "CREATE TABLE audit(item int);; \
+    CREATE TRIGGER copy_id AFTER INSERT ON t BEGIN INSERT INTO audit VALUES (new.id); END";
+const BEGIN_LOWERING: &str =
+    "SELECT setval('t_id_seq', 100);; BEGIN;; SAVEPOINT s;; SELECT setval('t_id_seq', 5)";
 const MODES: [ConcurrencyControl; 3] = [
     ConcurrencyControl::Hybrid,
     ConcurrencyControl::Optimistic,
@@ -24,6 +28,22 @@ const MODES: [ConcurrencyControl; 3] = [
 
 /// Each is a script, in which `NEXT` is [`INSERT`], and all its rows.
 const CASES: &[(&str, &str)] = &[
+    (
+        "SELECT setval('t_id_seq', 100); BEGIN; SELECT setval('t_id_seq', 5); ROLLBACK; NEXT",
+        "100 5 6",
+    ),
+    (
+        "SELECT setval('t_id_seq', 100); BEGIN; SELECT setval('t_id_seq', 1, false); ROLLBACK; NEXT",
+        "100 1 1",
+    ),
+    (
+        "SELECT setval('t_id_seq', 100); BEGIN; SAVEPOINT s; SELECT setval('t_id_seq', 5); NEXT; ROLLBACK TO s; NEXT; COMMIT; NEXT",
+        "100 5 6 7 8",
+    ),
+    (
+        "SELECT setval('t_id_seq', 100); BEGIN; SELECT setval('t_id_seq', 5); ALTER SEQUENCE t_id_seq RESTART WITH 50; SELECT setval('t_id_seq', 20); ROLLBACK; NEXT",
+        "100 5 20 6",
+    ),
     (
         "BEGIN; ALTER SEQUENCE t_id_seq RESTART WITH 50; NEXT; ROLLBACK; NEXT",
         "50 1",
@@ -368,8 +388,6 @@ async fn open_setval_frees_no_id_that_another_session_gets_meanwhile() {
 
 #[tokio::test]
 async fn id_in_a_triggers_copy_is_not_reissued() {
-    const CREATE_COPY: &str = "CREATE TABLE audit(item int);; \
-        CREATE TRIGGER copy_id AFTER INSERT ON t BEGIN INSERT INTO audit VALUES (new.id); END";
     for mode in MODES {
         for (has_handoff, end) in [(false, "ROLLBACK TO s"), (true, "ROLLBACK")] {
             let fixture = Fixture::create(&format!("{SCHEMA};; {CREATE_COPY}")).await;
@@ -480,16 +498,58 @@ async fn floors_replay_no_transaction_before_its_commit() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the rollback undid setval")]
-async fn known_issue_rollback_keeps_a_setval_that_lowers_a_sequence() {
-    let [mut client] = Fixture::create(SCHEMA).await.connect();
-    client
-        .query("SELECT setval('t_id_seq', 100);; BEGIN;; SELECT setval('t_id_seq', 5);; ROLLBACK")
-        .await;
+async fn rollback_keeps_a_setval_that_lowers_a_sequence() {
+    for has_stop in [false, true] {
+        let fixture = Fixture::create(SCHEMA).await;
+        let [mut client] = fixture.connect();
+        client.query(&format!("{BEGIN_LOWERING};; ROLLBACK")).await;
+        if has_stop {
+            assert!(fixture.database.has_id_floors());
+            fixture.database.commit_id_floors().await.unwrap();
+            assert!(!fixture.database.has_id_floors());
+            [client] = fixture.reopen(100).connect();
+        }
+        assert_eq!(client.query(INSERT).await, ["6"]);
+    }
+}
+
+#[tokio::test]
+async fn rolled_back_setval_frees_no_id_that_another_session_gets_meanwhile() {
+    for other_sql in [
+        "NEXT;; DELETE FROM t",
+        "BEGIN;; NEXT;; DELETE FROM t;; COMMIT",
+        "BEGIN;; NEXT;; ROLLBACK",
+    ] {
+        for (first_end, end) in [
+            ("", "ROLLBACK"),
+            ("", "ROLLBACK TO s;; COMMIT"),
+            ("ROLLBACK TO s", "COMMIT"),
+        ] {
+            let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
+            client
+                .query(&format!("{BEGIN_LOWERING};; {first_end}"))
+                .await;
+            let ids = other.query(&other_sql.replace("NEXT", INSERT)).await;
+            let expected = ids[0].parse::<i64>().unwrap() + 1;
+            client.query(end).await;
+            assert_eq!(
+                other.query(INSERT).await,
+                [expected.to_string()],
+                "{other_sql}, {first_end}, {end}"
+            );
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the insert ignored setval")]
+async fn known_issue_concurrent_insert_follows_a_setval_that_lowers_a_sequence() {
+    let [mut client, mut other] = Fixture::create(SCHEMA).await.connect();
+    client.query(BEGIN_LOWERING).await;
     assert_eq!(
-        client.query(INSERT).await,
+        other.query(INSERT).await,
         ["6"],
-        "the rollback undid setval"
+        "the insert ignored setval"
     );
 }
 
@@ -504,6 +564,97 @@ async fn known_issue_id_of_a_temp_table_is_not_reissued_after_a_rollback() {
         .query(&format!("BEGIN;; {INSERT};; ROLLBACK;; {INSERT}"))
         .await;
     assert_eq!(ids, ["1", "2"], "the id was issued again");
+}
+
+/// The model is PostgreSQL's: `RESTART` creates another counter, and a rollback undoes nothing else.
+#[tokio::test(start_paused = true)]
+async fn random_rollbacks_undo_only_the_restart_of_a_sequence() {
+    for seed in 0..120 {
+        let fixture = Fixture::create(&format!("{SCHEMA};; CREATE TABLE w(x int)")).await;
+        let [mut client, mut other] = fixture.connect();
+        other.timeouts.lock_ms = 1;
+        client.query(["", CREATE_TRIGGER][seed / 3 % 2]).await;
+        let (mut random, mut script) = (SmallRng::seed_from_u64(seed as u64), Vec::new());
+        // The index of the counter at `BEGIN` and at each savepoint.
+        let (mut counters, mut saved_indexes) = (vec![0], Vec::<usize>::new());
+        for index in 0..80 {
+            client.database.set_concurrency_control(MODES[seed % 3]);
+            let (counter_index, mut expected) = (counters.len() - 1, Vec::new());
+            let sql = match (saved_indexes.len(), random.random_range(0..16)) {
+                (_, 0..4) => {
+                    counters[counter_index] += 1;
+                    expected.push(counters[counter_index].to_string());
+                    format!("{INSERT};; DELETE FROM t")
+                }
+                (_, 4..7) => {
+                    counters[counter_index] = random.random_range(1..20);
+                    expected.push(counters[counter_index].to_string());
+                    format!("SELECT setval('t_id_seq', {})", expected[0])
+                }
+                (_, 7) if random.random_bool(0.5) => format!("CREATE VIEW v{index} AS SELECT 1"),
+                (_, 7) => {
+                    counters.push(1000 * index + 999);
+                    format!(
+                        "ALTER SEQUENCE t_id_seq RESTART WITH {}",
+                        1000 * index + 1000
+                    )
+                }
+                (depth @ 0, _) | (depth, 8..11) => {
+                    saved_indexes.push(counter_index);
+                    if depth == 0 { "BEGIN" } else { "SAVEPOINT s" }.into()
+                }
+                (depth @ 2.., 11 | 12) => {
+                    counters.truncate(saved_indexes[depth - 1] + 1);
+                    "ROLLBACK TO s".into()
+                }
+                (2.., 13) => {
+                    saved_indexes.pop();
+                    "RELEASE s".into()
+                }
+                (_, 14) => {
+                    saved_indexes.clear();
+                    "COMMIT".into()
+                }
+                _ => {
+                    counters.truncate(std::mem::take(&mut saved_indexes)[0] + 1);
+                    "ROLLBACK".into()
+                }
+            };
+            let result = client.try_query(&sql).await;
+            script.push(sql);
+            assert_eq!(result, Ok(expected), "seed {seed}: {script:?}");
+            match random.random_range(0..8) {
+                0 if client.database.list_blockers().is_empty() => {
+                    hand_off(&fixture, [&mut client, &mut other]);
+                    script.push("handoff".into());
+                }
+                1 | 2 => drop(other.try_query("INSERT INTO w VALUES (1)").await),
+                _ => {}
+            }
+        }
+    }
+}
+
+#[tokio::test]
+#[should_panic(expected = "the id was issued again")]
+async fn known_issue_id_in_a_nested_triggers_copy_is_not_reissued() {
+    let fixture = Fixture::create(&format!("{SCHEMA};; {CREATE_TRIGGER};; {CREATE_COPY}")).await;
+    let [mut client] = fixture.connect();
+    let ids = client.query("BEGIN;; SAVEPOINT s;; INSERT INTO u VALUES (1);; SELECT item FROM audit;; ROLLBACK TO s").await;
+    assert_ne!(client.query(INSERT).await, ids, "the id was issued again");
+}
+
+#[tokio::test]
+#[should_panic(expected = "the id was issued again")]
+async fn known_issue_last_insert_rowid_after_a_rollback_is_not_reissued() {
+    let fixture = Fixture::create(&format!("{SCHEMA};; CREATE TABLE w(x int)")).await;
+    let [mut client, mut other] = fixture.connect();
+    other.query("BEGIN;; INSERT INTO w VALUES (1)").await;
+    client
+        .query("BEGIN;; INSERT INTO t DEFAULT VALUES;; ROLLBACK")
+        .await;
+    let ids = client.query("SELECT last_insert_rowid()").await;
+    assert_ne!(client.query(INSERT).await, ids, "the id was issued again");
 }
 
 #[tokio::test(start_paused = true)]
