@@ -18,7 +18,7 @@ tester of the core (a model) found, if the old type holds the floor. A trigger's
 or by a rollback right after a handoff, so a query of a row that the insert's trigger wrote now counts as showing the ids. That reserves them, as
 a query of the inserted row does. Raising the floors at `ROLLBACK TO` would have renumbered the ids before the savepoint.
 Extending that to tables which reserve no ids failed: it locked their inserts, and a tester (a model) measured 190 commits instead of 2,700 with two
-audit tables. That part is undone, and is a known issue (`trigger_with_two_inserts_delays_no_other_insert`).
+audit tables. That part is undone (`trigger_with_two_inserts_delays_no_other_insert`), which leaves `known_issue_id_in_a_nested_triggers_copy_is_not_reissued`.
 
 **Test.** `CASES`, `open_setval_frees_no_id_that_another_session_gets_meanwhile` and
 `id_in_a_triggers_copy_is_not_reissued` in `crates/engine/tests/engine/id_floors.rs`.

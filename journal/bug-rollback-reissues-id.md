@@ -17,6 +17,6 @@
 - **Cost:** A callback for each generated id, not measured. One more commit and controller call at a stop after a rollback; if that
   commit fails, the database stops with a warning, as if it had crashed. Transfers have new fields, so there are no floors before
   cluster version 4.
-- **Later fixes:** [A `setval` that lowers a sequence](bug-rollback-undoes-lowering-setval.md).
+- **Later fixes:** [A `setval` that lowers a sequence](bug-rollback-undoes-lowering-setval.md), and [temp tables](bug-rollback-reissues-temp-id.md).
 - **Test:** `crates/engine/tests/engine/id_floors.rs`, whose random test passed 1,500 seeds, and
   `sequences_do_not_move_back_in_a_handoff_or_a_stop` in `tests/main_job/lifecycle.rs`.

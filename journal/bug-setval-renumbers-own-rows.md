@@ -10,7 +10,7 @@ Found by independent testers of clients and of the core (models). No release had
 | A loop of inserts into an audited table replayed its transaction after each rollback of another session | That rollback raised the audit table's floor to ids that nobody had seen, and any floor forced a replay | A rollback does so only if no other transaction is writing, and a statement checks only the floors of the ids that it shows |
 
 **Cost.** A `setval` or a query of `sqlite_sequence` after inserts without `RETURNING` replays its transaction once. Beside other writers,
-`last_insert_rowid()` after a rollback can return an id that is generated again.
+`last_insert_rowid()` after a rollback can return an id that is generated again (`known_issue_last_insert_rowid_after_a_rollback_is_not_reissued`).
 
 **Test.** `CASES` and `random_statements_of_one_session_store_the_ids_of_a_counter` in `crates/engine/tests/engine/id_floors.rs`. The older random
 test checked only that ids are distinct.

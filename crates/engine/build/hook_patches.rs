@@ -40,6 +40,9 @@ pub const PATCHES: &[(&str, &str)] = &[
            i64 id = tenure_generate_id(pMem[-1].z, v); \
            if( id<v ){ rc = SQLITE_FULL; goto abort_due_to_error; } \
            v = id; \
+         }else{ \
+           void tenure_record_temp_id(const char*, i64); \
+           tenure_record_temp_id(pMem[-1].z, v); \
          }",
     ),
     // A client's own id counts only once its row has passed the constraints. P5 marks the instruction

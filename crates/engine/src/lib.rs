@@ -40,6 +40,7 @@ mod session;
 mod sqlite;
 mod stall_budget;
 mod task;
+mod temp_ids;
 mod trace;
 mod transaction;
 mod transfer;

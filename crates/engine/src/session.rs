@@ -14,6 +14,7 @@ use crate::database::Shared;
 use crate::locks::{AdvisoryLocks, LockScope, LockTarget, WriteGuard};
 use crate::request::are_floors_enabled;
 use crate::task::Task;
+use crate::temp_ids::TempIds;
 use crate::transaction::{Transaction, Workspace};
 
 pub type SessionTable = FxHashMap<SessionId, SessionSlot>;
@@ -31,6 +32,8 @@ pub struct Session {
     pub write_guard: Option<WriteGuard>,
     /// Names the committed contents of the connection's temp database.
     pub temp_objects: Option<StateId>,
+    /// Those of the last transaction, which the next step writes to the temp database.
+    pub rolled_back_temp_ids: Option<Box<TempIds>>,
     pub advisory_locks: AdvisoryLocks,
 }
 
@@ -80,6 +83,13 @@ impl Session {
                     .is_blocking_write(id, &LockTarget::Schema)
         }) {
             (shared.task_context.id_floors.borrow_mut()).raise_floor(*table, ids.last);
+        }
+        if let (Some(transaction), Some(_)) = (&mut self.transaction, self.temp_objects) {
+            let mut ids = std::mem::take(&mut transaction.workspace.temp_ids);
+            ids.floors.restore_floors(id, 0);
+            if ids.floors.has_active_floors() {
+                self.rolled_back_temp_ids = Some(ids.into());
+            }
         }
         self.roll_back(shared);
         (shared.task_context.id_floors.borrow_mut()).roll_back_transaction(id);

@@ -26,6 +26,7 @@ use crate::pages::PageMiss;
 use crate::rowids::RowidSource;
 use crate::sqlite::TempSpace;
 use crate::stall_budget::StallBudget;
+use crate::temp_ids::TempSequenceUse;
 use crate::trace::{Trace, create_stop_error};
 
 /// In ascending order of precedence.
@@ -120,6 +121,9 @@ pub struct Task {
     pub rowid_source: RefCell<Option<RowidSource>>,
     /// The rows of `sqlite_sequence` that the running statement has written: an inserted value, or else 0.
     pub sequence_writes: RefCell<FloorMap>,
+    /// The same for `temp.sqlite_sequence`.
+    pub temp_sequence_writes: RefCell<FloorMap>,
+    pub temp_sequence_use: RefCell<TempSequenceUse>,
     /// For each table, the largest value to which the running statement has raised a row's id.
     pub raised_ids: RefCell<FloorMap>,
     /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
@@ -176,6 +180,8 @@ impl Task {
             blocking_target: RefCell::new(None),
             rowid_source: RefCell::new(None),
             sequence_writes: RefCell::default(),
+            temp_sequence_writes: RefCell::default(),
+            temp_sequence_use: RefCell::default(),
             raised_ids: RefCell::default(),
             match_count: Cell::new(0),
             defers_foreign_keys: Cell::new(false),

@@ -141,6 +141,7 @@ impl<'a> RunningRequest<'a> {
             }
         }
         if let Some(transaction) = &mut self.session.transaction {
+            transaction.workspace.temp_ids = Default::default();
             if !transaction.workspace.write_set.has_rollback() {
                 transaction.workspace.write_set.clear_generated_ids();
             }
@@ -255,7 +256,7 @@ impl<'a> RunningRequest<'a> {
 
     /// Returns whether [`Self::commit_rolled_back_sequences`] may have something to write.
     pub(super) fn has_rolled_back_sequences(&self) -> bool {
-        self.get_id_floors().has_assignments(None)
+        self.session.rolled_back_temp_ids.is_some() || self.get_id_floors().has_assignments(None)
     }
 
     /// Commits the values of sequences that rollbacks have undone. The session must have no transaction.
@@ -267,13 +268,17 @@ impl<'a> RunningRequest<'a> {
             self.session.write_guard = self.shared.write_lock.try_acquire(self.id);
         }
         let (writes_main, has_committed) = (self.session.write_guard.is_some(), self.has_committed);
-        if !writes_main {
+        let temp_ids = self.session.rolled_back_temp_ids.clone();
+        if !writes_main && temp_ids.is_none() {
             return Ok(());
         }
         let commit = async {
             self.begin_transaction(TransactionMode::Deferred).await?;
             if writes_main {
                 self.lower_sequences(None).await?;
+            }
+            if let Some(ids) = &temp_ids {
+                self.write_temp_sequences(ids).await?;
             }
             self.commit_transaction().await
         };
@@ -284,6 +289,7 @@ impl<'a> RunningRequest<'a> {
         if result.is_err() {
             self.task.check_interrupt()?;
         }
+        self.session.rolled_back_temp_ids = None;
         if writes_main {
             self.get_id_floors().remove_assignments(None);
         }
@@ -296,6 +302,11 @@ impl<'a> RunningRequest<'a> {
             || !self.task.trace.is_replay() && self.get_id_floors().has_assignments(Some(self.id))
         {
             self.lower_sequences(Some(self.id)).await?;
+        }
+        let temp_ids = &self.get_workspace()?.temp_ids;
+        if temp_ids.floors.has_active_floors() {
+            let ids = temp_ids.clone();
+            self.write_temp_sequences(&ids).await?;
         }
         Ok(())
     }

@@ -21,6 +21,7 @@ mod replay;
 mod reservation;
 mod savepoint;
 mod statement;
+mod temp_ids;
 mod transaction;
 mod verdict;
 mod waits;

@@ -34,7 +34,8 @@ impl RunningRequest<'_> {
         let index = self.find_savepoint(name)?;
         self.control_savepoint("RELEASE", index).await?;
         self.get_id_floors().release_savepoints(self.id, index);
-        let workspace = self.get_workspace()?;
+        let (session, workspace) = (self.id, self.get_workspace()?);
+        (workspace.temp_ids.floors).release_savepoints(session, index);
         workspace.savepoints.truncate(index);
         if let (0, Some(snapshot)) = (index, &workspace.snapshot) {
             snapshot.release_savepoints();
@@ -63,7 +64,8 @@ impl RunningRequest<'_> {
         if let Some(connection) = &mut self.session.connection {
             connection.pending_violations.roll_back_to(index);
         }
-        let workspace = self.get_workspace()?;
+        let (session, workspace) = (self.id, self.get_workspace()?);
+        (workspace.temp_ids.floors).restore_floors(session, index + 1);
         workspace.savepoints.truncate(index + 1);
         (workspace.write_set).roll_back_to(workspace.savepoints[index].write_count);
         if let Some(snapshot) = &workspace.snapshot {

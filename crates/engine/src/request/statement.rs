@@ -67,6 +67,10 @@ impl RunningRequest<'_> {
                 return Box::pin(self.run_advisory_call(call, plan, execution)).await;
             }
             let can_write = self.session.write_guard.is_some() || self.writes_privately();
+            let old_temp_sequences = match self.can_redefine_temp_sequences(&plan) {
+                true => Some(Box::pin(self.start_temp_redefinition()).await?),
+                false => None,
+            };
             let result = if (plan.needs_write_lock || plan.is_script()) && !can_write {
                 None
             } else if plan.translation.is_definition && plan.translation.statements.is_empty() {
@@ -106,6 +110,9 @@ impl RunningRequest<'_> {
             } else {
                 self.start_plan(plan.clone(), execution).await?
             };
+            if let Some(old_sequences) = old_temp_sequences {
+                Box::pin(self.finish_temp_redefinition(&old_sequences)).await?;
+            }
             match result {
                 Some(result) => break (plan, result),
                 None if self.session.write_guard.is_some() => return Err(create_busy_error()),
@@ -269,6 +276,8 @@ impl RunningRequest<'_> {
         };
         check_table_locks(&self.task, &plan)?;
         self.task.sequence_writes.take();
+        self.task.temp_sequence_writes.take();
+        self.task.temp_sequence_use.take();
         self.task.raised_ids.take();
         self.task.set_miss_deferral(self.should_defer_misses(&plan));
         let locker = self
@@ -287,6 +296,7 @@ impl RunningRequest<'_> {
             Box::pin(self.keep_later_ids(&old_sequences)).await?;
         }
         self.apply_sequence_writes(&plan, &rows);
+        self.record_temp_ids(&plan, &rows);
         let raised_ids = self.task.raised_ids.take();
         if !raised_ids.is_empty() && self.session.transaction.is_some() {
             Box::pin(self.record_raised_ids(raised_ids)).await?;

@@ -1,12 +1,14 @@
-//! Connects the `AUTOINCREMENT` tables of the main database to [`crate::id_floors`].
+//! Connects the `AUTOINCREMENT` tables to [`crate::id_floors`] and [`crate::temp_ids`].
 //! `build/hook_patches.rs` has the calls.
 
+use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int};
 use std::ptr;
 
 use rusqlite::ffi;
 
 use crate::coroutine::with_current_task;
+use crate::id_floors::FloorMap;
 use crate::locks::TableKey;
 use crate::task::Task;
 
@@ -24,6 +26,19 @@ unsafe extern "C" fn tenure_generate_id(table: *const c_char, next_id: i64) -> i
             .unwrap_or(0)
     };
     with_current_task(generate_id).unwrap_or(next_id)
+}
+
+/// # Safety
+///
+/// `table` must be a C string.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_record_temp_id(table: *const c_char, id: i64) {
+    let table = TableKey::new(unsafe { CStr::from_ptr(table) }.to_bytes());
+    with_current_task(|task| {
+        let mut sequence_use = task.temp_sequence_use.borrow_mut();
+        sequence_use.last_ids.insert(table, id);
+        sequence_use.generated_count += 1;
+    });
 }
 
 /// SQLite takes an id from a sequence for the client's own. Returns whether `id` is one of those.
@@ -49,13 +64,13 @@ unsafe extern "C" fn tenure_record_reserved_id(
     with_current_task(record_id).flatten().is_some().into()
 }
 
-/// Adds a row of `sqlite_sequence` to [`Task::sequence_writes`].
+/// Adds a row of `sqlite_sequence` to `writes`.
 ///
 /// # Safety
 ///
 /// `connection` must be in its preupdate hook, for `operation` on that row.
 pub(super) unsafe fn handle_sequence_write(
-    task: &Task,
+    writes: &RefCell<FloorMap>,
     connection: *mut ffi::sqlite3,
     operation: c_int,
 ) {
@@ -78,7 +93,7 @@ pub(super) unsafe fn handle_sequence_write(
             } else {
                 0
             };
-            task.sequence_writes.borrow_mut().insert(table, id);
+            writes.borrow_mut().insert(table, id);
         }
     }
 }

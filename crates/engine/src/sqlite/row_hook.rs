@@ -66,10 +66,12 @@ pub(super) unsafe extern "C" fn handle_row_write(
         {
             task.has_changed_table_option.set(true);
         }
-        if unsafe {
-            CStr::from_ptr(table).to_bytes() == SEQUENCE_TABLE && CStr::from_ptr(schema) == c"main"
-        } {
-            unsafe { handle_sequence_write(task, connection, operation) };
+        if unsafe { CStr::from_ptr(table) }.to_bytes() == SEQUENCE_TABLE {
+            let writes = match unsafe { CStr::from_ptr(schema) } == c"main" {
+                true => &task.sequence_writes,
+                false => &task.temp_sequence_writes,
+            };
+            unsafe { handle_sequence_write(writes, connection, operation) };
         }
         if operation == ffi::SQLITE_UPDATE
             && new_rowid > old_rowid

@@ -12,6 +12,7 @@ use super::{LoggedStep, WriteSet};
 use crate::connection::RunningPlan;
 use crate::memory::{MIN_RESERVED_SIZE, MemoryAccount, Reservation};
 use crate::pages::{Snapshot, UndoPosition};
+use crate::temp_ids::TempIds;
 
 /// Where the effects of a transaction's steps are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,6 +57,7 @@ pub struct Workspace {
     pub savepoints: Vec<Savepoint>,
     pub cursors: Vec<(CursorId, Cursor)>,
     pub write_set: WriteSet,
+    pub temp_ids: TempIds,
     /// A schema change has stored the id floors. A rollback to a savepoint does not clear this.
     pub has_stored_floors: bool,
     pub defers_foreign_keys: bool,
@@ -70,12 +72,13 @@ pub struct Workspace {
 
 impl Workspace {
     /// Returns what is left if the effects of all steps are dropped. The savepoints stay, since they
-    /// decide whether an error ends the transaction.
+    /// decide whether an error ends the transaction, and so do the ids that its rollback must keep.
     pub fn to_unbuilt(&self) -> Self {
         Self {
             residence: Residence::Unbuilt,
             snapshot: self.snapshot.clone(),
             savepoints: self.savepoints.clone(),
+            temp_ids: self.temp_ids.clone(),
             ..Self::default()
         }
     }

@@ -152,8 +152,14 @@ impl TransactionExporter {
         let shared = self.database.shared.clone();
         let (sessions, locks) = (shared.sessions.borrow(), shared.get_locks());
         let (mut transactions, mut advisory_locks) = (Vec::new(), Vec::new());
+        let mut rolled_back_temp_ids = Vec::new();
         let nothing = SentWorkspace::default();
         for (&session, slot) in sessions.iter() {
+            if let SessionSlot::Idle(state) = slot
+                && let Some(ids) = state.rolled_back_temp_ids.as_deref()
+            {
+                rolled_back_temp_ids.push((session, ids.clone()));
+            }
             if let SessionSlot::Idle(state) = slot
                 && !state.advisory_locks.is_empty()
             {
@@ -185,6 +191,7 @@ impl TransactionExporter {
                 recent_writes: self.take_recent_writes(),
                 transactions,
                 advisory_locks,
+                rolled_back_temp_ids,
                 tickets: shared.tickets.borrow().clone(),
                 suspended_waits: shared.suspended_waits.borrow().clone(),
                 id_floors: shared.task_context.id_floors.borrow().clone(),

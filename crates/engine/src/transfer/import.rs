@@ -80,6 +80,11 @@ impl Database {
             locks.install_locks(shared.get_locks(), id);
             session.advisory_locks = locks;
         }
+        for (id, ids) in part.rolled_back_temp_ids {
+            if let Some(SessionSlot::Idle(session)) = shared.sessions.borrow_mut().get_mut(&id) {
+                session.rolled_back_temp_ids = Some(ids.into());
+            }
+        }
         shared.tickets.replace(part.tickets);
         shared.suspended_waits.replace(part.suspended_waits);
         shared.task_context.id_floors.replace(part.id_floors);

@@ -32,6 +32,7 @@ use crate::id_floors::IdFloors;
 use crate::locks::{AdvisoryLocks, Predictions, ReleaseHistory, SuspendedWaits, Tickets};
 use crate::pages::{LastWrittenLsns, PageVersion, Version};
 use crate::rowids::RowidSequences;
+use crate::temp_ids::TempIds;
 
 /// Starts a value in the form of [`WORKSPACE_VERSION`] or later, and is followed by that version. Earlier
 /// forms start with a varint, which never has this needless second byte.
@@ -74,6 +75,8 @@ struct FinalPart<'a> {
     id_floors: IdFloors,
     #[serde(with = "FieldSince::<4>")]
     suspended_waits: SuspendedWaits,
+    #[serde(with = "FieldSince::<4>")]
+    rolled_back_temp_ids: Vec<(SessionId, TempIds)>,
 }
 
 /// A transaction whose read outlasted the freeze.

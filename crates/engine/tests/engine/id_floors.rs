@@ -189,7 +189,7 @@ async fn sequences_give_the_values_of_postgresql_through_handoffs() {
             for sql in script.replace("NEXT", INSERT).split("; ") {
                 client.database.set_concurrency_control(mode);
                 rows.extend(client.query(sql).await);
-                if has_handoffs && !script.contains("TEMP") {
+                if has_handoffs {
                     hand_off(&fixture, [&mut client]);
                 }
             }
@@ -554,16 +554,27 @@ async fn known_issue_concurrent_insert_follows_a_setval_that_lowers_a_sequence()
 }
 
 #[tokio::test]
-#[should_panic(expected = "the id was issued again")]
-async fn known_issue_id_of_a_temp_table_is_not_reissued_after_a_rollback() {
-    let [mut client] = Fixture::create(SCHEMA).await.connect();
-    client
-        .query("CREATE TEMP TABLE t(id serial PRIMARY KEY)")
-        .await;
-    let ids = client
-        .query(&format!("BEGIN;; {INSERT};; ROLLBACK;; {INSERT}"))
-        .await;
-    assert_eq!(ids, ["1", "2"], "the id was issued again");
+async fn id_of_a_temp_table_is_not_reissued_after_a_rollback() {
+    let cases = CASES.iter().filter(|(script, _)| !script.contains("TEMP"));
+    for ((script, expected), mode) in cases.flat_map(|it| MODES.map(|mode| (it, mode))) {
+        let fixture = Fixture::create("SELECT 1").await;
+        let ([mut client], mut rows) = (fixture.connect(), Vec::new());
+        let script = format!("{SCHEMA}; {script}").replace("CREATE TABLE", "CREATE TEMP TABLE");
+        for sql in script.replace("NEXT", INSERT).split("; ") {
+            client.database.set_concurrency_control(mode);
+            rows.extend(client.query(sql).await);
+            if client.database.list_blockers().is_empty() {
+                hand_off(&fixture, [&mut client]);
+            }
+        }
+        // As in PostgreSQL, the id after an explicit jump also advances a temp table's sequence.
+        let expected = if script.contains("2147483646") {
+            "1 3"
+        } else {
+            expected
+        };
+        assert_eq!(rows.join(" "), expected, "{mode:?}: {script}");
+    }
 }
 
 /// The model is PostgreSQL's: `RESTART` creates another counter, and a rollback undoes nothing else.
@@ -573,7 +584,10 @@ async fn random_rollbacks_undo_only_the_restart_of_a_sequence() {
         let fixture = Fixture::create(&format!("{SCHEMA};; CREATE TABLE w(x int)")).await;
         let [mut client, mut other] = fixture.connect();
         other.timeouts.lock_ms = 1;
-        client.query(["", CREATE_TRIGGER][seed / 3 % 2]).await;
+        let temp_schema = SCHEMA.replace("TABLE", "TEMP TABLE");
+        client
+            .query(["", CREATE_TRIGGER, &temp_schema][seed / 3 % 3])
+            .await;
         let (mut random, mut script) = (SmallRng::seed_from_u64(seed as u64), Vec::new());
         // The index of the counter at `BEGIN` and at each savepoint.
         let (mut counters, mut saved_indexes) = (vec![0], Vec::<usize>::new());

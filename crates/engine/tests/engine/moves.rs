@@ -28,6 +28,8 @@ pub fn open_candidate(fixture: &Fixture) -> Database {
 pub fn hand_off<const COUNT: usize>(fixture: &Fixture, clients: [&mut Client; COUNT]) -> Database {
     let (writer, successor) = (clients[0].database.clone(), open_candidate(fixture));
     assert_eq!(writer.try_freeze(), Ok(Vec::new()));
+    let sessions = (clients.iter()).filter_map(|it| Some((it.id, it.state.temp_objects?)));
+    copy_temp_objects(&writer, &successor, &Vec::from_iter(sessions));
     (successor.install_transactions(&writer.create_exporter().export_final())).unwrap();
     for client in clients {
         client.database = successor.clone();

@@ -9,7 +9,7 @@ pub use client::{
     BlockedSink, Client, CollectingSink, GatedSink, create_describe_step, create_execution,
     decode_rows, parse_steps,
 };
-pub use router::{Router, send_ahead};
+pub use router::{Router, copy_temp_objects, send_ahead};
 pub use storage::MemoryStorage;
 use tenure_engine::{Database, DatabaseConfig, Limits};
 use tenure_protocol::WriterId;

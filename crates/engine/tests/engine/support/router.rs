@@ -106,14 +106,7 @@ impl Router {
         let sessions: Vec<_> = (self.temp_objects.borrow().iter())
             .filter_map(|(session, id)| Some((*session, (*id)?)))
             .collect();
-        for part in TempExporter::new(writer).export_final(&sessions).unwrap() {
-            let mut importer = TempImporter::default();
-            importer
-                .import_part(candidate, part)
-                .now_or_never()
-                .unwrap()
-                .unwrap();
-        }
+        copy_temp_objects(&writer, candidate, &sessions);
         candidate
             .install_transactions(&exporter.export_final())
             .unwrap();
@@ -130,6 +123,24 @@ impl Router {
         while !condition() {
             self.changed.notified().await;
         }
+    }
+}
+
+pub fn copy_temp_objects(
+    writer: &Database,
+    candidate: &Database,
+    sessions: &[(SessionId, StateId)],
+) {
+    for part in TempExporter::new(writer.clone())
+        .export_final(sessions)
+        .unwrap()
+    {
+        let mut importer = TempImporter::default();
+        importer
+            .import_part(candidate, part)
+            .now_or_never()
+            .unwrap()
+            .unwrap();
     }
 }
 
