@@ -11,7 +11,6 @@ with `0A000` if the rows have more.
 
 **Cost.** One write under deaca46 makes the next writer scan. The first use of a view scans each legacy column that it reads.
 
-**Left.** A candidate keeps the results of its own scans while its predecessor writes. If that is deaca46, and copies the first other form into the column
-during the handoff, lookups miss the row until the next wake. Discarding the results would stall every rolling upgrade.
+**Later fix.** deaca46 could also add a form [during a handoff](bug-candidate-misses-later-form.md).
 
 **Tests.** `commit_of_an_earlier_release_voids_the_results_and_the_stamp` in the suite `engine`, and `legacy_assumptions.rs` in the suite `sql`.

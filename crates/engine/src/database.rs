@@ -167,6 +167,7 @@ impl Database {
         request: Request,
         sink: &mut impl OutputSink,
     ) -> Completion {
+        self.finish_later_writes();
         execute_request(&self.shared, session, request, sink).await
     }
 
@@ -174,6 +175,7 @@ impl Database {
     /// transaction, at less cost than [`Self::execute`]. Their sessions must differ. A request without a
     /// completion has had no effect.
     pub fn execute_batch(&self, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
+        self.finish_later_writes();
         execute_batch(&self.shared, requests)
     }
 

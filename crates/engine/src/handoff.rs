@@ -17,7 +17,7 @@ use tenure_protocol::schema_pages::SchemaReferences;
 use tenure_protocol::statement::{PragmaSet, SessionState};
 use tokio::task::yield_now;
 
-use crate::connection::Connection;
+use crate::connection::{Connection, SCAN_RESULT_VERSION};
 use crate::pages::PageMiss;
 use crate::session::SessionSlot;
 use crate::task::Task;
@@ -101,8 +101,7 @@ impl Database {
 
     /// Returns the results of the scans of legacy columns, from index `start` on, if a candidate can decode them.
     pub fn list_scan_results(&self, start: usize) -> Vec<(String, Lsn, i64)> {
-        match self.shared.store.storage.get_cluster_version() >= tenure_protocol::ClusterVersion(4)
-        {
+        match self.shared.store.storage.get_cluster_version() >= SCAN_RESULT_VERSION {
             true => self.shared.pool.get_scan_cache().list_results(start),
             false => Vec::new(),
         }
@@ -113,7 +112,7 @@ impl Database {
             self.shared
                 .pool
                 .get_scan_cache()
-                .add_result(identity, lsn, result);
+                .add_result(identity, lsn, None, result);
         }
     }
 
@@ -155,7 +154,23 @@ impl Database {
             .get_scan_cache()
             .discard_uncommitted_results();
         self.discard_exclusive_workspace();
-        Ok(self.shared.store.cache.borrow_mut().apply_record(&record)?)
+        self.shared.store.cache.borrow_mut().apply_record(&record)?;
+        self.record_later_write();
+        Ok(())
+    }
+
+    pub(crate) fn record_later_write(&self) {
+        let store = &self.shared.store;
+        if store.storage.get_cluster_version() < SCAN_RESULT_VERSION {
+            (self.shared.pool.get_scan_cache()).record_later_write(store.get_head().content_lsn);
+        }
+    }
+
+    /// Precedes each request. The first one shows that no record of the predecessor follows.
+    pub(crate) fn finish_later_writes(&self) {
+        if self.shared.pool.get_scan_cache().finish_later_writes() {
+            self.shared.pool.discard_translations();
+        }
     }
 
     /// The holder of the write lock runs at the head, so it must be validated at the next one.
@@ -185,6 +200,7 @@ impl Database {
             .discard_uncommitted_results();
         self.discard_exclusive_workspace();
         (self.shared.store.cache.borrow_mut()).skip_to(lsn, page_count, changed_pages);
+        self.record_later_write();
         Ok(())
     }
 

@@ -5,6 +5,7 @@
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
 mod foreign_keys;
+mod later_writes;
 mod lock_targets;
 mod plan;
 mod pool;
@@ -17,6 +18,7 @@ mod templates;
 mod translation;
 mod warming;
 
+use std::cell::Cell;
 use std::rc::Rc;
 
 use tenure_protocol::statement::{PragmaSet, TypeOid};
@@ -24,6 +26,7 @@ use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{Template, Translation, is_schema_edit};
 
 use self::foreign_keys::PendingViolations;
+pub use self::later_writes::SCAN_RESULT_VERSION;
 pub use self::lock_targets::ScanTarget;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
@@ -63,6 +66,8 @@ pub struct Connection {
     schema_lsn: Option<Lsn>,
     /// [`Self::find_private_scan_lsn`] when those caches were chosen.
     private_scan_lsn: Option<Lsn>,
+    /// Of the oldest state on which the results of the current scan rest.
+    oldest_scan_lsn: Cell<Option<Lsn>>,
     has_initial_pragmas: bool,
     /// SQLite's copy of the schema may have changes that no commit has confirmed.
     has_uncommitted_schema: bool,
@@ -95,6 +100,7 @@ impl Connection {
             shared_relations,
             schema_lsn: None,
             private_scan_lsn: None,
+            oldest_scan_lsn: Cell::new(None),
             has_initial_pragmas: false,
             has_uncommitted_schema: false,
             has_invalid_schema: false,

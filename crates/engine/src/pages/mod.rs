@@ -4,6 +4,7 @@
 //! [`PageCache`]. A transaction owns a [`Snapshot`], which any view can open.
 
 mod cache;
+mod changed_rows;
 mod fetch;
 mod header;
 mod history;

@@ -96,6 +96,8 @@ impl Database {
             (part.advisory_releases).unwrap_or(ReleaseHistory::start_at(part.head.content_lsn));
         shared.advisory_releases.replace(releases);
         self.discard_staged_transactions();
+        // A moved snapshot can precede writes from before this candidate's start.
+        self.record_later_write();
         Ok(())
     }
 

@@ -27,6 +27,22 @@ impl Schema<'_> {
     }
 }
 
+/// The argument of [`SchemaSource::scan_later_writes`].
+#[derive(Clone)]
+pub struct FormQuery {
+    pub identity: String,
+    pub root_page: u32,
+    /// `sql` can take a `WHERE` clause on `_rowid_`.
+    pub has_rowid: bool,
+    /// Yields the code of the column's forms.
+    pub sql: String,
+}
+
+fn render_form(column: &StoredColumn) -> String {
+    let (name, code) = (quote_name(&column.name), column.data_type.get_code());
+    format!("{CLASSIFY_FORM_FUNCTION}({name}, {code})")
+}
+
 /// Reads the rows of `root`, and of the columns that it copies.
 pub(super) struct Scan<'a> {
     source: &'a dyn SchemaSource,
@@ -102,14 +118,32 @@ impl<'a> Scan<'a> {
         );
         if self.record.tag == STORED_FORMS_STAMP {
             return Ok(Forms::Stored);
-        } else if is_permanent && let Some(code) = self.source.find_scan_result(&identity)? {
-            return Ok(Forms::from_code(code));
         }
         let table = self
             .definitions
             .find_relation(column.namespace, &column.relation_name)
             .and_then(|(_, table)| table);
         let has_rowid = table.is_some_and(|it| it.has_rowid) && has_rowid_name.get_integer()? != 0;
+        let query = FormQuery {
+            identity,
+            root_page: root_page.get_integer()? as u32,
+            has_rowid,
+            sql: format!(
+                "SELECT ifnull(max({}), 0) FROM main.{}",
+                render_form(column),
+                quote_name(&column.relation_name)
+            ),
+        };
+        let source = self.source;
+        let add_later_writes = |mut code: i64| {
+            for row in source.scan_later_writes(&query)? {
+                code = code.max(row[0].get_integer()?);
+            }
+            Ok(Forms::from_code(code))
+        };
+        if is_permanent && let Some(code) = source.find_scan_result(&query.identity)? {
+            return add_later_writes(code);
+        }
         let key = match leads_index.get_integer()? != 0 {
             true => Some(format!("{name} COLLATE BINARY")),
             false => has_rowid.then(|| "_rowid_".to_owned()),
@@ -120,9 +154,9 @@ impl<'a> Scan<'a> {
                 .push((column.clone(), is_permanent.then(|| Forms::from_code(code))));
         }
         if is_permanent {
-            self.source.save_scan_result(&identity, code)?;
+            source.save_scan_result(&query.identity, code)?;
         }
-        Ok(Forms::from_code(code))
+        add_later_writes(code)
     }
 
     /// Reads `column` in the order of `key`, or without one in a single part. Returns the code of its forms, and
@@ -132,11 +166,7 @@ impl<'a> Scan<'a> {
         column: &StoredColumn,
         key: Option<String>,
     ) -> Result<(i64, bool), SqlError> {
-        let form = format!(
-            "{CLASSIFY_FORM_FUNCTION}({}, {})",
-            quote_name(&column.name),
-            column.data_type.get_code()
-        );
+        let form = render_form(column);
         let table = format!("main.{}", quote_name(&column.relation_name));
         let (mut code, mut condition) = (
             0,
