@@ -15,7 +15,7 @@ use crate::locks::{
     WriteLock,
 };
 use crate::pages::{PageCache, PageStore, Version};
-use crate::request::{commit_all_floors, execute_batch, execute_request};
+use crate::request::{commit_all_floors, execute_batch, execute_request, has_uncommitted_floors};
 use crate::rowids::RowidSequences;
 use crate::session::{SessionSlot, SessionTable};
 use crate::task::{Interrupt, TaskContext, is_suspension_error};
@@ -258,7 +258,7 @@ impl Database {
 
     /// Returns whether a later writer could repeat an id or undo a `setval` of an uncommitted transaction.
     pub fn has_id_floors(&self) -> bool {
-        (self.shared.task_context.id_floors.borrow()).has_active_floors()
+        has_uncommitted_floors(&self.shared)
     }
 
     /// Commits a transaction that prevents this, unless a request is running or a freeze intervenes. An

@@ -45,6 +45,12 @@ pub async fn commit_all_floors(shared: &Shared) -> Result<(), SqlError> {
     request.commit_transaction().await
 }
 
+/// Includes those that a running [`commit_all_floors`] has deactivated.
+pub fn has_uncommitted_floors(shared: &Shared) -> bool {
+    let floors = shared.task_context.id_floors.borrow();
+    floors.has_active_floors() || floors.has_schema_change(ENGINE_SESSION)
+}
+
 pub fn are_floors_enabled(shared: &Shared) -> bool {
     shared.store.storage.get_cluster_version() >= ID_FLOOR_VERSION
 }

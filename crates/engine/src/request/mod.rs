@@ -39,7 +39,7 @@ use tenure_protocol::{SessionId, SqlError, SqlState};
 use self::admission::Lookahead;
 pub use self::batch::execute_batch;
 use self::early_lock::EarlyLock;
-pub use self::id_floors::{are_floors_enabled, commit_all_floors};
+pub use self::id_floors::{are_floors_enabled, commit_all_floors, has_uncommitted_floors};
 use self::output::OutputBuffer;
 pub use self::transaction::create_conflict_error;
 use crate::connection::Plan;

@@ -219,6 +219,37 @@ async fn only_a_rollback_leaves_floors_to_commit_before_a_stop() {
 }
 
 #[tokio::test]
+async fn floors_postpone_a_stop_until_their_commit_has_ended() {
+    let config = DatabaseConfig {
+        time_slice: Duration::from_nanos(1),
+        ..DatabaseConfig::default()
+    };
+    let fixture = Fixture::create(SCHEMA).await;
+    let [mut client] = fixture.connect();
+    client.query(&format!("BEGIN;; {INSERT};; ROLLBACK")).await;
+    // The successor's cache is empty, so its commit waits for pages.
+    let successor = Fixture::open(fixture.storage.clone(), config).database;
+    fixture.database.try_freeze().unwrap();
+    let part = fixture.database.create_exporter().export_final();
+    successor.install_transactions(&part).unwrap();
+    fixture
+        .storage
+        .fetch_delay
+        .set(Some(Duration::from_millis(1)));
+    let (lsn, mut commit) = (
+        successor.get_head_lsn(),
+        std::pin::pin!(successor.commit_id_floors()),
+    );
+    while futures::poll!(&mut commit).is_pending() {
+        assert!(successor.has_id_floors() || successor.get_head_lsn() > lsn);
+        tokio::task::yield_now().await;
+    }
+    assert!(!successor.has_id_floors());
+    let [mut client] = fixture.reopen(100).connect();
+    assert_eq!(client.query(INSERT).await, ["2"]);
+}
+
+#[tokio::test]
 async fn transaction_after_a_rollback_moves_in_the_last_released_version() {
     let fixture = Fixture::create(SCHEMA).await;
     fixture.storage.cluster_version.set(Some(ClusterVersion(3)));
