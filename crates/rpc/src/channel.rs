@@ -77,7 +77,8 @@ impl Shared {
             outbox: Mutex::new(Outbox {
                 frames: Frames::default(),
                 sent_marker: CommittedVersion::new(versions.oldest, 0),
-                received_marker: CommittedVersion::new(versions.oldest, 0),
+                // It can be sent back, and `versions.oldest` need not be committed.
+                received_marker: CommittedVersion::new(ClusterVersion::FIRST_NEGOTIATED, 0),
                 checked_update_count: None,
                 writing_size: 0,
                 is_closed: false,

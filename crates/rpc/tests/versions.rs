@@ -5,7 +5,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tenure_protocol::version::{FieldSince, VariantSince};
 use tenure_protocol::{ClusterVersion, Service, ServiceKind, VersionRange};
-use tenure_rpc::{Client, ClusterSecret, Endpoint, Listener, RpcError};
+use tenure_rpc::{Client, ClusterSecret, Endpoint, Listener, RpcError, connect};
 use tokio::io::AsyncWriteExt;
 use tokio::net::TcpListener;
 
@@ -81,6 +81,28 @@ async fn version_of_another_cluster_applies_only_to_its_connection() {
         echo_pair(&client).await.unwrap();
         assert_eq!(server.get_cluster_version(), ClusterVersion(4));
     }
+}
+
+/// As between controllers, the connection starts at version 4, which cluster 1 has not committed.
+#[tokio::test]
+async fn initial_version_of_a_connection_is_not_reported_as_committed() {
+    let (caller, server) = (create_secret(4, 4), create_secret(4, 4));
+    server.set_cluster_id(1);
+    caller.record_cluster_version(2, ClusterVersion(4));
+    let mut listener = Listener::bind("127.0.0.1:0", server.clone()).await.unwrap();
+    let endpoint = Endpoint::new(listener.get_local_address().unwrap().to_string(), 0);
+    let accept = async { listener.accept().await.accept_stream::<Echo>().await };
+    let ((sender, _responses), (_server_sender, mut receiver)) =
+        tokio::try_join!(connect::<Echo>(&endpoint, &caller), accept).unwrap();
+    // The caller learns its cluster before it has received any version marker.
+    sender.send(&Message::Pair(1, 2));
+    caller.set_cluster_id(1);
+    sender.send(&Message::Pair(1, 2));
+    for _ in 0..2 {
+        assert_eq!(receiver.receive().await.unwrap(), Message::Pair(1, 2));
+    }
+    let versions = [caller, server].map(|secret| secret.get_cluster_version());
+    assert_eq!(versions, [ClusterVersion(2); 2]);
 }
 
 #[tokio::test]
