@@ -27,7 +27,7 @@ needs one more call to the leader, and no store. Each new leader writes one obje
 for a replacement, so the surviving disks, the store and the backup can be the same as if it had never happened. With all acceptors, one outdated disk does
 no harm. So the restore refuses an unrecorded disk only if one of the backup's acceptors is absent or has lost its logs, or some log lacks a copy. That is the
 state in which a live cluster waits for `trust-disk`, and the operator answers likewise, with `--trust-disks`. The restore cannot check that answer.
-It costs every such restore a second command, also with current disks.
+It costs every such restore a second command, also with current disks. So does a catalog that is lost in a new cluster's first 250 ms, before its first records.
 
 **Still open.** The lost acceptor can leave no sign: it had no database in the backup, and the survivors either never saw its logs or include a former member
 that still has them. Refusing that too would refuse every restore before version 4, also one with all acceptors intact.

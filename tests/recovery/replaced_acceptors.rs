@@ -10,7 +10,7 @@ use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
 use crate::released_stores::start_released_cluster;
 use crate::start_cluster;
-use crate::support::{TENURE, TestCluster, get_sqlstate, wait_until};
+use crate::support::{TENURE, TIMEOUT, TestCluster, get_sqlstate, wait_until};
 
 const SURVIVORS: &str = "acceptor-1,acceptor-3";
 const REPLACEMENT_ERROR: &str = "was replaced by a process at";
@@ -110,6 +110,33 @@ async fn restore_refuses_a_replaced_acceptor_that_has_restarted() {
     cluster.restart_node("acceptor-1").await;
     wait_for_log(&cluster, "acceptor-1", "belong to another catalog").await;
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
+    assert_restore_keeps_commits(&cluster, ledger, &[]).await;
+}
+
+#[cfg(debug_assertions)]
+#[tokio::test]
+async fn replacement_is_not_superseded_by_a_registration_during_its_check() {
+    let (cluster, ledger) = lose_catalog_after_replacement().await;
+    cluster.kill_node("acceptor-1").await;
+    let failpoint = cluster.arm_failpoint("acceptor-1-checks-in-restore");
+    let register_previous_process = async {
+        failpoint.wait_until_reached().await;
+        cluster.start_node("acceptor-1");
+        wait_until("the previous process has registered", async || {
+            cluster
+                .read_log("acceptor-1")
+                .matches("registered incarnation")
+                .count()
+                >= 2
+        })
+        .await;
+        drop(failpoint);
+    };
+    // If the check times out first, its repetition lets the replacement register instead.
+    let register_previous_process = tokio::time::timeout(TIMEOUT / 3, register_previous_process);
+    let fail_restore = expect_restore_failure(&cluster, "does not answer");
+    _ = tokio::join!(fail_restore, register_previous_process);
+    cluster.wait_for_node_state("acceptor-2", "down").await;
     assert_restore_keeps_commits(&cluster, ledger, &[]).await;
 }
 

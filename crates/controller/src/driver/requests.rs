@@ -61,6 +61,15 @@ impl Controller {
                     return Ok(ControllerResponse::StoreWrites(Vec::from_iter(
                         writes.clone(),
                     )));
+                } else if let ControllerRequest::CheckIncarnation(check) = &request {
+                    if self.read_catalog(Catalog::is_restoring) {
+                        let name = format!("{}-checks-in-restore", check.peer.id);
+                        tenure_node::wait_at_failpoint(&name).await;
+                    }
+                    let response = requests::answer_request(self, request.clone()).await;
+                    // Another process may have registered while the answer was prepared.
+                    self.check_sole_process(&request)?;
+                    return response;
                 }
                 return requests::answer_request(self, request).await;
             }
