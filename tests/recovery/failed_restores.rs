@@ -1,8 +1,10 @@
 //! What makes a restore fail, and what its repetition remembers.
 
 use std::fs;
+use std::time::Duration;
 
 use serde_json::json;
+use tokio::time::sleep;
 
 use crate::disasters::*;
 use crate::ledger::Ledger;
@@ -98,4 +100,26 @@ async fn corrupt_access_record_does_not_hide_the_removal_of_a_tombstone() {
         fs::write(entry.unwrap().path(), "corrupt").unwrap();
     }
     expect_restore_failure(&cluster, "its tombstone is missing").await;
+}
+
+#[tokio::test]
+async fn acceptor_whose_logs_were_removed_can_restart_during_a_restore() {
+    let cluster = start_cluster(&[]).await;
+    Ledger::create(&cluster, "ledger").await;
+    for name in ["ledger", "demo"] {
+        expect_success(&cluster, &["db", "delete", name, "--yes"]).await;
+    }
+    cluster.create_database("unused", json!({})).await;
+    create_backup(&cluster).await;
+    expect_success(&cluster, &["db", "delete", "unused", "--yes"]).await;
+    // The acceptors drop their tombstones from memory, in batches of 5 s.
+    sleep(Duration::from_secs(12)).await;
+    wipe_nodes(&cluster, "controller").await;
+    // An acceptor without logs joins the empty catalog meanwhile.
+    sleep(Duration::from_secs(5)).await;
+    cluster.kill_node("acceptor-1").await;
+    expect_restore_failure(&cluster, "acceptor-1 does not answer").await;
+    cluster.start_node("acceptor-1");
+    restore_backup(&cluster, ACCEPTORS).await;
+    cluster.wait_for_node_state("acceptor-1", "up").await;
 }

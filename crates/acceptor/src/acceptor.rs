@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use tenure_consensus::log::{AcceptorLog, JournalEntry, LogMetadata};
 use tenure_node::SyncTimer;
 use tenure_protocol::messages::append::AcceptorMessage;
-use tenure_protocol::{DatabaseId, NodeId, Revision};
+use tenure_protocol::{DatabaseId, Epoch, NodeId, Revision};
 use tenure_rpc::Sender;
 use tokio::sync::{Notify, watch};
 
@@ -59,6 +59,8 @@ pub struct Acceptor {
     pub disk_id: u64,
     /// Restricted while the disk may lack its [record](crate::disk_record).
     pub writer_access: watch::Sender<WriterAccess>,
+    /// The highest epoch of the logs that are no longer in memory. A restart may replay them.
+    pub forgotten_epoch: Cell<Option<Epoch>>,
     /// The newest registration of this process.
     pub node_incarnation: Cell<Revision>,
     /// For a log that is created now. The node has forgotten no term that was issued after it.
@@ -104,6 +106,7 @@ impl Acceptor {
             is_disk_new: Cell::new(false),
             disk_id,
             writer_access: watch::Sender::new(WriterAccess::Denied),
+            forgotten_epoch: Cell::new(None),
             node_incarnation: incarnation.into(),
             incarnation: incarnation.into(),
             sync_timer: SyncTimer::default(),
@@ -143,6 +146,14 @@ impl Acceptor {
             self.stop_awaiting(log, &mut state.awaited_count);
         }
         (result, log.stored.get_newest_entry())
+    }
+
+    /// Returns the highest epoch of the logs that the journal may have.
+    pub fn find_log_epoch(&self) -> Option<Epoch> {
+        (self.state.borrow().logs.iter())
+            .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
+            .chain(self.forgotten_epoch.get())
+            .max()
     }
 
     /// Makes every log recover, as if the process had started at `incarnation`.

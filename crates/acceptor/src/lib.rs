@@ -203,13 +203,11 @@ async fn follow_catalog(
         tokio::select! {
             (never, (), ()) = recover => match never {},
             () = node.wait_until_superseded(registration.incarnation) => {}
-            () = node.wait_for_other_cluster(|| !acceptor.state.borrow().logs.is_empty()) => {}
+            () = node.wait_for_other_cluster(|| acceptor.find_log_epoch().is_some()) => {}
         }
         node.set_recovering(true);
         acceptor.writer_access.send_replace(WriterAccess::Denied);
-        let log_epoch = (acceptor.state.borrow().logs.iter())
-            .map(|(id, log)| id.get_term_epoch(log.machine.get_metadata().promised_term))
-            .max();
+        let log_epoch = acceptor.find_log_epoch();
         registration = register_acceptor(node, directory, log_epoch).await?;
         (acceptor.is_disk_new).set(!disk_identity::is_complete(directory));
         let previous = acceptor.node_incarnation.replace(registration.incarnation);

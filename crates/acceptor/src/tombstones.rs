@@ -43,6 +43,8 @@ pub async fn forget_tombstones(acceptor: &Acceptor, node: &Node) -> Infallible {
             if get_tombstone_term(log) == Some(term) && !is_listed(&catalog, database) {
                 state.store.forget_log(&log.stored);
                 state.logs.remove(&database);
+                let epoch = Some(database.get_term_epoch(term));
+                acceptor.forgotten_epoch.update(|it| it.max(epoch));
             }
         }
     }
