@@ -123,3 +123,29 @@ async fn acceptor_whose_logs_were_removed_can_restart_during_a_restore() {
     restore_backup(&cluster, ACCEPTORS).await;
     cluster.wait_for_node_state("acceptor-1", "up").await;
 }
+
+#[tokio::test]
+async fn acceptor_that_cannot_write_its_cluster_id_in_a_restore_can_restart() {
+    let (cluster, id) = (start_cluster(&[]).await, "acceptor-1");
+    let mut ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.kill_node(id).await;
+    cluster.wipe_node(id);
+    wipe_nodes(&cluster, "controller").await;
+    cluster.start_node(id);
+    cluster.wait_for_node_state(id, "up").await;
+    let temporary_path = cluster
+        .get_node(id)
+        .data_dir
+        .unwrap()
+        .join("cluster.id.tmp");
+    fs::create_dir(&temporary_path).unwrap();
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+    cluster.wait_for_node_state(id, "up").await;
+    cluster.kill_node(id).await;
+    cluster.wait_for_node_state(id, "down").await;
+    fs::remove_dir(&temporary_path).unwrap();
+    cluster.start_node(id);
+    cluster.wait_for_node_state(id, "up").await;
+}

@@ -39,6 +39,13 @@ pub async fn join_cluster(node: &Node, directory: &Path, log_epoch: Option<Epoch
         && let Err(error) = write_cluster_id(directory, catalog.cluster_id)
     {
         tracing::warn!(%error, "cannot write {FILE_NAME}");
+        // With the previous catalog's id, the next start would refuse this one.
+        if stored_id.is_some()
+            && let Err(error) = fs::remove_file(directory.join(FILE_NAME))
+                .and_then(|()| fs::File::open(directory)?.sync_all())
+        {
+            tracing::warn!(%error, "cannot remove {FILE_NAME}");
+        }
     }
     catalog
 }
