@@ -16,6 +16,9 @@ These were only read:
 
 | Lead | Conclusion |
 | --- | --- |
+| A writer creates a log on an acceptor that is just joining empty controllers | Seen once by a tester, and not reproduced. The writer's connection stays open for up to 1 s, so it is possible. The acceptor then refuses the restore until its disk is emptied |
+| A restore refuses a current disk at a former address | A [stated limit](bug-restore-counts-restarted-replaced-acceptor.md), with an override |
+| After a restore, an advisory lock waited 59 s for a gateway that only the backup had | It fits the 60 s after which a silent gateway's leases are revoked |
 | One stale catalog read | It fits a [forwarded call that ran after its 503](bug-late-admin-call.md). The run did not record enough to confirm that |
 | A paged listing; writes that are reported as failed | [Both](bug-paged-index-listing.md) were [fixed](bug-misreported-index-writes.md) |
 | A link passes pings but lacks bandwidth | No writer moves, which is a [documented limit](../docs/failures.md#limits). Replies still wait for a majority, so it costs only time |
