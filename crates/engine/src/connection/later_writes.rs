@@ -21,6 +21,8 @@ pub const SCAN_RESULT_VERSION: ClusterVersion = ClusterVersion(4);
 const MAX_SMALL_TABLE_PAGE_COUNT: usize = 64;
 /// Reading more pages could exceed the delay that a handoff may cause, so the scan's result then stays.
 const MAX_READ_PAGE_COUNT: usize = 8192;
+/// The same for separate ranges of pages, each of which can take a round trip to a page server.
+const MAX_READ_RANGE_COUNT: usize = 3072;
 
 #[derive(Default)]
 pub(super) struct LaterWrites {
@@ -85,7 +87,10 @@ fn query_changed_rows(view: PageView, query: &FormQuery, lsn: Lsn) -> Result<Vec
             });
             (changes.changed_page_count, queries.collect())
         };
-        match queries.is_empty() || page_count > MAX_READ_PAGE_COUNT {
+        match queries.is_empty()
+            || page_count > MAX_READ_PAGE_COUNT
+            || queries.len() > MAX_READ_RANGE_COUNT
+        {
             true => Ok(Vec::new()),
             false => query_view(view.clone(), &queries),
         }
