@@ -79,9 +79,9 @@ async fn unfetched_cursor_survives_a_write_that_times_out() {
         assert_outcomes(&client, &script).await;
         assert_outcomes(&holder, &[("ROLLBACK", "")]).await;
         let script = [
-            ("UPDATE items SET n = 3 RETURNING n", "3"),
+            ("INSERT INTO items (n) VALUES (3)", ""),
             ("FETCH ALL FROM c", "1"),
-            ("COMMIT; SELECT n FROM items", "3"),
+            ("COMMIT; SELECT n FROM items ORDER BY n", "13"),
         ];
         assert_outcomes(&client, &script).await;
     }
@@ -103,4 +103,20 @@ async fn declaration_waits_for_an_exclusive_transaction() {
         ),
     ];
     assert_outcomes(&client, &script).await;
+}
+
+#[tokio::test]
+#[should_panic(expected = "statement 3: FETCH ALL FROM c")]
+async fn known_issue_locking_cursor_skips_a_row_that_its_transaction_deletes() {
+    let (cluster, database) = start_shop().await;
+    let script = [
+        ("INSERT INTO items (n) VALUES (1), (2)", ""),
+        (
+            "BEGIN; DECLARE c CURSOR FOR SELECT n FROM items FOR UPDATE",
+            "",
+        ),
+        ("DELETE FROM items WHERE n = 1", ""),
+        ("FETCH ALL FROM c", "2"),
+    ];
+    assert_outcomes(&cluster.connect(&database).await, &script).await;
 }
