@@ -8,12 +8,12 @@ before it, and pg-cursor's `read()` never returned.
 **Cause.** The gateway answered the cursor's `Sync` with `40001` and kept the connection. postgres.js sends another `Sync` for any error of a cursor, and the
 surplus `ReadyForQuery` completes its next query. pg-cursor ignores the error. These are also defects of the drivers, but a crash of PostgreSQL closes the connection.
 
-**Fix.** If such a transaction has not written, its `Sync` succeeds with a warning, since its rows have passed the output gate. If it has, the session
-closes with `57P02`, after `08007` if it may have committed.
+**Fix.** If such a transaction has neither written nor requested a lock, its `Sync` succeeds with a warning, since its rows have passed the output gate. If it has, the session
+closes with `57P02`, after `08007` if it may have committed. The first version also let a locking query succeed, which hid that its locks had ended early.
 
 **Not chosen.** Ignoring the surplus `Sync`, which cannot be told from an intended one. Closing the session after a query too, which no lost state justifies.
 
-**Cost.** That session, also if the `40001` is a conflict. A query's locks can have ended before its successful `Sync`. Other errors of the commit, such as a
+**Cost.** That session, also if the `40001` is a conflict. Other errors of the commit, such as a
 deferred foreign key's, reach the driver as in PostgreSQL, and so does any error if the gateway was replaced while the cursor was open.
 
 **Test.** `sync_after_a_lost_cursor_succeeds_or_closes_the_session` in the gateway's `outcomes`.

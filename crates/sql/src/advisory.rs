@@ -18,6 +18,17 @@ pub fn has_session_lock_call(sql: &str) -> bool {
     })
 }
 
+/// Returns whether `sql` calls one of these functions or has a locking clause.
+pub fn can_request_lock(sql: &str) -> bool {
+    let mut cursor = Cursor::new(sql);
+    while cursor.advance().is_some() {
+        if cursor.accept_any(&["FOR UPDATE", "FOR SHARE", "FOR NO KEY", "FOR KEY SHARE"]) {
+            return true;
+        }
+    }
+    has_call(sql, |name| AdvisoryCall::from_name(name, 1).is_some())
+}
+
 fn has_call(sql: &str, is_match: fn(&str) -> bool) -> bool {
     let mut cursor = Cursor::new(sql);
     while let Some(token) = cursor.advance() {

@@ -45,7 +45,9 @@ mod tree;
 mod types;
 mod value;
 
-pub use advisory::{AdvisoryAction, AdvisoryCall, has_call_with_effect, has_session_lock_call};
+pub use advisory::{
+    AdvisoryAction, AdvisoryCall, can_request_lock, has_call_with_effect, has_session_lock_call,
+};
 pub use classify::{
     CommandTag, EngineStatement, Fetch, Statement, TransactionOptions, classify_statement,
     is_schema_statement, truncate_savepoint_name,

@@ -167,6 +167,12 @@ impl Batch {
             )
     }
 
+    pub fn can_request_lock(&self) -> bool {
+        self.steps.iter().any(|step| {
+            matches!(step, Step::Execute(it) if str::from_utf8(&it.sql).is_ok_and(tenure_sql::can_request_lock))
+        })
+    }
+
     pub fn is_describing(&self, statement: &Rc<Prepared>) -> bool {
         self.responses.iter().rev().any(|response| {
             matches!(response, Response::Step { output: StepOutput::Description(described), .. }

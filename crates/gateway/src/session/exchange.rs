@@ -48,6 +48,9 @@ impl Session {
     async fn exchange_request(&mut self) -> Outcome {
         let may_commit = self.batch.may_commit;
         let is_cursor_commit = self.has_implicit_cursor && self.batch.is_only_implicit_commit();
+        self.has_implicit_lock |= self.transaction == Transaction::Implicit
+            && !self.has_write
+            && self.batch.can_request_lock();
         self.submit_request();
         let submitted_at = Instant::now();
         let error = loop {
@@ -94,7 +97,7 @@ impl Session {
             self.handle.continue_request();
         };
         match is_cursor_commit {
-            true => self.fail_cursor_commit(error, may_commit),
+            true => self.fail_cursor_commit(error, may_commit || self.has_implicit_lock),
             false => self.fail_batch(error),
         }
     }

@@ -51,8 +51,12 @@ impl Session {
 
     /// Handles the failure of the `Sync` that ends a cursor outside a block. Drivers expect no error
     /// there: postgres.js then gives each later query the previous one's rows, and pg-cursor hangs.
-    pub(super) fn fail_cursor_commit(&mut self, error: SqlError, has_write: bool) -> Outcome {
-        match (error.state, has_write) {
+    pub(super) fn fail_cursor_commit(
+        &mut self,
+        error: SqlError,
+        has_write_or_lock: bool,
+    ) -> Outcome {
+        match (error.state, has_write_or_lock) {
             (SqlState::SERIALIZATION_FAILURE | SqlState::TRANSACTION_RESOLUTION_UNKNOWN, true) => {
                 let message = format!(
                     "terminating connection because the commit of a cursor outside a transaction block failed ({error})"

@@ -117,6 +117,7 @@ impl Session {
             portal_charge: _,
             parsed_size: _,
             has_implicit_cursor: _,
+            has_implicit_lock: _,
             pool_reset: _,
             open_cursors,
             cursor_count,
@@ -262,6 +263,8 @@ impl SessionImage {
             portal_charge,
             parsed_size: 0,
             has_implicit_cursor: false,
+            // The image does not tell.
+            has_implicit_lock: self.transaction == Transaction::Implicit,
             pool_reset: Default::default(),
             open_cursors: self.open_cursors,
             cursor_count: self.cursor_count,

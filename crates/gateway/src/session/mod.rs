@@ -78,6 +78,8 @@ pub(crate) struct Session {
     cursor_count: u32,
     /// Whether a portal has run with a row limit outside a block, since the last `ReadyForQuery`.
     has_implicit_cursor: bool,
+    /// The same for a request for a lock, in a batch that left its transaction open.
+    has_implicit_lock: bool,
     /// Since the session last waited for its turn.
     parsed_size: usize,
     /// Set during a `Query` of several statements, which share a transaction.
@@ -114,6 +116,7 @@ impl Session {
             cursor_count: 0,
             parsed_size: 0,
             has_implicit_cursor: false,
+            has_implicit_lock: false,
             pool_reset: PoolReset::default(),
             is_running_script: false,
             is_skipping_to_sync: false,
@@ -308,7 +311,7 @@ impl Session {
             (self.handle).update_prepared_pin(self.is_prepared_pin_reported);
         }
         self.client.is_copying_in = false;
-        self.has_implicit_cursor = false;
+        (self.has_implicit_cursor, self.has_implicit_lock) = (false, false);
         backend::write_ready_for_query(&mut self.client.output, self.transaction.get_status());
         self.client.charge_output()?;
         if std::mem::take(&mut self.has_unreported_commit) {

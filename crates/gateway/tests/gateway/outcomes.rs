@@ -165,6 +165,15 @@ async fn sync_after_a_lost_cursor_succeeds_or_closes_the_session() {
         ("SELECT 9", 2, true, "N(40001) 3 Z(I)"),
         ("SELECT 1", 2, true, "3 N(40001) Z(I)"),
         ("SELECT 9", 2, false, "N(40001) Z(I)"),
+        ("SELECT 9, 'FOR UPDATE'", 2, false, "N(40001) Z(I)"),
+        ("SELECT 9 FOR UPDATE", 2, true, "E(FATAL 57P02) EOF"),
+        ("SELECT 1 for key share", 2, false, "E(FATAL 57P02) EOF"),
+        (
+            "SELECT pg_advisory_xact_lock(1)",
+            2,
+            false,
+            "E(FATAL 57P02) EOF",
+        ),
         ("INSERT INTO t SELECT 9", 2, true, "E(FATAL 57P02) EOF"),
         ("INSERT INTO t SELECT 1", 2, false, "E(FATAL 57P02) EOF"),
         ("INSERT INTO t SELECT 1", 0, false, "E(40001) Z(I)"),
@@ -173,7 +182,7 @@ async fn sync_after_a_lost_cursor_succeeds_or_closes_the_session() {
         let mut client = cluster.connect_raw().await;
         client.push_parse("", sql);
         client.push_bind("", "", &[]).push_execute("", row_count);
-        let last_tag = if sql.ends_with('9') { 's' } else { 'C' };
+        let last_tag = if sql.contains('9') { 's' } else { 'C' };
         client.push_message(b'H', &[]).read_until(last_tag).await;
         cluster.writer.lock_state().has_dropped_state = true;
         if is_closed {
