@@ -80,15 +80,25 @@ pub const PATCHES: &[(&str, &str)] = &[
            return findOldestKey(findOldestKey(key)->pNextTo); \
          }\n$0",
     ),
-    // Check all other `RESTRICT` keys to a row before the action of another key can change its children.
+    // Check all other `RESTRICT` keys to a row before the action of another key can change its children. In a
+    // deletion, an older action of the same child comes first.
+    (
+        "static Trigger *fkActionTrigger(",
+        "static int isFirstCheck(FKey *key, int isUpdate){ \
+           for(FKey *older=key->pNextTo; !isUpdate && older && older->pFrom==key->pFrom; older=older->pNextTo){ \
+             if( older->aAction[0]!=OE_None && older->aAction[0]!=OE_Restrict ) return 0; \
+           } \
+           return key->aAction[isUpdate]==OE_Restrict; \
+         }\n$0",
+    ),
     (
         "if( aChange==0 || fkParentIsModified(pTab, pFKey, aChange, bChngRowid) ){",
-        "if( pFKey->aAction[pChanges!=0]!=OE_Restrict || (!pChanges && isPostponedKey(pParse, pFKey)) ) continue; \
+        "if( !isFirstCheck(pFKey, pChanges!=0) || (!pChanges && isPostponedKey(pParse, pFKey)) ) continue; \
          $0 Trigger *check = fkActionTrigger(pParse, pTab, pFKey, pChanges); \
            if( check ) sqlite3CodeRowTriggerDirect(pParse, check, pTab, regOld, OE_Abort, 0); \
          } } \
          for(pFKey = findOldestKey(sqlite3FkReferences(pTab)); pFKey; pFKey=findNextAction(pFKey)){ \
-           if( pFKey->aAction[pChanges!=0]==OE_Restrict ) continue; $0",
+           if( isFirstCheck(pFKey, pChanges!=0) || (!pChanges && isPostponedKey(pParse, pFKey)) ) continue; $0",
     ),
     // `ALTER TABLE` resolves every view and trigger again. A reference into a parenthesized join must then be
     // found, and denote the joined table's own column, so that a rename reaches it.

@@ -116,8 +116,10 @@ impl CheckBuilder<'_> {
             let removals = Vec::from_iter(
                 (0..self.events.len()).filter(|it| self.events[*it].removes_reference(check.key)),
             );
-            // An update keeps SQLite's check, which precedes the other actions of the same row.
-            let min_depth = check.min_depth.max(usize::from(!self.is_deletion));
+            // SQLite's own check has the right order among the events of the statement's rows.
+            let min_depth = check
+                .min_depth
+                .max(usize::from(!self.needs_postponement(check)));
             if removals
                 .iter()
                 .any(|it| self.events[*it].max_depth >= min_depth)
@@ -128,15 +130,18 @@ impl CheckBuilder<'_> {
         checks
     }
 
-    /// Returns the `ON DELETE RESTRICT` keys whose children the statement or one of its actions can remove.
+    /// Returns whether `check` is an `ON DELETE RESTRICT` that SQLite can run before an earlier removal of its children.
+    fn needs_postponement(&self, check: &KeyEvent<'_>) -> bool {
+        check.updated_column.is_none()
+            && check.get_action() == "RESTRICT"
+            && (check.key.child.eq_ignore_ascii_case(&self.table.name)
+                || check.max_depth > 0
+                    && self.events.iter().any(|it| it.removes_reference(check.key)))
+    }
+
     fn list_removable_keys(&self) -> Vec<&Key> {
-        let events = self.events.iter();
-        let restrictions = (events.clone())
-            .filter(|it| it.updated_column.is_none() && it.get_action() == "RESTRICT");
-        Vec::from_iter(restrictions.map(|it| it.key).filter(|key| {
-            key.child.eq_ignore_ascii_case(&self.table.name)
-                || events.clone().any(|it| it.removes_reference(key))
-        }))
+        let checks = self.events.iter().filter(|it| self.needs_postponement(it));
+        checks.map(|it| it.key).collect()
     }
 
     /// Returns the tables that the write's triggers may change. They could remove the children of a key in time.
@@ -388,9 +393,19 @@ impl CheckBuilder<'_> {
                 "SELECT {outputs}, {rank} FROM {tables} WHERE {condition}"
             ));
         }
+        // Numbering copies its rows twice, so it skips the events without a child.
+        let mut child_tests = String::new();
+        for &index in removals.iter().chain([index]) {
+            let (table, condition) = (
+                self.render_table(&check.key.child),
+                self.render_children(index)?.1,
+            );
+            child_tests +=
+                &format!(" WHEN {index} THEN EXISTS (SELECT 1 FROM {table} WHERE {condition})");
+        }
         let names = join_items((0..identity.len()).map(|position| format!("id{position}")));
         Ok(format!(
-            ", tenure_order AS MATERIALIZED (SELECT *, row_number() OVER () AS position FROM tenure_events) \
+            ", tenure_order AS MATERIALIZED (SELECT *, row_number() OVER () AS position FROM tenure_events WHERE CASE event{child_tests} END) \
              SELECT 1 FROM ({}) GROUP BY {names} HAVING min(rank) % 2",
             terms.join(" UNION ALL ")
         ))

@@ -131,6 +131,24 @@ fn restrict_allows_a_child_that_the_statement_deletes_too() {
     check_steps("", &[(sql, "")]);
 }
 
+#[test]
+fn two_keys_to_the_deleted_table_need_no_early_check() {
+    for (actions, expected) in [
+        (["CASCADE", "RESTRICT"], ""),
+        (["RESTRICT", "CASCADE"], "23503"),
+    ] {
+        let [a, b] = actions.map(|it| format!("int REFERENCES p ON DELETE {it}"));
+        let database = Database::new(&format!(
+            "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE c (a {a}, b {b});
+            INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1)"
+        ));
+        // Its intermediate results would limit the size of the deletion.
+        let plan = get_outcome(&database, "EXPLAIN QUERY PLAN DELETE FROM p");
+        assert!(!plan.contains("MATERIALIZE"), "{plan}");
+        assert_eq!(get_outcome(&database, "DELETE FROM p"), expected);
+    }
+}
+
 const TREE: &str = "CREATE TABLE tree (id int PRIMARY KEY, up int REFERENCES tree ON DELETE RESTRICT, version int);
     INSERT INTO tree VALUES (1, NULL), (2, 1), (3, 2), (4, 1)";
 
