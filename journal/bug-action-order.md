@@ -10,6 +10,6 @@ but refused 51 writes on which PostgreSQL and deaca46 agree. Exempting equal act
 **Fix.** A patch to SQLite runs one child's keys to a parent row from the oldest to the newest. In 5,000 generated deletions whose keys all share a column, the differences from PostgreSQL 15
 fell from 771 to 139.
 
-**Left.** The rest reach the child through different parent rows. They need a breadth-first queue of actions, which would change what every `AFTER` trigger sees, and was not built. No orphan remains.
+**Left.** The rest reach the child through different parent rows. Reversing the order between tables too raised the count to 375, and was undone. They need a breadth-first queue of actions, which would change what every `AFTER` trigger sees, and was not built. No orphan remains.
 
 **Tests.** `the_older_of_two_actions_on_a_shared_column_runs_first` and `known_issue_the_nearer_of_two_actions_on_a_shared_column_runs_first` in the suite `sql`.

@@ -14,8 +14,10 @@ A new key stores a creation number, and the early check ranks events by their po
 
 **Results.** In 5,000 generated deletions over up to five tables, the false errors against PostgreSQL 15 fell from 195 to 0. One now succeeds that PostgreSQL fails, because the check visits a cascade's rows in another order.
 
-**Cost.** A child with both a `RESTRICT` key and an action to the statement's table now needs the early check. In a test build on a loaded machine, deleting 500,000 such parents took 1.3 to 2.0 s instead of 0.5 to 0.8 s.
-A cascade to 300,000 children took 0.4 to 0.6 s as before, and 2.2 to 2.6 s if each also references a deleted row through the `RESTRICT` key.
+**Failed attempt.** At first the early check also ordered a child's two keys to the statement's own table. That made such deletions up to 4 times slower, and one of 4 million rows failed with `53100`.
+SQLite now runs that child's older action before its check instead.
+
+**Cost.** COST
 
 **Left.** The count of an `INITIALLY DEFERRED` key waits for the commit, and a trigger could repair a violation too late, so those keep SQLite's check.
 An earlier release stored the same text for both orders of two tables' keys, so no rule can follow PostgreSQL there. The check still wins that tie, and one in an `UPDATE`.

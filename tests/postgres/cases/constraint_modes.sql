@@ -61,3 +61,9 @@ SAVEPOINT s;
 DELETE FROM p;
 ROLLBACK TO s;
 COMMIT;
+
+-- A read-only transaction has nothing to defer.
+BEGIN READ ONLY;
+SET CONSTRAINTS ALL DEFERRED;
+SELECT 1;
+COMMIT;

@@ -24,6 +24,7 @@ use crate::sqlite::PragmaAssignment;
 use crate::task::Task;
 use crate::trace::create_stop_error;
 use crate::transaction::Cursor;
+use crate::transaction::Phase;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Effect {
@@ -71,7 +72,11 @@ impl RunningRequest<'_> {
                 true => Some(Box::pin(self.start_temp_redefinition()).await?),
                 false => None,
             };
-            let result = if (plan.needs_write_lock || plan.is_script()) && !can_write {
+            let result = if plan.translation.constraint_mode.is_some()
+                && self.get_phase() == Some(Phase::ReadOnly)
+            {
+                Some((Cursor::create_empty(), Rc::default()))
+            } else if (plan.needs_write_lock || plan.is_script()) && !can_write {
                 None
             } else if plan.translation.is_definition && plan.translation.statements.is_empty() {
                 let cursor = Cursor::Buffered {

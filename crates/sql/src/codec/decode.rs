@@ -84,6 +84,15 @@ pub(crate) fn parse_text<'a>(
             Ok(Value::Integer(found.0.into()))
         }
         Type::REGCLASS | Type::REGTYPE => parse_integer(Type::Oid, text),
+        Type::Catalog(CatalogType::Char)
+            if let [b'\\', b'0'..=b'7', b'0'..=b'7', b'0'..=b'7'] = text.as_bytes() =>
+        {
+            match u8::from_str_radix(&text[1..], 8) {
+                Ok(0) => Ok("".into()),
+                Ok(byte @ 1..=127) => Ok(char::from(byte).to_string().into()),
+                _ => Err(create_error()),
+            }
+        }
         Type::Catalog(CatalogType::Char) => text
             .get(..text.len().min(1))
             .map(Value::from)

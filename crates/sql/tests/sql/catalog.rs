@@ -129,3 +129,23 @@ fn lists_keys_and_indexes() {
     ];
     check_cases(&cases, get_rows);
 }
+
+#[test]
+fn the_catalogs_char_type_reads_an_octal_escape() {
+    assert_eq!(
+        get_rows(r#"SELECT '\101'::"char", '\000'::"char", '\10'::"char""#),
+        r"A||\"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the definition omits the order of NULLs")]
+fn known_issue_an_index_definition_has_its_order_of_nulls() {
+    let sql =
+        "CREATE INDEX i ON child (parent_id NULLS FIRST); SELECT pg_get_indexdef('i'::regclass)";
+    let definition = Database::new(SCHEMA).run_script(sql).unwrap().rows;
+    assert!(
+        definition.contains("NULLS FIRST"),
+        "the definition omits the order of NULLs"
+    );
+}
