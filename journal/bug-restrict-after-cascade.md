@@ -18,7 +18,7 @@ A patch to SQLite checks a row's `RESTRICT` keys before its other actions.
 - Checking `NO ACTION` only for the statement's own rows was cheap. It was undone too, since it failed consistent deletions that deaca46 allows under the default action.
 - Without `unlikely`, the traversal scanned a table for each row after `ANALYZE` had found its key column all NULL.
 - With the check in a trigger's stored text, the trigger failed with `42P01` once the child's table was dropped.
-- A patch that ran the actions of all tables from the oldest key to the newest was meant to serve triggers. In 5,000 generated deletions inside a trigger, it allowed 9 that PostgreSQL fails, against NN without it,
+- A patch that ran the actions of all tables from the oldest key to the newest was meant to serve triggers. In 5,000 generated deletions inside a trigger, it allowed 9 that PostgreSQL fails, against 6 without it,
   since the order was still depth first. It also raised [the differences on shared columns](bug-action-order.md) from 139 to 375, and was undone.
 
 **Rejected.** Comparing all deleted parents and children would fail the common deletion of a tenant whose items restrict its categories, which PostgreSQL allows.

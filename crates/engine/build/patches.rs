@@ -61,7 +61,7 @@ pub const PATCHES: &[(&str, &str)] = &[
          } \
          static int isPostponedKey(Parse *parse, FKey *key){ \
            ExprList *names = sqlite3ParseToplevel(parse)->postponedKeys; \
-           for(int i=1; names && !key->isDeferred && i<names->nExpr; i+=2){ \
+           for(int i=1; names && key->aAction[0]==OE_Restrict && !key->isDeferred && i<names->nExpr; i+=2){ \
              if( isTableName(names->a[i-1].pExpr, key->pFrom->zName) && isTableName(names->a[i].pExpr, key->zTo) ) return 1; \
            } \
            return 0; \
