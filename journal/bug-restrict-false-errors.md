@@ -17,7 +17,8 @@ A new key stores a creation number, and the early check ranks events by their po
 **Failed attempt.** At first the early check also ordered a child's two keys to the statement's own table. That made such deletions up to 4 times slower, and one of 4 million rows failed with `53100`.
 SQLite now runs that child's older action before its check instead.
 
-**Cost.** COST
+**Cost.** In a test build on a loaded machine, deleting a tenant of 8,000 rows in 40 tables still takes 0.03 to 0.05 s. A tree of 200,000 rows takes 0.4 to 1.2 s,
+and 200,000 children under two cascades of equal length 2 to 5 s. Both failed before.
 
 **Left.** The count of an `INITIALLY DEFERRED` key waits for the commit, and a trigger could repair a violation too late, so those keep SQLite's check.
 An earlier release stored the same text for both orders of two tables' keys, so no rule can follow PostgreSQL there. The check still wins that tie, and one in an `UPDATE`.

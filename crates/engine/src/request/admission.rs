@@ -223,6 +223,9 @@ impl RunningRequest<'_> {
         let can_lock_rows = match self.get_transaction()?.phase {
             Phase::Exclusive => return Ok(Readiness::Ready),
             Phase::ReadOnly if plan.translation.is_definition => false,
+            Phase::ReadOnly if plan.translation.constraint_mode.is_some() => {
+                return Ok(Readiness::Ready);
+            }
             Phase::ReadOnly | Phase::Reading if !needs_locks => return Ok(Readiness::Ready),
             Phase::Locking if is_replayable(plan) => return Ok(Readiness::Ready),
             Phase::Reading => is_replayable(plan) && self.can_start_locking(step, lookahead)?,

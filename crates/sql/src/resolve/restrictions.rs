@@ -170,9 +170,16 @@ impl CheckBuilder<'_> {
         }) {
             let sql = triggers.swap_remove(index).sql.to_ascii_lowercase();
             let body = &sql[sql.find("begin").unwrap_or(0)..];
-            for [first, second, name, next] in
-                Vec::from_iter(Lexer::for_stored(&sql)).array_windows()
-            {
+            let tokens = Vec::from_iter(Lexer::for_stored(&sql));
+            // This is a superset of the columns that the trigger updates.
+            let assigned_names = BTreeSet::from_iter(
+                (tokens.array_windows())
+                    .filter(|[previous, name]| {
+                        previous.is_any(&["set", ",", "("]) && name.is_name()
+                    })
+                    .map(|[_, name]| unquote_text(name.text)),
+            );
+            for [first, second, name, next] in tokens.array_windows() {
                 if second.text != "into"
                     && next.text != "set"
                     && [first.text, second.text] != ["delete", "from"]
@@ -180,10 +187,12 @@ impl CheckBuilder<'_> {
                     continue;
                 }
                 let name = unquote_text(name.text).into_owned();
-                if body.contains("delete") || body.contains("replace") {
-                    let events = self
-                        .schema
-                        .list_key_events(self.table.namespace, &name, None)?;
+                let may_delete = body.contains("delete") || body.contains("replace");
+                let updates = assigned_names.iter().map(|it| Some(&**it));
+                for column in updates.chain(may_delete.then_some(None)) {
+                    let events =
+                        self.schema
+                            .list_key_events(self.table.namespace, &name, column)?;
                     changed.extend(
                         events
                             .iter()

@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap, HashSet};
 use tenure_protocol::SqlError;
 
 use super::definition::{TriggerDefinition, ViewDefinition};
-use super::{Column, Generation, ObjectKind, Relation, Schema, StoredObject};
+use super::{Column, Generation, ObjectKind, Relation, RelationKind, Schema, StoredObject};
 use crate::cursor::Cursor;
 use crate::errors::create_unsupported_error;
 use crate::functions::Forms;
@@ -248,11 +248,13 @@ impl Schema<'_> {
                         .find_sqlite_relation(&unquote_text(name.text))?
                         .filter(|it| it.name != target.name)
                         && let may_be_copy = self.may_be_newer(&source.name, trigger)?
+                        // `CREATE OR REPLACE VIEW` marks no column as added.
+                        && let is_view = matches!(source.kind, RelationKind::View { .. })
                         && source
                             .columns
                             .iter()
                             .enumerate()
-                            .filter(|(_, it)| it.is_added || may_be_copy)
+                            .filter(|(_, it)| it.is_added || may_be_copy || is_view && omitted.is_added)
                             .any(|(index, it)| {
                                 let is_added_to_both = it.is_added
                                     && omitted.is_added

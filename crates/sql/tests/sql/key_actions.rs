@@ -227,3 +227,19 @@ fn known_issue_the_nearer_of_two_actions_on_a_shared_column_runs_first() {
         &[(sql, ""), ("DELETE FROM users; TABLE tasks", "NULL|1|NULL")],
     );
 }
+
+#[test]
+fn a_trigger_can_move_a_child_through_an_update_action() {
+    let sql = "CREATE TABLE p (id int PRIMARY KEY); CREATE TABLE m (p int PRIMARY KEY REFERENCES p ON DELETE CASCADE);
+        CREATE TABLE c (p int REFERENCES p ON DELETE RESTRICT REFERENCES m ON DELETE CASCADE ON UPDATE CASCADE);
+        CREATE TRIGGER g BEFORE DELETE ON p BEGIN UPDATE m SET p = 2 WHERE p = old.id; END;
+        INSERT INTO p VALUES (1), (2); INSERT INTO m VALUES (1); INSERT INTO c VALUES (1); DELETE FROM p WHERE id = 1; TABLE c";
+    check_steps("", &[(sql, "2")]);
+}
+
+#[test]
+fn a_postponed_check_leaves_the_cascade_between_the_same_tables() {
+    let sql = "CREATE TABLE c (id int PRIMARY KEY, root int REFERENCES c ON DELETE RESTRICT, up int REFERENCES c ON DELETE CASCADE);
+        INSERT INTO c VALUES (1, NULL, NULL), (2, NULL, 1); DELETE FROM c WHERE id = 1; TABLE c";
+    check_steps("", &[(sql, "")]);
+}

@@ -325,3 +325,19 @@ fn a_write_to_a_view_counts_its_rows() {
         assert_eq!(database.connection.changes(), expected_count, "{sql}");
     }
 }
+
+#[test]
+fn an_earlier_releases_star_over_a_replaced_view_is_refused() {
+    for (outputs, is_usable) in [("*", false), ("a, b", true)] {
+        let database = crate::database::Database::new(&format!(
+            "CREATE TABLE t (a int, b int); ALTER TABLE t ADD c int; CREATE VIEW v AS SELECT {outputs} FROM t"
+        ));
+        let trigger = r#"CREATE TRIGGER "g" INSTEAD OF INSERT ON "v" BEGIN
+  INSERT INTO "t" ("a", "b") SELECT "new"."a", "new"."b";
+END"#;
+        database.connection.execute_batch(trigger).unwrap();
+        let result =
+            tenure_sql::schema::Schema::new(&database, &Default::default()).check_stored_query("g");
+        assert_eq!(result.is_ok(), is_usable, "{outputs}");
+    }
+}
