@@ -17,12 +17,11 @@ The second fix missed a policy by path. So that probe now has the failed write's
 denies permission. If the store refuses one database's path to both page servers, both count as cut off from it until the repair, and
 the other databases' uploads stay where they are by then. Moving only that database was rejected: each move back would orphan a layer.
 
-The third missed a path on which only nonempty writes hang, as when it drops full-sized packets. So on S3 the first probe has 12 KiB.
-A hang of only larger writes stays open (`known_issue_page_server_whose_large_writes_hang_stops_being_the_uploader`): counting a large probe's
-timeout as a fault [stopped all uploads on a slow link](bug-probe-starves-uploads.md).
-
 **Cost.** Up to one probe a second while writes fail or are slow, with at most 2 MiB/s. It needs cluster version 4. A crash can leave a probe behind.
 
 **Tests.** `page_server_whose_writes_fail_stops_being_the_uploader`, `page_server_whose_writes_hang_stops_being_the_uploader`,
-`page_server_whose_nonempty_writes_hang_stops_being_the_uploader`, `page_server_that_can_write_only_empty_objects_stops_being_the_uploader` and
+`page_server_that_can_write_only_empty_objects_stops_being_the_uploader` and
 `page_server_that_can_write_only_probes_stops_being_the_uploader` in `tests/storage`.
+
+**Failed attempt.** A first probe of 12 KiB instead of an empty one detected the hanging writes. But in a run under load a healthy page server
+then reported the store as cut, and the faulty one stayed the uploader. The larger probe is the suspected cause, so it was undone.

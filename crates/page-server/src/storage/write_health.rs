@@ -21,8 +21,6 @@ use crate::StorageError;
 const SLOW_WRITE_DURATION: Duration = Duration::from_secs(3);
 /// A probe that is not refused by then passes. On a slow link, its repetitions would time the uploads out.
 const SIZED_PROBE_TIMEOUT: Duration = Duration::from_secs(10);
-/// It exceeds a jumbo frame, so it hangs on a path that drops full-sized packets.
-const SMALL_PROBE_SIZE: usize = 12 << 10;
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// Each further multiple of this size delays the next probe by one `PROBE_INTERVAL`.
 const PROBE_SIZE_PER_INTERVAL: usize = 2 << 20;
@@ -52,7 +50,7 @@ async fn run_write<E>(
 }
 
 impl Storage {
-    /// Runs `write`. Requests a small probe if it is slow, and also one like it if it fails.
+    /// Runs `write`. Requests an empty probe if it is slow, and also one like it if it fails.
     pub(super) async fn observe_write(
         &self,
         path: &Path,
@@ -111,16 +109,11 @@ impl Storage {
         }
     }
 
-    /// Writes a small probe, which is a fault if it is slow, and then one of `size` bytes.
+    /// Writes an empty probe, which is a fault if it is slow, and then one of `size` bytes.
     async fn write_probes(&self, path: Path, size: usize) -> Result<(), StorageError> {
-        // A full directory is no fault of one page server.
-        let contents = match self.object_directory {
-            Some(_) => Vec::new(),
-            None => vec![0; SMALL_PROBE_SIZE],
-        };
         let write = async {
             self.check_owner().await?;
-            self.object_store.put(&path, contents.into()).await?;
+            self.object_store.put(&path, Default::default()).await?;
             Ok::<_, StorageError>(())
         };
         run_write(write, || self.write_health.is_faulty.store(true, Relaxed)).await?;
