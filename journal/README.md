@@ -1,0 +1,457 @@
+# Journal
+
+Each entry records its own time: a decision with the options that were tried, a measurement, or a bug with its cause, fix and test.
+The [docs](../docs) describe the present. The bugs' causes are model-labelled. `scripts/update-journal-index` writes this page.
+
+## decisions/control-plane
+
+- [Replicating the catalog](decisions/control-plane/catalog-replication.md)
+- [Restoring the catalog](decisions/control-plane/catalog-restore.md)
+- [Cluster versions](decisions/control-plane/cluster-versions.md)
+- [Deciding that a node is down](decisions/control-plane/controller-failure-detection.md)
+- [Operations that a new leader resumes](decisions/control-plane/controller-planner.md)
+- [Autoscaling, admission and the fleet scenarios](decisions/control-plane/fleet.md)
+- [Judging health by links](decisions/control-plane/link-health.md)
+- [A commit after the writer was cut off](decisions/control-plane/relay-bypass.md)
+- [Usage accounting](decisions/control-plane/usage-accounting.md)
+- [The round trips of a wake](decisions/control-plane/wake-round-trips.md)
+
+## decisions/engine
+
+- [Reusing freed blocks](decisions/engine/allocator.md)
+- [Bulk loads and cache misses](decisions/engine/bulk-loads-and-misses.md)
+- [What a connection keeps from an older snapshot](decisions/engine/connection-reuse.md)
+- [The engine's commit path](decisions/engine/engine-commit-path.md)
+- [Snapshots and conflicts in the engine](decisions/engine/engine-isolation.md)
+- [Huge pages on compute](decisions/engine/huge-pages.md)
+- [Warming a writer that has no predecessor](decisions/engine/prefetch.md)
+- [CPU for each request outside the engine](decisions/engine/request-cpu.md)
+- [Isolating tenants that share a process](decisions/engine/tenant-isolation.md)
+- [Writes that miss the cache](decisions/engine/write-misses.md)
+
+## decisions/gateway
+
+- [TLS and bursts of connections](decisions/gateway/connection-bursts.md)
+- [Stock drivers](decisions/gateway/drivers.md)
+- [Replacing a gateway](decisions/gateway/gateway-replacement.md)
+- [Gateway routing](decisions/gateway/gateway-routing.md)
+- [Gateway sessions](decisions/gateway/gateway-sessions.md)
+
+## decisions/handoff
+
+- [Many handoffs at once](decisions/handoff/concurrent-handoffs.md)
+- [How much of the cache a handoff waits for](decisions/handoff/handoff-cache-copy.md)
+- [Handing off with open transactions](decisions/handoff/handoff-open-transactions.md)
+- [Schedules in which a transaction meets a handoff](decisions/handoff/handoff-schedules.md)
+- [The longest handoff waits](decisions/handoff/handoff-tail.md)
+- [Moving large temp databases](decisions/handoff/handoff-temp-objects.md)
+- [Where a handoff under application traffic spent its time](decisions/handoff/handoff-warm-up.md)
+- [Who drives a handoff, and where requests wait](decisions/handoff/handoff.md)
+
+## decisions/log
+
+- [The acceptor's journal](decisions/log/acceptor-journal.md)
+- [Acceptor recovery](decisions/log/acceptor-recovery.md)
+- [Commit latency at a low rate](decisions/log/commit-latency.md)
+- [Term fencing](decisions/log/term-fencing.md)
+- [CPU at half load](decisions/log/wakeup-coalescing.md)
+
+## decisions/sql
+
+- [Intervals and `jsonb` operators](decisions/sql/intervals.md)
+- [Statements with literals](decisions/sql/literal-sql.md)
+- [What unmodified ORM applications need](decisions/sql/orm-applications.md)
+- [Storing and changing typed definitions](decisions/sql/schema-definitions.md)
+- [The CPU of the typed pipeline](decisions/sql/sql-cpu.md)
+- [The SQL front end](decisions/sql/sql-front-end.md) (superseded)
+- [Ordered scans on nullable columns](decisions/sql/sql-ordered-scans.md)
+- [The typed SQL pipeline](decisions/sql/sql-pipeline.md)
+- [PostgreSQL's values in SQLite's storage classes](decisions/sql/sql-values.md)
+
+## decisions/storage
+
+- [Branches, imports and retention](decisions/storage/page-branches.md)
+- [Freeing a deleted database's space](decisions/storage/page-deletion.md)
+- [Moved bytes in the log](decisions/storage/page-deltas.md)
+- [Fencing page servers](decisions/storage/page-generations.md)
+- [Page layers](decisions/storage/page-layers.md)
+- [Long runs and large databases](decisions/storage/page-long-runs.md)
+- [Retries that stay bounded](decisions/storage/storage-retries.md)
+- [Who owns the object store, and what shows a deletion](decisions/storage/store-ownership.md)
+- [Requests to the object store](decisions/storage/store-requests.md)
+- [Stored formats apart from wire formats](decisions/storage/stored-formats.md)
+- [Uploads beside commits](decisions/storage/upload-pacing.md)
+
+## decisions/testing
+
+- [Fault tests on real processes](decisions/testing/fault-tests.md)
+- [Checking every answer of a benchmark](decisions/testing/history-checker.md)
+- [Simulating the whole cluster](decisions/testing/simulator.md)
+- [Comparing the dialect with PostgreSQL](decisions/testing/sql-differential.md)
+
+## decisions/transactions
+
+- [Advisory locks](decisions/transactions/advisory-locks.md)
+- [Batches of autocommit statements](decisions/transactions/autocommit-batches.md)
+- [Foreign keys over orphans](decisions/transactions/foreign-key-orphans.md)
+- [Interactive transactions across a network](decisions/transactions/interactive-transactions.md)
+- [Why a backlog never cleared](decisions/transactions/lock-queues.md)
+- [Locks on rows instead of the database](decisions/transactions/row-locks.md)
+- [The CPU of interactive transactions](decisions/transactions/transaction-cpu.md)
+- [A transaction is a value](decisions/transactions/transactions-as-values.md)
+
+## measurements
+
+- [What limits the application load](measurements/application-load.md)
+- [Audit of the assumptions about SQLite, the protocol, `openraft`, `object_store` and S3](measurements/assumptions-audit.md)
+- [The baseline](measurements/baseline.md)
+- [What the fixes on the commit and handoff paths cost](measurements/correctness-costs.md)
+- [Measurements of earlier builds](measurements/earlier-measurements.md)
+- [Who times a handoff's phases](measurements/handoff-timeline.md)
+- [Runs that are newer than the published figures](measurements/latest-runs.md)
+- [Speed against the baseline, and the peak on many machines](measurements/peak.md)
+- [Auditing the promises](measurements/promise-audit.md)
+- [23ea805 against 765b528](measurements/round-comparison.md)
+
+## bugs/clocks
+
+- [A branch at a time had the wrong commits after a clock step](bugs/clocks/branch-time-search.md)
+- [A leader's clock ended a deletion's grace period](bugs/clocks/deletion-grace-clock.md)
+- [After an outage, a branch by time refused a retained state](bugs/clocks/outage-expires-branch-time.md)
+- [One wrong clock deleted retained history](bugs/clocks/retention-clock.md)
+- [A clock step that all nodes shared deleted retained history](bugs/clocks/shared-clock-step.md)
+- [Clock steps of up to 30 s shortened the retention and grace periods](bugs/clocks/small-clock-steps.md)
+
+## bugs/earlier-releases
+
+- [A new foreign key cascaded another form past a view](bugs/earlier-releases/cascaded-legacy-form.md)
+- [A definition of deaca46 took a legacy boolean stored as text for false](bugs/earlier-releases/earlier-boolean-condition.md)
+- [An earlier release's export was refused for a value without a stored form](bugs/earlier-releases/earlier-export-refused.md)
+- [`ON CONFLICT` did not find an index of deaca46 on `lower(s COLLATE "C")`](bugs/earlier-releases/earlier-index-conflict-target.md)
+- [A trigger of deaca46 with `SELECT *` stored NULL in added columns](bugs/earlier-releases/earlier-trigger-star.md)
+- [A trigger of deaca46 with `SELECT new.*` discarded a view's added column](bugs/earlier-releases/earlier-view-trigger-star.md)
+- [An index of the last release missed times before 1970](bugs/earlier-releases/earlier-zone-index.md)
+- [A correct history trigger of deaca46 failed every update after the upgrade](bugs/earlier-releases/explicit-list-refused.md)
+- [A write gave every row of a legacy column the same random value](bugs/earlier-releases/legacy-check-repeats-value.md)
+- [Converting a legacy column changed its expressions and its rowids](bugs/earlier-releases/legacy-column-conversion.md)
+- [A write stored a float in a legacy JSON or integer column](bugs/earlier-releases/legacy-column-writes.md)
+- [The conversion of legacy forms misjudged definitions, and changed keys that it copied](bugs/earlier-releases/legacy-form-regressions.md)
+- [`IN` over an indexed legacy column copied the whole table](bugs/earlier-releases/legacy-in-copies-table.md)
+- [A legacy `numeric(10, 2)` column stored 1.239](bugs/earlier-releases/legacy-numeric-scale.md)
+- [A partial index on a legacy timestamp was no longer used](bugs/earlier-releases/legacy-partial-index.md)
+- [The scan of a legacy column never ended under a timeout, and was repeated](bugs/earlier-releases/legacy-scan-stalls.md)
+- [A value that 0.1.0 stored was not found by its own value](bugs/earlier-releases/legacy-stored-forms.md)
+- [A legacy trigger that only copied a column cost it its index](bugs/earlier-releases/legacy-upsert-loses-index.md)
+- [Three kinds of legacy definition counted as writing stored forms](bugs/earlier-releases/legacy-writer-classification.md)
+- [A long savepoint name was not found after a gateway's upgrade](bugs/earlier-releases/long-savepoint-name-in-upgrade.md)
+- [A moved transaction missed a legacy value that a later commit had removed](bugs/earlier-releases/moved-snapshot-legacy-form.md)
+- [A new unique key accepted one legacy value in two forms](bugs/earlier-releases/new-key-legacy-duplicates.md)
+- [Stored views and triggers kept the translator's bugs](bugs/earlier-releases/outdated-stored-definitions.md)
+- [A temp trigger moved to another table after another session's rename](bugs/earlier-releases/outdated-temp-trigger.md)
+- [A legacy check accepted equal values](bugs/earlier-releases/parent-form-defeats-check.md)
+- [A reused name went to the earlier of two recovered databases](bugs/earlier-releases/reused-name-before-version-4.md)
+- [After a rollback, deaca46 could add a form that this release then missed](bugs/earlier-releases/rollback-adds-legacy-form.md)
+- [A trigger kept an old key or default, or mistook a renamed table for an alias](bugs/earlier-releases/stale-trigger-text.md)
+- [A trigger's `*` stopped following added columns](bugs/earlier-releases/trigger-star-stale.md)
+- [A policy depended on where the Raft snapshot ended](bugs/earlier-releases/upgrade-pin-policy.md)
+- [Some time zones had another zone's offsets before 1970](bugs/earlier-releases/zone-history.md)
+
+## bugs/foreign-keys
+
+- [The order of two foreign key actions decided whether a row was deleted](bugs/foreign-keys/action-order.md)
+- [`CASCADE` on a parent key left a foreign key](bugs/foreign-keys/cascade-kept-foreign-key.md)
+- [A legacy column with other forms could not be converted under a foreign key](bugs/foreign-keys/conversion-under-foreign-key.md)
+- [A `DELETE` removed a row whose key differed only in case](bugs/foreign-keys/deletion-by-looser-collation.md)
+- [`SET CONSTRAINTS` failed with `25006` in a read-only transaction](bugs/foreign-keys/read-only-set-constraints.md)
+- [A cascade removed the row that `ON DELETE RESTRICT` should have protected](bugs/foreign-keys/restrict-after-cascade.md)
+- [`RESTRICT` failed a deletion whose trigger moves the child](bugs/foreign-keys/restrict-before-trigger-update.md)
+- [`RESTRICT` failed deletions that also remove the child](bugs/foreign-keys/restrict-false-errors.md)
+- [`TRUNCATE ... CASCADE` took cubic time](bugs/foreign-keys/truncate-cascade-time.md)
+
+## bugs/log-and-election
+
+- [A lost candidate makes a database wait for its third acceptor (partly open)](bugs/log-and-election/candidate-lost-during-recovery.md)
+- [A reply without rows skipped the output gate](bugs/log-and-election/empty-reply-skips-gate.md)
+- [Waiters for a row of a large range were served out of order](bugs/log-and-election/former-holder-is-promoted.md)
+- [Three errors that a handoff caused](bugs/log-and-election/handoff-errors.md)
+- [A new successor could not renew past the next handoff's term](bugs/log-and-election/handoff-term-before-first-commit.md)
+- [A handoff term that arrived after a renewal was not known to be unused](bugs/log-and-election/late-handoff-grant.md)
+- [A late read redirected a page server to former acceptors](bugs/log-and-election/late-read-acceptors.md)
+- [A collection after a stop ignored a former writer's read](bugs/log-and-election/late-read-after-stop.md)
+- [Reading pages at a future LSN gave 503](bugs/log-and-election/pages-at-future-lsn.md)
+- [A large commit on a slow link ended its writer](bugs/log-and-election/slow-commit-ends-writer.md)
+- [A cancelled handoff's term blocked an acceptor's recovery](bugs/log-and-election/unused-term.md)
+
+## bugs/other
+
+- [A branch of the head lacked a commit, and other branches were refused](bugs/other/branch-head.md)
+- [A candidate missed a form that deaca46 wrote after its scan](bugs/other/candidate-misses-later-form.md)
+- [Some certificates failed every libpq login](bugs/other/channel-binding-hash.md)
+- [A forwarded admin call ran after its 503](bugs/other/late-admin-call.md)
+- [Savepoint names differed after 63 bytes](bugs/other/long-savepoint-name.md)
+- [One lost database of an earlier release kept every page server down](bugs/other/lost-database-of-earlier-release.md)
+- [A new leader refused a forwarded change after it had answered a read](bugs/other/new-leader-refuses-change.md)
+- [A command's error lacked the controllers' notices](bugs/other/refusal-without-notices.md)
+- [Suspected bugs without a confirmed cause](bugs/other/remaining-leads.md)
+- [A slow resolver prevented every connection](bugs/other/slow-resolver.md)
+- [Transfers that made progress were timed out](bugs/other/slow-transfers.md)
+- [The status page misreported five states](bugs/other/status-page-misreports.md)
+- [A database whose writer could not start could not be stopped](bugs/other/stop-needs-startup-image.md)
+- [Checks that were weaker than the promises](bugs/other/weak-checks.md)
+
+## bugs/replay-and-locks
+
+- [One advisory lock counted as many](bugs/replay-and-locks/advisory-lock-count.md)
+- [The first advisory lock call after a failover needed the controllers](bugs/replay-and-locks/advisory-lock-needs-controllers.md)
+- [An advisory lock's holder missed the previous holder's commit](bugs/replay-and-locks/advisory-lock-stale-snapshot.md)
+- [An autocommit FOR SHARE SKIP LOCKED skipped a shared row](bugs/replay-and-locks/autocommit-share-skips-shared-row.md)
+- [The rows of a canceled query were never validated](bugs/replay-and-locks/canceled-read-not-validated.md)
+- [Three more bugs in declared cursors](bugs/replay-and-locks/cursor-check-after-failed-replay.md)
+- [A cursor ignored SKIP LOCKED after its first fetch](bugs/replay-and-locks/cursor-ignores-skip-locked.md)
+- [A cursor saw commits after its DECLARE](bugs/replay-and-locks/cursor-snapshot.md)
+- [A portal with a fetch size of 1 returned a later commit](bugs/replay-and-locks/cursor-unhashed-rows.md)
+- [An acceptor whose logs were removed blocked every restore](bugs/replay-and-locks/emptied-acceptor-blocks-restore.md)
+- [Two small differences in locks](bugs/replay-and-locks/failed-block-keeps-locks.md)
+- [A failed advisory lock call kept its effect](bugs/replay-and-locks/failed-lock-call-has-effect.md)
+- [A failed query behind another result caused a false 40001](bugs/replay-and-locks/failed-query-digest.md)
+- [Three errors without a reason](bugs/replay-and-locks/false-transaction-errors.md)
+- [A handoff dropped the row exclusion of a shared range](bugs/replay-and-locks/handoff-drops-shared-range.md)
+- [Two first statements deadlocked on one key range](bugs/replay-and-locks/listed-and-unlisted-deadlock.md)
+- [A locking cursor returns a row that its transaction has deleted (open)](bugs/replay-and-locks/locking-cursor-returns-deleted-row.md)
+- [A gateway that missed a failover blocked every advisory lock call](bugs/replay-and-locks/missed-failover-blocks-advisory-locks.md)
+- [A view with a parenthesized join failed every rename](bugs/replay-and-locks/nested-join-blocks-rename.md)
+- [ORDER BY random() FOR UPDATE locked other rows than it returned](bugs/replay-and-locks/random-choice-locks-other-rows.md)
+- [A key range did not exclude locks on its rows](bugs/replay-and-locks/range-lock-ignores-row-locks.md)
+- [A key range used another time zone than its statement](bugs/replay-and-locks/range-lock-time-zone.md)
+- [A rebuilt transaction committed other rows than its client had read](bugs/replay-and-locks/rebuild-changes-rows.md)
+- [Rebuilds after a handoff caused a statement timeout](bugs/replay-and-locks/rebuild-exceeds-gateway-timeout.md)
+- [The work that a handoff deferred had no bound](bugs/replay-and-locks/rebuild-waits.md)
+- [An uncommitted rename postponed a handoff](bugs/replay-and-locks/rename-postpones-handoff.md)
+- [A handoff between releases fails an open insert](bugs/replay-and-locks/replay-across-builds.md)
+- [A replay used, and left behind, another time zone](bugs/replay-and-locks/replay-time-zone.md)
+- [A write with RETURNING got 40001 although it had locked its row](bugs/replay-and-locks/row-lock-skips-running-write.md)
+- [An interrupted scan missed a row that a trigger moved](bugs/replay-and-locks/scan-misses-moved-row.md)
+- [A write through SKIP LOCKED was committed to another row](bugs/replay-and-locks/skip-locked-own-rows.md)
+- [A write with `SKIP LOCKED` on another table took no lock](bugs/replay-and-locks/skip-locked-write-takes-no-lock.md)
+- [A slow cursor or a long statement postpones a handoff (open)](bugs/replay-and-locks/slow-cursor-postpones-handoff.md)
+- [A slow client held the write lock while it read](bugs/replay-and-locks/slow-reader-holds-write-lock.md)
+- [The result of a legacy column's scan became false](bugs/replay-and-locks/stale-scan-result.md)
+- [Short statements postponed a handoff on a busy host](bugs/replay-and-locks/stalled-step-counts-as-long.md)
+- [A trigger's DELETE ignored row locks](bugs/replay-and-locks/trigger-delete-ignores-locks.md)
+- [A trigger's query took no lock on its statement's table](bugs/replay-and-locks/trigger-query-takes-no-lock.md)
+- [Large locking clauses deadlock without a common row (partly fixed)](bugs/replay-and-locks/unlisted-range-false-deadlock.md)
+- [Two large updates passed a row lock to each other for ever](bugs/replay-and-locks/unlisted-range-livelock.md)
+- [An UPDATE to the snapshot's value had no effect](bugs/replay-and-locks/update-to-snapshot-value.md)
+- [A waiter lost its turn in a handoff](bugs/replay-and-locks/waiter-loses-turn-in-handoff.md)
+
+## bugs/schema-text
+
+- [SQLAlchemy reflected no key or index through asyncpg](bugs/schema-text/asyncpg-reflection.md)
+- [Three regressions of the fixes for ORMs](bugs/schema-text/catalog-compatibility-regressions.md)
+- [ActiveRecord stored the opposite boolean](bugs/schema-text/catalog-default-spelling.md)
+- [The catalog differed from PostgreSQL's where ORMs read it](bugs/schema-text/catalog-differences.md)
+- [The catalog omits an index's order of NULLs](bugs/schema-text/catalog-omissions.md)
+- [A binary `COPY` with a column list stored other values after a concurrent type change](bugs/schema-text/copy-type-change.md)
+- [An import kept acceptors that had been retired](bugs/schema-text/drain-ignores-import.md)
+- [An empty `search_path` meant `public`](bugs/schema-text/empty-search-path.md)
+- [SQLite 3.44 could not open an export, or computed other values from it](bugs/schema-text/export-in-old-sqlite.md)
+- [Some exports could not be imported, and some databases not exported](bugs/schema-text/export-not-importable.md)
+- [A `citext` column compared with letter case](bugs/schema-text/extension-types.md)
+- [Unrelated legacy indexes, checks, triggers and views were dropped](bugs/schema-text/guessed-dependencies.md)
+- [An import refused definitions that no conversion affects](bugs/schema-text/import-false-refusals.md)
+- [An import left values, indexes and foreign keys that gave wrong answers](bugs/schema-text/import-missed-conversions.md)
+- [An import lost a column of a live file, or created a database that could not be opened](bugs/schema-text/import-snapshot-and-limits.md)
+- [A change of type in place corrupted tables and indexes](bugs/schema-text/in-place-type-change.md)
+- [A Django migration dropped a unique index with `INCLUDE`](bugs/schema-text/included-columns.md)
+- [An interrupted export left an empty hidden file](bugs/schema-text/interrupted-export-file.md)
+- [A `Parse` of DDL failed against the schema of that moment](bugs/schema-text/parse-of-definition.md)
+- [psql's `\d` failed for a table outside `public`](bugs/schema-text/regclass-of-oid.md)
+- [A check moved to another column after an export's columns were renamed in SQLite](bugs/schema-text/renamed-export-source.md)
+- [A connection kept a schema that had been rolled back](bugs/schema-text/rolled-back-schema.md)
+- [A suspended schema change kept its first edit](bugs/schema-text/suspended-schema-edit.md)
+- [An added column captured a name in a trigger](bugs/schema-text/trigger-name-capture.md)
+
+## bugs/sequences
+
+- [An ActiveRecord transaction returned normally and stored nothing](bugs/sequences/active-record-sequence-reset.md)
+- [A `BEFORE INSERT` trigger made a table skip every second id](bugs/sequences/before-trigger-skipped-ids.md)
+- [A failed INSERT moved a sequence past its explicit id](bugs/sequences/failed-insert-moves-sequence.md)
+- [Floors outlived a rolled-back migration, and setval freed ids](bugs/sequences/id-floor-regressions.md)
+- [`START WITH` was ignored when one statement turned a serial column into an identity](bugs/sequences/identity-start.md)
+- [Another session's open insert changed what an INSERT stored](bugs/sequences/last-insert-rowid-in-insert.md)
+- [A rolled-back move to bigint exhausted the old sequence](bugs/sequences/migration-keeps-id-floor.md)
+- [A rollback took back generated ids and setval](bugs/sequences/rollback-reissues-id.md)
+- [A rollback freed the ids of a temp table](bugs/sequences/rollback-reissues-temp-id.md)
+- [A rollback undid a setval that lowered a sequence](bugs/sequences/rollback-undoes-lowering-setval.md)
+- [setval renumbered its own transaction's rows](bugs/sequences/setval-renumbers-own-rows.md)
+- [A clean stop freed a shown id and undid setval](bugs/sequences/stop-aborts-floor-commit.md)
+- [An upsert overwrote a row that it had just inserted](bugs/sequences/upsert-with-generated-id.md)
+
+## bugs/session-state
+
+- [A cancel during a gateway's replacement dropped session state](bugs/session-state/cancel-during-replacement.md)
+- [Without a writer, a cancel in an implicit transaction took 6 s](bugs/session-state/cancel-waits-for-rollback.md)
+- [Frequent wakes cancelled every merge](bugs/session-state/cancelled-merges.md)
+- [A commit took effect after its `08007`](bugs/session-state/commit-after-08007.md)
+- [An error under a savepoint ended the transaction unnoticed](bugs/session-state/commit-after-lost-savepoint.md)
+- [Drivers reported a commit for a transaction that was lost with its writer](bugs/session-state/commit-after-lost-writer.md)
+- [A `COMMIT` ran before a later syntax error of its `Query`](bugs/session-state/commit-before-syntax-error.md)
+- [`COPY FROM` ignored a cancel and `statement_timeout`](bugs/session-state/copy-ignores-cancel.md)
+- [A cursor's rows were computed in a time zone that no fetch had](bugs/session-state/cursor-buffered-in-other-zone.md)
+- [Declaring a cursor ran a table creation, and failed other queries](bugs/session-state/cursor-declaration-regressions.md)
+- [psycopg raised `42P01` in place of a cursor's error](bugs/session-state/cursor-lookup-hides-error.md)
+- [One gateway's cut link closed another gateway's pinned session](bugs/session-state/cut-gateway-ends-pinned-session.md)
+- [`ROLLBACK` did not undo a first `DISCARD TEMP`](bugs/session-state/discard-temp-rollback.md)
+- [`DISCARD TEMP` kept a temp table of its own transaction](bugs/session-state/discard-temp-skipped.md)
+- [A disconnect was missed behind a pipeline, and a half-close was taken for one](bugs/session-state/disconnect-detection.md)
+- [A gateway's stop made asyncpg's pool raise for a committed write](bugs/session-state/drain-hides-pool-commit.md)
+- [After a lost writer, postgres.js returned the previous query's rows](bugs/session-state/error-at-cursor-sync.md)
+- [A committed write ended with only a fatal error](bugs/session-state/fatal-error-hides-commit.md)
+- [A gateway's rollback raced with `cluster upgrade`](bugs/session-state/gateway-rollback-races-upgrade.md)
+- [A forwarded cancel ended a later statement](bugs/session-state/late-forwarded-cancel.md)
+- [A periodic statement could miss its timeout or cancel](bugs/session-state/missed-statement-timeout.md)
+- [asyncpg's pool raised `40001` for a committed write](bugs/session-state/pool-reset-hides-commit.md)
+- [One session's state reached another through a connection or a cache](bugs/session-state/pooled-connection-state.md)
+- [A cursor or portal was empty after a failed or skipped first fetch](bugs/session-state/portal-empty-after-error.md)
+- [A successful `node replace` was reported as failed](bugs/session-state/replacement-reported-as-failed.md)
+- [Three session statements ignored their implicit transaction](bugs/session-state/session-state-after-error.md)
+- [The simulator reported a collection past the commit position](bugs/session-state/simulator-commit-oracle.md)
+- [Session state that a partial result had confirmed was lost silently](bugs/session-state/state-in-partial-result.md)
+- [A statement's tag was sent although its commit failed](bugs/session-state/tag-before-commit.md)
+- [A deposed leader could serve a replaced password](bugs/session-state/unconfirmed-credentials.md)
+- [A portal that was not executed at once differed from PostgreSQL](bugs/session-state/unexecuted-portal.md)
+
+## bugs/shared-resources
+
+- [A bulk transaction stalled or ended its compute node](bugs/shared-resources/bulk-transaction-stall.md)
+- [The default memory limit missed a service's control group](bugs/shared-resources/control-group-limit.md)
+- [Expressions failed below their documented limits](bugs/shared-resources/expression-limits.md)
+- [The gateway did not charge parameters, nor count memory by database](bugs/shared-resources/gateway-memory-by-database.md)
+- [A long session statement stalled or aborted the gateway](bugs/shared-resources/gateway-parses-without-limit.md)
+- [A held cursor's query ran on after its rows had exceeded their limit](bugs/shared-resources/held-cursor-runs-past-limit.md)
+- [Idle HTTP connections exhausted a node's descriptors](bugs/shared-resources/idle-http-connections.md)
+- [An import with a foreign key to an unindexed column took quadratic time](bugs/shared-resources/import-quadratic-orphans.md)
+- [A statement had no memory limit after its first refused allocation](bugs/shared-resources/memory-limit-after-refusal.md)
+- [A small portal could keep a large input buffer](bugs/shared-resources/message-keeps-input-buffer.md)
+- [Huge documents and statements stalled a node or outlasted their timeout](bugs/shared-resources/more-loops-without-yield.md)
+- [A pending login used an outdated password and failure budget](bugs/shared-resources/pending-logins.md)
+- [A huge FTS5 document still delayed other databases](bugs/shared-resources/pending-terms-freed-without-yield.md)
+- [Cached plans filled a compute node's working memory](bugs/shared-resources/plan-cache-fills-memory.md)
+- [One database's regular expressions delayed another's for minutes](bugs/shared-resources/slow-function-queue.md)
+- [One call of SQLite stalled or ended a compute node](bugs/shared-resources/sqlite-calls-without-yield.md)
+- [A bulk insert or a cast overflowed a compute node's stack](bugs/shared-resources/statement-stack-overflow.md)
+- [Deep expressions left uncharged stacks, and their translations took no turns](bugs/shared-resources/translation-stacks.md)
+- [Batched updates took row locks without a limit](bugs/shared-resources/unbounded-row-locks.md)
+- [A deadlock of two large updates stalled the compute node](bugs/shared-resources/unlisted-range-deadlock-stall.md)
+- [Clients that did not read ended the gateway](bugs/shared-resources/unread-output-memory.md)
+
+## bugs/sql-semantics
+
+- [The collation "C" was ignored](bugs/sql-semantics/ascii-collation-ignored.md)
+- [`'\101'::"char"` was a backslash](bugs/sql-semantics/char-octal-escape.md)
+- [A collation hid a subquery from SQLite's planner](bugs/sql-semantics/collate-hides-subquery.md)
+- [Statistics made a comparison with a constant fail](bugs/sql-semantics/constant-call-after-analyze.md)
+- [`COPY FROM` counted the rows that a trigger skipped](bugs/sql-semantics/copy-counts-skipped-rows.md)
+- [`COPY` stored values in other columns after a concurrent migration](bugs/sql-semantics/copy-during-migration.md)
+- [`COPY` stored other values than PostgreSQL around line endings](bugs/sql-semantics/copy-line-endings.md)
+- [An argument of `EXECUTE` could name a column](bugs/sql-semantics/execute-argument-scope.md)
+- [The interval `1_` was refused](bugs/sql-semantics/interval-punctuation.md)
+- [`doc ->> 'k' = 'true'` matched the number 1 in an untyped column](bugs/sql-semantics/json-number-matched-boolean.md)
+- [A comparison omitted a day in the first second after midnight](bugs/sql-semantics/midnight-comparison.md)
+- [`cot` and the trigonometric functions in degrees were missing](bugs/sql-semantics/missing-trigonometry.md)
+- [`greatest` of a `char(n)` and a `name` kept the padding](bugs/sql-semantics/name-common-type.md)
+- [Statistics changed where NULL sorts](bugs/sql-semantics/null-order-after-analyze.md)
+- [A subquery that starts with a parenthesis was refused, and `interval(0) '...'` ignored its precision](bugs/sql-semantics/parser-gaps.md)
+- [`position` in a `bytea` counted characters after the first row](bugs/sql-semantics/position-in-bytea.md)
+- [A random value was drawn too rarely or too often](bugs/sql-semantics/random-evaluation-count.md)
+- [Rare forms of SQL silently differed from PostgreSQL](bugs/sql-semantics/rare-sql-forms.md)
+- [postgres.js reordered two writes after an outdated literal](bugs/sql-semantics/stale-literal-retry.md)
+- [`SELECT j [n]` returned all of `j`](bugs/sql-semantics/subscript-as-alias.md)
+- [A view locked nothing beside a row of its table](bugs/sql-semantics/view-beside-its-table.md)
+- [A write to a view reported no rows](bugs/sql-semantics/view-row-count.md)
+
+## bugs/store-and-disk-identity
+
+- [A node was known only by its address](bugs/store-and-disk-identity/address-reuse.md)
+- [The next backup ended the recovery of a deleted database](bugs/store-and-disk-identity/backup-ends-recovery.md)
+- [A backup waited for a paused follower](bugs/store-and-disk-identity/backup-paused-follower.md)
+- [A node stayed in an empty catalog](bugs/store-and-disk-identity/compute-in-empty-catalog.md)
+- [An abandoned restore broke the restored cluster](bugs/store-and-disk-identity/concurrent-restores.md)
+- [A page server accepted an outdated copy while the acceptors were down](bugs/store-and-disk-identity/copy-accepted-without-acceptors.md)
+- [A page server wrote to a current copy of the store while the others were paused](bugs/store-and-disk-identity/copy-beside-silent-page-server.md)
+- [A copy of the store lacked a password reset](bugs/store-and-disk-identity/copy-without-access-record.md)
+- [A directory store missed syncs](bugs/store-and-disk-identity/directory-store-syncs.md)
+- [An empty acceptor confirmed an outdated copy of the store](bugs/store-and-disk-identity/empty-acceptor-confirms-copy.md)
+- [A surviving writer hid that every acceptor was empty](bugs/store-and-disk-identity/empty-acceptors-live-writer.md)
+- [A log started over beneath its uploads](bugs/store-and-disk-identity/empty-acceptors.md)
+- [A scheduled backup replaced the only good one](bugs/store-and-disk-identity/empty-backup.md)
+- [A start on empty mount points made a restore refuse the original disks](bugs/store-and-disk-identity/empty-mount-replaces-disk.md)
+- [A cluster waited after a failed restore without saying why](bugs/store-and-disk-identity/failed-restore-without-notice.md)
+- [Empty controllers committed a rolling upgrade](bugs/store-and-disk-identity/foreign-cluster-version.md)
+- [A full bucket kept restarted page servers down](bugs/store-and-disk-identity/full-bucket-registration.md)
+- [A full store was not freed](bugs/store-and-disk-identity/full-store.md)
+- [An idle database's uploader missed the commits of a writer that could not reach it](bugs/store-and-disk-identity/idle-uploader-cut-off.md)
+- [Version 4 of empty controllers still reached a cluster in a rolling upgrade](bugs/store-and-disk-identity/initial-version-marker.md)
+- [A resumed controller never came up in one fault test](bugs/store-and-disk-identity/killed-paused-controller.md)
+- [An upgraded acceptor's directory can get a peer's id](bugs/store-and-disk-identity/mislabeled-acceptor-directory.md)
+- [An index write that took effect but reported a failure blocked progress](bugs/store-and-disk-identity/misreported-index-writes.md)
+- [One database without acceptors kept every page server from joining](bugs/store-and-disk-identity/one-log-keeps-page-servers-out.md)
+- [Several outdated acceptors elect a writer (partly open)](bugs/store-and-disk-identity/outdated-acceptors.md)
+- [A large record on a full acceptor blocked the trims that free it](bugs/store-and-disk-identity/oversized-entry-on-full-disk.md)
+- [A power loss could corrupt the owner that a restore had just replaced](bugs/store-and-disk-identity/owner-rename-power-loss.md)
+- [A paged listing could miss the current index](bugs/store-and-disk-identity/paged-index-listing.md)
+- [The store from before a move was accepted again](bugs/store-and-disk-identity/previous-store-accepted.md)
+- [A waiting `COPY FROM` was sent `ParameterStatus`](bugs/store-and-disk-identity/probe-during-copy.md)
+- [On a slow link, one S3 outage stopped large uploads for good](bugs/store-and-disk-identity/probe-starves-uploads.md)
+- [A quiet database's commit was not uploaded](bugs/store-and-disk-identity/quiet-commit-upload.md)
+- [Three gaps in the durability of a controller's disk](bugs/store-and-disk-identity/raft-durability.md)
+- [Raft knew a member only by its index](bugs/store-and-disk-identity/raft-identity.md)
+- [Read errors of one database kept every page server from joining](bugs/store-and-disk-identity/read-errors-keep-page-servers-out.md)
+- [Reads of other databases hid a missing commit from the check of the store](bugs/store-and-disk-identity/reads-hide-rollback.md)
+- [A refused controller replacement disabled the leader](bugs/store-and-disk-identity/refused-controller-registers.md)
+- [A rehearsal took the live store](bugs/store-and-disk-identity/rehearsal-on-live-store.md)
+- [A rehearsal's changes outlasted the next restore](bugs/store-and-disk-identity/rehearsal-outlasts-restore.md)
+- [A rehearsal on the live store marked a live acceptor as replaced](bugs/store-and-disk-identity/rehearsal-replaces-live-acceptor.md)
+- [A power loss during a segment's release discarded the whole journal](bugs/store-and-disk-identity/released-segment.md)
+- [A repeated rehearsal hid the objection to the first](bugs/store-and-disk-identity/repeated-rehearsal.md)
+- [A repeated restore left out acceptors that the backup lacks](bugs/store-and-disk-identity/repeated-restore-acceptors.md)
+- [A restore missed page servers that the backup lacks](bugs/store-and-disk-identity/restore-added-page-servers.md)
+- [A restore failed after a rollback of the empty controllers](bugs/store-and-disk-identity/restore-after-controller-rollback.md)
+- [One corrupt access record failed every restore](bugs/store-and-disk-identity/restore-corrupt-access-record.md)
+- [A restore counted a replaced disk that had no record](bugs/store-and-disk-identity/restore-counts-replaced-disk.md)
+- [A restore counted a replaced acceptor that had restarted](bugs/store-and-disk-identity/restore-counts-restarted-replaced-acceptor.md)
+- [A restore appended records that were never committed](bugs/store-and-disk-identity/restore-discarded-records.md)
+- [A restore left out running acceptors](bugs/store-and-disk-identity/restore-omits-acceptors.md)
+- [A restore failed on a full directory store](bugs/store-and-disk-identity/restore-on-full-store.md)
+- [One repeated write failed a whole restore](bugs/store-and-disk-identity/restore-repeated-write.md)
+- [A restore reinstated passwords, and recovered the wrong database of a name](bugs/store-and-disk-identity/restore-reverts-access.md)
+- [A restore returned an id to a superseded acceptor](bugs/store-and-disk-identity/restore-revives-superseded-acceptor.md)
+- [Restored databases had the size of the backup](bugs/store-and-disk-identity/restore-stale-size.md)
+- [A restore told an acceptor's replacement that it was superseded](bugs/store-and-disk-identity/restore-supersedes-replacement.md)
+- [A large restore was cancelled by its own command](bugs/store-and-disk-identity/restore-timeout.md)
+- [A rollback just after a branch escaped the other page servers](bugs/store-and-disk-identity/rollback-after-branch.md)
+- [A rollback between a restart of the cluster and its first upload went unnoticed](bugs/store-and-disk-identity/rollback-after-restart.md)
+- [A rollback soon after a verification went unnoticed if it kept every sampled index](bugs/store-and-disk-identity/rollback-outside-verified-sample.md)
+- [A store that was rolled back while every page server was stopped was accepted](bugs/store-and-disk-identity/rollback-under-stopped-page-servers.md)
+- [Removing a skipped database destroyed its branches](bugs/store-and-disk-identity/skipped-ancestor.md)
+- [A skipped branch lost its ancestor's layers](bugs/store-and-disk-identity/skipped-branch-layers.md)
+- [A slow listing, or writing only bundles, hid a rollback of the store](bugs/store-and-disk-identity/slow-listing-hides-rollback.md)
+- [A full disk left the empty catalog's id on an acceptor](bugs/store-and-disk-identity/stale-cluster-id-on-full-disk.md)
+- [A database with a damaged index could not finish a stop](bugs/store-and-disk-identity/stop-with-damaged-index.md)
+- [Ignored conditions and late writes in the object store](bugs/store-and-disk-identity/store-assumptions.md)
+- [Page servers wrote to copies of the object store](bugs/store-and-disk-identity/store-copies.md)
+- [A store move kept a deleted database's objects for ever](bugs/store-and-disk-identity/store-move-keeps-deleted-data.md)
+- [Running page servers wrote to a store that had been rolled back](bugs/store-and-disk-identity/store-rollback.md)
+- [A superseded process kept counting](bugs/store-and-disk-identity/superseded-process.md)
+- [The sweep deleted a skipped database whose record was corrupt](bugs/store-and-disk-identity/sweep-ignores-corrupt-record.md)
+- [`trust-disk` waited for the controller that was missing](bugs/store-and-disk-identity/trust-disk-silent-controller.md)
+- [An acceptor that had discarded its journal could be trusted](bugs/store-and-disk-identity/trusted-corrupt-journal.md)
+- [`trust-disk` accepted a journal with a corrupt last segment](bugs/store-and-disk-identity/trusted-corrupt-last-segment.md)
+- [`trust-disk` took a damaged last write for a torn one](bugs/store-and-disk-identity/trusted-torn-tail.md)
+- [A restore mixed two histories](bugs/store-and-disk-identity/two-histories.md)
+- [An acceptor misjudged its own disk](bugs/store-and-disk-identity/unlisted-logs.md)
+- [An acceptor that could not write stayed a member](bugs/store-and-disk-identity/unusable-acceptor.md)
+- [An upgraded cluster adopted another's store](bugs/store-and-disk-identity/upgrade-foreign-store.md)
+- [Each new uploader restarted the upload interval](bugs/store-and-disk-identity/upload-interval-restart.md)
+- [A page server without the store stayed the uploader](bugs/store-and-disk-identity/uploader-without-store.md)
+- [A page server whose writes failed or hung stayed the uploader](bugs/store-and-disk-identity/uploader-write-faults.md)

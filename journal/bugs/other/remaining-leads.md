@@ -1,0 +1,34 @@
+# Suspected bugs without a confirmed cause
+
+Independent testers (models) left these leads, mostly from reading. A developer (a model) followed them up, on clusters of
+separate processes on one machine. Those that showed have their own `bug-` entries.
+
+| Lead | What was tried | Result |
+| --- | --- | --- |
+| A deposed leader serves a replaced password, since `get_credentials` has no read barrier | 24 pending logins with the old password, across 8 pauses of the leader and the gateway | All got `28P01`. A leader answers nodes only within 500 ms of a majority's confirmation, and an election takes at least 700 ms |
+| The [stop that hung](../../measurements/peak.md) for 13 minutes; an outdated index after a late write | 3,266 wakes, large writes and stops of 8 databases, with uploads every 30 ms, a retention period of 1 s, and 53 pauses or kills of page servers and an acceptor | The slowest stop took 2.1 s, and each wake had the last commit. The store was a directory, and the load of many machines was not repeated |
+| The [protocol differences](../../measurements/assumptions-audit.md) lose or hide a write | Eight message sequences, each followed by a read of the table | A row was stored exactly if its reply had no error. Two differences are fixed, and docs/sql.md lists those of messages |
+| Idle connections to the monitoring port end an acceptor | 300 of them at a limit of 256 descriptors, during 20 MB of commits | It kept running for those few seconds, but accepted no connection. These listeners have no limit of their own; the unit allows a million descriptors |
+| `--max-connections` is not enforced | A limit of 20 | The 21st login was refused, and the first session went on |
+| Cache misses under the write lock, and a cold `integrity_check` | 2,000 updates under `BEGIN IMMEDIATE`, and the check, on a cold 40 MB database | 1.3 s and 1.6 s on loopback, without an error. The time [grows with the round trip](../../decisions/engine/write-misses.md) |
+
+These were only read:
+
+| Lead | Conclusion |
+| --- | --- |
+| A writer creates a log on an acceptor that is just joining empty controllers | Seen once by a tester, and not reproduced. The writer's connection stays open for up to 1 s, so it is possible. The acceptor then refuses the restore until its disk is emptied |
+| A restore refuses a current disk at a former address | A [stated limit](../store-and-disk-identity/restore-counts-restarted-replaced-acceptor.md), with an override |
+| After a restore, an advisory lock waited 59 s for a gateway that only the backup had | It fits the 60 s after which a silent gateway's leases are revoked |
+| One stale catalog read | It fits a [forwarded call that ran after its 503](late-admin-call.md). The run did not record enough to confirm that |
+| A paged listing; writes that are reported as failed | [Both](../store-and-disk-identity/paged-index-listing.md) were [fixed](../store-and-disk-identity/misreported-index-writes.md) |
+| A link passes pings but lacks bandwidth | No writer moves, which is a [documented limit](../../../docs/failures.md#limits). Replies still wait for a majority, so it costs only time |
+
+These were seen late, and have neither a confirmed cause nor a test:
+
+| Lead | What is known |
+| --- | --- |
+| A restore with every acceptor on an empty disk is refused for "two histories", also when repeated | It showed in 2 of 3 runs, after four earlier restores of a cluster that deaca46 had created, while the other nodes kept running. There was no control run. One of those nodes may create an empty log, which `check_same_history` takes for one of epoch 0 |
+| No acceptor trims a log for 60 s after the only page server restarts | `only_page_server_does_not_join_with_a_copy_that_lacks_one_upload` has timed out twice in full runs. The first guess, a lagging acceptor, was wrong: the second run waited for any acceptor |
+| A check of deaca46 with `AT TIME ZONE 'Europe/Oslo'` rejects its existing rows from before 1970 | A tester reported it without a script. [Indexes](../earlier-releases/earlier-zone-index.md) keep the earlier offsets, and checks do not |
+| No controller leads for minutes while one is cut off | It showed in 2 of 6 runs, whose proxy may have been saturated, and in neither of two later runs of 200 s |
+| A failover waits for a store whose writes fail, once the backlog exceeds the page server's limit | It showed once, and not with a backlog of 70 MB at a limit of 64 MiB |
