@@ -10,6 +10,7 @@
 //! | 2 | Version ranges, and transactions that move in a handoff |
 //! | 3 | Suspended databases |
 //! | 4 | Connections and calls that name the process which they are for |
+//! | 5 | Not released |
 
 use std::cell::Cell;
 use std::fmt;
@@ -23,9 +24,9 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first version whose handshake and catalog have version ranges.
     pub const FIRST_NEGOTIATED: Self = Self(2);
-    pub const NEWEST: Self = Self(4);
+    pub const NEWEST: Self = Self(5);
     /// The golden files of this version and earlier ones never change.
-    pub const LAST_RELEASED: Self = Self(3);
+    pub const LAST_RELEASED: Self = Self(4);
 }
 
 impl fmt::Display for ClusterVersion {

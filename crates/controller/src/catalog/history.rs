@@ -4,7 +4,7 @@
 //! an id, but no name and no log, and one command makes it a sealed database or a deleted one.
 //!
 //! A branch pins the objects that its first index refers to. Until those are known, the pending
-//! creation pins everything that its ancestor owns or borrows. See `journal/page-branches.md`.
+//! creation pins everything that its ancestor owns or borrows. See `journal/decisions/storage/page-branches.md`.
 
 use std::collections::{BTreeMap, BTreeSet};
 

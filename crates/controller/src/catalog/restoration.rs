@@ -3,7 +3,7 @@
 //! A backup is older than the cluster, so nothing that orders events is copied from it: no term,
 //! seal, membership, generation or incarnation. Each is issued anew, above all that the lost catalog
 //! can have issued. The databases stay aside until the last command, so that nothing is started or
-//! deleted on the strength of half a catalog. See `journal/catalog-restore.md`.
+//! deleted on the strength of half a catalog. See `journal/decisions/control-plane/catalog-restore.md`.
 
 use tenure_protocol::messages::controller::{ControllerRequest, Registration};
 use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject};

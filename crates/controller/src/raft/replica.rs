@@ -300,7 +300,7 @@ impl<S: StateMachine> Replica<S> {
     }
 
     /// Rejoins without the unreachable peers. Committed commands can be lost if the disk is in fact
-    /// outdated. See `journal/catalog-replication.md`.
+    /// outdated. See `journal/decisions/control-plane/catalog-replication.md`.
     pub fn trust_disk(&self) {
         let local = self.0.log_reader.get_member_state();
         self.0.restart.send_modify(|restart| {
