@@ -3,15 +3,13 @@
 //! `cargo bench --bench recovery -- [DATABASE_COUNT]`. Every database has a committed row. One in
 //! twenty stays awake, and the others are stopped.
 
-#[path = "../tests/support/mod.rs"]
-mod support;
-
 use std::time::Instant;
 
 use futures::{StreamExt, stream};
 use reqwest::Method;
 use serde_json::json;
 use support::{TestCluster, TestDatabase, query_integer, wait_for_value, wait_until};
+use tenure_test_support as support;
 use tokio_postgres::Client;
 
 const DEFAULT_DATABASE_COUNT: usize = 40_000;

@@ -54,7 +54,7 @@ pub fn prevent_memory_stalls() {
 
 /// In a virtual machine, the first access to a 2 MiB page can stall its thread for 6 to 18 ms.
 /// `MIMALLOC_ALLOW_THP=2` keeps huge pages, which saves about 6% of the role's CPU and suits
-/// hardware on which that access is fast. See `journal/handoff-tail.md`.
+/// hardware on which that access is fast. See `journal/decisions/handoff/handoff-tail.md`.
 fn disable_huge_pages() {
     #[cfg(target_os = "linux")]
     if std::env::var_os("MIMALLOC_ALLOW_THP").is_none() {

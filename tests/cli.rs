@@ -1,11 +1,10 @@
 //! `tenure db` and `tenure node` against a running cluster.
 
-mod support;
-
 use std::process::{Command, Stdio};
 
 use serde_json::{Value, json};
 use support::{TENURE, TestCluster, TestDatabase, query_integer, wait_until};
+use tenure_test_support as support;
 use tokio::io::{AsyncBufReadExt, BufReader};
 
 const SMALL_CLUSTER: &[&str] = &["--compute", "small=2,large=1", "--page-servers", "1"];

@@ -9,7 +9,6 @@
 )]
 #[path = "../crates/engine/tests/engine/differential/oracle.rs"]
 mod oracle;
-mod support;
 #[path = "../crates/engine/tests/engine/differential/workload.rs"]
 mod workload;
 
@@ -21,6 +20,7 @@ use rusqlite::Connection;
 use rustix::process::Signal;
 use serde_json::json;
 use support::{TestCluster, TestDatabase, wait_until};
+use tenure_test_support as support;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Error, Row, SimpleQueryMessage};
 

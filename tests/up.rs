@@ -1,7 +1,5 @@
 //! `tenure up`: its files, its processes and its errors.
 
-mod support;
-
 use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
@@ -9,6 +7,7 @@ use std::process::Command;
 use rustix::process::Signal;
 use serde_json::json;
 use support::{TENURE, TestCluster, is_process_alive, query_integer, wait_for_value};
+use tenure_test_support as support;
 
 const SMALL_CLUSTER: &[&str] = &["--compute", "small=1", "--page-servers", "1"];
 

@@ -1,13 +1,11 @@
 //! Runs unmodified ORM applications on PostgreSQL 15 and on a cluster, and compares what they print.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 use std::cell::Cell;
 
 use reqwest::Url;
 use serde_json::json;
 use support::{PostgresServer, TestCluster, TestDatabase, run_client};
+use tenure_test_support as support;
 
 /// Shell scripts, which run in the application's directory.
 struct Application {

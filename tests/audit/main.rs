@@ -1,12 +1,9 @@
 //! Runs the self-test of the audit's checker, and a short audit. A full one takes minutes.
 
-#[path = "../support/ports.rs"]
-mod ports;
-
 use std::path::Path;
 use std::process::Command;
 
-use ports::PortRange;
+use tenure_test_support::PortRange;
 
 fn run_python(arguments: &[&str]) {
     let output = Command::new("target/test-clients/venv/bin/python")

@@ -1,8 +1,5 @@
 //! Stock drivers and their pools, with default settings, through handoffs and wakes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod cancels;
 mod copy;
 mod cursors;
@@ -20,6 +17,7 @@ mod tokio_postgres;
 
 use serde_json::json;
 use support::{TestCluster, TestDatabase};
+use tenure_test_support as support;
 
 const ENDLESS_QUERY: &str =
     "WITH RECURSIVE r(n) AS (SELECT 1::bigint UNION ALL SELECT n + 1 FROM r) SELECT n FROM r";

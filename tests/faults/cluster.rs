@@ -3,23 +3,14 @@
 use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::ops::Deref;
-use std::sync::LazyLock;
 use std::time::Instant;
 
 use tenure_bench::{LocalNodes, Proxies, Target};
-use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::fault_intervals::{Outage, Subject};
 use crate::support::{TestCluster, wait_until};
 
 pub const GATEWAY_COUNT: usize = 2;
-/// A starved node looks paused, which is a fault that the scenario has not declared.
-const CORES_PER_CLUSTER: usize = 3;
-
-static CLUSTER_PERMITS: LazyLock<Semaphore> = LazyLock::new(|| {
-    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
-    Semaphore::new((core_count / CORES_PER_CLUSTER).max(2))
-});
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
@@ -34,7 +25,6 @@ pub struct FaultCluster {
     /// For each restarted node, the registrations of its earlier processes.
     past_registration_counts: RefCell<BTreeMap<String, usize>>,
     outages: RefCell<Vec<Outage>>,
-    _permit: SemaphorePermit<'static>,
 }
 
 impl Deref for FaultCluster {
@@ -47,7 +37,6 @@ impl Deref for FaultCluster {
 
 impl FaultCluster {
     pub async fn start(arguments: &[&str]) -> Self {
-        let _permit = CLUSTER_PERMITS.acquire().await.unwrap();
         let gateways = format!("--gateways={GATEWAY_COUNT}");
         let common = ["--no-restart", "--compute=small=3", &gateways];
         let cluster = TestCluster::start(&[&common, arguments].concat()).await;
@@ -56,7 +45,6 @@ impl FaultCluster {
             cluster,
             past_registration_counts: RefCell::default(),
             outages: RefCell::default(),
-            _permit,
         };
         cluster.wait_until_healthy().await;
         cluster

@@ -7,9 +7,6 @@
 // Only a build with debug assertions has failpoints.
 #![cfg(debug_assertions)]
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod churn;
 mod cluster;
 mod disk_damage;
@@ -34,3 +31,5 @@ mod partitions;
 mod planted_violations;
 mod random_mix;
 mod restarts;
+
+use tenure_test_support as support;

@@ -1,8 +1,5 @@
 //! Autoscaling, placement, admission and drain on a cluster of real processes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod admission;
 mod autoscaling;
 mod drain;
@@ -14,6 +11,7 @@ mod slow_candidate;
 use serde_json::Value;
 use support::{TestCluster, wait_until};
 use tenure_bench::{Load, LoadOptions, Rate, Target, Workload};
+use tenure_test_support as support;
 
 /// Restarts a node of a `--no-restart` cluster with further flags, and waits until it is up.
 async fn restart_with_flags(cluster: &TestCluster, id: &str, flags: &[&str]) {

@@ -1,8 +1,5 @@
 //! What keeps tenants apart, as clients see it on a cluster of real processes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod confinement;
 mod credentials;
 mod limits;
@@ -14,6 +11,7 @@ mod tls;
 
 use serde_json::json;
 use support::{TestCluster, TestDatabase, query_integer, wait_for_value};
+use tenure_test_support as support;
 use tokio_postgres::Client;
 
 const COMPUTE_NODE: &str = "compute-small-1";

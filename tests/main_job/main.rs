@@ -1,8 +1,5 @@
 //! The main job, as clients see it on a cluster of real processes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod advisory_locks;
 mod clients;
 mod failover;
@@ -12,6 +9,7 @@ mod transactions;
 
 use serde_json::json;
 use support::{TestCluster, TestDatabase};
+use tenure_test_support as support;
 
 /// Starts a cluster with the database `shop`, whose table `items` has no unique constraint on `tag`.
 async fn start_shop(arguments: &[&str], options: serde_json::Value) -> (TestCluster, TestDatabase) {

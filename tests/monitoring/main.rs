@@ -1,11 +1,10 @@
 //! What an operator watches: metrics, readiness, usage, the status page, the API's description and `tenure demo`.
 
-#[path = "../support/mod.rs"]
-mod support;
 mod usage;
 
 use serde_json::json;
 use support::{PortRange, TENURE, TestCluster, wait_until};
+use tenure_test_support as support;
 
 async fn fetch_text(url: String) -> Option<(u16, String)> {
     let client = reqwest::Client::builder()

@@ -14,8 +14,6 @@ mod plans;
 mod report;
 mod restrictions;
 mod statement;
-#[path = "../support/mod.rs"]
-mod support;
 mod verdict;
 
 use std::ops::Range;
@@ -27,6 +25,7 @@ use pair::{DatabasePair, Mutation, SessionPair};
 use report::Report;
 use statement::{PROTOCOLS, parse_script};
 use support::{PostgresServer, TestCluster};
+use tenure_test_support as support;
 use verdict::Verdict;
 
 const DEFAULT_SEED_COUNT: u64 = 100;

@@ -1,8 +1,5 @@
 //! The procedures of `docs/operations.md`, on clusters of real processes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod abandoned_rehearsals;
 mod access_records;
 mod added_nodes;
@@ -37,6 +34,7 @@ mod trusted_disks;
 mod upgrades;
 
 use support::{TestCluster, wait_until};
+use tenure_test_support as support;
 
 /// Starts a cluster with one compute node, whose nodes stay down once they exit.
 async fn start_cluster(arguments: &[&str]) -> TestCluster {

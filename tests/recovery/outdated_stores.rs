@@ -8,7 +8,7 @@ use serde_json::json;
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
-use crate::released_upgrade::RELEASED_TENURE;
+use crate::released_upgrade::VERSION_3_TENURE;
 use crate::start_cluster;
 use crate::store_copies::*;
 use crate::support::{TENURE, TestCluster, wait_until};
@@ -192,7 +192,7 @@ async fn known_issue_previous_store_is_refused_before_cluster_version_4() {
 async fn start_upgraded_cluster() -> TestCluster {
     let arguments = ["--no-restart", "--compute", "small=1"];
     let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(VERSION_3_TENURE);
     cluster.start_again().await;
     cluster.install_executable(TENURE);
     let ids = ["controller", "page-server"].map(|role| cluster.list_node_ids(role));

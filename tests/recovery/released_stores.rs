@@ -8,7 +8,7 @@ use crate::access_records::{assert_last_database_has_name, delete_name_twice};
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
-use crate::released_upgrade::RELEASED_TENURE;
+use crate::released_upgrade::VERSION_3_TENURE;
 use crate::support::{TENURE, TestCluster, wait_until};
 use crate::upgrades::replace_process;
 
@@ -21,7 +21,7 @@ pub async fn start_released_cluster() -> TestCluster {
         "1",
     ];
     let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(VERSION_3_TENURE);
     cluster.start_again().await;
     cluster
 }
@@ -112,7 +112,7 @@ async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release
         cluster.restart_node(id).await;
         wait_for_node_list(&cluster, &format!("{id}: ")).await;
     }
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(VERSION_3_TENURE);
     wipe_nodes(&cluster, "controller").await;
     restore_backup(&cluster, ACCEPTORS).await;
     ledger.assert_complete(&cluster).await;

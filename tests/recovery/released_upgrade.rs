@@ -10,12 +10,13 @@ use crate::disasters::{ACCEPTORS, create_backup, restore_backup};
 use crate::ledger::Ledger;
 use crate::operator::{expect_success, wait_for_log};
 use crate::support::{
-    TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load, wait_until,
+    RELEASED_TENURE, TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load,
+    wait_until,
 };
 use crate::upgrades::replace_process;
 
-/// `scripts/build-last-release` writes this.
-pub const RELEASED_TENURE: &str = concat!(
+/// The release of cluster version 3.
+pub const VERSION_3_TENURE: &str = concat!(
     env!("CARGO_MANIFEST_DIR"),
     "/target/test-clients/tenure-deaca46"
 );
@@ -72,7 +73,7 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
 #[tokio::test]
 async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
     let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
-    cluster.install_executable(RELEASED_TENURE);
+    cluster.install_executable(VERSION_3_TENURE);
     cluster.start_again().await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;

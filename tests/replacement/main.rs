@@ -1,8 +1,5 @@
 //! Replacing, draining and stopping a gateway's process on a cluster of real processes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod cancels;
 mod failures;
 mod load;
@@ -11,6 +8,7 @@ mod shutdown;
 
 use serde_json::{Value, json};
 use support::{TestCluster, TestDatabase, is_process_alive, wait_until};
+use tenure_test_support as support;
 
 const GATEWAY: &str = "gateway-1";
 const CLUSTER_ARGUMENTS: &[&str] = &["--controllers", "1", "--compute", "small=2", "--no-restart"];

@@ -7,9 +7,6 @@
 //!   `writer_paused_for_30_s_appends_nothing_and_serves_no_stale_read`.
 //! - Connections that race the decision to stop: `connections_that_race_the_stop_all_succeed`.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod handoffs;
 mod idle_sessions;
 mod lost_commits;
@@ -17,6 +14,7 @@ mod wakes;
 
 use serde_json::Value;
 use support::{TestCluster, TestDatabase, query_integer};
+use tenure_test_support as support;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Client, Error};
 

@@ -1,8 +1,5 @@
 //! Branches, imports, exports, retention and disposable page servers, on a cluster of real processes.
 
-#[path = "../support/mod.rs"]
-mod support;
-
 mod branches;
 mod exported_schemas;
 mod formats;
@@ -24,6 +21,7 @@ use std::process::Output;
 
 use serde_json::{Value, json};
 use support::{TestCluster, TestDatabase, query_integer, wait_until};
+use tenure_test_support as support;
 use tokio_postgres::Client;
 
 const NO_GRACE_PERIOD: &str = "--deletion-grace-seconds=0";

@@ -3,7 +3,7 @@
 //! A batch is whatever arrived during the previous sync, so its size follows the load and no timer
 //! is involved. A small batch is synced on the network thread, which saves two thread wakeups. Any
 //! batch that may take long goes to a blocking thread, so that the network thread keeps answering
-//! and encodes the next batch meanwhile. `journal/acceptor-journal.md` has the measurements.
+//! and encodes the next batch meanwhile. `journal/decisions/log/acceptor-journal.md` has the measurements.
 
 use std::convert::Infallible;
 use std::time::{Duration, Instant};

@@ -4,7 +4,7 @@
 //! caches cold, and sends one record to three acceptors. So while its databases commit often, a shard
 //! waits out an interval before it polls again, and then handles whatever has arrived as one batch.
 //! Work that takes many round trips in sequence would pay for each, and suspends this.
-//! `journal/wakeup-coalescing.md` has the measurements.
+//! `journal/decisions/log/wakeup-coalescing.md` has the measurements.
 
 use std::cell::Cell;
 use std::time::Duration;

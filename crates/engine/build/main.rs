@@ -1,19 +1,17 @@
-//! Compiles the source that `libsqlite3-sys` bundles again, with Tenure's options and [`patches`].
+//! Compiles the SQLite source of `libsqlite3-sys` with Tenure's options and the files in `patches/`.
 //!
-//! The linker takes every symbol from this copy, because the engine precedes `libsqlite3-sys` on its
-//! command line. Only this copy has the preupdate hook, so the engine cannot link with the other.
+//! That crate's feature `in_gecko` makes it provide only the bindings, so this is the process's only SQLite.
 
-mod hook_patches;
-mod patches;
-mod progress_patches;
+mod source;
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::{env, fs};
 
+const PATCH_DIRECTORY: &str = "patches";
 const OPTIONS: &[(&str, &str)] = &[
     // Row locks need this.
     ("SQLITE_ENABLE_PREUPDATE_HOOK", "1"),
-    // The options of `libsqlite3-sys` that Tenure relies on.
+    // Features that the dialect offers.
     ("HAVE_ISNAN", "1"),
     ("HAVE_LOCALTIME_R", "1"),
     ("HAVE_USLEEP", "1"),
@@ -34,26 +32,36 @@ const OPTIONS: &[(&str, &str)] = &[
 ];
 
 fn main() {
-    println!("cargo::rerun-if-changed=build");
-    let source_directory = env::var("DEP_SQLITE3_INCLUDE").expect("libsqlite3-sys bundles SQLite");
-    let mut source = fs::read_to_string(Path::new(&source_directory).join("sqlite3.c"))
-        .expect("the bundled source is readable");
-    for (original, replacement) in [
-        patches::PATCHES,
-        progress_patches::PATCHES,
-        hook_patches::PATCHES,
-    ]
-    .concat()
-    {
-        let match_count = source.matches(original).count();
-        assert_eq!(match_count, 1, "sqlite3.c must have {original:?} once");
-        source = source.replacen(original, &replacement.replace("$0", original), 1);
-    }
-    let path = Path::new(&env::var("OUT_DIR").expect("Cargo sets OUT_DIR")).join("sqlite3.c");
-    fs::write(&path, source).expect("OUT_DIR is writable");
+    println!("cargo::rerun-if-changed={PATCH_DIRECTORY}");
+    let output_directory = PathBuf::from(env::var_os("OUT_DIR").expect("Cargo sets OUT_DIR"));
+    let original = fs::read_to_string(source::find_amalgamation(&output_directory))
+        .expect("the SQLite source is readable");
+    let patched = (list_patches().iter()).fold(original, |text, path| apply_patch(&text, path));
+    let path = output_directory.join("sqlite3.c");
+    fs::write(&path, patched).expect("OUT_DIR is writable");
     let mut build = cc::Build::new();
     for (name, value) in OPTIONS {
         build.define(name, *value);
     }
-    build.file(path).warnings(false).compile("sqlite3_patched");
+    build.include(PATCH_DIRECTORY).file(path);
+    build.warnings(false).compile("sqlite3_patched");
+}
+
+/// Returns the patch files in the order of their names, which is the order in which they apply.
+fn list_patches() -> Vec<PathBuf> {
+    let mut paths: Vec<_> = fs::read_dir(PATCH_DIRECTORY)
+        .expect("the patch directory is readable")
+        .map(|entry| entry.expect("the patch directory is readable").path())
+        .filter(|path| path.extension().is_some_and(|suffix| suffix == "patch"))
+        .collect();
+    paths.sort();
+    paths
+}
+
+fn apply_patch(text: &str, path: &Path) -> String {
+    let name = path.display();
+    let diff = fs::read_to_string(path).unwrap_or_else(|error| panic!("{name}: {error}"));
+    let patch = diffy::Patch::from_str(&diff).unwrap_or_else(|error| panic!("{name}: {error}"));
+    assert!(!patch.hunks().is_empty(), "{name} has no hunk");
+    diffy::apply(text, &patch).unwrap_or_else(|error| panic!("{name}: {error}"))
 }

@@ -3,7 +3,7 @@
 //! mimalloc hands out all free blocks of one of its pages before it reuses a freed one. A request's
 //! short-lived blocks therefore cycle through megabytes, and each allocation misses the processor's
 //! cache and evicts a database page from it. A stack returns the block that was freed last.
-//! `journal/allocator.md` has the measurements.
+//! `journal/decisions/engine/allocator.md` has the measurements.
 
 #![allow(unsafe_code)]
 

@@ -43,7 +43,7 @@ pub struct Options {
     #[arg(long, value_name = "MIB", default_value_t = (Config::default().disk_cache_size >> 20) as u32)]
     pub disk_cache_mib: u32,
     /// A limit on read requests, for an object store with a request quota [default: none]
-    // Off by default because it only removes capacity. See journal/fleet.md.
+    // Off by default because it only removes capacity. See journal/decisions/control-plane/fleet.md.
     #[arg(long, value_name = "COUNT", env = "TENURE_MAX_READS_PER_SECOND")]
     pub max_reads_per_second: Option<NonZeroU32>,
     /// The number of threads that ingest and serve reads [default: the core count, at most 4]

@@ -1,4 +1,4 @@
-//! Decides which layers to merge and which to drop. See `journal/page-layers.md`.
+//! Decides which layers to merge and which to drop. See `journal/decisions/storage/page-layers.md`.
 
 use tenure_protocol::Lsn;
 

@@ -90,7 +90,7 @@ pub enum SessionStatePolicy {
 }
 
 /// What a transaction locks once it has written. Each choice is strictly serializable.
-/// `journal/interactive-transactions.md` and `journal/row-locks.md` compare them.
+/// `journal/decisions/transactions/interactive-transactions.md` and `journal/decisions/transactions/row-locks.md` compare them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum ConcurrencyControl {

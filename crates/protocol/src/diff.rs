@@ -2,7 +2,7 @@
 //!
 //! Most of what changes in an index page has only moved: an insert shifts the cell pointers, and a
 //! split or a defragmentation shifts the cells. So a long changed range is looked up in the previous
-//! version. `journal/page-deltas.md` has the measurements.
+//! version. `journal/decisions/storage/page-deltas.md` has the measurements.
 
 use std::ops::Range;
 

@@ -2,7 +2,7 @@
 //!
 //! Until a page has arrived, the new writer has to fetch it from a page server. So the colder pages
 //! are deferred only if the load is not using them, which the old writer observes while the hottest
-//! are copied. See `journal/handoff-cache-copy.md`.
+//! are copied. See `journal/decisions/handoff/handoff-cache-copy.md`.
 
 use std::ops::RangeInclusive;
 use std::time::Duration;

@@ -9,8 +9,8 @@
 //! *recovering* and counts toward no majority until it provably holds all that it may have
 //! acknowledged before.
 //!
-//! Neither state machine does I/O or reads a clock. `journal/term-fencing.md` and
-//! `journal/acceptor-recovery.md` give the reason for each rule.
+//! Neither state machine does I/O or reads a clock. `journal/decisions/log/term-fencing.md` and
+//! `journal/decisions/log/acceptor-recovery.md` give the reason for each rule.
 
 mod acceptor;
 mod journal;

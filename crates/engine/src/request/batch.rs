@@ -6,7 +6,7 @@
 //!
 //! A batch is speculative. It never waits or yields, so no cancel, timeout or freeze falls inside it,
 //! and it reports no error. A read that fails or would have to wait is left to the ordinary path. Such
-//! a write rolls the transaction back, and leaves all writes to it. `journal/autocommit-batches.md` has
+//! a write rolls the transaction back, and leaves all writes to it. `journal/decisions/transactions/autocommit-batches.md` has
 //! the measurements.
 
 use std::cell::Cell;

@@ -109,7 +109,7 @@ impl Environment for CollationEnvironment {
     }
 }
 
-/// The loops that `build/progress_patches.rs` changes call this.
+/// The loops that `patches/1*.patch` change call this.
 #[unsafe(no_mangle)]
 extern "C" fn tenure_record_work(cost: u64) -> c_int {
     match record_work(cost as usize).map_err(report_failure) {

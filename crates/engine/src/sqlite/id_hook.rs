@@ -1,5 +1,5 @@
 //! Connects the `AUTOINCREMENT` tables to [`crate::id_floors`] and [`crate::temp_ids`].
-//! `build/hook_patches.rs` has the calls.
+//! `patches/210-generated-ids.patch` has the calls.
 
 use std::cell::RefCell;
 use std::ffi::{CStr, c_char, c_int};

@@ -1,4 +1,4 @@
-//! Tells SQLite which time zones an earlier release converted differently. `build/patches.rs` has the call.
+//! Tells SQLite which time zones an earlier release converted differently. `patches/016-zone-history.patch` has the call.
 
 use std::ffi::{CStr, c_char, c_int};
 

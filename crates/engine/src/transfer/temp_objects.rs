@@ -2,7 +2,7 @@
 //!
 //! Each one is sent ahead while the old writer serves, and the freeze sends those again that have
 //! changed since. A change restarts a copy, so too many changed pages postpone the freeze. See
-//! `journal/handoff-temp-objects.md`.
+//! `journal/decisions/handoff/handoff-temp-objects.md`.
 
 use std::time::Duration;
 

@@ -5,7 +5,7 @@
 //! [writer] puts all of their records in one bundle, and their layers are written much less often.
 //!
 //! A bundle is only a further copy. Nothing is trimmed for it, and only a restore reads its records,
-//! to [recover](recovery) them as layers. See `journal/store-requests.md`.
+//! to [recover](recovery) them as layers. See `journal/decisions/storage/store-requests.md`.
 
 mod cleanup;
 mod recovery;

@@ -15,3 +15,6 @@ mod store_faults;
 mod support;
 mod uploads;
 mod verification;
+
+// Links SQLite for rusqlite.
+use tenure_engine as _;

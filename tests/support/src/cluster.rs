@@ -14,7 +14,14 @@ use super::faults::{is_process_alive, send_signal};
 use super::ports::PortRange;
 use super::{wait_for_value, wait_until};
 
-pub const TENURE: &str = env!("CARGO_BIN_EXE_tenure");
+pub const TENURE: &str = concat!(env!("PROFILE_DIRECTORY"), "/tenure");
+/// The last release, which `scripts/build-last-release` builds.
+pub const RELEASED_TENURE: &str = concat!(
+    env!("WORKSPACE_DIRECTORY"),
+    "/target/test-clients/tenure-48f26e56"
+);
+/// Cargo creates this for integration tests.
+const TEMPORARY_DIRECTORY: &str = concat!(env!("PROFILE_DIRECTORY"), "/../tmp");
 const PRINTED_LINE_COUNT: usize = 40;
 
 /// `cluster.json`, declared apart from the binary's type so that a renamed field fails the tests.
@@ -93,7 +100,7 @@ impl TestCluster {
             arguments: arguments.iter().map(ToString::to_string).collect(),
             environment: environment.iter().map(convert_variable).collect(),
             ports: PortRange::reserve(),
-            directory: TempDir::with_prefix_in("cluster-", env!("CARGO_TARGET_TMPDIR")).unwrap(),
+            directory: TempDir::with_prefix_in("cluster-", TEMPORARY_DIRECTORY).unwrap(),
         }
     }
 

@@ -10,8 +10,6 @@
 //! Each cluster has its own directory and ports. Dropping it ends its processes, and prints the
 //! nodes' logs if the test is failing. Setting `TENURE_TEST_KEEP` keeps a failed test's directory.
 
-#![allow(dead_code, unused_imports, reason = "each test binary uses a subset")]
-
 mod admin;
 mod cluster;
 mod external_clients;
@@ -28,7 +26,7 @@ use std::time::Duration;
 use tenure_bench::{Load, LoadResult};
 
 pub use self::admin::{AdminResponse, TestDatabase};
-pub use self::cluster::{Manifest, NodeManifest, TENURE, TestCluster};
+pub use self::cluster::{Manifest, NodeManifest, RELEASED_TENURE, TENURE, TestCluster};
 pub use self::external_clients::{run_client, run_command};
 pub use self::failpoints::Failpoint;
 pub use self::faults::{is_process_alive, send_signal};

@@ -15,7 +15,7 @@ const PROGRAM_DIRECTORIES: [&str; 3] = [
     "/usr/lib/postgresql/15/bin",
     "/opt/tenure-test-postgresql/bin",
     concat!(
-        env!("CARGO_MANIFEST_DIR"),
+        env!("WORKSPACE_DIRECTORY"),
         "/target/test-clients/postgresql/bin"
     ),
 ];

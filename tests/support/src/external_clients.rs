@@ -8,8 +8,8 @@ use tokio::process::Command;
 
 use super::{TENURE, TIMEOUT, TestCluster};
 
-const INSTALL_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/target/test-clients");
-const SUPPORT_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/support/clients");
+const INSTALL_DIRECTORY: &str = concat!(env!("WORKSPACE_DIRECTORY"), "/target/test-clients");
+const SUPPORT_DIRECTORY: &str = concat!(env!("WORKSPACE_DIRECTORY"), "/tests/support/clients");
 const JAR_NAMES: [&str; 4] = ["postgresql", "HikariCP", "slf4j-api", "slf4j-nop"];
 
 pub async fn run_command(command: &mut Command) -> Output {
