@@ -33,6 +33,7 @@ pub struct ClusterManifest {
 pub struct NodeManifest {
     pub id: String,
     pub role: Role,
+    pub failure_domain: Option<String>,
     pub pid: u32,
     pub data_dir: Option<PathBuf>,
     pub argv: Vec<String>,

@@ -177,3 +177,24 @@ fn invalid_starts_name_their_cause() {
         );
     }
 }
+
+#[tokio::test]
+async fn every_zone_has_every_role() {
+    let mut cluster = TestCluster::start(&["--zones", "3", "--compute", "small=1"]).await;
+    let manifest = std::fs::read(cluster.get_data_path().join("cluster.json")).unwrap();
+    let manifest: serde_json::Value = serde_json::from_slice(&manifest).unwrap();
+    for listing in [manifest, cluster.get("/v1/nodes").await.expect_status(200)] {
+        let nodes = listing["nodes"].as_array().unwrap();
+        assert_eq!(nodes.len(), 15);
+        for node in nodes {
+            let (_, number) = node["id"].as_str().unwrap().rsplit_once('-').unwrap();
+            assert_eq!(node["failure_domain"], format!("zone-{number}"));
+        }
+    }
+
+    assert!(cluster.stop(Signal::TERM).await.success());
+    let port = cluster.get_base_port().to_string();
+    let arguments = ["up", "--base-port", &port, "--zones", "4"];
+    let stderr = cluster.run_cli(&arguments).await.stderr;
+    assert!(String::from_utf8_lossy(&stderr).contains("needs a controller in each zone"));
+}

@@ -48,6 +48,10 @@ pub struct Options {
         default_value = "small=2,medium=2,large=2"
     )]
     compute: ComputeCounts,
+    /// Spread every role over this many failure domains, adding nodes so that each has every role
+    /// [default: as at the previous start, or none]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u16).range(1..=9))]
+    zones: Option<u16>,
     /// A directory or an s3://bucket/prefix URL, fixed by the first start. S3 takes its endpoint and
     /// credentials from the AWS_* variables [default: object-store in the data directory]
     #[arg(long, value_name = "DIR|URL")]
@@ -94,15 +98,18 @@ async fn supervise_cluster(directory: &ClusterDirectory, options: Options) -> an
         directory,
         options.controllers,
         options.acceptors,
+        options.zones,
         options.object_store,
         options.restore.is_some(),
     )?;
+    let min_node_count = settings.zone_count.unwrap_or(1);
     let counts = NodeCounts {
-        gateways: options.gateways,
+        zones: settings.zone_count,
+        gateways: options.gateways.max(min_node_count),
         controllers: settings.controller_count,
         acceptors: settings.acceptor_count,
-        page_servers: options.page_servers,
-        compute: options.compute,
+        page_servers: options.page_servers.max(min_node_count),
+        compute: options.compute.with_min_total(min_node_count),
     };
     let executable = std::env::current_exe().context("cannot find the tenure executable")?;
     let default_store = || directory.get_object_store_path().display().to_string();

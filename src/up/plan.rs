@@ -58,6 +58,16 @@ impl FromStr for ComputeCounts {
 }
 
 impl ComputeCounts {
+    /// Adds nodes of the smallest size in use until there are `min_total` nodes.
+    pub fn with_min_total(mut self, min_total: u16) -> Self {
+        let counts = self.0.iter().map(|(_, count)| *count);
+        let missing_count = counts.fold(min_total, u16::saturating_sub);
+        if let Some((_, count)) = self.0.iter_mut().find(|(_, count)| *count > 0) {
+            *count += missing_count;
+        }
+        self
+    }
+
     pub fn get_smallest_size(&self) -> Size {
         let smallest = self.0.iter().find(|(_, count)| *count > 0);
         smallest.expect("parsing requires one node").0
@@ -66,6 +76,8 @@ impl ComputeCounts {
 
 #[derive(Debug)]
 pub struct NodeCounts {
+    /// `None` if the nodes have no failure domain.
+    pub zones: Option<u16>,
     pub gateways: u16,
     pub controllers: u16,
     pub acceptors: u16,
@@ -77,6 +89,7 @@ pub struct NodeCounts {
 pub struct NodePlan {
     pub id: String,
     pub role: Role,
+    pub failure_domain: Option<String>,
     pub data_dir: Option<PathBuf>,
     pub argv: Vec<String>,
     pub addresses: Vec<SocketAddr>,
@@ -122,6 +135,7 @@ pub fn plan_cluster(
             argv: vec![executable.display().to_string(), role.to_string()],
             addresses: Vec::new(),
             monitoring_url: None,
+            failure_domain: None,
             id: id.clone(),
             role,
         };
@@ -194,5 +208,19 @@ pub fn plan_cluster(
         node.add_address("--monitoring-listen", address);
         node.monitoring_url = Some(format!("http://{address}"));
     }
+    if let Some(zone_count) = counts.zones {
+        assign_zones(&mut plan.nodes, zone_count);
+    }
     Ok(plan)
+}
+
+/// Assigns each role round-robin, so that adding a node moves no disk to another zone.
+fn assign_zones(nodes: &mut [NodePlan], zone_count: u16) {
+    for role_nodes in nodes.chunk_by_mut(|left, right| left.role == right.role) {
+        for (node, number) in role_nodes.iter_mut().zip((1..=zone_count).cycle()) {
+            let zone = format!("zone-{number}");
+            node.add_flag("--failure-domain", &zone);
+            node.failure_domain = Some(zone);
+        }
+    }
 }

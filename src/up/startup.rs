@@ -29,6 +29,7 @@ pub struct Settings {
     version: u32,
     pub controller_count: u16,
     pub acceptor_count: u16,
+    pub zone_count: Option<u16>,
     /// `None` for the default, which moves with the data directory.
     pub object_store: Option<String>,
     pub is_demo_created: bool,
@@ -40,6 +41,7 @@ impl Settings {
         directory: &ClusterDirectory,
         controller_count: Option<u16>,
         acceptor_count: Option<u16>,
+        zone_count: Option<u16>,
         object_store: Option<String>,
         is_restore: bool,
     ) -> anyhow::Result<Self> {
@@ -50,9 +52,14 @@ impl Settings {
             url => url,
         };
         let path = directory.get_settings_path();
-        let mut settings = cluster_directory::read_json(&path)?.unwrap_or(Self {
+        let stored: Option<Self> = cluster_directory::read_json(&path)?;
+        let zone_count = zone_count.or(stored.as_ref().and_then(|stored| stored.zone_count));
+        let min_node_count = zone_count.unwrap_or(1);
+        let controller_count = controller_count.map(|count| count.max(min_node_count));
+        let mut settings = stored.unwrap_or(Self {
             version: SETTINGS_VERSION,
-            controller_count: controller_count.unwrap_or(DEFAULT_REPLICA_COUNT),
+            controller_count: controller_count.unwrap_or(DEFAULT_REPLICA_COUNT.max(min_node_count)),
+            zone_count,
             acceptor_count: DEFAULT_REPLICA_COUNT,
             object_store: object_store.clone(),
             is_demo_created: false,
@@ -69,6 +76,13 @@ impl Settings {
             directory.get_path().display(),
             settings.controller_count
         );
+        ensure!(
+            min_node_count <= settings.controller_count,
+            "--zones {min_node_count} needs a controller in each zone, and the cluster in {} was \
+             created with --controllers {}, which cannot change",
+            directory.get_path().display(),
+            settings.controller_count
+        );
         // An earlier restore may have been refused for its store. This one checks the store itself.
         if is_restore && object_store.is_some() && !settings.is_demo_created {
             settings.object_store.clone_from(&object_store);
@@ -82,7 +96,10 @@ impl Settings {
                 .as_deref()
                 .unwrap_or("its data directory")
         );
-        settings.acceptor_count = acceptor_count.unwrap_or(settings.acceptor_count);
+        settings.acceptor_count = acceptor_count
+            .unwrap_or(settings.acceptor_count)
+            .max(min_node_count);
+        settings.zone_count = zone_count;
         Ok(settings)
     }
 

@@ -104,6 +104,7 @@ impl Supervisor {
         let describe_node = |node: &NodeProcess| NodeManifest {
             id: node.plan.id.clone(),
             role: node.plan.role,
+            failure_domain: node.plan.failure_domain.clone(),
             pid: node.child.id(),
             data_dir: node.plan.data_dir.clone(),
             argv: node.plan.argv.clone(),
