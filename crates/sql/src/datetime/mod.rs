@@ -19,7 +19,9 @@ use jiff::tz::TimeZone;
 use tenure_protocol::{SqlError, SqlState};
 
 pub use self::clock_literal::ClockLiteral;
-pub(crate) use self::interval::{DAYS_PER_MONTH, Interval, compare_intervals};
+pub(crate) use self::interval::{
+    DAYS_PER_MONTH, Interval, compare_intervals, create_interval_sort_key,
+};
 pub(crate) use self::parser::{parse_stored, parse_text};
 pub(crate) use self::time_zone::{
     add_zone_offset, convert_to_local, convert_to_utc, find_named_zone, subtract_zone_offset,

@@ -233,22 +233,45 @@ fn split_digits(text: &str) -> Option<(&str, &str)> {
     is_valid.then_some((integer_part, fraction))
 }
 
+/// Returns whether a stored form is at least zero, and its magnitude: the number of integer digits,
+/// those digits and the fraction.
+fn split_stored(text: &str) -> Option<(bool, (usize, &str, &str))> {
+    let unsigned = text.strip_prefix('-');
+    let (integer_part, fraction) = split_digits(unsigned.unwrap_or(text))?;
+    let integer_part = integer_part.trim_start_matches('0');
+    let magnitude = (
+        integer_part.len(),
+        integer_part,
+        fraction.trim_end_matches('0'),
+    );
+    Some((unsigned.is_none() || magnitude == (0, "", ""), magnitude))
+}
+
 /// The collation of stored forms. Other text sorts after every number, so that the order is total.
 pub(crate) fn compare_stored(left: &str, right: &str) -> Ordering {
-    fn get_sort_key(text: &str) -> Option<(bool, (usize, &str, &str))> {
-        let unsigned = text.strip_prefix('-');
-        let (integer_part, fraction) = split_digits(unsigned.unwrap_or(text))?;
-        let integer_part = integer_part.trim_start_matches('0');
-        let magnitude = (
-            integer_part.len(),
-            integer_part,
-            fraction.trim_end_matches('0'),
-        );
-        Some((unsigned.is_none() || magnitude == (0, "", ""), magnitude))
-    }
-    match (get_sort_key(left), get_sort_key(right)) {
+    match (split_stored(left), split_stored(right)) {
         (Some((false, left)), Some((false, right))) => right.cmp(&left),
         (Some(left), Some(right)) => left.cmp(&right),
         (left_key, right_key) => (left_key.is_none(), left).cmp(&(right_key.is_none(), right)),
     }
+}
+
+/// Returns bytes in the order of [`compare_stored`]. No result is a prefix of another.
+pub(crate) fn create_sort_key(text: &str) -> Vec<u8> {
+    let Some((is_non_negative, (digit_count, integer_part, fraction))) = split_stored(text) else {
+        return [2].into_iter().chain(terminate_text(text)).collect();
+    };
+    let magnitude = ((digit_count as u32).to_be_bytes().into_iter())
+        .chain(integer_part.bytes())
+        .chain(terminate_text(fraction))
+        .map(|byte| if is_non_negative { byte } else { !byte });
+    [is_non_negative.into()]
+        .into_iter()
+        .chain(magnitude)
+        .collect()
+}
+
+/// Returns bytes in the order of `text`, of which only the last is 0. UTF-8 has no byte 0xFF.
+pub(crate) fn terminate_text(text: &str) -> impl Iterator<Item = u8> {
+    text.bytes().map(|byte| byte + 1).chain([0])
 }

@@ -57,24 +57,30 @@ pub struct Function {
 pub struct Collation {
     pub name: &'static str,
     pub compare: fn(&str, &str, &dyn Environment) -> Ordering,
+    /// Returns bytes that compare as `compare` compares the text.
+    pub create_sort_key: fn(&str) -> Vec<u8>,
 }
 
 pub static COLLATIONS: &[Collation] = &[
     Collation {
         name: NUMERIC_COLLATION,
         compare: |left, right, _| crate::decimal::compare_stored(left, right),
+        create_sort_key: crate::decimal::create_sort_key,
     },
     Collation {
         name: JSONB_COLLATION,
         compare: crate::json::compare_documents,
+        create_sort_key: crate::json::create_sort_key,
     },
     Collation {
         name: INTERVAL_COLLATION,
         compare: |left, right, _| crate::datetime::compare_intervals(left, right),
+        create_sort_key: crate::datetime::create_interval_sort_key,
     },
     Collation {
         name: LEGACY_TIMESTAMP_COLLATION,
         compare: |left, right, _| get_timestamp_key(left).cmp(get_timestamp_key(right)),
+        create_sort_key: |text| get_timestamp_key(text).collect(),
     },
 ];
 

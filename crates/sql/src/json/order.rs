@@ -6,7 +6,7 @@ use tenure_protocol::SqlError;
 
 use super::{Tokens, decode_string, normalize_document};
 use crate::decimal;
-use crate::environment::Environment;
+use crate::environment::{Environment, NoEnvironment};
 
 /// In ascending order.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
@@ -65,6 +65,28 @@ fn compare_tokens(
         }
     }
     Ok(Ordering::Equal)
+}
+
+/// Returns bytes in the order of [`compare_documents`].
+pub(crate) fn create_sort_key(text: &str) -> Vec<u8> {
+    encode_document(text).unwrap_or_else(|_| [&[2], text.as_bytes()].concat())
+}
+
+fn encode_document(text: &str) -> Result<Vec<u8>, SqlError> {
+    let document = normalize_document(text, &NoEnvironment)?;
+    let mut tokens = Tokens::new(&document, &NoEnvironment)?;
+    let mut counts = count_items(tokens.clone())?.into_iter();
+    let mut key = vec![u8::from(document != "[]")];
+    while let Some(token) = tokens.take_token()? {
+        key.push(get_kind(token) as u8);
+        match get_kind(token) {
+            Kind::String => key.extend(decimal::terminate_text(&decode_string(token)?)),
+            Kind::Number => key.extend(decimal::create_sort_key(token)),
+            Kind::Array | Kind::Object => key.extend(counts.next().unwrap_or(0).to_be_bytes()),
+            _ => {}
+        }
+    }
+    Ok(key)
 }
 
 fn get_kind(token: &str) -> Kind {

@@ -206,6 +206,9 @@ fn generate_value() -> impl Strategy<Value = Value<'static>> {
 fn generate_text() -> impl Strategy<Value = String> {
     prop_oneof![
         r"-?[019]{0,3}(\.[019]{0,3})?",
+        r"-?(1|24|30) (hours|days|mons)",
+        r"2024-01-0[12]([ T]00:[01]0(:00Z?)?)?",
+        r#"\[((-?1(\.[05])?|"a{0,2}"|\[1?\]),){1,2}(true|2)\]"#,
         r#"(\[(1|1\.0|"a"|null|\[\])?\]|\{"[ab]": ?(2|true|\{\})\}|null|"é")"#,
         r#"[-a1é%_\\^$(){}\[\]?*,:" ]{0,6}"#,
     ]
@@ -240,6 +243,8 @@ proptest! {
                 for right in &texts[index..] {
                     prop_assert!(compare(left, right).is_le(), "{left} > {right}");
                     prop_assert_eq!(compare(left, right), compare(right, left).reverse());
+                    let [left_key, right_key] = [left, right].map(|text| (collation.create_sort_key)(text));
+                    prop_assert_eq!(left_key.cmp(&right_key), compare(left, right), "{} and {}", left, right);
                 }
             }
         }

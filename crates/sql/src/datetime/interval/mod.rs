@@ -115,6 +115,18 @@ pub(crate) fn compare_intervals(left: &str, right: &str) -> Ordering {
     left.cmp(&right)
 }
 
+/// Returns bytes in the order of [`compare_intervals`].
+pub(crate) fn create_interval_sort_key(text: &str) -> Vec<u8> {
+    match Interval::parse(text) {
+        Ok(interval) => [
+            &[0],
+            &(interval.get_sort_key() ^ i128::MIN).to_be_bytes()[..],
+        ]
+        .concat(),
+        Err(_) => [&[1], text.as_bytes()].concat(),
+    }
+}
+
 fn create_range_error() -> SqlError {
     SqlError::new(SqlState::DATETIME_FIELD_OVERFLOW, "interval out of range")
 }

@@ -1,0 +1,16 @@
+//! The change of one entry of a B-tree.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Key, TreeId};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RowWrite {
+    pub tree: TreeId,
+    pub key: Key,
+    /// `None` for an insert. In a rowid table it can be only a prefix of the record.
+    pub old_record: Option<Bytes>,
+    /// `None` for a delete.
+    pub new_record: Option<Bytes>,
+}
