@@ -124,6 +124,8 @@ async fn admit_client(
         &client.slot.limits,
     )
     .ok_or_else(|| create_refusal("the gateway is not registered with the controller"))?;
+    // The wait may send a probe, which must not precede the end of the authentication.
+    client.flush().await?;
     match handle.wait_for_delivery(client).await? {
         Delivery::Opened => {}
         // The gateway's leases were revoked, but a client without a session has lost nothing.

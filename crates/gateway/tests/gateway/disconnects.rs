@@ -1,10 +1,12 @@
 //! Clients that close their connection, or only its sending side, while a request runs.
 
+use postgres_protocol::message::frontend;
 use tenure_protocol::messages::session::Notice;
 use tokio::io::AsyncWriteExt;
 
-use crate::cluster::{Cluster, wait_until};
+use crate::cluster::{Cluster, PASSWORD, wait_until};
 use crate::faults::start_hanging;
+use crate::raw_client::RawClient;
 
 #[tokio::test]
 async fn disconnect_behind_a_long_pipeline_releases_the_lease() {
@@ -46,4 +48,20 @@ async fn waiting_copy_is_probed_only_with_notices() {
     cluster.writer.serve_term(1);
     let transcript = client.read_until('Z').await.replace("N(00000) ", "");
     assert_eq!(transcript, "C(COPY 1) Z(I)");
+}
+
+#[tokio::test]
+async fn half_close_during_a_wake_is_probed_only_after_the_authentication() {
+    let cluster = Cluster::start().await;
+    cluster.writer.announce_notice(Notice::Frozen);
+    let mut client = RawClient::connect(cluster.address).await;
+    frontend::startup_message([("user", "shop")], &mut client.output).unwrap();
+    client.read_until('R').await;
+    client.push_scram_proof(PASSWORD).await;
+    client.push_query("UPDATE a").send_messages().await;
+    client.socket.shutdown().await.unwrap();
+    assert_eq!(client.read_until('S').await, "R R S(integer_datetimes=on)");
+    cluster.writer.serve_term(1);
+    let transcript = client.read_until('!').await;
+    assert!(transcript.ends_with("C(UPDATE 1) Z(I) EOF"), "{transcript}");
 }

@@ -46,13 +46,18 @@ impl<S: AsyncRead + AsyncWrite + Unpin> RawClient<S> {
         }
     }
 
-    pub async fn authenticate(&mut self, password: &str) -> String {
+    pub async fn push_scram_proof(&mut self, password: &str) -> ScramSha256 {
         let mut scram = ScramSha256::new(password.as_bytes(), ChannelBinding::unsupported());
         frontend::sasl_initial_response(SCRAM_SHA_256, scram.message(), &mut self.output).unwrap();
         scram
             .update(&self.read_message().await.unwrap().1[4..])
             .unwrap();
         frontend::sasl_response(scram.message(), &mut self.output).unwrap();
+        scram
+    }
+
+    pub async fn authenticate(&mut self, password: &str) -> String {
+        let mut scram = self.push_scram_proof(password).await;
         match self.read_message().await.unwrap() {
             (b'R', body) => scram.finish(&body[4..]).unwrap(),
             (tag, body) => return self.format_message(tag, &body),
