@@ -2,12 +2,13 @@
 
 use serde_json::json;
 
-use super::database_command::POLICIES;
+use super::database_command::{POLICIES, create_isolation_parser};
 use super::output::{Column, format_fields};
 use super::{Cluster, Invocation};
 
 const CLUSTER_FIELDS: &[Column] = &[
     ("Default session state", "/default_session_state"),
+    ("Default isolation", "/default_isolation"),
     ("Version", "/version"),
     ("Available version", "/available_version"),
 ];
@@ -18,11 +19,16 @@ pub enum ClusterCommand {
     Show,
     /// Change the settings of the cluster
     #[command(after_help = "Example:\n  tenure cluster update --default-session-state migrate")]
+    #[group(required = true)]
     Update {
         /// Whether temp objects, prepared statements and PRAGMAs postpone a handoff or move with it,
         /// for every database without a policy of its own (initially pin)
         #[arg(long, value_name = "POLICY", value_parser = POLICIES)]
-        default_session_state: String,
+        default_session_state: Option<String>,
+        /// The isolation level of a transaction that names none, for every database without a level
+        /// of its own (initially serializable)
+        #[arg(long, value_name = "LEVEL", value_parser = create_isolation_parser(None))]
+        default_isolation: Option<String>,
     },
     /// Commit a new cluster version, once every node runs a build that supports it
     #[command(after_help = "This cannot be undone: a build without that version no longer starts.")]
@@ -43,8 +49,12 @@ pub async fn run_cluster_command(invocation: Invocation<ClusterCommand>) -> anyh
         }
         ClusterCommand::Update {
             default_session_state,
+            default_isolation,
         } => {
-            let body = json!({ "default_session_state": default_session_state });
+            let body = json!({
+                "default_session_state": default_session_state,
+                "default_isolation": default_isolation,
+            });
             client.patch(&["cluster"], &body).await?
         }
     };

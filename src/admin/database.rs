@@ -68,6 +68,7 @@ const DATABASE_FIELDS: &[Column] = &[
     ("Autoscale", "/autoscale"),
     ("Max sessions", "/max_sessions"),
     ("Concurrency control", "/concurrency_control"),
+    ("Default isolation", "/default_isolation"),
     ("Retention", "/retention"),
     ("Latest handoff", "/handoff"),
 ];

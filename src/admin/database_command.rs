@@ -5,6 +5,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 use std::time::Duration;
 
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use serde::{Serialize, Serializer};
 
 const SIZES: [&str; 3] = ["small", "medium", "large"];
@@ -239,6 +240,11 @@ pub struct Settings {
     #[arg(long, value_name = "MODE", value_parser = ["lock", "hybrid", "optimistic"])]
     #[serde(skip_serializing_if = "Option::is_none")]
     concurrency_control: Option<String>,
+    /// The isolation level of a transaction that names none (initially default, which follows
+    /// `tenure cluster show`)
+    #[arg(long, value_name = "LEVEL", value_parser = create_isolation_parser(Some("default")))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    default_isolation: Option<String>,
     /// How long past states stay available to branch and export, such as 10m or 7d (initially 24h)
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     #[serde(rename = "retention_ms", serialize_with = "serialize_milliseconds")]
@@ -264,6 +270,23 @@ impl Position {
         let format_field = |(name, value): (_, Option<u64>)| Some((name, value?.to_string()));
         fields.into_iter().filter_map(format_field).collect()
     }
+}
+
+/// Accepts each level with hyphens or as the API spells it, and returns the API's spelling.
+pub fn create_isolation_parser(
+    extra_value: Option<&'static str>,
+) -> impl TypedValueParser<Value = String> {
+    let levels = [
+        PossibleValue::new("serializable"),
+        PossibleValue::new("repeatable-read").alias("repeatable_read"),
+        PossibleValue::new("read-committed").alias("read_committed"),
+    ];
+    PossibleValuesParser::new(
+        levels
+            .into_iter()
+            .chain(extra_value.map(PossibleValue::new)),
+    )
+    .map(|level| level.replace('-', "_"))
 }
 
 fn parse_timestamp_us(text: &str) -> Result<u64, &'static str> {

@@ -4,6 +4,7 @@ mod advisory_locks;
 mod clients;
 mod failover;
 mod handoff;
+mod isolation_settings;
 mod lifecycle;
 mod transactions;
 

@@ -2,10 +2,11 @@
 
 use std::pin::pin;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::{SinkExt, StreamExt, TryStreamExt};
+use postgres_protocol::message::frontend;
 use serde_json::json;
-use tokio::io::AsyncReadExt;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::NoTls;
 
@@ -263,4 +264,41 @@ async fn tls_session_is_relayed_by_its_first_process_until_it_closes() {
     drop(client);
     wait_for_exit(relay.pid).await;
     wait_for_session_count(&cluster, 1).await;
+}
+
+/// An error at this `Sync` would make postgres.js give each later query the previous one's rows.
+#[tokio::test]
+async fn cursor_outside_a_block_is_remembered() {
+    let (cluster, database) = start_shop().await;
+    let mut socket = TcpStream::connect(&cluster.manifest.gateways[0])
+        .await
+        .unwrap();
+    let config = cluster.get_connection_config(&database, 0);
+    drop(config.connect_raw(&mut socket, NoTls).await.unwrap());
+    let mut exchange_messages = async |messages: BytesMut, last_tag: char| {
+        socket.write_all(&messages).await.unwrap();
+        let mut tags = String::new();
+        while !tags.ends_with(last_tag) {
+            tags.push(socket.read_u8().await.unwrap().into());
+            let mut body = vec![0; socket.read_u32().await.unwrap() as usize - 4];
+            socket.read_exact(&mut body).await.unwrap();
+        }
+        tags
+    };
+    let mut messages = BytesMut::new();
+    frontend::parse("", "SELECT id FROM items", [], &mut messages).unwrap();
+    // Binds the unnamed portal, without parameters.
+    messages.extend_from_slice(b"B\0\0\0\x0c\0\0\0\0\0\0\0\0");
+    frontend::execute("", 1, &mut messages).unwrap();
+    frontend::flush(&mut messages);
+    assert_eq!(exchange_messages(messages.split(), 's').await, "12Ds");
+
+    let first = replace_gateway(&cluster).await;
+    replace_gateway(&cluster).await;
+    wait_for_exit(first.pid).await;
+    cluster
+        .kill_node(&cluster.get_writer_node("shop").await)
+        .await;
+    frontend::sync(&mut messages);
+    assert_eq!(exchange_messages(messages, 'Z').await, "NZ");
 }

@@ -303,15 +303,18 @@ paths:
                 type: object
                 properties:
                   default_session_state: *session_state
+                  default_isolation: &isolation { type: string, enum: [serializable, repeatable_read, read_committed] }
                   version: *integer
                   available_version: { type: integer, description: The newest version that every node supports }
         default: *error
     patch:
       operationId: updateCluster
-      summary: Set the policy of every database that has none of its own
+      summary: Set the policy or the isolation level of every database that has none of its own
       requestBody:
         required: true
-        content: { application/json: { schema: { type: object, properties: { default_session_state: *session_state } } } }
+        content:
+          application/json:
+            schema: { type: object, properties: { default_session_state: *session_state, default_isolation: *isolation } }
       responses: *cluster_responses
   /v1/cluster/upgrade:
     post:
@@ -414,6 +417,7 @@ components:
         autoscale: { type: boolean, default: true }
         max_sessions: { type: integer, minimum: 1, maximum: 1000000, default: 1000 }
         concurrency_control: { type: string, enum: [lock, hybrid, optimistic], default: hybrid }
+        default_isolation: { type: string, enum: [serializable, repeatable_read, read_committed, default] }
         retention_ms: { type: integer, default: 86400000 }
     NewDatabase:
       allOf: [&settings { $ref: "#/components/schemas/Settings" }]

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 
 use crate::version::FieldSince;
-use crate::{Lsn, NodeId, Revision, Term, WriterId};
+use crate::{DefaultIsolation, Lsn, NodeId, Revision, Term, WriterId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "kebab-case")]
@@ -112,6 +112,8 @@ pub struct DatabaseSettings {
     pub session_state: SessionStatePolicy,
     pub max_sessions: u32,
     pub concurrency_control: ConcurrencyControl,
+    #[serde(with = "FieldSince::<5>")]
+    pub default_isolation: DefaultIsolation,
 }
 
 /// A node and the `host:port` at which other nodes reach it.

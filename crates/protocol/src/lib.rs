@@ -7,6 +7,7 @@
 mod cluster;
 mod diff;
 mod ids;
+mod isolation;
 pub mod messages;
 pub mod page;
 pub mod record;
@@ -25,6 +26,7 @@ pub use ids::{
     CatalogId, DatabaseId, Epoch, HandoffId, Lsn, NodeId, ParseSessionIdError, Revision, SessionId,
     Term, WriterId,
 };
+pub use isolation::{DefaultIsolation, IsolationLevel, IsolationName, SessionIsolation};
 pub use service::{Service, ServiceKind};
 pub use sql_error::{ErrorFields, SqlError, SqlState};
 pub use store_owner::StoreOwner;

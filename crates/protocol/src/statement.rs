@@ -6,7 +6,8 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{SqlError, WriterId};
+use crate::version::FieldSince;
+use crate::{SessionIsolation, SqlError, WriterId};
 
 /// A PostgreSQL type OID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -101,6 +102,9 @@ pub struct SessionState {
     pub last_insert_rowid: i64,
     pub change_count: u64,
     pub total_change_count: u64,
+    /// Every transaction is serializable before cluster version 5.
+    #[serde(default, with = "FieldSince::<5>")]
+    pub isolation: SessionIsolation,
 }
 
 /// The session parameters that the writer enforces. Zero disables a timeout.

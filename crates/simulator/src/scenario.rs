@@ -97,6 +97,7 @@ impl Scenario {
 pub fn build_settings(idle_timeout_ms: u64, session_state: SessionStatePolicy) -> DatabaseSettings {
     DatabaseSettings {
         concurrency_control: Default::default(),
+        default_isolation: Default::default(),
         idle_timeout_ms,
         session_state,
         max_sessions: 100,

@@ -2,7 +2,7 @@
 
 use jiff::tz::TimeZone;
 use tenure_protocol::statement::IntervalStyle;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 
 /// Applies where the engine sets no limit.
 const MAX_VALUE_SIZE: usize = 64 << 20;
@@ -27,6 +27,10 @@ pub trait Environment {
 
     fn get_database_name(&self) -> String {
         String::new()
+    }
+
+    fn get_isolation(&self) -> SessionIsolation {
+        SessionIsolation::default()
     }
 
     fn fill_random(&self, bytes: &mut [u8]);

@@ -13,7 +13,10 @@ closes with `57P02`, after `08007` if it may have committed. The first version a
 
 **Not chosen.** Ignoring the surplus `Sync`, which cannot be told from an intended one. Closing the session after a query too, which no lost state justifies.
 
-**Cost.** That session, also if the `40001` is a conflict. Other errors of the commit, such as a
-deferred foreign key's, reach the driver as in PostgreSQL, and so does any error if the gateway was replaced while the cursor was open.
+**Second report.** The first fix covered only `40001` and `08007`, and a replaced gateway forgot that a cursor was open. So a `lock_timeout` or
+`statement_timeout` in that commit, or a replacement, still shifted the rows. The rule now holds for every error, and the session's image has both flags.
 
-**Test.** `sync_after_a_lost_cursor_succeeds_or_closes_the_session` in the gateway's `outcomes`.
+**Cost.** That session, also for a conflict or a deferred foreign key, where PostgreSQL keeps it.
+
+**Tests.** `sync_after_a_lost_cursor_succeeds_or_closes_the_session` and `sync_after_a_cursor_reports_no_error_in_an_open_session` in the gateway's
+`outcomes`, and `cursor_outside_a_block_is_remembered` in `tests/replacement`.

@@ -16,6 +16,7 @@ fn create_writer(id: u64, acceptor: &Peer) -> Rc<WriterHandle> {
         session_state: SessionStatePolicy::Pin,
         max_sessions: 1,
         concurrency_control: Default::default(),
+        default_isolation: Default::default(),
     };
     let spec = WriterSpec {
         database: DatabaseId(id),

@@ -302,8 +302,11 @@ impl Writer {
         link: LinkId,
         session_id: SessionId,
         id: RequestId,
-        request: Request,
+        mut request: Request,
     ) {
+        if request.state.transaction.is_none() {
+            request.state.isolation.database = self.config.settings.default_isolation.level;
+        }
         self.sessions.lock_timers.stop_timer(session_id);
         let session = self
             .sessions

@@ -294,6 +294,7 @@ impl Cluster {
             session_state: SessionStatePolicy::Pin,
             max_sessions: 3,
             concurrency_control: Default::default(),
+            default_isolation: Default::default(),
         };
         let spec = WriterSpec {
             database: DatabaseId(1),

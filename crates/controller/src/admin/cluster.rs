@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::Json;
 use axum::extract::State;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::{ClusterVersion, Role, SessionStatePolicy};
+use tenure_protocol::{ClusterVersion, IsolationLevel, Role, SessionStatePolicy};
 
 use super::nodes::wait_for_gateway_builds;
 use super::{ApiError, ApiResult, JsonBody};
@@ -15,7 +15,8 @@ use crate::driver::Controller;
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct UpdateBody {
-    default_session_state: SessionStatePolicy,
+    default_session_state: Option<SessionStatePolicy>,
+    default_isolation: Option<IsolationLevel>,
 }
 
 #[derive(Deserialize)]
@@ -27,6 +28,7 @@ pub(super) struct UpgradeBody {
 #[derive(Serialize)]
 pub(super) struct ClusterView {
     default_session_state: SessionStatePolicy,
+    default_isolation: IsolationLevel,
     version: ClusterVersion,
     /// The newest version that every node supports.
     available_version: ClusterVersion,
@@ -43,8 +45,19 @@ pub(super) async fn update_cluster(
     State(controller): State<Arc<Controller>>,
     JsonBody(body): JsonBody<UpdateBody>,
 ) -> ApiResult<Json<ClusterView>> {
-    let command = Command::SetDefaultSessionState(body.default_session_state);
-    controller.propose_command(command).await?;
+    // The level goes first, because an old cluster version refuses it.
+    let commands = [
+        body.default_isolation.map(Command::SetDefaultIsolation),
+        (body.default_session_state).map(Command::SetDefaultSessionState),
+    ];
+    if commands.iter().all(Option::is_none) {
+        return Err(ApiError::invalid(
+            "the body needs default_session_state or default_isolation",
+        ));
+    }
+    for command in commands.into_iter().flatten() {
+        controller.propose_command(command).await?;
+    }
     Ok(controller.read_catalog(describe_cluster))
 }
 
@@ -90,6 +103,7 @@ fn describe_cluster(catalog: &Catalog) -> Json<ClusterView> {
     let version = catalog.get_version();
     Json(ClusterView {
         default_session_state: catalog.get_default_session_state(),
+        default_isolation: catalog.get_default_isolation(),
         version,
         available_version: iter_newest_versions(catalog)
             .min()

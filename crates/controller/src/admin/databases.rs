@@ -9,7 +9,10 @@ use axum::extract::State;
 use axum::http::StatusCode;
 use serde::Deserialize;
 use tenure_protocol::messages::compute_control::WriterCommand;
-use tenure_protocol::{ConcurrencyControl, DatabaseId, DatabaseSettings, SessionStatePolicy, Size};
+use tenure_protocol::{
+    ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation, IsolationLevel,
+    SessionStatePolicy, Size,
+};
 use tokio::time::Instant;
 
 use super::creation::{Ancestor, create_branch};
@@ -33,6 +36,10 @@ const DEFAULT_SETTINGS: DatabaseSettings = DatabaseSettings {
     session_state: SessionStatePolicy::Pin,
     max_sessions: 1000,
     concurrency_control: ConcurrencyControl::Hybrid,
+    default_isolation: DefaultIsolation {
+        level: IsolationLevel::Serializable,
+        is_explicit: false,
+    },
 };
 
 #[derive(Clone, Copy, PartialEq, Eq, Deserialize)]
@@ -53,6 +60,35 @@ impl PolicySetting {
     }
 }
 
+#[derive(Clone, Copy, Deserialize)]
+#[serde(rename_all = "snake_case")]
+enum IsolationSetting {
+    Serializable,
+    RepeatableRead,
+    ReadCommitted,
+    Default,
+}
+
+/// Fails if `setting` names a level, and the cluster's version cannot store one.
+fn convert_isolation(
+    controller: &Controller,
+    setting: Option<IsolationSetting>,
+) -> ApiResult<Option<DefaultIsolation>> {
+    let level = match setting {
+        None => return Ok(None),
+        Some(IsolationSetting::Default) => return Ok(Some(DefaultIsolation::default())),
+        Some(IsolationSetting::Serializable) => IsolationLevel::Serializable,
+        Some(IsolationSetting::RepeatableRead) => IsolationLevel::RepeatableRead,
+        Some(IsolationSetting::ReadCommitted) => IsolationLevel::ReadCommitted,
+    };
+    let command = Command::SetDefaultIsolation(level);
+    controller.read_catalog(|catalog| catalog.check_command_version(&command))?;
+    Ok(Some(DefaultIsolation {
+        level,
+        is_explicit: true,
+    }))
+}
+
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(super) struct CreateBody {
@@ -63,6 +99,7 @@ pub(super) struct CreateBody {
     autoscale: Option<bool>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
+    default_isolation: Option<IsolationSetting>,
     retention_ms: Option<u64>,
     pub ancestor: Option<Ancestor>,
 }
@@ -76,6 +113,7 @@ pub(super) struct UpdateBody {
     autoscale: Option<bool>,
     max_sessions: Option<u32>,
     concurrency_control: Option<ConcurrencyControl>,
+    default_isolation: Option<IsolationSetting>,
 }
 
 pub(super) async fn create_database(
@@ -144,6 +182,8 @@ pub(super) async fn build_new_database(
             concurrency_control: body
                 .concurrency_control
                 .unwrap_or(defaults.concurrency_control),
+            default_isolation: convert_isolation(controller, body.default_isolation)?
+                .unwrap_or(defaults.default_isolation),
         },
         inherits_session_state: own_policy.is_none(),
         is_autoscaled: body.autoscale.unwrap_or(is_autoscaled),
@@ -218,6 +258,7 @@ pub(super) async fn update_database(
         resets_session_state: body.session_state == Some(PolicySetting::Default),
         max_sessions: body.max_sessions,
         concurrency_control: body.concurrency_control,
+        default_isolation: convert_isolation(&controller, body.default_isolation)?,
         is_autoscaled: body.autoscale,
     });
     controller.propose_edit(id, command).await?;

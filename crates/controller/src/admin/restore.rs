@@ -165,6 +165,17 @@ async fn run_restore(controller: &Arc<Controller>, body: RestoreBody) -> ApiResu
         };
         controller.propose_command(command).await?;
     }
+    let level = backup.get_default_isolation();
+    let defaults = [
+        Some(Command::SetDefaultSessionState(
+            backup.get_default_session_state(),
+        )),
+        // A backup with another level has a version that can store it.
+        (level != Default::default()).then_some(Command::SetDefaultIsolation(level)),
+    ];
+    for command in defaults.into_iter().flatten() {
+        controller.propose_command(command).await?;
+    }
     let ignores_nodes = body.ignore_backup_nodes;
     (controller.update_rehearsal_records(&store, &inventory, &databases, epoch, ignores_nodes))
         .await?;

@@ -10,7 +10,7 @@ use tenure_protocol::messages::compute_control::{
     ComputeRequest, ComputeResponse, WriterCommand, WriterStatus,
 };
 use tenure_protocol::{
-    ConcurrencyControl, DatabaseId, Lsn, NodeId, SessionStatePolicy, Size, Term,
+    ConcurrencyControl, DatabaseId, IsolationLevel, Lsn, NodeId, SessionStatePolicy, Size, Term,
 };
 use tenure_rpc::Endpoint;
 
@@ -60,6 +60,7 @@ pub(super) struct DatabaseView {
     autoscale: bool,
     max_sessions: u32,
     concurrency_control: ConcurrencyControl,
+    default_isolation: IsolationLevel,
     retention_ms: u64,
     handoff: Option<HandoffView>,
 }
@@ -184,6 +185,7 @@ fn build_database_view(
         autoscale: database.is_autoscaled,
         max_sessions: database.settings.max_sessions,
         concurrency_control: database.settings.concurrency_control,
+        default_isolation: database.settings.default_isolation.level,
         retention_ms: database.history.retention_ms,
         handoff: handoff.map(|handoff| build_handoff_view(database, handoff, status)),
     }

@@ -4,9 +4,9 @@ use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{Registration, ScramVerifier, WriterRequest};
 use tenure_protocol::messages::page_server::BorrowedObject;
 use tenure_protocol::{
-    Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, Epoch, HandoffId, Lsn,
-    NodeId, Revision, Role, Seal, SessionStatePolicy, Size, StoreOwner, Term, TermGrant,
-    UnsupportedVersion, WriterId,
+    Build, ClusterVersion, ConcurrencyControl, DatabaseId, DatabaseSettings, DefaultIsolation,
+    Epoch, HandoffId, IsolationLevel, Lsn, NodeId, Revision, Role, Seal, SessionStatePolicy, Size,
+    StoreOwner, Term, TermGrant, UnsupportedVersion, WriterId,
 };
 
 use super::{Cleanup, HandoffRequest, Health, HistoryCommand, LinkFaults, RestoreStep, ShardUsage};
@@ -58,6 +58,8 @@ pub enum Command {
     History(DatabaseId, HistoryCommand),
     /// Applies to every database that has no policy of its own.
     SetDefaultSessionState(SessionStatePolicy),
+    /// Applies to every database that has no level of its own.
+    SetDefaultIsolation(IsolationLevel),
     /// A process has continued `incarnation` with another build. Ignored unless that is current.
     SetBuild {
         node: NodeId,
@@ -99,6 +101,7 @@ pub struct SettingsPatch {
     pub resets_session_state: bool,
     pub max_sessions: Option<u32>,
     pub concurrency_control: Option<ConcurrencyControl>,
+    pub default_isolation: Option<DefaultIsolation>,
     pub is_autoscaled: Option<bool>,
     pub retention_ms: Option<u64>,
 }

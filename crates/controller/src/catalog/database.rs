@@ -5,7 +5,7 @@ use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::controller::ScramVerifier;
 use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::{
-    DatabaseId, DatabaseSettings, HandoffId, Lsn, NodeId, Revision, Route, Seal,
+    DatabaseId, DatabaseSettings, HandoffId, IsolationLevel, Lsn, NodeId, Revision, Route, Seal,
     SessionStatePolicy, Size, Term, TermGrant, WriterId, WriterLocation,
 };
 
@@ -254,6 +254,13 @@ impl Database {
     ) {
         if self.inherits_session_state && self.settings.session_state != default {
             (self.settings.session_state, self.config_revision) = (default, revision);
+        }
+    }
+
+    pub(super) fn inherit_isolation(&mut self, default: IsolationLevel, revision: Revision) {
+        let isolation = &mut self.settings.default_isolation;
+        if !isolation.is_explicit && isolation.level != default {
+            (isolation.level, self.config_revision) = (default, revision);
         }
     }
 

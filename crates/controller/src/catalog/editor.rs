@@ -122,6 +122,8 @@ impl Editor<'_> {
         settings.concurrency_control = patch
             .concurrency_control
             .unwrap_or(settings.concurrency_control);
+        settings.default_isolation =
+            (patch.default_isolation).unwrap_or(settings.default_isolation);
         database.inherits_session_state = patch.resets_session_state
             || (database.inherits_session_state && patch.session_state.is_none());
         database.is_autoscaled = patch.is_autoscaled.unwrap_or(database.is_autoscaled);

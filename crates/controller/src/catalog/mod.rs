@@ -33,7 +33,8 @@ use std::ops::Bound;
 use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::probe::LiveGateways;
 use tenure_protocol::{
-    ClusterVersion, DatabaseId, NodeId, Revision, Role, SessionStatePolicy, StoreOwner,
+    ClusterVersion, DatabaseId, IsolationLevel, NodeId, Revision, Role, SessionStatePolicy,
+    StoreOwner,
 };
 
 pub use acceptor_records::AcceptorRecords;
@@ -62,6 +63,7 @@ pub struct Catalog {
     /// The nonce of the first registration, which tells this catalog from one that started over.
     cluster_id: Option<u64>,
     default_session_state: SessionStatePolicy,
+    default_isolation: IsolationLevel,
     /// See [`StoreOwner::store_id`]. `None` until a page server has joined.
     store_id: Option<u64>,
     /// `None` in a new catalog and in one of release 0.1.0. The next registration sets it.
@@ -130,6 +132,13 @@ impl Catalog {
                 }
                 Ok(Effect::Done)
             }
+            Command::SetDefaultIsolation(level) => {
+                self.default_isolation = level;
+                for database in self.databases.values_mut() {
+                    database.inherit_isolation(level, revision);
+                }
+                Ok(Effect::Done)
+            }
             Command::BindObjectStore(owner) => self.bind_object_store(owner),
             Command::SetBuild {
                 node,
@@ -185,6 +194,10 @@ impl Catalog {
 
     pub fn get_default_session_state(&self) -> SessionStatePolicy {
         self.default_session_state
+    }
+
+    pub fn get_default_isolation(&self) -> IsolationLevel {
+        self.default_isolation
     }
 
     pub fn get_store_id(&self) -> Option<u64> {
@@ -340,6 +353,7 @@ impl Catalog {
     /// Returns [`Effect::PinsReleased`] if that changed other entries too.
     fn store_database(&mut self, mut database: Database) -> Option<Effect> {
         database.inherit_session_state(self.default_session_state, self.revision);
+        database.inherit_isolation(self.default_isolation, self.revision);
         self.update_usage(&mut database);
         self.schedule_access_record(&mut database);
         let effect = self.update_pins(&database);

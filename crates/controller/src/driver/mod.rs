@@ -296,6 +296,7 @@ impl Controller {
             | Command::Restore(..)
             | Command::SetHealth(_)
             | Command::SetDefaultSessionState(_)
+            | Command::SetDefaultIsolation(_)
             | Command::SetLinkFaults(_)
             | Command::SetDiskFull { .. }
             | Command::RaiseVersion(_)

@@ -133,6 +133,7 @@ impl CommandGenerator {
                 session_state: SessionStatePolicy::Pin,
                 max_sessions: 1,
                 concurrency_control: ConcurrencyControl::Hybrid,
+                default_isolation: Default::default(),
             },
             inherits_session_state: self.draw_bool(),
             is_autoscaled: self.draw_bool(),
@@ -281,6 +282,10 @@ impl CommandGenerator {
                 catalog: catalog.get_id()?,
                 store_id: self.draw_below(2),
             }),
+            12 if self.version >= ClusterVersion(5) && self.draw_bool() => {
+                use tenure_protocol::IsolationLevel::{ReadCommitted, Serializable};
+                Command::SetDefaultIsolation(self.choose_item([Serializable, ReadCommitted])?)
+            }
             12 => Command::SetDefaultSessionState(self.choose_policy()?),
             13 => Command::SetBuild {
                 node,
@@ -331,6 +336,7 @@ impl CommandGenerator {
                 resets_session_state: self.draw_bool(),
                 max_sessions: self.choose_optional(1..9),
                 concurrency_control: self.choose_optional([ConcurrencyControl::Lock]),
+                default_isolation: None,
                 is_autoscaled: self.choose_optional([false, true]),
                 retention_ms: self.choose_optional(1..9),
             }),

@@ -83,6 +83,7 @@ pub fn build_create_command(name: &str) -> Command {
             session_state: SessionStatePolicy::Pin,
             max_sessions: 10,
             concurrency_control: Default::default(),
+            default_isolation: Default::default(),
         },
         inherits_session_state: true,
         is_autoscaled: true,

@@ -4,7 +4,7 @@ use std::ffi::c_int;
 
 use rusqlite::ffi;
 use tenure_protocol::statement::IntervalStyle;
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{SessionIsolation, SqlError, SqlState};
 use tenure_sql::{Environment, NoEnvironment, TimeZone, load_time_zone};
 
 use crate::config::create_limit_error;
@@ -39,6 +39,10 @@ impl Environment for SystemEnvironment {
 
     fn get_database_name(&self) -> String {
         with_current_task(|task| task.context.database_name.borrow().clone()).unwrap_or_default()
+    }
+
+    fn get_isolation(&self) -> SessionIsolation {
+        with_current_task(|task| task.state.get().isolation).unwrap_or_default()
     }
 
     fn record_work(&self, cost: usize) -> Result<(), SqlError> {

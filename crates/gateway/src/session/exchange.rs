@@ -45,7 +45,7 @@ impl Session {
         Ok(())
     }
 
-    async fn exchange_request(&mut self) -> Outcome {
+    pub(super) async fn exchange_request(&mut self) -> Outcome {
         let may_commit = self.batch.may_commit;
         let is_cursor_commit = self.has_implicit_cursor && self.batch.is_only_implicit_commit();
         self.has_implicit_lock |= self.transaction == Transaction::Implicit
@@ -62,7 +62,9 @@ impl Session {
                 Delivery::Reply(reply) => {
                     REQUEST_DURATIONS.with(|durations| durations.record(submitted_at.elapsed()));
                     self.state = reply.state;
-                    self.has_unreported_commit |= may_commit && !reply.outputs.is_empty();
+                    self.has_unreported_commit |= may_commit
+                        && !reply.outputs.is_empty()
+                        && !(is_cursor_commit && reply.error.is_some());
                     self.write_outputs(reply.outputs)?;
                     match reply.error {
                         None => return self.check_completion(),
@@ -108,6 +110,7 @@ impl Session {
             state: SessionState {
                 time_zone: self.parameters.get_time_zone(),
                 interval_style: self.parameters.get_interval_style(),
+                isolation: self.get_isolation(),
                 ..self.state
             },
             timeouts: self.parameters.get_timeouts(),

@@ -56,28 +56,24 @@ impl Session {
         error: SqlError,
         has_write_or_lock: bool,
     ) -> Outcome {
-        match (error.state, has_write_or_lock) {
-            (SqlState::SERIALIZATION_FAILURE | SqlState::TRANSACTION_RESOLUTION_UNKNOWN, true) => {
-                let message = format!(
-                    "terminating connection because the commit of a cursor outside a transaction block failed ({error})"
-                );
-                Err(Interrupt::Fatal(SqlError::new(
-                    SqlState::CRASH_SHUTDOWN,
-                    message,
-                )))
-            }
-            // The client has its rows, and they need no commit.
-            (SqlState::SERIALIZATION_FAILURE | SqlState::QUERY_CANCELED, false)
-                if self.state.transaction.is_none() =>
-            {
-                backend::write_error(&mut self.client.output, Severity::Warning, &error);
-                while !self.batch.responses.is_empty() {
-                    self.finish_step();
-                }
-                Ok(())
-            }
-            _ => self.fail_batch(error),
+        if error.state.is_fatal() {
+            return Err(error.into());
         }
+        if has_write_or_lock || self.state.transaction.is_some() {
+            let message = format!(
+                "terminating connection because the commit of a cursor outside a transaction block failed ({error})"
+            );
+            return Err(Interrupt::Fatal(SqlError::new(
+                SqlState::CRASH_SHUTDOWN,
+                message,
+            )));
+        }
+        // The client has its rows, and they need no commit.
+        backend::write_error(&mut self.client.output, Severity::Warning, &error);
+        while !self.batch.responses.is_empty() {
+            self.finish_step();
+        }
+        Ok(())
     }
 
     /// Answers the batch of a lost block without the writer.

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::{CursorId, Format, IntervalStyle, SessionState, TimeZoneId};
+use tenure_protocol::{IsolationName, SqlError};
 
 use super::Session;
 use super::batch::Batch;
@@ -41,6 +41,7 @@ pub(super) struct SessionImage {
     has_unreported_commit: bool,
     transaction_number: u32,
     is_transaction_read_only: bool,
+    transaction_isolation: Option<IsolationName>,
     has_write: bool,
     /// Also those that only a portal refers to.
     statements: Vec<PreparedImage>,
@@ -50,6 +51,9 @@ pub(super) struct SessionImage {
     portal_savepoints: Vec<String>,
     open_cursors: Vec<CursorId>,
     cursor_count: u32,
+    /// `None` from the last release, like the next field.
+    has_implicit_cursor: Option<bool>,
+    has_implicit_lock: Option<bool>,
     is_skipping_to_sync: bool,
     is_awaiting_sync: bool,
 }
@@ -105,6 +109,7 @@ impl Session {
             transaction,
             transaction_number,
             is_transaction_read_only,
+            transaction_isolation,
             has_write,
             savepoints,
             transaction_loss,
@@ -116,8 +121,8 @@ impl Session {
             portal_savepoints,
             portal_charge: _,
             parsed_size: _,
-            has_implicit_cursor: _,
-            has_implicit_lock: _,
+            has_implicit_cursor,
+            has_implicit_lock,
             pool_reset: _,
             open_cursors,
             cursor_count,
@@ -171,6 +176,7 @@ impl Session {
             has_unreported_commit: *has_unreported_commit,
             transaction_number: *transaction_number,
             is_transaction_read_only: *is_transaction_read_only,
+            transaction_isolation: *transaction_isolation,
             has_write: *has_write,
             portals: portals.collect(),
             statements: shared.values.iter().map(|it| it.create_image()).collect(),
@@ -179,6 +185,8 @@ impl Session {
             portal_savepoints: portal_savepoints.clone(),
             open_cursors: open_cursors.clone(),
             cursor_count: *cursor_count,
+            has_implicit_cursor: Some(*has_implicit_cursor),
+            has_implicit_lock: Some(*has_implicit_lock),
             is_skipping_to_sync: *is_skipping_to_sync,
             is_awaiting_sync: *is_awaiting_sync,
         }
@@ -238,6 +246,7 @@ impl SessionImage {
         let mut savepoints = Savepoints::new(self.savepoints, limits.create_charge());
         savepoints.reserve_memory(0)?;
         let (lost_transaction, transaction_loss) = self.lost_block.unzip();
+        let is_implicit = self.transaction == Transaction::Implicit;
         client.restore_buffers(&self.input, &self.output);
         // Nothing may fail after this, because dropping the handle would end the lease.
         let handle = SessionHandle::adopt(shard, self.handle, &self.state, counted, &limits)?;
@@ -254,6 +263,7 @@ impl SessionImage {
             has_unreported_commit: self.has_unreported_commit,
             transaction_number: self.transaction_number,
             is_transaction_read_only: self.is_transaction_read_only,
+            transaction_isolation: self.transaction_isolation,
             has_write: self.has_write,
             is_prepared_pin_reported: statements.has_named(),
             statements,
@@ -262,9 +272,8 @@ impl SessionImage {
             portal_savepoints: self.portal_savepoints,
             portal_charge,
             parsed_size: 0,
-            has_implicit_cursor: false,
-            // The image does not tell.
-            has_implicit_lock: self.transaction == Transaction::Implicit,
+            has_implicit_cursor: self.has_implicit_cursor.unwrap_or(is_implicit),
+            has_implicit_lock: self.has_implicit_lock.unwrap_or(is_implicit),
             pool_reset: Default::default(),
             open_cursors: self.open_cursors,
             cursor_count: self.cursor_count,

@@ -1,14 +1,14 @@
 //! The statements about a session's own state: parameters, prepared statements and portals.
 
-use tenure_protocol::SqlState;
 use tenure_protocol::statement::{
     Column, Description, Execution, PragmaSet, SessionState, Step, TypeOid,
 };
+use tenure_protocol::{SessionIsolation, SqlState};
 use tenure_sql::{CommandTag, Statement, TransactionOptions, classify_statement, oid};
 
 use super::Session;
 use super::batch::{Announcement, StepOutput};
-use super::parameters::{self, DEFAULT_READ_ONLY, READ_ONLY};
+use super::parameters::{self, DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY};
 use super::prepared::Prepared;
 use super::statements::ResultOptions;
 use super::transaction::Transaction;
@@ -64,7 +64,8 @@ impl Session {
                 if is_local {
                     self.warn_outside_block("SET LOCAL");
                 }
-                self.set_parameter(&name, value.as_deref(), is_local)?;
+                self.set_parameter(&name, value.as_deref(), is_local)
+                    .await?;
                 "SET"
             }
             Statement::SetConfig {
@@ -72,23 +73,28 @@ impl Session {
                 ref value,
                 is_local,
             } => {
-                self.set_parameter(name, Some(value), is_local)?;
-                self.show_parameters(&statement, &options)?;
+                self.set_parameter(name, Some(value), is_local).await?;
+                self.show_parameters(&statement, &options).await?;
                 "SELECT 1"
             }
             Statement::SetTransaction(options) => {
-                self.set_transaction_options(options)?;
+                self.set_transaction_options(options).await?;
                 "SET"
             }
             Statement::SetSessionCharacteristics(options) => {
+                if let Some(name) = options.isolation {
+                    self.set_parameter(DEFAULT_ISOLATION, Some(name.as_str()), false)
+                        .await?;
+                }
                 if let Some(is_read_only) = options.is_read_only {
                     let value = parameters::format_boolean(is_read_only);
-                    self.set_parameter(DEFAULT_READ_ONLY, Some(value), false)?;
+                    self.set_parameter(DEFAULT_READ_ONLY, Some(value), false)
+                        .await?;
                 }
                 "SET"
             }
             Statement::Reset(name) => {
-                self.set_parameter(&name, None, false)?;
+                self.set_parameter(&name, None, false).await?;
                 "RESET"
             }
             Statement::ResetAll => {
@@ -96,7 +102,7 @@ impl Session {
                 "RESET"
             }
             Statement::Show(_) | Statement::ShowAll => {
-                self.show_parameters(&statement, &options)?;
+                self.show_parameters(&statement, &options).await?;
                 "SHOW"
             }
             Statement::Prepare {
@@ -165,24 +171,50 @@ impl Session {
         Ok(CommandTag("SELECT 1"))
     }
 
-    fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Outcome {
-        if name != READ_ONLY {
-            return Ok(self.parameters.set_value(
-                name,
-                value,
-                is_local,
-                self.handle.get_limits(),
-            )?);
+    async fn set_parameter(&mut self, name: &str, value: Option<&str>, is_local: bool) -> Outcome {
+        let mut options = TransactionOptions::default();
+        match (name, value) {
+            (READ_ONLY, Some(value)) => {
+                options.is_read_only = Some(parameters::parse_boolean(name, value)?);
+            }
+            (ISOLATION, Some(value)) => {
+                options.isolation = Some(parameters::parse_isolation(name, value)?);
+            }
+            (READ_ONLY | ISOLATION, None) => {}
+            _ => {
+                let limits = self.handle.get_limits();
+                return Ok(self.parameters.set_value(name, value, is_local, limits)?);
+            }
         }
-        let is_read_only = value.map(|value| parameters::parse_boolean(name, value));
-        self.set_transaction_options(TransactionOptions {
-            is_read_only: is_read_only.transpose()?,
-            is_immediate: false,
-        })
+        self.set_transaction_options(options).await
     }
 
-    fn show_parameters(&mut self, statement: &Statement, options: &ResultOptions) -> Outcome {
+    async fn show_parameters(
+        &mut self,
+        statement: &Statement<'_>,
+        options: &ResultOptions,
+    ) -> Outcome {
         let columns = list_show_columns(statement);
+        let isolation = match statement {
+            Statement::SetConfig { name, value, .. }
+                if name == ISOLATION && !self.transaction.is_block() =>
+            {
+                SessionIsolation {
+                    transaction: Some(parameters::parse_isolation(name, value)?),
+                    ..SessionIsolation::default()
+                }
+            }
+            Statement::Show(name) | Statement::SetConfig { name, .. }
+                if name != ISOLATION && name != DEFAULT_ISOLATION =>
+            {
+                SessionIsolation::default()
+            }
+            _ => {
+                let isolation = self.fetch_isolation().await?;
+                self.retain_shown_isolation(isolation.get_transaction_name());
+                isolation
+            }
+        };
         let is_read_only = match statement {
             // Outside a transaction, the value lasts only for this statement.
             Statement::SetConfig { name, value, .. } if name == READ_ONLY => {
@@ -192,7 +224,9 @@ impl Session {
         };
         let get_value = |name| match name {
             READ_ONLY => Ok(parameters::format_boolean(is_read_only)),
-            _ => self.parameters.get_value(name),
+            _ => {
+                (isolation.get_parameter(name)).map_or_else(|| self.parameters.get_value(name), Ok)
+            }
         };
         let rows = match statement {
             Statement::Show(name) | Statement::SetConfig { name, .. } => {

@@ -14,6 +14,7 @@ mod extended;
 mod failures;
 mod held_cursors;
 mod image;
+mod isolation;
 mod local;
 mod parameters;
 mod pool_reset;
@@ -30,7 +31,7 @@ use std::task::{Context, Poll, ready};
 use rustc_hash::FxHashMap;
 use smol_str::SmolStr;
 use tenure_protocol::statement::{CursorId, SessionState};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{IsolationName, SqlError, SqlState};
 
 use self::batch::{Batch, StepOutput};
 pub(crate) use self::parameters::Parameters;
@@ -56,6 +57,8 @@ pub(crate) struct Session {
     /// Changes whenever a transaction ends.
     transaction_number: u32,
     is_transaction_read_only: bool,
+    /// The level that the transaction has named, unless that is its session's.
+    transaction_isolation: Option<IsolationName>,
     /// Whether the transaction has a statement that can write.
     has_write: bool,
     savepoints: Savepoints,
@@ -105,6 +108,7 @@ impl Session {
             transaction: Transaction::Idle,
             transaction_number: 0,
             is_transaction_read_only: false,
+            transaction_isolation: None,
             has_write: false,
             transaction_loss: None,
             has_unreported_commit: false,
@@ -300,6 +304,7 @@ impl Session {
 
     async fn report_ready(&mut self) -> Outcome {
         if self.transaction == Transaction::Idle {
+            self.transaction_isolation = None;
             self.parameters.commit_changes();
             self.drop_portals();
         }

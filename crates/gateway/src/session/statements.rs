@@ -125,7 +125,7 @@ impl Session {
                 }
             },
             Statement::Begin { options, tag } => {
-                self.begin_block(options)?;
+                self.begin_block(options).await?;
                 tag
             }
             Statement::Commit { chain } => self.end_block(true, chain).await?,

@@ -145,25 +145,33 @@ impl Session {
         }
     }
 
-    pub(super) fn begin_block(&mut self, options: TransactionOptions) -> Outcome {
+    pub(super) async fn begin_block(&mut self, options: TransactionOptions) -> Outcome {
         self.wrap_lone_statement();
+        self.set_isolation(options).await?;
         match self.transaction {
             Transaction::Idle => self.declare_block(options),
             // As in PostgreSQL, the block takes over the statements since the last `Sync`.
             Transaction::Implicit => {
-                self.set_transaction_options(options)?;
+                self.set_access_mode(options)?;
                 self.transaction = Transaction::Open;
             }
             _ => {
                 let message = "there is already a transaction in progress";
                 self.push_warning(SqlState::ACTIVE_SQL_TRANSACTION, message);
-                self.set_transaction_options(options)?;
+                self.set_access_mode(options)?;
             }
         }
         Ok(())
     }
 
-    pub(super) fn set_transaction_options(&mut self, options: TransactionOptions) -> Outcome {
+    pub(super) async fn set_transaction_options(&mut self, options: TransactionOptions) -> Outcome {
+        if self.transaction != Transaction::Idle || self.is_running_script {
+            self.set_isolation(options).await?;
+        }
+        self.set_access_mode(options)
+    }
+
+    fn set_access_mode(&mut self, options: TransactionOptions) -> Outcome {
         match self.transaction {
             Transaction::Idle if self.is_running_script => {
                 self.begin_implicit_transaction(options.to_mode(self.is_read_only()));
@@ -195,6 +203,7 @@ impl Session {
         }
         let is_commit = is_commit && self.transaction != Transaction::Failed;
         let options = TransactionOptions {
+            isolation: self.get_isolation().transaction,
             is_read_only: Some(self.is_read_only()),
             is_immediate: false,
         };
@@ -206,8 +215,9 @@ impl Session {
         }
         if is_commit {
             self.push_commit(StepOutput::Discard);
-            if self.parameters.has_uncommitted_changes() {
+            if self.parameters.has_uncommitted_changes() || self.transaction_isolation.is_some() {
                 self.run_batch().await?;
+                self.transaction_isolation = None;
                 self.parameters.commit_changes();
             }
         } else {
@@ -216,7 +226,7 @@ impl Session {
         }
         self.drop_portals();
         if is_chained {
-            self.begin_block(options)?;
+            self.begin_block(options).await?;
         }
         Ok(CommandTag(if is_commit { "COMMIT" } else { "ROLLBACK" }))
     }
@@ -282,6 +292,7 @@ impl Session {
         self.transaction = Transaction::Idle;
         self.transaction_number = self.transaction_number.wrapping_add(1);
         self.has_write = false;
+        self.transaction_isolation = None;
         self.transaction_loss = None;
         self.savepoints.clear();
         self.parameters.roll_back_changes();

@@ -194,3 +194,19 @@ async fn sync_after_a_lost_cursor_succeeds_or_closes_the_session() {
         }
     }
 }
+
+#[tokio::test]
+async fn sync_after_a_cursor_reports_no_error_in_an_open_session() {
+    for (sql, expected) in [
+        ("SELECT 9", "3 N(23503) Z(I)"),
+        ("INSERT INTO t SELECT 9", "3 E(FATAL 57P02) EOF"),
+    ] {
+        let cluster = Cluster::start().await;
+        let mut client = cluster.connect_raw().await;
+        cluster.writer.lock_state().do_commits_fail = true;
+        client.push_parse("", sql);
+        client.push_bind("", "", &[]).push_execute("", 2);
+        client.push_message(b'H', &[]).read_until('s').await;
+        assert_eq!(client.push_close("P").run_sync().await, expected, "{sql}");
+    }
+}

@@ -280,7 +280,7 @@ pg_opclass(oid oid, opcname name, opcdefault bool) AS (SELECT 0, '', true WHERE 
 
 pg_enum(oid oid, enumtypid oid, enumsortorder float4, enumlabel name) AS (SELECT 0, 0, 0.0, '' WHERE false);
 
-pg_settings(name text, setting text) AS (VALUES ('max_index_keys', '32'), ('default_transaction_isolation', 'serializable'));
+pg_settings(name text, setting text) AS (VALUES ('max_index_keys', '32'), ('default_transaction_isolation', current_setting('default_transaction_isolation')));
 
 pg_description(objoid oid, classoid oid, objsubid int4, description text) AS (
   SELECT 0, 0, 0, '' WHERE false

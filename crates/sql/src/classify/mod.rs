@@ -10,8 +10,8 @@ mod session;
 use std::fmt;
 use std::num::NonZeroU32;
 
-use tenure_protocol::SqlError;
 use tenure_protocol::statement::{TransactionMode, TypeOid};
+use tenure_protocol::{IsolationName, SqlError};
 
 pub use self::session::truncate_savepoint_name;
 use crate::copy::{CopyDirection, CopyOptions, CopyStatement};
@@ -100,9 +100,9 @@ pub struct Fetch {
     pub row_count: Option<NonZeroU32>,
 }
 
-/// Isolation levels are accepted and dropped, because every transaction is serializable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct TransactionOptions {
+    pub isolation: Option<IsolationName>,
     pub is_read_only: Option<bool>,
     /// SQLite's `IMMEDIATE` or `EXCLUSIVE`.
     pub is_immediate: bool,

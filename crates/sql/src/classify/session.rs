@@ -1,6 +1,6 @@
 //! Parses the statements that act on the session: transactions, parameters and prepared statements.
 
-use tenure_protocol::SqlError;
+use tenure_protocol::{IsolationName, SqlError};
 
 use super::{CommandTag, Statement, TransactionOptions, cursors, engine};
 use crate::cursor::Cursor;
@@ -18,26 +18,17 @@ const PARAMETER_PHRASES: [(&str, &str); 5] = [
     ("SESSION AUTHORIZATION", "session_authorization"),
 ];
 
-const IGNORED_TRANSACTION_OPTIONS: [&str; 6] = [
-    "ISOLATION LEVEL SERIALIZABLE",
-    "ISOLATION LEVEL REPEATABLE READ",
-    "ISOLATION LEVEL READ COMMITTED",
-    "ISOLATION LEVEL READ UNCOMMITTED",
-    "NOT DEFERRABLE",
-    "DEFERRABLE",
-];
-
 /// Parses what follows `command`. The caller checks that the statement ends there.
 pub(super) fn parse_command<'a>(command: Token<'a>, cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     Ok(match command {
-        _ if command.matches_text("BEGIN") => parse_begin(cursor),
+        _ if command.matches_text("BEGIN") => parse_begin(cursor)?,
         _ if command.is_any(&["COMMIT", "END"]) => Statement::Commit {
             chain: parse_transaction_end(cursor)?,
         },
         _ if command.is_any(&["ROLLBACK", "ABORT"]) => parse_rollback(cursor)?,
         _ if command.matches_text("START") => {
             cursor.expect("TRANSACTION")?;
-            let options = parse_transaction_options(cursor);
+            let options = parse_transaction_options(cursor)?;
             Statement::Begin {
                 options,
                 tag: CommandTag("START TRANSACTION"),
@@ -81,32 +72,35 @@ pub(super) fn parse_command<'a>(command: Token<'a>, cursor: &mut Cursor<'a>) -> 
     })
 }
 
-fn parse_begin<'a>(cursor: &mut Cursor<'a>) -> Statement<'a> {
+fn parse_begin<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     let is_immediate = !cursor.accept("DEFERRED") && cursor.accept_any(&["IMMEDIATE", "EXCLUSIVE"]);
     cursor.accept_any(&["TRANSACTION", "WORK"]);
     let options = TransactionOptions {
         is_immediate,
-        ..parse_transaction_options(cursor)
+        ..parse_transaction_options(cursor)?
     };
-    Statement::Begin {
+    Ok(Statement::Begin {
         options,
         tag: CommandTag("BEGIN"),
-    }
+    })
 }
 
-fn parse_transaction_options(cursor: &mut Cursor<'_>) -> TransactionOptions {
+fn parse_transaction_options(cursor: &mut Cursor<'_>) -> Result<TransactionOptions, SqlError> {
     let mut options = TransactionOptions::default();
     while cursor.peek().is_some() {
         if cursor.accept("READ ONLY") {
             options.is_read_only = Some(true);
         } else if cursor.accept("READ WRITE") {
             options.is_read_only = Some(false);
-        } else if !cursor.accept_any(&IGNORED_TRANSACTION_OPTIONS) {
+        } else if cursor.accept("ISOLATION LEVEL") {
+            let name = (IsolationName::ALL.into_iter()).find(|name| cursor.accept(name.as_str()));
+            options.isolation = Some(name.ok_or_else(|| cursor.create_error())?);
+        } else if !cursor.accept_any(&["NOT DEFERRABLE", "DEFERRABLE"]) {
             break;
         }
         cursor.accept(",");
     }
-    options
+    Ok(options)
 }
 
 /// Parses the rest of `COMMIT` or `ROLLBACK` and returns whether it has `AND CHAIN`.
@@ -146,7 +140,7 @@ pub fn truncate_savepoint_name(name: &str) -> &str {
 fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     if cursor.accept("SESSION CHARACTERISTICS AS TRANSACTION") {
         return Ok(Statement::SetSessionCharacteristics(
-            parse_transaction_options(cursor),
+            parse_transaction_options(cursor)?,
         ));
     }
     if cursor.accept("SESSION AUTHORIZATION DEFAULT") {
@@ -160,7 +154,9 @@ fn parse_set<'a>(cursor: &mut Cursor<'a>) -> ParseResult<'a> {
     }
     let is_local = !cursor.accept("SESSION") && cursor.accept("LOCAL");
     if cursor.accept("TRANSACTION") {
-        return Ok(Statement::SetTransaction(parse_transaction_options(cursor)));
+        return Ok(Statement::SetTransaction(parse_transaction_options(
+            cursor,
+        )?));
     }
     let has_phrase = PARAMETER_PHRASES
         .iter()

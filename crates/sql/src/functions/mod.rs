@@ -16,6 +16,7 @@ mod jsonb;
 mod legacy;
 mod like;
 mod regexp;
+mod settings;
 mod stored_form;
 mod text;
 mod truncation;
@@ -226,6 +227,7 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_raise", 2, clauses::raise_error),
 
     define_volatile("current_database", 0, |_, environment| Ok(environment.get_database_name().into())),
+    define_volatile("current_setting", 1, strict!(settings::get_current_setting)),
     define_deterministic("tenure_describe_relation", 1, |arguments, environment| catalog::describe_once("relation", catalog::describe_relation, arguments, environment)),
     define_deterministic("tenure_describe_constraints", 1, |arguments, environment| catalog::describe_once("constraints", catalog::describe_constraints, arguments, environment)),
     define_deterministic("tenure_describe_indexes", 2, |arguments, environment| catalog::describe_once("indexes", catalog::describe_indexes, arguments, environment)),

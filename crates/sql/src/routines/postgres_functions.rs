@@ -161,6 +161,8 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define_native("current_schema", &[], NAME),
     define("current_schemas", &[BOOL], Exact(Type::Array(&Type::Name)), r#"(CASE {0} WHEN 1 THEN '["pg_catalog","public"]' WHEN 0 THEN '["public"]' END)"#),
     define_native("current_database", &[], NAME).stable(),
+    define_native("current_setting", &[TEXT], TEXT).stable(),
+    define("current_setting", &[TEXT, BOOL], TEXT, "current_setting(iif({1} IS NULL, NULL, {0}))").stable(),
     define_native("pg_is_in_recovery", &[], BOOL),
     // See the OIDs in catalog/relations.sql.
     define("pg_table_is_visible", &[OID], BOOL, "(max({0}, 16384) % 2 = 0)"),

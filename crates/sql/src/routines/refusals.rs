@@ -33,7 +33,6 @@ const FUNCTION_HINTS: &[(&str, &str)] = &[
     ("regexp_*", "Use the ~ operator, replace or split_part."),
     ("encode decode", "Use hex or unhex."),
     ("set_config", "Use SET."),
-    ("current_setting", "Use SHOW."),
 ];
 
 /// Returns `function name(type, ...)` or `operator type symbol type`.

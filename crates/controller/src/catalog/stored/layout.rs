@@ -7,8 +7,9 @@ use tenure_protocol::messages::handoff::PhaseDurations;
 use tenure_protocol::messages::page_server::{AcceptorRecord, BorrowedObject, CollectionReport};
 use tenure_protocol::messages::usage::{DataSize, UsageChange, UsageReport, UsageReportId};
 use tenure_protocol::{
-    Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, Membership, Peer, Role,
-    Seal, SessionStatePolicy, Size, StoreOwner, TermGrant, VersionRange, WriterLocation,
+    Build, CatalogId, ConcurrencyControl, ConsumedSeal, DatabaseSettings, DefaultIsolation,
+    IsolationLevel, Membership, Peer, Role, Seal, SessionStatePolicy, Size, StoreOwner, TermGrant,
+    VersionRange, WriterLocation,
 };
 
 use super::codec::{
@@ -33,6 +34,7 @@ store_enums! {
         22 => SetBuild { node, incarnation, build },
         23 => RaiseVersion(version),
         24 => RecordUsage(reports),
+        25 since 5 => SetDefaultIsolation(level),
         30 since 4 => SetDiskFull { node, is_full },
         31 since 4 => SetSkippedPins { database, borrowed_objects },
         40 since 4 => RequireAcceptors(ids),
@@ -108,6 +110,7 @@ store_enums! {
     Size { 0 => Small, 1 => Medium, 2 => Large }
     SessionStatePolicy { 0 => Pin, 1 => Migrate }
     ConcurrencyControl { 0 => Lock, 1 => Hybrid, 2 => Optimistic }
+    IsolationLevel { 0 => Serializable, 1 since 5 => RepeatableRead, 2 since 5 => ReadCommitted }
 }
 
 store_structs! {
@@ -119,6 +122,7 @@ store_structs! {
         acceptor_records since 4,
         leader_uptime since 4,
         last_recorded_access since 4,
+        default_isolation since 5,
     }
     AcceptorRecords { required_ids, by_node, unrecorded_ids }
     AcceptorRecord { revision, addresses, disk_ids }
@@ -157,12 +161,16 @@ store_structs! {
         inherits_session_state since 2 = has_initial_policy(settings),
     }
     ScramVerifier { salt, iteration_count, stored_key, server_key }
-    DatabaseSettings { idle_timeout_ms, session_state, max_sessions, concurrency_control }
+    DatabaseSettings {
+        idle_timeout_ms, session_state, max_sessions, concurrency_control, default_isolation since 5,
+    }
+    DefaultIsolation { level, is_explicit }
     SettingsPatch {
         idle_timeout_ms, session_state, max_sessions, concurrency_control, is_autoscaled,
         retention_ms,
         // Applying it must yield what `has_initial_policy` reads from a later snapshot.
         resets_session_state since 2 = session_state == Some(SessionStatePolicy::Pin),
+        default_isolation since 5,
     }
 
     Assignment { writer, grant, serving_term, lost_writer, failed_start_count, candidate, stop }

@@ -36,6 +36,8 @@ pub fn list_commands() -> Vec<(&'static str, Command)> {
         ("set_disk_full", Command::SetDiskFull { node: "a1".into(), is_full: true }),
         ("set_draining", Command::SetDraining { node: "n1".into(), is_draining: true, policy: None }),
         ("set_default_session_state", Command::SetDefaultSessionState(SessionStatePolicy::Migrate)),
+        ("set_repeatable_read", Command::SetDefaultIsolation(IsolationLevel::RepeatableRead)),
+        ("set_read_committed", Command::SetDefaultIsolation(IsolationLevel::ReadCommitted)),
         ("set_build", Command::SetBuild {
             node: "g1".into(), incarnation: Revision(306),
             build: Build { name: "0.2.0".into(), versions: VersionRange::new(2, 3) },
@@ -294,6 +296,7 @@ fn build_catalog() -> Catalog {
         time_us: 1_700_000_000_000_036,
         cluster_id: Some(37),
         default_session_state: SessionStatePolicy::Pin,
+        default_isolation: IsolationLevel::Serializable,
         version: None,
         usage_clock: None,
         clock_steps: Vec::new(),
@@ -377,6 +380,7 @@ fn build_settings(concurrency_control: ConcurrencyControl) -> DatabaseSettings {
         session_state: SessionStatePolicy::Pin,
         max_sessions: 1000,
         concurrency_control,
+        default_isolation: DefaultIsolation::default(),
     }
 }
 
@@ -387,6 +391,7 @@ fn build_settings_patch() -> SettingsPatch {
         resets_session_state: false,
         max_sessions: Some(51),
         concurrency_control: Some(ConcurrencyControl::Lock),
+        default_isolation: None,
         is_autoscaled: Some(true),
         retention_ms: Some(52),
     }

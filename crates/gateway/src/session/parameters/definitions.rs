@@ -4,7 +4,7 @@
 //! One that only asks for weaker guarantees is accepted and has no effect.
 
 use smol_str::{SmolStr, format_smolstr};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{IsolationName, SessionIsolation, SqlError, SqlState};
 
 pub(super) const APPLICATION_NAME: &str = "application_name";
 pub(super) const IDLE_IN_TRANSACTION_TIMEOUT: &str = "idle_in_transaction_session_timeout";
@@ -14,7 +14,9 @@ pub(super) const SESSION_AUTHORIZATION: &str = "session_authorization";
 pub(super) const STATEMENT_TIMEOUT: &str = "statement_timeout";
 pub(super) const TIME_ZONE: &str = "TimeZone";
 pub(crate) const DEFAULT_READ_ONLY: &str = "default_transaction_read_only";
-/// A property of the transaction, which the session answers itself.
+pub(crate) const DEFAULT_ISOLATION: &str = SessionIsolation::DEFAULT_PARAMETER;
+// These are properties of the transaction, which the session answers itself.
+pub(crate) const ISOLATION: &str = SessionIsolation::TRANSACTION_PARAMETER;
 pub(crate) const READ_ONLY: &str = "transaction_read_only";
 
 const MAX_NAME_SIZE: usize = 255;
@@ -27,12 +29,8 @@ const TIME_UNITS: [(&str, u32); 5] = [
     ("s", 1000),
     ("ms", 1),
 ];
-const ISOLATION_LEVELS: &[&str] = &[
-    "serializable",
-    "repeatable read",
-    "read committed",
-    "read uncommitted",
-];
+/// The value of [`DEFAULT_ISOLATION`] in a session that follows its database's setting.
+const DATABASE_ISOLATION: &str = "default";
 const TRUE_SPELLINGS: &[&str] = &["on", "true", "yes", "1"];
 const FALSE_SPELLINGS: &[&str] = &["off", "false", "no", "0"];
 
@@ -50,6 +48,7 @@ enum Kind {
     Text,
     Boolean,
     Duration,
+    Isolation,
     /// Accepts these spellings, all of which leave the default in effect.
     Fixed(&'static [&'static str]),
     Encoding,
@@ -87,7 +86,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_parameter("default_table_access_method", "heap", Kind::Fixed(&["heap"])),
     define_parameter("default_tablespace", "", Kind::Fixed(&[""])),
     define_parameter("default_transaction_deferrable", "off", Kind::Boolean),
-    define_parameter("default_transaction_isolation", "serializable", Kind::Fixed(ISOLATION_LEVELS)),
+    define_parameter(DEFAULT_ISOLATION, DATABASE_ISOLATION, Kind::Isolation),
     define_reported(DEFAULT_READ_ONLY, "off", Kind::Boolean),
     define_parameter("extra_float_digits", "1", Kind::Choice(&["1", "2", "3"])),
     define_parameter(IDLE_IN_TRANSACTION_TIMEOUT, "30s", Kind::Duration),
@@ -108,7 +107,7 @@ pub(super) const DEFINITIONS: &[Definition] = &[
     define_parameter(STATEMENT_TIMEOUT, "0", Kind::Duration),
     define_parameter("synchronous_commit", "on", Kind::Fixed(&["on", "off", "local", "remote_write", "remote_apply"])),
     define_reported(TIME_ZONE, "UTC", Kind::TimeZone),
-    define_parameter("transaction_isolation", "serializable", Kind::Fixed(ISOLATION_LEVELS)),
+    define_parameter(ISOLATION, DATABASE_ISOLATION, Kind::Isolation),
     define_parameter(READ_ONLY, "off", Kind::Constant),
     define_parameter("xmloption", "content", Kind::Text),
 ];
@@ -151,6 +150,8 @@ pub(super) fn normalize_value(name: &str, value: &str) -> Result<SmolStr, SqlErr
         Kind::Boolean => Ok(format_boolean(parse_boolean(name, value)?).into()),
         Kind::Duration => (parse_milliseconds(value).map(format_milliseconds))
             .ok_or_else(|| refuse_value("a duration such as 500ms, 30s or 5min")),
+        Kind::Isolation if value == DATABASE_ISOLATION => Ok(value.into()),
+        Kind::Isolation => Ok(parse_isolation(name, value)?.as_str().into()),
         Kind::Fixed(spellings) if is_any_of(value, spellings) => Ok(definition.default.into()),
         Kind::Choice(spellings) if is_any_of(value, spellings) => {
             Ok(value.to_ascii_lowercase().into())
@@ -196,6 +197,11 @@ pub(crate) fn parse_boolean(name: &str, value: &str) -> Result<bool, SqlError> {
     let is_true = is_any_of(value, TRUE_SPELLINGS);
     let is_valid = is_true || is_any_of(value, FALSE_SPELLINGS);
     (is_valid.then_some(is_true)).ok_or_else(|| create_value_error(name, value, "on or off"))
+}
+
+pub(crate) fn parse_isolation(name: &str, value: &str) -> Result<IsolationName, SqlError> {
+    let list_names = || IsolationName::ALL.map(IsolationName::as_str).join(" or ");
+    IsolationName::parse(value).ok_or_else(|| create_value_error(name, value, &list_names()))
 }
 
 pub(crate) fn format_boolean(value: bool) -> &'static str {

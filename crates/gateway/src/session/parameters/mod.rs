@@ -13,7 +13,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
 use tenure_protocol::statement::{IntervalStyle, Step, TimeZoneId, Timeouts};
-use tenure_protocol::{SqlError, SqlState};
+use tenure_protocol::{IsolationName, SqlError, SqlState};
 
 use self::definitions::{
     APPLICATION_NAME, DEFINITIONS, IDLE_IN_TRANSACTION_TIMEOUT, LOCK_TIMEOUT,
@@ -21,7 +21,8 @@ use self::definitions::{
     parse_milliseconds,
 };
 pub(super) use self::definitions::{
-    DEFAULT_READ_ONLY, READ_ONLY, format_boolean, get_canonical_name, iter_names, parse_boolean,
+    DEFAULT_ISOLATION, DEFAULT_READ_ONLY, ISOLATION, READ_ONLY, format_boolean, get_canonical_name,
+    iter_names, parse_boolean, parse_isolation,
 };
 use super::image::SharedValues;
 use crate::limits::{ALLOWANCE_SIZE, DatabaseLimits, MemoryCharge};
@@ -85,6 +86,8 @@ pub(crate) struct Parameters {
     time_zone: TimeZoneId,
     interval_style: IntervalStyle,
     is_read_only_by_default: bool,
+    current_isolation: Option<IsolationName>,
+    committed_isolation: Option<IsolationName>,
     has_empty_search_path: bool,
 }
 
@@ -122,6 +125,8 @@ impl ParametersImage {
             time_zone: TimeZoneId::default(),
             interval_style: Default::default(),
             is_read_only_by_default: false,
+            current_isolation: None,
+            committed_isolation: None,
             has_empty_search_path: false,
         };
         parameters.update_derived_values();
@@ -148,6 +153,8 @@ impl Parameters {
             time_zone: TimeZoneId::default(),
             interval_style: IntervalStyle::default(),
             is_read_only_by_default: false,
+            current_isolation: None,
+            committed_isolation: None,
             has_empty_search_path: false,
         };
         for (name, value) in settings {
@@ -190,6 +197,16 @@ impl Parameters {
 
     pub(super) fn is_read_only_by_default(&self) -> bool {
         self.is_read_only_by_default
+    }
+
+    /// Returns `default_transaction_isolation`, if the session has set it.
+    pub(super) fn get_current_isolation(&self) -> Option<IsolationName> {
+        self.current_isolation
+    }
+
+    /// The same, as of the start of the transaction.
+    pub(super) fn get_committed_isolation(&self) -> Option<IsolationName> {
+        self.committed_isolation
     }
 
     pub(super) fn has_empty_search_path(&self) -> bool {
@@ -335,5 +352,8 @@ impl Parameters {
             .first()
             .map_or(&self.current, |(_, values)| values);
         self.is_read_only_by_default = committed.get(DEFAULT_READ_ONLY) == Some("on");
+        let get_isolation = |values: &Values| IsolationName::parse(values.get(DEFAULT_ISOLATION)?);
+        self.committed_isolation = get_isolation(committed);
+        self.current_isolation = get_isolation(&self.current);
     }
 }
