@@ -65,6 +65,7 @@ async fn transactions_that_start_with_a_write_do_not_abort() {
             statements: Statements::Named,
             size: Size::Small,
             concurrency_control: mode.map(String::from),
+            isolation: None,
             serializable: false,
         };
         let times = (Duration::ZERO, Duration::from_secs(1));

@@ -58,4 +58,5 @@ pub use options::{LoadOptions, Rate, Statements, Workload};
 pub use proxies::{Impairment, Proxies};
 pub use session::ClientError;
 pub use target::{Database, Process, Target};
+pub use tenure_checker::Isolation;
 pub use waits::{Percentiles, Wait, Waits};

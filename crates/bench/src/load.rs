@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use futures::stream::FuturesUnordered;
 use futures::{StreamExt, TryStreamExt, stream};
-use tenure_checker::{History, Outcome, Transaction, Verdict, ViolationKind};
+use tenure_checker::{History, Isolation, Outcome, Transaction, Verdict, ViolationKind};
 use tokio::sync::mpsc;
 
 use crate::application::THINK_TIME;
@@ -211,7 +211,11 @@ impl Load {
             result => Some(result?),
         };
         let commit_count = shared.commit_count.load(Relaxed);
-        Ok(run_blocking(move || check_recording(recording, final_read, commit_count)).await)
+        let isolation = shared.options.isolation.unwrap_or_default();
+        Ok(
+            run_blocking(move || check_recording(recording, final_read, commit_count, isolation))
+                .await,
+        )
     }
 
     fn join_threads(mut self) -> Recording {
@@ -362,6 +366,7 @@ fn check_recording(
     recording: Recording,
     final_read: Option<Transaction>,
     commit_count: u64,
+    isolation: Isolation,
 ) -> LoadResult {
     let Recording {
         mut transactions,
@@ -378,7 +383,7 @@ fn check_recording(
         transactions,
         final_read,
     };
-    let mut verdict = tenure_checker::check_history(&history);
+    let mut verdict = tenure_checker::check_isolation(&history, isolation);
     for explanation in wrong_answers {
         verdict.add_violation(ViolationKind::WrongAnswer, || explanation);
     }

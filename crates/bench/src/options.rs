@@ -5,6 +5,7 @@ use std::str::FromStr;
 
 use clap::{Args, FromArgMatches, ValueEnum};
 use serde::Serialize;
+use tenure_checker::Isolation;
 use tenure_protocol::Size;
 
 use crate::Error;
@@ -95,6 +96,9 @@ pub struct LoadOptions {
     /// The setting of each database, if not Tenure's default
     #[arg(long, value_name = "MODE")]
     pub concurrency_control: Option<String>,
+    /// serializable, repeatable-read or read-committed: the level of each transaction, and of the check
+    #[arg(long, value_name = "LEVEL")]
+    pub isolation: Option<Isolation>,
     /// Threads that run the sessions
     #[arg(long = "threads", value_name = "N", default_value = "4")]
     pub thread_count: NonZeroUsize,

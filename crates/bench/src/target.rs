@@ -130,7 +130,7 @@ impl Target {
         name: String,
         options: &LoadOptions,
     ) -> Result<Database, Error> {
-        let endpoints = match self {
+        let mut endpoints: Vec<Config> = match self {
             Self::Tenure {
                 admin, gateways, ..
             } => {
@@ -181,6 +181,15 @@ impl Target {
                 vec![config.clone().dbname(&name).clone()]
             }
         };
+        if let Some(isolation) = options.isolation {
+            let level = isolation.get_sql_name().replace(' ', "\\ ");
+            for config in &mut endpoints {
+                let previous = config.get_options().unwrap_or_default();
+                config.options(format!(
+                    "{previous} -c default_transaction_isolation={level}"
+                ));
+            }
+        }
         Ok(Database { name, endpoints })
     }
 

@@ -3,6 +3,9 @@
 //! Real-time order has quadratically many pairs, so it is routed through a chain of *time nodes*,
 //! one for each commit in order of completion. A transaction points to its own time node, and the
 //! last time node before its invocation points to it.
+//!
+//! A serializable transaction is one node. At a lower level, a chain of *snapshot nodes* precedes the
+//! node of its commit: one in all, or one for each operation.
 
 use petgraph::algo::{astar, kosaraju_scc, toposort};
 use petgraph::graph::{DiGraph, EdgeReference, NodeIndex};
@@ -10,38 +13,109 @@ use petgraph::visit::{EdgeFiltered, EdgeRef};
 use rustc_hash::FxHashSet;
 
 use crate::verdict::Name;
-use crate::{Key, Outcome, Transaction, Verdict, ViolationKind};
+use crate::versions::OperationId;
+use crate::{Isolation, Key, Outcome, Transaction, Verdict, ViolationKind};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Dependency {
+enum Dependency {
     WriteWrite(Key),
     WriteRead(Key),
     ReadWrite(Key),
     RealTime,
+    ProgramOrder,
 }
 
 pub struct DependencyGraph<'a> {
     transactions: &'a [&'a Transaction],
-    /// Node `i` is transaction `i`, and the time nodes follow.
+    /// Node `i` is the commit of transaction `i`. The snapshot nodes follow, and then the time nodes.
     graph: DiGraph<(), Dependency>,
+    /// The snapshot nodes of transaction `i` are `snapshot_starts[i]..snapshot_starts[i + 1]`.
+    snapshot_starts: Vec<usize>,
 }
 
 impl<'a> DependencyGraph<'a> {
-    pub fn new(transactions: &'a [&'a Transaction]) -> Self {
+    pub fn new(transactions: &'a [&'a Transaction], isolation: Isolation) -> Self {
         let mut graph = DiGraph::new();
         for _ in transactions {
             graph.add_node(());
         }
+        let mut snapshot_starts = vec![graph.node_count()];
+        for (index, transaction) in transactions.iter().enumerate() {
+            let snapshot_count = match isolation {
+                Isolation::Serializable => 0,
+                Isolation::RepeatableRead => 1,
+                Isolation::ReadCommitted => transaction.operations.len(),
+            };
+            let snapshots: Vec<_> = (0..snapshot_count).map(|_| graph.add_node(())).collect();
+            let successors = snapshots
+                .iter()
+                .copied()
+                .skip(1)
+                .chain([NodeIndex::new(index)]);
+            for (&earlier, later) in snapshots.iter().zip(successors) {
+                graph.add_edge(earlier, later, Dependency::ProgramOrder);
+            }
+            snapshot_starts.push(graph.node_count());
+        }
         Self {
             transactions,
             graph,
+            snapshot_starts,
         }
     }
 
-    pub fn add_dependency(&mut self, earlier: usize, later: usize, dependency: Dependency) {
-        if earlier != later {
-            self.graph
-                .add_edge(NodeIndex::new(earlier), NodeIndex::new(later), dependency);
+    pub fn add_write_write(&mut self, key: Key, earlier: OperationId, later: OperationId) {
+        if earlier.transaction != later.transaction {
+            self.add_edge(
+                earlier.transaction,
+                self.get_snapshot_node(later),
+                Dependency::WriteWrite(key),
+            );
+        }
+    }
+
+    pub fn add_write_read(&mut self, key: Key, append: OperationId, read: OperationId) {
+        if append.transaction != read.transaction {
+            self.add_edge(
+                append.transaction,
+                self.get_snapshot_node(read),
+                Dependency::WriteRead(key),
+            );
+        }
+    }
+
+    pub fn add_read_write(&mut self, key: Key, read: OperationId, append: OperationId) {
+        if read.transaction != append.transaction {
+            self.add_edge(
+                self.get_snapshot_node(read),
+                append.transaction,
+                Dependency::ReadWrite(key),
+            );
+        }
+    }
+
+    fn add_edge(&mut self, earlier: usize, later: usize, dependency: Dependency) {
+        self.graph
+            .add_edge(NodeIndex::new(earlier), NodeIndex::new(later), dependency);
+    }
+
+    /// Returns the node at which the operation `id` reads.
+    fn get_snapshot_node(&self, id: OperationId) -> usize {
+        let nodes = self.snapshot_starts[id.transaction]..self.snapshot_starts[id.transaction + 1];
+        nodes
+            .take(id.index + 1)
+            .next_back()
+            .unwrap_or(id.transaction)
+    }
+
+    /// Returns `None` for a time node.
+    fn find_transaction_index(&self, node: NodeIndex) -> Option<usize> {
+        match self
+            .snapshot_starts
+            .partition_point(|&start| start <= node.index())
+        {
+            0 => Some(node.index()),
+            count => (count <= self.transactions.len()).then(|| count - 1),
         }
     }
 
@@ -67,20 +141,24 @@ impl<'a> DependencyGraph<'a> {
             .map(|(index, transaction)| (transaction.complete_ns, index))
             .collect();
         completions.sort_unstable();
+        let first_time_node = self.graph.node_count();
         for (rank, &(_, index)) in completions.iter().enumerate() {
             let time_node = self.graph.add_node(()).index();
-            self.add_dependency(index, time_node, Dependency::RealTime);
+            self.add_edge(index, time_node, Dependency::RealTime);
             if rank > 0 {
-                self.add_dependency(time_node - 1, time_node, Dependency::RealTime);
+                self.add_edge(time_node - 1, time_node, Dependency::RealTime);
             }
         }
         for index in (0..transactions.len()).filter(|&index| is_committed[index]) {
             let earlier_count =
                 completions.partition_point(|(time, _)| *time < transactions[index].invoke_ns);
             if earlier_count > 0 {
-                self.add_dependency(
-                    transactions.len() + earlier_count - 1,
-                    index,
+                self.add_edge(
+                    first_time_node + earlier_count - 1,
+                    self.get_snapshot_node(OperationId {
+                        transaction: index,
+                        index: 0,
+                    }),
                     Dependency::RealTime,
                 );
             }
@@ -92,7 +170,7 @@ impl<'a> DependencyGraph<'a> {
     fn explain_cycle(&self, component: &[NodeIndex]) -> String {
         let members: FxHashSet<_> = component.iter().copied().collect();
         let is_inside = |edge: EdgeReference<'_, Dependency>| members.contains(&edge.target());
-        let get_transaction = |node: NodeIndex| self.transactions.get(node.index());
+        let get_transaction = |node| Some(self.transactions[self.find_transaction_index(node)?]);
         let measure_reversal = |edge: &EdgeReference<'_, Dependency>| {
             let (source, target) = (
                 get_transaction(edge.source())?,
@@ -118,18 +196,21 @@ impl<'a> DependencyGraph<'a> {
         path.retain(|&node| get_transaction(node).is_some());
         let pairs = path.iter().zip(path.iter().cycle().skip(1));
         pairs
-            .map(|(&earlier, &later)| self.explain_step(earlier, later))
+            .filter_map(|(&earlier, &later)| self.explain_step(earlier, later))
             .collect::<Vec<_>>()
             .join("; ")
     }
 
-    fn explain_step(&self, earlier: NodeIndex, later: NodeIndex) -> String {
+    fn explain_step(&self, earlier: NodeIndex, later: NodeIndex) -> Option<String> {
         let dependency = self
             .graph
             .find_edge(earlier, later)
             .map(|edge| self.graph[edge]);
-        let (earlier, later) = (Name(earlier.index()), Name(later.index()));
-        match dependency.unwrap_or(Dependency::RealTime) {
+        let (earlier, later) = (
+            Name(self.find_transaction_index(earlier)?),
+            Name(self.find_transaction_index(later)?),
+        );
+        Some(match dependency.unwrap_or(Dependency::RealTime) {
             Dependency::WriteWrite(key) => {
                 format!("{earlier} appended to key {key} before {later}")
             }
@@ -140,6 +221,7 @@ impl<'a> DependencyGraph<'a> {
                 format!("{earlier} read key {key} before {later}'s append")
             }
             Dependency::RealTime => format!("{earlier} completed before {later} was invoked"),
-        }
+            Dependency::ProgramOrder => return None,
+        })
     }
 }

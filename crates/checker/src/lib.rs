@@ -1,4 +1,4 @@
-//! Checks a recorded history of transactions for strict serializability.
+//! Checks a recorded history of transactions for strict serializability, or for a lower [`Isolation`].
 //!
 //! Each key holds a list, and a transaction appends unique values to lists and reads them. Every
 //! read, and every append that learns its position, reveals part of a list's one true order. Once
@@ -11,16 +11,23 @@
 
 mod graph;
 mod history;
+mod isolation;
 mod reads;
 mod verdict;
 mod versions;
 
 pub use history::{History, Key, Operation, Outcome, ReadHistoryError, Transaction, Value};
+pub use isolation::Isolation;
 pub use verdict::{Verdict, Violation, ViolationKind};
+
+/// Checks that `history` is strictly serializable.
+pub fn check_history(history: &History) -> Verdict {
+    check_isolation(history, Isolation::Serializable)
+}
 
 /// Checks `history`. A violation names a transaction by its number from 1, which is also its line
 /// in the JSON lines form. The final read comes last.
-pub fn check_history(history: &History) -> Verdict {
+pub fn check_isolation(history: &History, isolation: Isolation) -> Verdict {
     let transactions: Vec<_> = history
         .transactions
         .iter()
@@ -31,8 +38,8 @@ pub fn check_history(history: &History) -> Verdict {
         .as_ref()
         .map(|_| history.transactions.len());
     let mut verdict = Verdict::new(history.transactions.len());
-    let versions = versions::Versions::infer(&transactions, &mut verdict);
-    let mut graph = graph::DependencyGraph::new(&transactions);
+    let versions = versions::Versions::infer(&transactions, isolation, &mut verdict);
+    let mut graph = graph::DependencyGraph::new(&transactions, isolation);
     for (&key, list) in &versions.lists {
         let checker = reads::ListChecker::new(key, list, &transactions, &versions.is_committed);
         checker.check_list(final_index, &mut graph, &mut verdict);

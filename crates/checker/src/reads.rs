@@ -2,7 +2,7 @@
 //!
 //! A position whose value nobody saw is a *gap*. Dependencies skip gaps, which keeps them sound.
 
-use crate::graph::{Dependency, DependencyGraph};
+use crate::graph::DependencyGraph;
 use crate::verdict::Name;
 use crate::versions::{Append, List, Observation};
 use crate::{Key, Outcome, Transaction, Verdict, ViolationKind};
@@ -31,7 +31,7 @@ impl<'a> ListChecker<'a> {
             .map(|&index| &list.appends[index])
             .collect();
         let is_unplaced =
-            |append: &&Append| append.position.is_none() && is_committed[append.transaction];
+            |append: &&Append| append.position.is_none() && is_committed[append.id.transaction];
         let unplaced = list.appends.iter().filter(is_unplaced).collect();
         Self {
             key,
@@ -53,26 +53,15 @@ impl<'a> ListChecker<'a> {
             self.check_final_read(final_index, verdict);
         }
         for pair in self.placed.windows(2) {
-            graph.add_dependency(
-                pair[0].transaction,
-                pair[1].transaction,
-                Dependency::WriteWrite(self.key),
-            );
+            graph.add_write_write(self.key, pair[0].id, pair[1].id);
         }
         let earliest_completions = self.find_earliest_completions();
-        for &Observation {
-            transaction: reader,
-            length,
-        } in &self.list.observations
-        {
+        for &Observation { id, length } in &self.list.observations {
+            let reader = id.transaction;
             let seen_count = self.count_placed_through(length);
             if let Some(last_seen) = self.placed[..seen_count].last() {
                 self.check_last_value(reader, length, last_seen, verdict);
-                graph.add_dependency(
-                    last_seen.transaction,
-                    reader,
-                    Dependency::WriteRead(self.key),
-                );
+                graph.add_write_read(self.key, last_seen.id, id);
             }
             // A missed append is reported here or as a lost write, so it gets no edge to form a cycle.
             if Some(reader) == final_index {
@@ -90,11 +79,7 @@ impl<'a> ListChecker<'a> {
                 }
                 _ => {
                     if let Some(next) = self.placed.get(seen_count) {
-                        graph.add_dependency(
-                            reader,
-                            next.transaction,
-                            Dependency::ReadWrite(self.key),
-                        );
+                        graph.add_read_write(self.key, id, next.id);
                     }
                 }
             }
@@ -115,7 +100,7 @@ impl<'a> ListChecker<'a> {
             "the append of {} to key {} by {}",
             append.value,
             self.key,
-            Name(append.transaction)
+            Name(append.id.transaction)
         )
     }
 
@@ -123,7 +108,7 @@ impl<'a> ListChecker<'a> {
     fn check_gaps(&self, verdict: &mut Verdict) {
         let may_fill_gap = |append: &&Append| {
             append.position.is_none()
-                && self.transactions[append.transaction].outcome != Outcome::Aborted
+                && self.transactions[append.id.transaction].outcome != Outcome::Aborted
         };
         let (gap_count, candidate_count) = (
             self.count_gaps(),
@@ -145,7 +130,7 @@ impl<'a> ListChecker<'a> {
             .list
             .observations
             .iter()
-            .find(|seen| seen.transaction == final_index);
+            .find(|seen| seen.id.transaction == final_index);
         let length = observation.map_or(0, |observation| observation.length);
         let seen_count = self.count_placed_through(length);
         // Which unplaced appends are in the gaps is unknown, but not how many fit.
@@ -167,7 +152,7 @@ impl<'a> ListChecker<'a> {
         last_seen: &Append,
         verdict: &mut Verdict,
     ) {
-        if last_seen.transaction == reader {
+        if last_seen.id.transaction == reader {
             verdict.add_violation(ViolationKind::InternalInconsistency, || {
                 format!(
                     "{} was read by that transaction before it ran",
@@ -189,7 +174,7 @@ impl<'a> ListChecker<'a> {
     /// acknowledged first. In a list without gaps, every read missed the unplaced appends.
     fn find_earliest_completions(&self) -> Vec<Option<(u64, &'a Append)>> {
         let take_earlier = |earliest: Option<(u64, &'a Append)>, append: &&'a Append| {
-            let writer = self.transactions[append.transaction];
+            let writer = self.transactions[append.id.transaction];
             let completion =
                 (writer.outcome == Outcome::Committed).then_some((writer.complete_ns, *append));
             earliest

@@ -8,10 +8,17 @@ use std::collections::hash_map::Entry;
 use rustc_hash::FxHashMap;
 
 use crate::verdict::Name;
-use crate::{Key, Operation, Outcome, Transaction, Value, Verdict, ViolationKind};
+use crate::{Isolation, Key, Operation, Outcome, Transaction, Value, Verdict, ViolationKind};
+
+#[derive(Clone, Copy)]
+pub struct OperationId {
+    pub transaction: usize,
+    /// An index into that transaction's operations.
+    pub index: usize,
+}
 
 pub struct Append {
-    pub transaction: usize,
+    pub id: OperationId,
     pub value: Value,
     /// Whether it is its transaction's last append to this key.
     pub is_last: bool,
@@ -20,7 +27,7 @@ pub struct Append {
 
 /// The length that a list had before a committed transaction's own appends.
 pub struct Observation {
-    pub transaction: usize,
+    pub id: OperationId,
     pub length: usize,
 }
 
@@ -40,6 +47,7 @@ pub struct Versions {
 
 struct Inference<'a> {
     transactions: &'a [&'a Transaction],
+    isolation: Isolation,
     verdict: &'a mut Verdict,
     versions: Versions,
     append_indexes: FxHashMap<(Key, Value), usize>,
@@ -48,13 +56,18 @@ struct Inference<'a> {
 }
 
 impl Versions {
-    pub fn infer(transactions: &[&Transaction], verdict: &mut Verdict) -> Self {
+    pub fn infer(
+        transactions: &[&Transaction],
+        isolation: Isolation,
+        verdict: &mut Verdict,
+    ) -> Self {
         let is_committed: Vec<_> = transactions
             .iter()
             .map(|transaction| transaction.outcome == Outcome::Committed)
             .collect();
         let mut inference = Inference {
             transactions,
+            isolation,
             verdict,
             pending: (0..transactions.len())
                 .rev()
@@ -70,10 +83,12 @@ impl Versions {
         let mut operations = Vec::new();
         while let Some(index) = inference.pending.pop() {
             operations.clear();
-            operations.extend(&transactions[index].operations);
-            operations.sort_by_key(|operation| operation.get_key());
-            for group in operations.chunk_by(|first, second| first.get_key() == second.get_key()) {
-                inference.record_operations(index, group);
+            operations.extend(transactions[index].operations.iter().enumerate());
+            operations.sort_by_key(|(_, operation)| operation.get_key());
+            for group in
+                operations.chunk_by(|(_, first), (_, second)| first.get_key() == second.get_key())
+            {
+                inference.record_key_operations(index, group);
             }
         }
         inference.versions
@@ -89,7 +104,7 @@ impl Inference<'_> {
                     format!("{} has complete_ns before invoke_ns", Name(index))
                 });
         }
-        for operation in &transaction.operations {
+        for (operation_index, operation) in transaction.operations.iter().enumerate() {
             let &Operation::Append { key, value, .. } = operation else {
                 continue;
             };
@@ -106,13 +121,16 @@ impl Inference<'_> {
             let appends = &mut self.versions.lists.entry(key).or_default().appends;
             entry.insert(appends.len());
             if let Some(previous) = appends.last_mut() {
-                previous.is_last &= previous.transaction != index;
+                previous.is_last &= previous.id.transaction != index;
             } else {
                 // Most keys of an insert workload get one append.
                 appends.reserve_exact(1);
             }
             appends.push(Append {
-                transaction: index,
+                id: OperationId {
+                    transaction: index,
+                    index: operation_index,
+                },
                 value,
                 is_last: true,
                 position: None,
@@ -120,13 +138,24 @@ impl Inference<'_> {
         }
     }
 
-    /// Records what one transaction's `operations` on one key reveal. In a serial order it finds the
-    /// list at one length and its appends follow directly, so each operation must imply that length.
-    fn record_operations(&mut self, index: usize, operations: &[&Operation]) {
-        let key = operations[0].get_key();
+    /// Splits one transaction's `operations` on one key into those that share a state of the list.
+    fn record_key_operations(&mut self, index: usize, mut operations: &[(usize, &Operation)]) {
+        while self.isolation == Isolation::ReadCommitted
+            && let [read @ (_, Operation::Read { .. }), _, ..] = operations
+        {
+            self.record_operations(index, &[*read]);
+            operations = &operations[1..];
+        }
+        self.record_operations(index, operations);
+    }
+
+    /// Records what `operations` reveal. They find the list at one length and their appends follow
+    /// directly, so each of them must imply that length.
+    fn record_operations(&mut self, index: usize, operations: &[(usize, &Operation)]) {
+        let (first_index, key) = (operations[0].0, operations[0].1.get_key());
         let mut own_values = Vec::new();
         let mut initial_length = None;
-        for operation in operations {
+        for (_, operation) in operations {
             let (length, suffix) = match operation {
                 Operation::Append {
                     value, position, ..
@@ -174,7 +203,10 @@ impl Inference<'_> {
         }
         if let Some(list) = self.extend_list(index, key, length) {
             list.observations.push(Observation {
-                transaction: index,
+                id: OperationId {
+                    transaction: index,
+                    index: first_index,
+                },
                 length: length as usize,
             });
         }
@@ -217,12 +249,15 @@ impl Inference<'_> {
         };
         let position = position as usize;
         let Append {
-            transaction: writer,
+            id: OperationId {
+                transaction: writer,
+                ..
+            },
             position: known_position,
             ..
         } = list.appends[append_index];
         let existing_append = list.order[position - 1].map(|index| &list.appends[index]);
-        let existing_append = existing_append.map(|append| (append.transaction, append.value));
+        let existing_append = existing_append.map(|append| (append.id.transaction, append.value));
         match (known_position, existing_append) {
             (Some(known), _) if known == position => {}
             (Some(known), _) => self

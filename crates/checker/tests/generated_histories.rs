@@ -5,7 +5,8 @@ use std::collections::BTreeMap;
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use tenure_checker::{
-    History, Key, Operation, Outcome, Transaction, Value, ViolationKind, check_history,
+    History, Isolation, Key, Operation, Outcome, Transaction, Value, ViolationKind, check_history,
+    check_isolation,
 };
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -122,8 +123,10 @@ fn valid_histories_pass_whatever_they_reveal() {
         };
         let mut history = generate_history(&scenario);
         for _ in 0..2 {
-            let verdict = check_history(&history);
-            assert!(verdict.is_valid(), "seed {seed}: {verdict}");
+            for isolation in Isolation::ALL {
+                let verdict = check_isolation(&history, isolation);
+                assert!(verdict.is_valid(), "seed {seed}, {isolation:?}: {verdict}");
+            }
             history.final_read = None;
         }
     }
@@ -145,11 +148,13 @@ fn each_defect_is_reported_as_its_violation() {
                 suffix_length: usize::MAX,
                 defect: Some(defect),
             };
-            let verdict = check_history(&generate_history(&scenario));
-            assert!(
-                verdict.violation_counts.contains_key(&expected),
-                "{defect:?}, seed {seed}: {verdict}"
-            );
+            for isolation in Isolation::ALL {
+                let verdict = check_isolation(&generate_history(&scenario), isolation);
+                assert!(
+                    verdict.violation_counts.contains_key(&expected),
+                    "{defect:?}, seed {seed}, {isolation:?}: {verdict}"
+                );
+            }
         }
     }
 }

@@ -2,7 +2,9 @@
 
 use tenure_checker::Outcome::{Aborted, Committed, Unknown};
 use tenure_checker::ViolationKind::{self, *};
-use tenure_checker::{History, Key, Operation, Outcome, Transaction, Value, check_history};
+use tenure_checker::{
+    History, Isolation, Key, Operation, Outcome, Transaction, Value, check_history, check_isolation,
+};
 
 /// Invoke time, complete time, outcome and operations.
 type Row = (u64, u64, Outcome, Vec<Operation>);
@@ -325,4 +327,130 @@ fn json_lines_round_trip_and_errors_name_the_line() {
             .unwrap_err()
             .starts_with("line 2 is not a transaction")
     );
+}
+
+#[test]
+fn each_isolation_level_rejects_exactly_its_anomalies() {
+    let writer = || vec![append_at(1, 7, 1), append_at(2, 8, 1)];
+    // The number of levels that reject the transactions, counted from the strictest.
+    let cases = [
+        (
+            "write skew",
+            1,
+            vec![
+                vec![build_read(2, &[]), append_at(1, 7, 1)],
+                vec![build_read(1, &[]), append_at(2, 8, 1)],
+            ],
+        ),
+        (
+            "lost update",
+            2,
+            vec![
+                vec![append_at(1, 7, 1)],
+                vec![build_read(1, &[]), append_at(1, 8, 2)],
+            ],
+        ),
+        (
+            "write after the snapshot",
+            2,
+            vec![writer(), vec![build_read(1, &[]), append_at(2, 9, 2)]],
+        ),
+        (
+            "nonrepeatable read",
+            2,
+            vec![writer(), vec![build_read(1, &[]), build_read(1, &[7])]],
+        ),
+        (
+            "read skew",
+            2,
+            vec![writer(), vec![build_read(1, &[]), build_read(2, &[8])]],
+        ),
+        (
+            "read of an older state",
+            3,
+            vec![writer(), vec![build_read(1, &[7]), build_read(1, &[])]],
+        ),
+        (
+            "observed transaction vanishes",
+            3,
+            vec![writer(), vec![build_read(1, &[7]), build_read(2, &[])]],
+        ),
+        (
+            "dirty write",
+            3,
+            vec![
+                vec![append_at(1, 7, 1), append_at(2, 7, 2)],
+                vec![append_at(1, 8, 2), append_at(2, 8, 1)],
+            ],
+        ),
+        (
+            "unlocked write",
+            3,
+            vec![
+                vec![append_at(1, 7, 1), append_at(1, 9, 3)],
+                vec![append_at(1, 8, 2)],
+            ],
+        ),
+        (
+            "intermediate read",
+            3,
+            vec![
+                vec![append_at(1, 7, 1), append_at(1, 8, 2)],
+                vec![build_read(1, &[7])],
+            ],
+        ),
+        (
+            "circular flow",
+            3,
+            vec![
+                vec![append_at(1, 7, 1), build_read(2, &[8])],
+                vec![append_at(2, 8, 1), build_read(1, &[7])],
+            ],
+        ),
+        (
+            "long fork",
+            3,
+            vec![
+                vec![append_at(1, 7, 1)],
+                vec![append_at(2, 8, 1)],
+                vec![build_read(1, &[7]), build_read(2, &[])],
+                vec![build_read(2, &[8]), build_read(1, &[])],
+            ],
+        ),
+    ];
+    for (name, level_count, transactions) in cases {
+        let rows = transactions
+            .into_iter()
+            .map(|operations| (0, 9, Committed, operations));
+        let history = create_history(&Vec::from_iter(rows), None);
+        for (rank, isolation) in Isolation::ALL.into_iter().enumerate() {
+            let verdict = check_isolation(&history, isolation);
+            assert_eq!(
+                verdict.is_valid(),
+                rank >= level_count,
+                "{name}, {isolation:?}: {verdict}"
+            );
+        }
+    }
+}
+
+#[test]
+fn each_isolation_level_respects_real_time() {
+    let rows = [
+        (0, 9, Committed, vec![append_at(1, 7, 1)]),
+        (1, 2, Committed, vec![build_read(1, &[7])]),
+        (
+            3,
+            4,
+            Committed,
+            vec![build_read(2, &[]), build_read(1, &[])],
+        ),
+    ];
+    for isolation in Isolation::ALL {
+        let text = check_isolation(&create_history(&rows, None), isolation).to_string();
+        assert!(
+            text.contains("T2 completed before T3 was invoked"),
+            "{isolation:?}: {text}"
+        );
+    }
 }

@@ -18,6 +18,7 @@ use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 use rand_distr::{Exp1, Zipf};
 use serde::Serialize;
+use tenure_checker::Isolation;
 use tenure_protocol::Size;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
@@ -66,8 +67,15 @@ pub struct InteractiveOptions {
     /// The setting of Tenure's database, if not its default
     #[arg(long, value_name = "MODE", conflicts_with = "url")]
     pub concurrency_control: Option<String>,
-    /// Ask for SERIALIZABLE, which Tenure always is
-    #[arg(long)]
+    /// serializable, repeatable-read or read-committed: the level of each transaction, and of the check
+    #[arg(
+        long,
+        value_name = "LEVEL",
+        default_value_if("serializable", "true", "serializable")
+    )]
+    pub isolation: Option<Isolation>,
+    /// The same as --isolation serializable
+    #[arg(long, conflicts_with = "isolation")]
     pub serializable: bool,
 }
 
@@ -172,6 +180,7 @@ impl Run {
             zipf_exponent: options.zipf_exponent,
             size: options.size,
             concurrency_control: options.concurrency_control.clone(),
+            isolation: options.isolation,
             ..LoadOptions::default()
         };
         load_options.validate_values()?;
@@ -269,11 +278,7 @@ impl Run {
         let scale = self.options.scale.get();
         let rank = random.sample(self.accounts) as u128;
         let account = 1 + rank * u128::from(SCATTER_PRIME) % u128::from(get_account_count(scale));
-        let begin = match self.options.serializable {
-            true => "BEGIN ISOLATION LEVEL SERIALIZABLE",
-            false => "BEGIN",
-        };
-        session.execute_script(begin).await?;
+        session.execute_script("BEGIN").await?;
         (self.options.script)
             .run_statements(session, account as i64, scale, random)
             .await?;
@@ -300,8 +305,12 @@ impl Run {
 
     async fn check_invariants(&self, commit_count: usize) -> Result<Vec<String>, Failure> {
         let (mut session, mut violations) = (self.open_session(0).await?, Vec::new());
-        for (sql, expected) in self.options.script.list_invariants(commit_count as i64) {
-            let actual = timeout(REQUEST_TIMEOUT, session.query_integer(sql, &[])).await??;
+        for (sql, expected) in self
+            .options
+            .script
+            .list_invariants(commit_count as i64, self.options.isolation)
+        {
+            let actual = timeout(REQUEST_TIMEOUT, session.query_integer(&sql, &[])).await??;
             if actual != expected {
                 violations.push(format!("{sql} returned {actual} instead of {expected}"));
             }

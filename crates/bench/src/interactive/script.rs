@@ -4,6 +4,7 @@ use clap::ValueEnum;
 use rand::RngExt;
 use rand::rngs::SmallRng;
 use serde::Serialize;
+use tenure_checker::Isolation;
 use tokio_postgres::Row;
 use tokio_postgres::types::{ToSql, Type};
 
@@ -45,11 +46,7 @@ impl RemoteSession {
         self.connection.execute_script(sql).await
     }
 
-    pub async fn query_rows(
-        &mut self,
-        sql: &'static str,
-        values: &[i64],
-    ) -> Result<Vec<Row>, Failure> {
+    pub async fn query_rows(&mut self, sql: &str, values: &[i64]) -> Result<Vec<Row>, Failure> {
         let parameters = values
             .iter()
             .map(|value| (value as &(dyn ToSql + Sync), Type::INT8));
@@ -58,11 +55,7 @@ impl RemoteSession {
         self.connection.query_rows(sql, &parameters).await
     }
 
-    pub async fn query_integer(
-        &mut self,
-        sql: &'static str,
-        values: &[i64],
-    ) -> Result<i64, Failure> {
+    pub async fn query_integer(&mut self, sql: &str, values: &[i64]) -> Result<i64, Failure> {
         match &*self.query_rows(sql, values).await? {
             [row] => Ok(row.try_get(0)?),
             rows => Err(Failure::WrongAnswer(format!(
@@ -159,14 +152,18 @@ impl Script {
     }
 
     /// Returns each query of the final check with its result after `commit_count` commits.
-    pub fn list_invariants(self, commit_count: i64) -> Vec<(&'static str, i64)> {
-        let event_count = ("SELECT count(*) FROM event", commit_count);
+    pub fn list_invariants(
+        self,
+        commit_count: i64,
+        isolation: Option<Isolation>,
+    ) -> Vec<(String, i64)> {
+        let event_count = ("SELECT count(*) FROM event".into(), commit_count);
         match self {
             Self::Insert | Self::Idle => vec![event_count],
             Self::Order => vec![
                 event_count,
                 (
-                    "SELECT count(*) FROM line JOIN event ON event.id = line.event AND event.amount = line.amount",
+                    "SELECT count(*) FROM line JOIN event ON event.id = line.event AND event.amount = line.amount".into(),
                     LINES_PER_ORDER * commit_count,
                 ),
             ],
@@ -174,11 +171,16 @@ impl Script {
                 event_count,
                 (
                     "SELECT count(*) FROM (SELECT sum(amount) FROM event UNION SELECT sum(balance) FROM account \
-                     UNION SELECT sum(balance) FROM teller UNION SELECT sum(balance) FROM branch) AS sums",
+                     UNION SELECT sum(balance) FROM teller UNION SELECT sum(balance) FROM branch) AS sums".into(),
                     1,
                 ),
             ],
-            Self::HotRow | Self::LockedRow => vec![("SELECT balance FROM account", commit_count)],
+            // This level allows lost updates.
+            Self::HotRow if isolation == Some(Isolation::ReadCommitted) => {
+                let range = format!("{} AND {commit_count}", commit_count.min(1));
+                vec![(format!("SELECT count(*) FROM account WHERE balance BETWEEN {range}"), 1)]
+            }
+            Self::HotRow | Self::LockedRow => vec![("SELECT balance FROM account".into(), commit_count)],
         }
     }
 }

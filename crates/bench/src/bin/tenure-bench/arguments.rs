@@ -11,7 +11,7 @@ use tenure_bench::fleet::Scenario;
 use tenure_bench::interactive::InteractiveOptions;
 use tenure_bench::link_faults::LinkFaultOptions;
 use tenure_bench::runaway::Runaway;
-use tenure_bench::{AdminClient, Error, LoadOptions, LocalNodes, Process, Target};
+use tenure_bench::{AdminClient, Error, Isolation, LoadOptions, LocalNodes, Process, Target};
 use tenure_protocol::Size;
 
 /// Measures Tenure or PostgreSQL under an open-loop load, and checks every answer
@@ -161,7 +161,12 @@ pub enum Command {
     /// Compare the wakes, handoffs and cold scans of existing databases
     Wake(crate::wake::WakeArguments),
     /// Check a history in JSON lines, as --history writes it
-    Check { file: PathBuf },
+    Check {
+        file: PathBuf,
+        /// serializable, repeatable-read or read-committed
+        #[arg(long, value_name = "LEVEL", default_value = "serializable")]
+        isolation: Isolation,
+    },
 }
 
 #[derive(Args)]

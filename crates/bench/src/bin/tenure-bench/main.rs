@@ -27,7 +27,7 @@ use tenure_bench::neighbours::Neighbours;
 use tenure_bench::postponed::{self, PostponedOptions};
 use tenure_bench::runaway::{self, Runaway, RunawayOptions};
 use tenure_bench::{Load, LoadResult, Statements, Target, commit};
-use tenure_checker::History;
+use tenure_checker::{History, Isolation};
 
 const INTERACTIVE_THREAD_COUNT: usize = 4;
 const FLEET_THREAD_COUNT: usize = 4;
@@ -52,7 +52,7 @@ async fn main() -> ExitCode {
 /// Returns whether the run passed.
 async fn run_command(Arguments { command, json }: Arguments) -> Result<bool> {
     match command {
-        Command::Check { file } => check_file(&file, json),
+        Command::Check { file, isolation } => check_file(&file, isolation, json),
         Command::Soak(arguments) => soak::run_soak_command(arguments, json).await,
         Command::Fleet { data_dir, scenario } => {
             let run = move || {
@@ -277,10 +277,10 @@ async fn run_measurement<F: FnOnce(&LoadResult) -> Figures>(
     Ok(report.is_valid && !(run.fail_on_error && report.has_errors()))
 }
 
-fn check_file(path: &Path, json: bool) -> Result<bool> {
+fn check_file(path: &Path, isolation: Isolation, json: bool) -> Result<bool> {
     let read_history = || History::read_json_lines(BufReader::new(File::open(path)?));
     let history = read_history().with_context(|| format!("cannot read {path:?}"))?;
-    let verdict = tenure_checker::check_history(&history);
+    let verdict = tenure_checker::check_isolation(&history, isolation);
     print_output(&verdict, json)?;
     Ok(verdict.is_valid())
 }
