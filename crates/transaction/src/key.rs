@@ -127,6 +127,19 @@ impl KeyRange {
         *self.start <= *key && self.end.as_deref().is_none_or(|end| key < end)
     }
 
+    /// Returns the bytes with which every key in the range starts.
+    pub fn get_common_prefix(&self) -> &[u8] {
+        let pairs = self
+            .start
+            .iter()
+            .zip(self.end.as_deref().unwrap_or_default());
+        &self.start[..pairs.take_while(|(start, end)| start == end).count()]
+    }
+
+    pub(crate) fn get_heap_size(&self) -> usize {
+        self.start.get_heap_size() + self.end.as_ref().map_or(0, Key::get_heap_size)
+    }
+
     /// Returns the argument of [`Self::with_prefix`] that gives this range, if there is one.
     pub fn get_prefix(&self) -> Option<&Key> {
         let prefix = self.end.as_ref()?.strip_suffix(&[PREFIX_END])?;

@@ -5,12 +5,25 @@
 
 #![forbid(unsafe_code)]
 
+mod commit_index;
 mod key;
 mod key_encoding;
+mod locks;
+mod read_index;
+mod read_set;
 mod record;
+mod row_filter;
 mod row_write;
 
+pub use commit_index::{CommitDelta, CommitIndex};
 pub use key::{Key, KeyRange, TreeId};
 pub use key_encoding::{Collation, EncodedRecord, FieldFormat, encode_field, encode_record};
+pub use locks::{
+    AdvisoryKey, LockKind, LockMode, LockPosition, LockRequest, LockTable, LockTarget, TableMode,
+    WaitOutcome,
+};
+pub use read_index::Read;
+pub use read_set::ReadSet;
 pub use record::{KeyValue, RecordFields};
+pub use row_filter::{FieldCondition, FieldSet, RowFilter};
 pub use row_write::RowWrite;

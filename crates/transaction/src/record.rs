@@ -30,7 +30,7 @@ impl<'a> RecordFields<'a> {
     }
 
     /// Returns the next field's serial type and content.
-    fn take_raw_field(&mut self) -> Option<(u64, &'a [u8])> {
+    pub(crate) fn take_raw_field(&mut self) -> Option<(u64, &'a [u8])> {
         let mut serial_types = self.serial_types;
         let serial_type = take_varint(&mut serial_types)?;
         let size = match serial_type {

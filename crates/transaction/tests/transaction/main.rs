@@ -1,5 +1,8 @@
 //! Compares each structure with SQLite or with a simple model.
 
 mod key_order;
+mod lock_model;
+mod lock_schedules;
+mod validation;
 
 use tenure_engine as _;

@@ -1,0 +1,94 @@
+//! Locks on what a serializable transaction has read. They delay the writes that would fail its validation.
+
+use tenure_protocol::SessionId;
+
+use super::owner::Acquisition;
+use super::{LockKind, LockMode, LockRequest, LockTable, LockTarget};
+use crate::read_set::MAX_COLLISION_COUNT;
+use crate::{KeyRange, Read, ReadSet, RowWrite};
+
+/// A transaction with more locks locks the whole trees that it reads.
+const MAX_LOCK_COUNT: usize = 20_000;
+/// For each transaction.
+const MAX_DELAYED_WRITE_COUNT: usize = 16;
+
+impl LockTable {
+    /// `kind` is `Optional` or `Predicted`. It never waits.
+    pub fn lock_read(&mut self, session: SessionId, read: &Read, kind: LockKind) {
+        if let Some(key) = read.range.get_prefix()
+            && self.excludes_mode(
+                session,
+                &LockTarget::Key(read.tree, key.clone()),
+                LockMode::Write,
+            )
+        {
+            return;
+        }
+        let lock_count = self.count_locks_of(session);
+        let read = match lock_count < MAX_LOCK_COUNT
+            && lock_count.min(self.read_locks.count_collisions(read)) < MAX_COLLISION_COUNT
+        {
+            true => read.clone(),
+            false => Read::new(read.tree, KeyRange::all()),
+        };
+        if self.read_locks.insert(read.clone(), (session, kind)) {
+            self.record_acquisition(session, Acquisition::Read(read.into(), kind));
+        }
+    }
+
+    /// Returns another session whose read lock covers `write`.
+    pub fn find_reader(&self, session: SessionId, write: &RowWrite) -> Option<SessionId> {
+        let is_relevant = |(holder, _)| holder != session && !self.is_exempt(session, holder);
+        self.read_locks
+            .find_affected(write, is_relevant)
+            .map(|(holder, _)| holder)
+    }
+
+    /// Returns what `session` should wait for before it buffers or commits `write`.
+    pub fn delay_write(&mut self, session: SessionId, write: &RowWrite) -> Option<LockRequest> {
+        let reader = self.find_reader(session, write)?;
+        if self.count_locks_of(session) > 0 {
+            let writes = self.delayed_writes.entry(session).or_default();
+            if writes.len() < MAX_DELAYED_WRITE_COUNT && !writes.contains(write) {
+                writes.push(write.clone());
+            }
+        }
+        Some(LockRequest::new(
+            LockTarget::Release(reader),
+            LockMode::Write,
+            LockKind::Optional,
+        ))
+    }
+
+    /// Returns what `session` should wait for before it locks `reads` with `kind`.
+    pub fn find_delayed_write(
+        &self,
+        session: SessionId,
+        reads: &ReadSet,
+        kind: LockKind,
+    ) -> Option<LockRequest> {
+        let (writer, _) = self.delayed_writes.iter().find(|(writer, writes)| {
+            **writer != session
+                && !self.is_exempt(session, **writer)
+                && writes.iter().any(|it| reads.is_affected_by(it))
+        })?;
+        Some(LockRequest::new(
+            LockTarget::Release(*writer),
+            LockMode::Share,
+            kind,
+        ))
+    }
+
+    pub(super) fn is_exempt(&self, session: SessionId, holder: SessionId) -> bool {
+        self.owners
+            .get(&holder)
+            .is_some_and(|owner| owner.exempt_sessions.contains(&session))
+    }
+
+    /// Returns whether a deadlock has let another session ignore the read locks of `session`.
+    pub fn was_deadlocked(&self, session: SessionId) -> bool {
+        self.owners
+            .get(&session)
+            .is_some_and(|owner| !owner.exempt_sessions.is_empty())
+    }
+}

@@ -1,0 +1,215 @@
+//! Starts and ends waits. A waiter stays in its queue whether or not a request of its session is running.
+
+use tenure_protocol::SessionId;
+
+use super::lock::{Lock, Waiter};
+use super::owner::{Acquisition, Wait};
+use super::{LockKind, LockMode, LockRequest, LockTable, LockTarget, WaitOutcome};
+
+/// Only this many of a session's locks are searched for waiters, so that the time is bounded.
+const MAX_SEARCHED_LOCK_COUNT: usize = 32;
+/// A shorter queue keeps PostgreSQL's order.
+const MIN_PROMOTION_QUEUE_LENGTH: usize = 3;
+
+impl LockTable {
+    /// Acquires the lock or joins its queue. [`Self::take_outcome`] has the result, at once or after
+    /// [`Self::take_woken_sessions`] has listed the session. A session that is in that queue already
+    /// keeps its position.
+    ///
+    /// If `is_statement_undone`, a deadlock can release the locks of the current statement.
+    pub fn start_wait(
+        &mut self,
+        session: SessionId,
+        request: &LockRequest,
+        is_statement_undone: bool,
+    ) {
+        let Some(conflict) = self.acquire_until_conflict(session, request) else {
+            return self.end_wait(session, WaitOutcome::Granted);
+        };
+        let owner = self.owners.entry(session).or_default();
+        owner.outcome = None;
+        match &mut owner.wait {
+            Some(wait) if wait.request == conflict => {
+                wait.is_statement_undone = is_statement_undone
+            }
+            Some(_) => {
+                self.cancel_wait(session);
+                self.start_wait(session, request, is_statement_undone);
+            }
+            None => self.join_queue(session, conflict, is_statement_undone),
+        }
+    }
+
+    fn join_queue(&mut self, session: SessionId, request: LockRequest, is_statement_undone: bool) {
+        let (target, mode, kind) = (request.target.clone(), request.mode, request.kind);
+        let lock = self.locks.entry(target.clone()).or_default();
+        if let LockTarget::Release(holder) = target {
+            lock.add_mode(holder, LockMode::Exclusive, LockKind::Transaction);
+        } else if lock.is_stalled && kind == LockKind::Predicted {
+            return self.end_wait(session, WaitOutcome::Abandoned);
+        }
+        lock.waiters.push_back(Waiter {
+            session,
+            mode,
+            kind,
+            is_instant: matches!(target, LockTarget::Release(_))
+                || mode == LockMode::DuplicateCheck
+                || mode == LockMode::Insert && is_statement_undone,
+            bypasses_queue: lock.can_bypass_queue(session, mode),
+            is_position_fixed: false,
+            initial_grant_count: match target {
+                LockTarget::Key(..) | LockTarget::Database => lock.grant_count,
+                _ => 0,
+            },
+        });
+        self.owners.entry(session).or_default().wait = Some(Wait {
+            request,
+            is_statement_undone,
+        });
+        self.resolve_deadlocks(session);
+        self.promote_awaited_sessions(session);
+    }
+
+    /// A session that waits in a long queue would stop the queues of all the keys that it holds.
+    fn promote_awaited_sessions(&mut self, new_waiter: SessionId) {
+        let Some((LockTarget::Key(..), lock)) = self.find_awaited_lock(new_waiter) else {
+            return;
+        };
+        let mut sessions = Vec::from_iter(lock.holders.iter().map(|holder| holder.session));
+        sessions.extend(self.is_awaited(new_waiter).then_some(new_waiter));
+        for session in sessions {
+            if let Some((target @ LockTarget::Key(..), lock)) = self.find_awaited_lock(session)
+                && lock.waiters.len() >= MIN_PROMOTION_QUEUE_LENGTH
+            {
+                self.update_lock(&target.clone(), |lock| lock.promote_waiter(session));
+            }
+        }
+    }
+
+    /// Returns the sessions whose waits have ended since the last call.
+    pub fn take_woken_sessions(&mut self) -> Vec<SessionId> {
+        std::mem::take(&mut self.woken_sessions)
+    }
+
+    pub fn take_outcome(&mut self, session: SessionId) -> Option<WaitOutcome> {
+        let outcome = self.owners.get_mut(&session)?.outcome.take()?;
+        self.remove_idle_owner(session);
+        Some(outcome)
+    }
+
+    /// Leaves the queue. A lock that has been granted meanwhile stays held.
+    pub fn cancel_wait(&mut self, session: SessionId) {
+        if self.is_waiting(session) {
+            self.end_wait(session, WaitOutcome::Abandoned);
+        }
+        self.take_outcome(session);
+    }
+
+    pub(super) fn end_wait(&mut self, session: SessionId, outcome: WaitOutcome) {
+        let owner = self.owners.entry(session).or_default();
+        owner.outcome = Some(outcome);
+        if let Some(wait) = owner.wait.take() {
+            self.woken_sessions.push(session);
+            self.update_lock(&wait.request.target, |lock| {
+                lock.waiters.retain(|it| it.session != session)
+            });
+        }
+    }
+
+    /// Lets `session` go on without the optional lock that it waits for. If that is another session's
+    /// read lock or delayed write, it ignores those until that session's transaction ends.
+    pub fn abandon_wait(&mut self, session: SessionId) {
+        if let Some((&LockTarget::Release(holder), _)) = self.find_awaited_lock(session)
+            && let Some(owner) = self.owners.get_mut(&holder)
+        {
+            owner.exempt_sessions.push(session);
+        }
+        self.end_wait(session, WaitOutcome::Abandoned);
+    }
+
+    pub(super) fn abandon_waits(
+        &mut self,
+        target: &LockTarget,
+        predicate: impl Fn(LockKind) -> bool,
+    ) {
+        // From the last to the first, so that none of them is granted the lock meanwhile.
+        let waiters = self
+            .locks
+            .get(target)
+            .into_iter()
+            .flat_map(|lock| lock.waiters.iter().rev());
+        for session in Vec::from_iter(waiters.filter(|it| predicate(it.kind)).map(|it| it.session))
+        {
+            self.end_wait(session, WaitOutcome::Abandoned);
+        }
+    }
+
+    /// Abandons every wait for a predicted lock in the queue of `session`, now and until the next grant.
+    pub fn mark_queue_stalled(&mut self, session: SessionId) {
+        if let Some(wait) = self.find_wait(session) {
+            let target = wait.request.target.clone();
+            self.update_lock(&target, |lock| lock.is_stalled = true);
+            self.abandon_waits(&target, |kind| kind == LockKind::Predicted);
+        }
+    }
+
+    /// Returns a number that changes when the queue of `session` moves, or one in which a holder waits.
+    pub fn get_queue_progress(&self, session: SessionId) -> u64 {
+        self.find_awaited_lock(session).map_or(0, |(_, lock)| {
+            let holder_locks = lock
+                .holders
+                .iter()
+                .filter_map(|it| self.find_awaited_lock(it.session));
+            (lock.grant_count << 32) ^ holder_locks.map(|(_, lock)| lock.grant_count).sum::<u64>()
+        })
+    }
+
+    pub(super) fn find_wait(&self, session: SessionId) -> Option<&Wait> {
+        self.owners.get(&session)?.wait.as_ref()
+    }
+
+    pub(super) fn find_awaited_lock(&self, session: SessionId) -> Option<(&LockTarget, &Lock)> {
+        self.locks
+            .get_key_value(&self.find_wait(session)?.request.target)
+    }
+
+    pub fn is_waiting(&self, session: SessionId) -> bool {
+        self.find_wait(session).is_some()
+    }
+
+    /// Lists the conflicting holders and earlier waiters of the lock that `session` waits for.
+    pub fn list_blocking_sessions(&self, session: SessionId) -> Vec<SessionId> {
+        let Some((wait, (_, lock))) = self.find_wait(session).zip(self.find_awaited_lock(session))
+        else {
+            return Vec::new();
+        };
+        let holders = lock.iter_conflicting_holders(session, wait.request.mode);
+        let waiters = (lock
+            .waiters
+            .iter()
+            .take_while(|waiter| waiter.session != session))
+        .filter(|waiter| waiter.mode.conflicts_with(wait.request.mode));
+        let mut sessions = Vec::from_iter(
+            holders
+                .map(|it| it.session)
+                .chain(waiters.map(|it| it.session)),
+        );
+        sessions.sort_unstable();
+        sessions.dedup();
+        sessions
+    }
+
+    /// Returns whether another session waits for a read lock of `session`, or for one of its first keys.
+    pub fn is_awaited(&self, session: SessionId) -> bool {
+        let has_waiter = |target: &LockTarget| {
+            (self.locks.get(target))
+                .is_some_and(|it| !it.waiters.is_empty() && it.find_holder(session).is_some())
+        };
+        self.owners.get(&session).is_some_and(|owner| {
+            has_waiter(&LockTarget::Release(session))
+                || (owner.predictions.iter().chain(&owner.acquisitions))
+                    .take(MAX_SEARCHED_LOCK_COUNT)
+                    .any(|it| matches!(it, Acquisition::Lock(target @ LockTarget::Key(..), ..) if has_waiter(target)))
+        })
+    }
+}
