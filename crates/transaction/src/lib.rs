@@ -5,16 +5,21 @@
 
 #![forbid(unsafe_code)]
 
+mod buffer;
 mod commit_index;
 mod key;
 mod key_encoding;
 mod locks;
+mod merge;
 mod read_index;
 mod read_set;
 mod record;
 mod row_filter;
 mod row_write;
+mod scan;
+mod tree_schema;
 
+pub use buffer::{BufferMark, TreeWrites, WriteBuffer};
 pub use commit_index::{CommitDelta, CommitIndex};
 pub use key::{Key, KeyRange, TreeId};
 pub use key_encoding::{Collation, EncodedRecord, FieldFormat, encode_field, encode_record};
@@ -22,8 +27,11 @@ pub use locks::{
     AdvisoryKey, LockKind, LockMode, LockPosition, LockRequest, LockTable, LockTarget, TableMode,
     WaitOutcome,
 };
+pub use merge::{Direction, MergingCursor, Position, StoredCursor};
 pub use read_index::Read;
 pub use read_set::ReadSet;
 pub use record::{KeyValue, RecordFields};
 pub use row_filter::{FieldCondition, FieldSet, RowFilter};
 pub use row_write::RowWrite;
+pub use scan::Scan;
+pub use tree_schema::TreeSchema;

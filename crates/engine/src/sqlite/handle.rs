@@ -19,6 +19,7 @@ use super::row_hook::set_row_hook;
 use super::rows::read_rows;
 use super::statement::{Statement, convert_string};
 use super::text_functions::register_text_functions;
+use super::trees::TreeHook;
 use super::vfs::{File, VFS_NAME, attach_main_file};
 use crate::Limits;
 use crate::coroutine::{record_instructions, report_failure, with_current_task};
@@ -40,8 +41,9 @@ pub enum TransactionState {
 // used on one thread.
 pub struct Handle {
     connection: Connection,
-    /// SQLite has a pointer to it, so it is dropped after `connection`.
+    /// SQLite has pointers to these, so they are dropped after `connection`.
     authorizer: Rc<Authorizer>,
+    tree_hook: Rc<TreeHook>,
 }
 
 impl Handle {
@@ -51,6 +53,7 @@ impl Handle {
         restrict_connection(&connection, limits).map_err(convert_error)?;
         register_functions(&connection, limits.max_value_size_bytes).map_err(convert_error)?;
         let handle = Self {
+            tree_hook: Rc::new(TreeHook::new(unsafe { connection.handle() })),
             connection,
             authorizer: Rc::default(),
         };
@@ -232,6 +235,10 @@ impl Handle {
 
     pub fn release_memory(&self) {
         unsafe { ffi::sqlite3_db_release_memory(self.get_raw()) };
+    }
+
+    pub(super) fn get_tree_hook(&self) -> &TreeHook {
+        &self.tree_hook
     }
 
     pub(super) fn get_raw(&self) -> *mut ffi::sqlite3 {

@@ -25,6 +25,8 @@ mod temp_file;
 #[cfg(test)]
 mod tests;
 mod text_functions;
+#[allow(dead_code, reason = "no request attaches an access yet")]
+mod trees;
 mod vfs;
 mod zone_hook;
 

@@ -1,0 +1,201 @@
+//! The functions that `patches/tree_hook.h` calls.
+//!
+//! # Safety
+//!
+//! A `hook` is the pointer that `Handle::with_tree_access` has installed. A `state` comes from
+//! `tenure_open_cursor`, and has not been closed. Every other pointer is valid during the call.
+
+use std::ffi::c_int;
+use std::ptr;
+
+use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OK};
+use tenure_sql::map_error;
+use tenure_transaction::{Direction, KeyRange, Position, TreeId};
+
+use super::cursor::{TreeCursor, report_access_error};
+use super::ffi::{
+    BtCursor, CursorOperation, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT, UnpackedRecord,
+};
+use super::hook::TreeHook;
+use super::stored::{CodeResult, SearchFields, StoredTree, borrow_bytes};
+use super::{KeyLookup, SCHEMA_TREE, TreeAccess};
+use crate::coroutine::report_failure;
+
+/// The connection that owns the hook outlives its cursors.
+struct CursorState<'a> {
+    hook: &'a TreeHook,
+    cursor: TreeCursor,
+}
+
+fn call_access(hook: &TreeHook, function: impl FnOnce(&dyn TreeAccess) -> CodeResult<()>) -> c_int {
+    let result = hook.with_access(function).unwrap_or(Err(SQLITE_MISUSE));
+    result.err().unwrap_or(SQLITE_OK)
+}
+
+/// Runs `operation`, and describes the cursor's position in `entry`.
+fn update_entry(
+    CursorState { hook, cursor }: &mut CursorState<'_>,
+    entry: &mut MergedEntry,
+    operation: impl FnOnce(&mut TreeCursor, &dyn TreeAccess) -> CodeResult<()>,
+) -> c_int {
+    let code = call_access(hook, |access| operation(cursor, access));
+    (entry.record, entry.is_present) = match cursor.get_position() {
+        // The cursor keeps the record until its next operation.
+        Position::Buffered(key, record) => {
+            (entry.rowid, entry.record_size) = (key.to_rowid().unwrap_or(0), record.len() as u32);
+            (record.as_ptr(), 1)
+        }
+        position => (ptr::null(), matches!(position, Position::Stored).into()),
+    };
+    code
+}
+
+/// Leaves `state` empty if the cursor is an ordinary one.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_open_cursor<'a>(
+    hook: &'a TreeHook,
+    root: u32,
+    is_write: c_int,
+    stored: *mut BtCursor,
+    state: &mut Option<Box<CursorState<'a>>>,
+) -> c_int {
+    let (tree, is_write) = (TreeId(root), is_write != 0);
+    call_access(hook, |access| {
+        if access.is_buffered() && tree != SCHEMA_TREE && (is_write || access.must_merge_tree(tree))
+        {
+            let schema = hook.get_tree_schema(tree).map_err(report_access_error)?;
+            // SAFETY: the caller opens `stored` next, and closes it after the state.
+            let cursor = TreeCursor::new(unsafe { StoredTree::new(stored, schema) });
+            *state = Some(Box::new(CursorState { hook, cursor }));
+            return Ok(());
+        } else if is_write {
+            access
+                .prepare_page_write(tree)
+                .map_err(report_access_error)?;
+        }
+        access.record_read(tree, KeyRange::all());
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_close_cursor(mut state: Box<CursorState<'_>>) {
+    (state.hook).with_access(|access| state.cursor.report_scan(access));
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_operate_cursor(
+    state: &mut CursorState<'_>,
+    operation: CursorOperation,
+    entry: &mut MergedEntry,
+) -> c_int {
+    update_entry(state, entry, |cursor, access| match operation {
+        CursorOperation::First => cursor.rewind(access, Direction::Forward),
+        CursorOperation::Last => cursor.rewind(access, Direction::Backward),
+        CursorOperation::Next => cursor.step(access, Direction::Forward),
+        CursorOperation::Previous => cursor.step(access, Direction::Backward),
+        // SQLite cannot be told of this error.
+        CursorOperation::FinishSeek => (cursor.step(access, Direction::Backward))
+            .inspect_err(|code| report_failure(map_error(*code, "cannot read a B-tree"))),
+        CursorOperation::Restore => cursor.refresh_entry(access),
+        CursorOperation::TestEmpty => cursor.test_emptiness(access),
+        CursorOperation::LargestRowid => cursor.peek_end(access, Direction::Backward),
+        CursorOperation::Delete => cursor.delete_entry(access),
+        CursorOperation::CheckDuplicate => cursor.lock_entry(access, KeyLookup::Uniqueness),
+        CursorOperation::Clear => {
+            cursor.clear(access);
+            Ok(())
+        }
+        CursorOperation::ReportReads => {
+            cursor.report_scan(access);
+            Ok(())
+        }
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_seek_rowid(
+    state: &mut CursorState<'_>,
+    rowid: i64,
+    hints: c_int,
+    entry: &mut MergedEntry,
+) -> c_int {
+    update_entry(state, entry, |cursor, access| {
+        cursor.seek_rowid(access, rowid, hints & KEY_SHARE_HINT != 0)
+    })
+}
+
+/// `bias` is how an entry that starts with the fields of `key` compares with them.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_seek_fields(
+    state: &mut CursorState<'_>,
+    key: *mut UnpackedRecord,
+    field_count: c_int,
+    bias: c_int,
+    hints: c_int,
+    entry: &mut MergedEntry,
+) -> c_int {
+    let field_count = state.cursor.count_key_fields().min(field_count as usize);
+    let fields = unsafe { SearchFields::new(key, field_count) };
+    let direction = if bias > 0 {
+        Direction::Forward
+    } else {
+        Direction::Backward
+    };
+    update_entry(state, entry, |cursor, access| match bias {
+        0 => cursor.find_fields(access, &fields, hints & KEY_SHARE_HINT != 0),
+        _ if hints & SEEK_EQUAL_HINT != 0 => cursor.start_equality_scan(access, &fields, direction),
+        _ => cursor.seek_bound(access, &fields, direction).map(drop),
+    })
+}
+
+/// The record is `data`, followed by `zero_count` zeros.
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_insert_entry(
+    state: &mut CursorState<'_>,
+    rowid: i64,
+    data: *const u8,
+    size: c_int,
+    zero_count: c_int,
+    entry: &mut MergedEntry,
+) -> c_int {
+    let record_size = size as usize + zero_count as usize;
+    let mut record = Vec::with_capacity(record_size);
+    record.extend_from_slice(unsafe { borrow_bytes(data, size as usize) });
+    record.resize(record_size, 0);
+    update_entry(state, entry, |cursor, access| {
+        cursor.insert_entry(access, rowid, record.into())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_count_added_entries(state: &mut CursorState<'_>, count: &mut i64) -> c_int {
+    call_access(state.hook, |access| {
+        *count = state.cursor.count_added_entries(access);
+        Ok(())
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_prepare_page_write(hook: &TreeHook, root: u32) -> c_int {
+    call_access(hook, |access| {
+        (access.prepare_page_write(TreeId(root))).map_err(report_access_error)
+    })
+}
+
+/// Starts one of SQLite's statement journals. A virtual table's statements nest in their caller's.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_begin_statement(hook: &TreeHook, depth: c_int) {
+    let length = hook.with_access(|access| access.get_buffer().borrow().len());
+    (hook.statement_starts.borrow_mut()).extend(Some(depth).zip(length));
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_end_statement(hook: &TreeHook, depth: c_int, is_undone: c_int) {
+    let mut starts = hook.statement_starts.borrow_mut();
+    while let Some((_, length)) = starts.pop_if(|(start_depth, _)| *start_depth >= depth) {
+        if is_undone != 0 {
+            hook.with_access(|access| access.get_buffer().borrow_mut().truncate(length));
+        }
+    }
+}

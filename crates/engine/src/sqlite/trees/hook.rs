@@ -1,0 +1,133 @@
+//! The state that one connection keeps for the interception.
+
+use std::cell::{Cell, RefCell};
+use std::ffi::{CString, c_int};
+use std::ptr::{self, NonNull};
+use std::rc::Rc;
+
+use rusqlite::ffi::sqlite3;
+use rustc_hash::FxHashMap;
+use tenure_protocol::{SqlError, SqlState};
+use tenure_transaction::{Collation, FieldFormat, TreeId, TreeSchema};
+
+use super::TreeAccess;
+use super::ffi::{self, HookMode, TreeDescription};
+use crate::sqlite::Handle;
+use crate::sqlite::statement::convert_string;
+
+// SAFETY, for all of this file: the `Handle` that owns the hook keeps `connection` open.
+pub struct TreeHook {
+    connection: *mut sqlite3,
+    /// Present during [`Handle::with_tree_access`].
+    access: Cell<Option<NonNull<dyn TreeAccess>>>,
+    /// The depth of each open statement journal, and the length of the buffer at its start.
+    pub(super) statement_starts: RefCell<Vec<(c_int, usize)>>,
+    /// The trees that have been used, and the version of the schema that describes them.
+    schemas: RefCell<(u64, FxHashMap<TreeId, Rc<TreeSchema>>)>,
+}
+
+impl TreeHook {
+    pub fn new(connection: *mut sqlite3) -> Self {
+        Self {
+            connection,
+            access: Cell::new(None),
+            statement_starts: RefCell::default(),
+            schemas: RefCell::default(),
+        }
+    }
+
+    pub(super) fn with_access<T>(&self, function: impl FnOnce(&dyn TreeAccess) -> T) -> Option<T> {
+        // SAFETY: `with_tree_access` clears the pointer before its borrow ends.
+        (self.access.get()).map(|access| function(unsafe { access.as_ref() }))
+    }
+
+    pub(super) fn get_tree_schema(&self, tree: TreeId) -> Result<Rc<TreeSchema>, SqlError> {
+        let (cached_version, schemas) = &mut *self.schemas.borrow_mut();
+        let version = unsafe { ffi::tenure_get_schema_version(self.connection) };
+        if std::mem::replace(cached_version, version) != version {
+            schemas.clear();
+        }
+        if let Some(schema) = schemas.get(&tree) {
+            return Ok(schema.clone());
+        }
+        let schema = self.load_tree_schema(tree).ok_or_else(|| {
+            let message = format!(
+                "the schema defines no key order for the B-tree at page {}",
+                tree.0
+            );
+            SqlError::new(SqlState::INTERNAL_ERROR, message)
+        })?;
+        Ok(schemas.entry(tree).or_insert(schema.into()).clone())
+    }
+
+    fn load_tree_schema(&self, tree: TreeId) -> Option<TreeSchema> {
+        let mut description = TreeDescription::default();
+        if unsafe { ffi::tenure_describe_tree(self.connection, tree.0, &mut description) } == 0 {
+            return None;
+        }
+        // SAFETY: both arrays have an element for each key field.
+        let read_format = |index| unsafe {
+            Some(FieldFormat {
+                collation: find_collation(convert_string(*description.collations.add(index))?)?,
+                is_descending: *description.sort_orders.add(index) != 0,
+            })
+        };
+        let indexes = 0..description.key_field_count as usize;
+        Some(TreeSchema {
+            id: tree,
+            table: TreeId(description.table_root),
+            key_fields: indexes.map(read_format).collect::<Option<_>>()?,
+            unique_field_count: description.unique_field_count as usize,
+        })
+    }
+}
+
+fn find_collation(name: &str) -> Option<Collation> {
+    let mut collations = tenure_sql::COLLATIONS.iter();
+    let custom = collations.find(|it| it.name.eq_ignore_ascii_case(name));
+    (custom.map(|it| Collation::Custom(it.create_sort_key))).or(Collation::find_built_in(name))
+}
+
+impl Handle {
+    /// Runs `function`, whose statements use the main database through `access`.
+    pub fn with_tree_access<T>(&self, access: &dyn TreeAccess, function: impl FnOnce() -> T) -> T {
+        struct Attachment<'a>(&'a TreeHook);
+        impl Drop for Attachment<'_> {
+            fn drop(&mut self) {
+                unsafe {
+                    ffi::tenure_report_open_scans(self.0.connection);
+                    ffi::tenure_set_tree_hook(self.0.connection, ptr::null(), HookMode::None);
+                }
+                self.0.access.set(None);
+                self.0.statement_starts.borrow_mut().clear();
+            }
+        }
+
+        let hook = self.get_tree_hook();
+        let mode = if access.is_buffered() {
+            HookMode::Buffer
+        } else {
+            HookMode::Pages
+        };
+        // SAFETY: this only erases the lifetime, and `Attachment` removes the pointer within it.
+        let access = unsafe {
+            std::mem::transmute::<NonNull<dyn TreeAccess + '_>, NonNull<dyn TreeAccess>>(
+                access.into(),
+            )
+        };
+        assert!(
+            hook.access.replace(Some(access)).is_none(),
+            "accesses cannot nest"
+        );
+        let _attachment = Attachment(hook);
+        unsafe { ffi::tenure_set_tree_hook(hook.connection, ptr::from_ref(hook).cast(), mode) };
+        function()
+    }
+
+    /// Returns the tree of the ordinary table `name` in the loaded schema of the main database.
+    pub fn find_table_tree(&self, name: &str) -> Option<TreeId> {
+        let name = CString::new(name).ok()?;
+        let root = unsafe { ffi::tenure_find_table_root(self.get_raw(), name.as_ptr()) };
+        (root != 0).then_some(TreeId(root))
+    }
+}

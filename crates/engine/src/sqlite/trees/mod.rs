@@ -1,0 +1,62 @@
+//! Intercepts SQLite at the B-trees of its main database.
+//!
+//! While a [`TreeAccess`] is attached to a connection, the cursors of its statements read the union of
+//! the committed trees and a [`WriteBuffer`], and write only to that buffer. `apply` later writes the
+//! buffer to the trees, without SQL. `patches/tree_hook.h` is the other side of the interception.
+
+mod apply;
+mod callbacks;
+mod cursor;
+mod ffi;
+mod hook;
+mod stored;
+#[cfg(test)]
+mod tests;
+
+use std::cell::RefCell;
+
+use tenure_protocol::SqlError;
+use tenure_transaction::{Key, KeyRange, RowWrite, TreeId, TreeSchema, WriteBuffer};
+
+pub(super) use self::hook::TreeHook;
+
+/// The tree of `sqlite_schema`.
+pub const SCHEMA_TREE: TreeId = TreeId(1);
+
+/// The constraint for which SQLite has looked up a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum KeyLookup {
+    Uniqueness,
+    ForeignKeyParent,
+}
+
+/// What a running statement tells its transaction. An error ends the statement.
+pub trait TreeAccess {
+    /// Returns false if the statement writes pages.
+    fn is_buffered(&self) -> bool;
+
+    fn get_buffer(&self) -> &RefCell<WriteBuffer>;
+
+    /// Returns how many of the buffer's writes the statement sees.
+    fn get_visible_length(&self) -> usize;
+
+    /// Returns false if a buffered statement may read `tree` with an ordinary cursor, which counts as a
+    /// read of all its keys.
+    fn must_merge_tree(&self, tree: TreeId) -> bool;
+
+    fn record_read(&self, tree: TreeId, range: KeyRange);
+
+    /// Follows a lookup that has found the entry whose lock key is `key`.
+    fn lock_found_key(
+        &self,
+        tree: &TreeSchema,
+        key: Key,
+        lookup: KeyLookup,
+    ) -> Result<(), SqlError>;
+
+    /// Adds `write` to the buffer.
+    fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError>;
+
+    /// Precedes a change of `tree` that bypasses the buffer.
+    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError>;
+}

@@ -1,0 +1,219 @@
+//! The uncommitted writes of one transaction.
+//!
+//! The buffer is a log of writes with an ordered index. Each write links to the previous one of its key,
+//! so the log is also the undo log, and every prefix of it can be read as an earlier state.
+
+use std::collections::BTreeMap;
+use std::ops::Bound;
+
+use bytes::Bytes;
+
+use crate::{Direction, Key, RowWrite, TreeId};
+
+struct LogEntry {
+    /// The index of the previous write of the same key.
+    previous_index: Option<usize>,
+    /// The buffer's `push_count` before this write.
+    sequence_number: u64,
+}
+
+#[derive(Default)]
+pub struct WriteBuffer {
+    writes: Vec<RowWrite>,
+    /// One for each of `writes`.
+    entries: Vec<LogEntry>,
+    /// The index of each key's last write.
+    trees: BTreeMap<TreeId, BTreeMap<Key, usize>>,
+    push_count: u64,
+    size: usize,
+}
+
+/// A moment in the history of one buffer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct BufferMark(u64);
+
+impl WriteBuffer {
+    pub fn len(&self) -> usize {
+        self.writes.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.writes.is_empty()
+    }
+
+    /// Returns the approximate number of bytes that the buffer has allocated.
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
+    pub fn get_writes(&self) -> &[RowWrite] {
+        &self.writes
+    }
+
+    pub fn push(&mut self, write: RowWrite) {
+        let keys = self.trees.entry(write.tree).or_default();
+        self.entries.push(LogEntry {
+            previous_index: keys.insert(write.key.clone(), self.writes.len()),
+            sequence_number: self.push_count,
+        });
+        self.push_count += 1;
+        self.size += measure_write(&write);
+        self.writes.push(write);
+    }
+
+    /// Undoes all but the first `length` writes.
+    pub fn truncate(&mut self, length: usize) {
+        let length = length.min(self.len());
+        let undone = self.writes.drain(length..);
+        for (write, entry) in undone.zip(self.entries.drain(length..)).rev() {
+            self.size -= measure_write(&write);
+            let keys = self.trees.entry(write.tree).or_default();
+            match entry.previous_index {
+                Some(index) => keys.insert(write.key, index),
+                None => keys.remove(&write.key),
+            };
+            if keys.is_empty() {
+                self.trees.remove(&write.tree);
+            }
+        }
+    }
+
+    pub fn get_mark(&self) -> BufferMark {
+        BufferMark(self.push_count)
+    }
+
+    /// Returns how many of the writes that the buffer had at `mark` it still has.
+    pub fn count_unchanged(&self, mark: BufferMark) -> usize {
+        (self.entries).partition_point(|entry| entry.sequence_number < mark.0)
+    }
+
+    /// Yields the net change of each key, ordered by tree and key. It omits a key that the buffer has
+    /// inserted and deleted again.
+    pub fn iter_changes(&self) -> impl Iterator<Item = RowWrite> {
+        (self.trees.keys()).flat_map(|tree| self.view_tree(*tree, self.len()).iter_changes())
+    }
+
+    /// Returns the writes to `tree` among the first `length`.
+    pub fn view_tree(&self, tree: TreeId, length: usize) -> TreeWrites<'_> {
+        TreeWrites {
+            buffer: self,
+            keys: self.trees.get(&tree).filter(|_| length > 0),
+            length,
+        }
+    }
+}
+
+fn measure_write(write: &RowWrite) -> usize {
+    let records = [&write.old_record, &write.new_record].into_iter().flatten();
+    size_of::<(RowWrite, LogEntry, Key, usize)>()
+        + 2 * write.key.get_heap_size()
+        + records.map(Bytes::len).sum::<usize>()
+}
+
+/// The writes to one tree in a prefix of a buffer.
+#[derive(Clone, Copy)]
+pub struct TreeWrites<'a> {
+    buffer: &'a WriteBuffer,
+    keys: Option<&'a BTreeMap<Key, usize>>,
+    length: usize,
+}
+
+impl<'a> TreeWrites<'a> {
+    /// Can be false although all writes to the tree follow the prefix.
+    pub fn is_empty(self) -> bool {
+        self.keys.is_none()
+    }
+
+    /// Returns the last write of `key`.
+    pub fn find_write(self, key: &Key) -> Option<&'a RowWrite> {
+        self.iter_versions(*self.keys?.get(key)?).next()
+    }
+
+    /// Returns the last write of the first key from `start` on in `direction`.
+    pub fn find_next_write(self, start: Bound<&Key>, direction: Direction) -> Option<&'a RowWrite> {
+        let find_version = |(_, index): (_, &usize)| self.iter_versions(*index).next();
+        let iter_range = |range| Some(self.keys?.range::<Key, _>(range));
+        match direction {
+            Direction::Forward => iter_range((start, Bound::Unbounded))?.find_map(find_version),
+            Direction::Backward => {
+                (iter_range((Bound::Unbounded, start))?.rev()).find_map(find_version)
+            }
+        }
+    }
+
+    /// Returns the number of inserted keys minus that of deleted ones.
+    pub fn count_added_keys(self) -> i64 {
+        let count_record = |record: Option<Bytes>| i64::from(record.is_some());
+        (self.iter_changes())
+            .map(|change| count_record(change.new_record) - count_record(change.old_record))
+            .sum()
+    }
+
+    fn iter_changes(self) -> impl Iterator<Item = RowWrite> + use<'a> {
+        let indexes = self.keys.into_iter().flat_map(BTreeMap::values);
+        indexes.filter_map(move |index| {
+            let mut versions = self.iter_versions(*index);
+            let last = versions.next()?;
+            let old_record = versions.last().unwrap_or(last).old_record.clone();
+            (old_record.is_some() || last.new_record.is_some()).then(|| RowWrite {
+                tree: last.tree,
+                key: last.key.clone(),
+                old_record,
+                new_record: last.new_record.clone(),
+            })
+        })
+    }
+
+    /// Yields the writes of the key whose last one is at `last_index`, from the newest to the oldest.
+    fn iter_versions(self, last_index: usize) -> impl Iterator<Item = &'a RowWrite> {
+        let get_previous = |index: &usize| self.buffer.entries[*index].previous_index;
+        std::iter::successors(Some(last_index), get_previous)
+            .skip_while(move |index| *index >= self.length)
+            .map(|index| &self.buffer.writes[index])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn create_write(rowid: i64, old_record: &'static str, new_record: &'static str) -> RowWrite {
+        let [old_record, new_record] =
+            [old_record, new_record].map(|text| (!text.is_empty()).then(|| text.into()));
+        RowWrite {
+            tree: TreeId(2),
+            key: Key::from_rowid(rowid),
+            old_record,
+            new_record,
+        }
+    }
+
+    #[test]
+    fn changes_join_the_first_and_last_write_of_each_key() {
+        let mut buffer = WriteBuffer::default();
+        for (rowid, old, new) in [
+            (3, "a", "b"),
+            (2, "", "x"),
+            (1, "c", ""),
+            (3, "b", "d"),
+            (2, "x", ""),
+        ] {
+            buffer.push(create_write(rowid, old, new));
+        }
+        let expected = [create_write(1, "c", ""), create_write(3, "a", "d")];
+        assert_eq!(Vec::from_iter(buffer.iter_changes()), expected);
+        buffer.truncate(0);
+        assert_eq!((buffer.get_size(), buffer.iter_changes().count()), (0, 0));
+    }
+
+    #[test]
+    fn writes_that_replace_undone_ones_do_not_count_as_unchanged() {
+        let mut buffer = WriteBuffer::default();
+        (0..4).for_each(|rowid| buffer.push(create_write(rowid, "", "a")));
+        let mark = buffer.get_mark();
+        buffer.truncate(1);
+        (1..6).for_each(|rowid| buffer.push(create_write(rowid, "", "b")));
+        assert_eq!(buffer.count_unchanged(mark), 1);
+        assert_eq!(buffer.count_unchanged(buffer.get_mark()), 6);
+    }
+}
