@@ -281,6 +281,10 @@ impl Reservation {
         Ok(Self::new(account, size))
     }
 
+    pub fn get_size(&self) -> usize {
+        self.size
+    }
+
     /// Never fails, so check first with [`Self::check_growth`] wherever a failure is possible.
     pub fn resize(&mut self, size: usize) {
         let (account, old_size) = (&self.account, std::mem::replace(&mut self.size, size));

@@ -1,39 +1,25 @@
-//! The locks of one database.
+//! The locks of one database on its writer's thread.
 //!
-//! Only validation and the [`WriteLock`] make transactions serializable. A lock on data in the
-//! [`LockTable`] turns a likely failure of validation into a wait. It may cover too much, and a
-//! deadlock can end with one side ignoring it. A client's advisory lock is never ignored.
+//! [`tenure_transaction::LockTable`] decides who holds and who waits. This adds what needs a clock or a
+//! task: wake-ups, timeouts, and the prediction of which reads to lock.
 
 mod advisory;
-mod deadlock;
-mod expiry;
-mod holders;
-mod key;
-mod overlap;
+mod database_locks;
 mod predictions;
-mod queue;
-mod range_index;
-mod range_rows;
+mod reads;
 mod release_history;
-mod suspended_waits;
-mod table;
-mod target;
-mod ticket;
+mod state;
+mod timeouts;
+mod transfer;
+mod waiter;
 mod write_lock;
 
-pub use advisory::{AdvisoryKey, AdvisoryLock, AdvisoryLocks, LockScope};
-pub use expiry::MIN_PREDICTED_LOCK_TIMEOUT;
-pub use key::Key;
-pub use predictions::{Fingerprint, Predictions, ReadContext};
-pub use range_rows::RangeRows;
+pub use advisory::{AdvisoryLock, AdvisoryLocks};
+pub use database_locks::Locks;
+pub use predictions::{Predictions, ReadContext};
+pub use reads::{ReadLockOutcome, ReadingStatement};
 pub use release_history::ReleaseHistory;
-pub use suspended_waits::SuspendedWaits;
-pub use table::{HeldLock, LockTable, WaitOutcome};
-#[cfg(test)]
-pub use target::COMPARISON_COUNT;
-pub use target::{
-    ColumnFilter, ColumnRanges, KeyFilter, LockMode, LockPurpose, LockRequest, LockTarget, RowKey,
-    RowWrite, TableKey,
-};
-pub use ticket::{Ticket, Tickets};
+pub use tenure_transaction::{AdvisoryKey, LockMode, LockPosition, LockRequest};
+pub use transfer::LocksImage;
+pub use waiter::LockWaiter;
 pub use write_lock::{WriteGuard, WriteLock};

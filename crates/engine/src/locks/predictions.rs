@@ -1,8 +1,7 @@
 //! What a database has learned about which statements should lock their rows exclusively.
 //!
-//! A read is assumed to precede a write until it has been seen not to. So a writer that knows nothing
-//! makes some readers wait, but no transaction fail. The most recently changed counters outlast a stop,
-//! as *hints* that the page servers store.
+//! A lookup by key is assumed to precede a write until it has been seen not to, and any other read the
+//! other way around. The most recently changed counters outlast a stop, as *hints* that the page servers store.
 
 use std::hash::Hasher;
 
@@ -30,21 +29,21 @@ const MAX_STORED_PENALTY_COUNT: usize = 32;
 
 /// What a transaction has done before a read. One text is often used to load a row for its update, and
 /// to look up another row afterwards.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum ReadContext {
     NoWrite = 1,
     OnlyInserts,
     ChangedRow,
 }
 
-/// Identifies a statement regardless of its values, and for a read also its context.
+/// Identifies a statement regardless of its values, together with its context.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fingerprint(u64);
 
 impl Fingerprint {
     /// Hashes the letters outside string literals, since many drivers put the values in the text.
-    pub fn new(sql: &[u8], context: Option<ReadContext>) -> Self {
-        let mut hasher = FxHasher::with_seed(context.map_or(0, |context| context as usize));
+    pub fn new(sql: &[u8], context: ReadContext) -> Self {
+        let mut hasher = FxHasher::with_seed(context as usize);
         let unquoted = sql.split(|byte| *byte == b'\'').step_by(2).flatten();
         for letter in unquoted.filter(|byte| byte.is_ascii_alphabetic()) {
             hasher.write_u8(*letter);
@@ -114,12 +113,17 @@ impl Predictions {
         })
     }
 
-    pub fn predicts_write(&self, read: Fingerprint, session: SessionId) -> bool {
-        self.read_scores.get(&read) != Some(&0)
+    pub fn predicts_write(&self, read: Fingerprint, is_lookup: bool, session: SessionId) -> bool {
+        self.read_scores
+            .get(&read)
+            .map_or(is_lookup, |score| *score > 0)
             && self.session_roles.get(&session) != Some(&SessionRole::Reading)
     }
 
-    pub fn record_read(&mut self, read: Fingerprint, is_followed_by_write: bool) {
+    pub fn record_read(&mut self, read: Fingerprint, is_lookup: bool, is_followed_by_write: bool) {
+        if !is_lookup && !is_followed_by_write && !self.read_scores.contains_key(&read) {
+            return;
+        }
         update_counter(&mut self.read_scores, read, |score| {
             let score = score.unwrap_or(INITIAL_SCORE);
             let new_score = match is_followed_by_write {
@@ -146,33 +150,28 @@ impl Predictions {
         self.session_roles.remove(&session);
     }
 
-    pub fn penalize_statement(&mut self, sql: &[u8]) {
+    pub fn penalize_statement(&mut self, statement: Fingerprint) {
         let add_penalty = |penalty: Option<u32>| {
             penalty
                 .unwrap_or(0)
                 .saturating_add(PENALTY_PER_CONFLICT)
                 .min(MAX_PENALTY)
         };
-        let statement = Fingerprint::new(sql, None);
         update_counter(&mut self.penalties, statement, add_penalty);
         self.has_new_hints = true;
     }
 
-    /// Returns whether this execution of `sql` must lock its rows, and counts it if so.
-    pub fn consume_penalty(&mut self, sql: &[u8]) -> bool {
-        if self.penalties.is_empty() {
-            return false;
+    pub fn is_penalized(&self, statement: Fingerprint) -> bool {
+        self.penalties.contains_key(&statement)
+    }
+
+    /// Counts one execution of `statement`.
+    pub fn reduce_penalty(&mut self, statement: Fingerprint) {
+        match self.penalties.get_mut(&statement) {
+            Some(penalty @ 2..) => *penalty -= 1,
+            Some(_) => self.has_new_hints = self.penalties.remove(&statement).is_some(),
+            None => {}
         }
-        let statement = Fingerprint::new(sql, None);
-        let Some(penalty) = self.penalties.get_mut(&statement) else {
-            return false;
-        };
-        *penalty = penalty.saturating_sub(1);
-        if *penalty == 0 {
-            self.penalties.remove(&statement);
-            self.has_new_hints = true;
-        }
-        true
     }
 }
 
@@ -197,7 +196,7 @@ mod tests {
     fn hints_keep_the_newest_counters_within_their_size_limit() {
         let mut predictions = Predictions::default();
         for statement in (u64::MAX - 2000..=u64::MAX).map(Fingerprint) {
-            predictions.record_read(statement, true);
+            predictions.record_read(statement, true, true);
             predictions.penalties.insert(statement, MAX_PENALTY);
         }
         let (hints, newest) = (predictions.take_new_hints().unwrap(), Fingerprint(u64::MAX));
@@ -208,7 +207,7 @@ mod tests {
             INITIAL_SCORE + SCORE_PER_WRITE
         );
         assert_eq!(restored.penalties[&newest], MAX_PENALTY);
-        predictions.record_read(newest, false);
+        predictions.record_read(newest, true, false);
         assert_eq!(predictions.take_new_hints(), None);
         for invalid_hints in [&[][..], &hints[..100], &[&[2], &hints[1..]].concat()] {
             assert!(

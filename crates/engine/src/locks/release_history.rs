@@ -1,4 +1,4 @@
-//! When each advisory lock was last released, which tells how new its next holder's snapshot must be.
+//! What the holders of each advisory lock have committed, which tells how new the next one's snapshot must be.
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,8 @@ pub struct ReleaseHistory {
     releases: FxHashMap<AdvisoryKey, Release>,
     /// No release that `releases` lacks was later.
     pruned_lsn: Lsn,
+    /// The last commit of each session since it has held session-level locks.
+    holder_commit_lsns: FxHashMap<SessionId, Option<Lsn>>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,11 +33,37 @@ impl ReleaseHistory {
         }
     }
 
-    pub fn record_release(&mut self, key: AdvisoryKey, session: SessionId, lsn: Lsn) {
+    pub(super) fn add_holder(&mut self, session: SessionId) {
+        self.holder_commit_lsns.entry(session).or_default();
+    }
+
+    pub(super) fn record_commit(&mut self, session: SessionId, lsn: Lsn) {
+        if let Some(commit_lsn) = self.holder_commit_lsns.get_mut(&session) {
+            *commit_lsn = Some(lsn);
+        }
+    }
+
+    pub(super) fn record_session_release(
+        &mut self,
+        key: AdvisoryKey,
+        session: SessionId,
+        is_last: bool,
+    ) {
+        if let Some(&Some(lsn)) = self.holder_commit_lsns.get(&session) {
+            self.record_release(key, session, lsn);
+        }
+        if is_last {
+            self.holder_commit_lsns.remove(&session);
+        }
+    }
+
+    /// `lsn` is that of the session's last commit under the lock.
+    pub(super) fn record_release(&mut self, key: AdvisoryKey, session: SessionId, lsn: Lsn) {
+        let lsn_of_others = self.get_required_lsn(key, session);
         let release = Release {
             session,
-            lsn,
-            lsn_of_others: self.get_required_lsn(key, session),
+            lsn: lsn.max(lsn_of_others),
+            lsn_of_others,
         };
         self.releases.insert(key, release);
         if self.releases.len() > MAX_KEY_COUNT {

@@ -184,6 +184,13 @@ impl LockTable {
         }
     }
 
+    /// Returns whether no finished statement has left the transaction a lock.
+    pub fn is_in_first_statement(&self, session: SessionId) -> bool {
+        self.owners
+            .get(&session)
+            .is_some_and(|owner| owner.statement_start == 0)
+    }
+
     /// Releases what the transaction has locked since [`Self::finish_statement`].
     pub fn release_statement_locks(&mut self, session: SessionId) {
         if let Some(owner) = self.owners.get(&session) {

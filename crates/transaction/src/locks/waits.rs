@@ -153,6 +153,18 @@ impl LockTable {
         }
     }
 
+    /// Removes the predicted locks and waits that delay `session`.
+    pub fn revoke_blocking_predictions(&mut self, session: SessionId) {
+        if let Some(wait) = self.find_wait(session) {
+            self.abandon_waits(&wait.request.target.clone(), |kind| {
+                kind == LockKind::Predicted
+            });
+        }
+        for holder in self.list_blocking_sessions(session) {
+            self.release_predicted_locks(holder);
+        }
+    }
+
     /// Returns a number that changes when the queue of `session` moves, or one in which a holder waits.
     pub fn get_queue_progress(&self, session: SessionId) -> u64 {
         self.find_awaited_lock(session).map_or(0, |(_, lock)| {

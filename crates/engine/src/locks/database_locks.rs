@@ -1,0 +1,190 @@
+//! The operations on locks that never wait.
+
+use std::cell::{Ref, RefCell};
+use std::rc::Rc;
+use std::sync::Arc;
+
+use tenure_protocol::{Lsn, SessionId, SqlError};
+use tenure_transaction::{
+    CommitIndex, LockMode, LockPosition, LockRequest, LockTable, LockTarget, RowWrite,
+};
+
+use super::state::LockState;
+use super::{Predictions, ReleaseHistory, WriteLock};
+use crate::memory::{MemoryAccount, Reservation};
+
+/// A session with fewer locks is never refused for their memory.
+const MIN_CHECKED_LOCK_COUNT: usize = 128;
+/// The bound on the commit index while the database or its node is short of memory.
+const MAX_SMALL_COMMIT_INDEX_SIZE: usize = 1 << 20;
+
+pub struct Locks {
+    pub(super) state: RefCell<LockState>,
+    pub commits: RefCell<CommitIndex>,
+    pub write_lock: Rc<WriteLock>,
+    pub predictions: RefCell<Predictions>,
+    pub advisory_releases: RefCell<ReleaseHistory>,
+    account: Arc<MemoryAccount>,
+}
+
+impl Locks {
+    pub(crate) fn new(account: &Arc<MemoryAccount>) -> Self {
+        Self {
+            state: RefCell::new(LockState {
+                table: LockTable::default(),
+                timeouts: Default::default(),
+                observed_reads: Default::default(),
+                wakers: Default::default(),
+                timer_session: None,
+                reservation: Reservation::new(account, 0),
+            }),
+            commits: RefCell::default(),
+            write_lock: Rc::default(),
+            predictions: RefCell::default(),
+            advisory_releases: RefCell::default(),
+            account: account.clone(),
+        }
+    }
+
+    pub(super) fn update_state<T>(&self, change: impl FnOnce(&mut LockState) -> T) -> T {
+        let mut state = self.state.borrow_mut();
+        let result = change(&mut state);
+        state.finish_update(self.commits.borrow().get_size());
+        result
+    }
+
+    pub fn get_table(&self) -> Ref<'_, LockTable> {
+        Ref::map(self.state.borrow(), |state| &state.table)
+    }
+
+    /// Returns false if `session` would have to wait.
+    pub fn try_acquire(&self, session: SessionId, request: &LockRequest) -> bool {
+        self.update_state(|state| state.table.try_acquire(session, request))
+    }
+
+    /// Like [`Self::try_acquire`], for `NOWAIT` and `SKIP LOCKED`. No lock of a plain read makes it fail.
+    pub fn try_preempt(&self, session: SessionId, request: &LockRequest) -> bool {
+        self.update_state(|state| {
+            state.expire_suspended_steps();
+            state.table.try_preempt(session, request)
+        })
+    }
+
+    pub fn is_available(&self, session: SessionId, request: &LockRequest) -> bool {
+        self.get_table().is_available(session, request)
+    }
+
+    /// The exclusive mode includes the shared one.
+    pub fn holds_database_lock(&self, session: SessionId, is_exclusive: bool) -> bool {
+        let excluded_mode = if is_exclusive {
+            LockMode::Share
+        } else {
+            LockMode::Exclusive
+        };
+        self.get_table()
+            .excludes_mode(session, &LockTarget::Database, excluded_mode)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.get_table().is_empty()
+    }
+
+    pub fn count_locks(&self) -> usize {
+        self.get_table().count_locks()
+    }
+
+    pub fn count_locks_of(&self, session: SessionId) -> usize {
+        self.get_table().count_locks_of(session)
+    }
+
+    /// Fails if `session` has many locks, and the node has no memory for more.
+    pub fn check_memory(&self, session: SessionId) -> Result<(), SqlError> {
+        match self.count_locks_of(session) < MIN_CHECKED_LOCK_COUNT {
+            true => Ok(()),
+            false => self.state.borrow().reservation.check_growth(0),
+        }
+    }
+
+    pub fn is_waiting(&self, session: SessionId) -> bool {
+        self.get_table().is_waiting(session)
+    }
+
+    pub fn is_awaited(&self, session: SessionId) -> bool {
+        !self.state.borrow().wakers.is_empty() && self.get_table().is_awaited(session)
+    }
+
+    /// Returns whether a step of `session` has locks or a position in a queue from before a freeze.
+    pub fn has_suspended_step(&self, session: SessionId) -> bool {
+        self.state
+            .borrow()
+            .timeouts
+            .suspended_steps
+            .contains_key(&session)
+    }
+
+    pub fn get_position(&self, session: SessionId) -> LockPosition {
+        self.get_table().get_position(session)
+    }
+
+    /// An exclusive lock on the database stays.
+    pub fn release_after(&self, session: SessionId, position: LockPosition) {
+        self.update_state(|state| state.table.release_after(session, position));
+    }
+
+    pub fn release_statement_locks(&self, session: SessionId) {
+        self.update_state(|state| state.table.release_statement_locks(session));
+    }
+
+    /// A suspended step that started its transaction keeps its locks, since it starts another one.
+    pub fn release_transaction_locks(&self, session: SessionId) {
+        self.learn_from_unwritten_reads(session);
+        self.update_state(
+            |state| match state.timeouts.suspended_steps.get_mut(&session) {
+                Some(step) if state.table.is_in_first_statement(session) => step.has_ended = true,
+                _ => state.release_transaction(session),
+            },
+        );
+    }
+
+    /// For a closed session, whose advisory locks its caller releases.
+    pub fn remove_session(&self, session: SessionId) {
+        self.predictions.borrow_mut().remove_session(session);
+        self.update_state(|state| {
+            if state.timeouts.suspended_steps.contains_key(&session) {
+                state.release_transaction(session);
+            }
+        });
+    }
+
+    /// Follows the commit of `session` at `lsn`, and precedes the release of its locks.
+    pub fn record_commit<'a>(
+        &self,
+        session: SessionId,
+        lsn: Lsn,
+        writes: impl IntoIterator<Item = &'a RowWrite>,
+    ) {
+        let (table, mut releases) = (self.get_table(), self.advisory_releases.borrow_mut());
+        let (mut commits, mut key_shares) = (self.commits.borrow_mut(), Vec::new());
+        releases.record_commit(session, lsn);
+        for lock in table.iter_transaction_locks(session) {
+            match lock {
+                (LockTarget::Key(tree, key), LockMode::KeyShare) => {
+                    key_shares.push((*tree, key.clone()))
+                }
+                (LockTarget::Advisory(key), _) => releases.record_release(*key, session, lsn),
+                _ => {}
+            }
+        }
+        commits.record_commit(lsn, writes, key_shares);
+        if commits.get_size() > MAX_SMALL_COMMIT_INDEX_SIZE && !self.account.has_spare_memory() {
+            commits.shrink_to(MAX_SMALL_COMMIT_INDEX_SIZE);
+        }
+    }
+
+    pub fn set_frozen(&self, is_frozen: bool) {
+        self.update_state(|state| {
+            state.expire_suspended_steps();
+            state.timeouts.set_frozen(is_frozen);
+        });
+    }
+}

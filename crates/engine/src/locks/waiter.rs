@@ -1,0 +1,239 @@
+//! One request's waits for locks, within its session's timeouts.
+
+use std::cell::Cell;
+use std::future::poll_fn;
+use std::task::Poll;
+use std::time::Duration;
+
+use tenure_protocol::{SessionId, SqlError, SqlState};
+use tenure_transaction::{LockKind, LockMode, LockRequest, WaitOutcome};
+use tokio::time::{Instant, sleep_until, timeout};
+
+use super::{Locks, WriteGuard};
+use crate::task::Task;
+
+pub struct LockWaiter {
+    session: SessionId,
+    lock_timeout: Option<Duration>,
+    /// How long the step had waited for its current lock when a freeze suspended it.
+    earlier_wait_time: Cell<Duration>,
+    has_abandoned_read_lock: Cell<bool>,
+}
+
+impl LockWaiter {
+    /// A `timeout_ms` of zero disables the lock timeout.
+    pub fn new(locks: &Locks, session: SessionId, timeout_ms: u32) -> Self {
+        let resumed_step = locks.state.borrow_mut().timeouts.start_request(session);
+        Self {
+            session,
+            lock_timeout: (timeout_ms > 0).then(|| Duration::from_millis(timeout_ms.into())),
+            earlier_wait_time: resumed_step
+                .map_or(Duration::ZERO, |step| step.wait_time)
+                .into(),
+            has_abandoned_read_lock: false.into(),
+        }
+    }
+
+    /// Returns whether a read of this step has stopped waiting for an optional or predicted lock.
+    pub fn has_abandoned_read_lock(&self) -> bool {
+        self.has_abandoned_read_lock.get()
+    }
+
+    /// Waits in the middle of a statement. Only a required lock is certain to be held afterwards.
+    pub async fn acquire(&self, task: &Task, request: &LockRequest) -> Result<(), SqlError> {
+        while !task.context.locks.try_acquire(self.session, request)
+            && self.wait_for_lock(task, request, false).await? == WaitOutcome::Granted
+        {}
+        Ok(())
+    }
+
+    /// Waits between two attempts of a statement, of which the next must request all its locks again. A
+    /// deadlock may release those of the earlier attempts, instead of failing a transaction.
+    pub async fn wait_before_restart(
+        &self,
+        task: &Task,
+        request: &LockRequest,
+    ) -> Result<(), SqlError> {
+        self.wait_for_lock(task, request, true).await.map(drop)
+    }
+
+    async fn wait_for_lock(
+        &self,
+        task: &Task,
+        request: &LockRequest,
+        is_statement_undone: bool,
+    ) -> Result<WaitOutcome, SqlError> {
+        let (locks, session) = (&task.context.locks, self.session);
+        let is_read = !request.kind.is_required() && request.mode != LockMode::Write;
+        // A read must not run into the statement timeout for a lock that it can do without.
+        let read_timeout = task
+            .get_remaining_time()
+            .filter(|_| is_read)
+            .map(|time| time / 2);
+        locks.update_state(|state| {
+            state
+                .table
+                .start_wait(session, request, is_statement_undone)
+        });
+        let wait = Box::pin(wait_for_outcome(locks, session, request.kind));
+        let outcome = match self
+            .wait_within(
+                task,
+                self.lock_timeout.into_iter().chain(read_timeout).min(),
+                wait,
+            )
+            .await?
+        {
+            Some(outcome) => outcome,
+            None => {
+                end_timed_out_wait(locks, session, is_read).ok_or_else(create_lock_timeout_error)?
+            }
+        };
+        task.has_priority.set(locks.is_awaited(session));
+        self.has_abandoned_read_lock
+            .update(|it| it || is_read && outcome == WaitOutcome::Abandoned);
+        match outcome {
+            WaitOutcome::Deadlock => Err(SqlError::new(
+                SqlState::DEADLOCK_DETECTED,
+                "deadlock detected",
+            )
+            .with_hint("Retry the transaction. Lock rows in one order to avoid deadlocks.")),
+            _ => Ok(outcome),
+        }
+    }
+
+    /// Its holder waits for no client, so the lock timeout does not apply.
+    pub async fn acquire_write_lock(&self, task: &Task) -> Result<WriteGuard, SqlError> {
+        let write_lock = &task.context.locks.write_lock;
+        match write_lock.try_acquire(self.session) {
+            Some(guard) => Ok(guard),
+            None => {
+                task.progress.is_waiting_for_lock.set(true);
+                let result = task.wait(write_lock.acquire(self.session)).await;
+                task.progress.is_waiting_for_lock.set(false);
+                result
+            }
+        }
+    }
+
+    pub async fn wait_within_lock_timeout<T>(
+        &self,
+        task: &Task,
+        future: impl Future<Output = T>,
+    ) -> Result<T, SqlError> {
+        self.wait_within(task, self.lock_timeout, future)
+            .await?
+            .ok_or_else(create_lock_timeout_error)
+    }
+
+    /// Returns `None` once the step has waited for `limit`.
+    async fn wait_within<T>(
+        &self,
+        task: &Task,
+        limit: Option<Duration>,
+        future: impl Future<Output = T>,
+    ) -> Result<Option<T>, SqlError> {
+        let (started_at, earlier_time) = (Instant::now(), self.earlier_wait_time.take());
+        task.progress.is_waiting_for_lock.set(true);
+        let result = match limit {
+            // Boxed to keep the timer out of every request's future.
+            Some(limit) => Box::pin(timeout(
+                limit.saturating_sub(earlier_time),
+                task.wait(future),
+            ))
+            .await
+            .ok(),
+            None => Some(task.wait(future).await),
+        };
+        task.progress.is_waiting_for_lock.set(false);
+        result.transpose().inspect_err(|_| {
+            self.earlier_wait_time
+                .set(earlier_time + started_at.elapsed())
+        })
+    }
+
+    /// A suspended step keeps its locks and its position in a queue, for the request that resumes it.
+    pub fn finish_step(&self, locks: &Locks, is_suspended: bool) {
+        let (session, wait_time) = (self.session, self.earlier_wait_time.take());
+        self.has_abandoned_read_lock.set(false);
+        if locks.is_empty() {
+            return;
+        }
+        locks.update_state(|state| {
+            if is_suspended {
+                let step = super::timeouts::SuspendedStep {
+                    wait_time,
+                    has_ended: false,
+                };
+                state.timeouts.suspended_steps.insert(session, step);
+            } else {
+                state.table.cancel_wait(session);
+                state.table.finish_statement(session);
+            }
+        });
+    }
+}
+
+/// Dropping the future leaves `session` in its queue.
+async fn wait_for_outcome(locks: &Locks, session: SessionId, kind: LockKind) -> WaitOutcome {
+    struct Registration<'a>(&'a Locks, SessionId);
+    impl Drop for Registration<'_> {
+        fn drop(&mut self) {
+            self.0.state.borrow_mut().remove_waker(self.1);
+        }
+    }
+
+    let _registration = Registration(locks, session);
+    locks.update_state(|state| {
+        let progress =
+            (kind == LockKind::Predicted).then(|| state.table.get_queue_progress(session));
+        state
+            .timeouts
+            .start_wait(session, progress, state.wakers.is_empty());
+    });
+    let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+    poll_fn(|context| {
+        locks.update_state(|state| {
+            state.wakers.insert(session, context.waker().clone());
+            if *state.timer_session.get_or_insert(session) == session
+                && state.table.is_waiting(session)
+            {
+                timer.as_mut().reset(state.apply_timeouts());
+                if timer.as_mut().poll(context).is_ready() {
+                    context.waker().wake_by_ref();
+                }
+            }
+            match state.table.is_waiting(session) {
+                true => Poll::Pending,
+                // Without an outcome, the caller requests the lock again.
+                false => Poll::Ready(
+                    state
+                        .table
+                        .take_outcome(session)
+                        .unwrap_or(WaitOutcome::Granted),
+                ),
+            }
+        })
+    })
+    .await
+}
+
+/// Returns `None` if the timeout is an error. It is none for a read, or because of a predicted lock.
+fn end_timed_out_wait(locks: &Locks, session: SessionId, is_read: bool) -> Option<WaitOutcome> {
+    locks.update_state(|state| {
+        match is_read {
+            true => state.table.abandon_wait(session),
+            false => state.table.revoke_blocking_predictions(session),
+        }
+        let outcome = state.table.take_outcome(session);
+        state.table.cancel_wait(session);
+        outcome
+    })
+}
+
+fn create_lock_timeout_error() -> SqlError {
+    SqlError::new(
+        SqlState::LOCK_NOT_AVAILABLE,
+        "canceling statement due to lock timeout",
+    )
+}
