@@ -182,3 +182,24 @@ int tenure_begin_page_writes(sqlite3 *db){
   return DbHasProperty(db, 0, DB_SchemaLoaded) && iCookie==db->aDb[0].pSchema->schema_cookie
     ? SQLITE_OK : SQLITE_SCHEMA;
 }
+
+/* Commits the main database alone. The transaction stays open on the temp database. */
+int tenure_commit_main_database(sqlite3 *db){
+  Vdbe errorHolder = {.db = db};
+  int rc = sqlite3VtabSync(db, &errorHolder);
+  sqlite3DbFree(db, errorHolder.zErrMsg);
+  if( rc==SQLITE_OK ) rc = db->nVdbeRead>0 ? SQLITE_LOCKED : sqlite3BtreeCommit(db->aDb[0].pBt);
+  if( rc==SQLITE_OK ) sqlite3VtabCommit(db);
+  return rc;
+}
+
+/* Like the above. It does nothing while a statement is running. */
+void tenure_roll_back_main_database(sqlite3 *db){
+  sqlite3VtabRollback(db);
+  if( db->nVdbeRead==0 ) sqlite3BtreeRollback(db->aDb[0].pBt, SQLITE_OK, 0);
+}
+
+/* Returns the OE_ constant of the constraint that has just failed the statement. */
+int tenure_get_conflict_action(sqlite3_stmt *pStmt){
+  return ((Vdbe*)pStmt)->errorAction;
+}

@@ -2,13 +2,12 @@
 
 use std::time::Duration;
 
-use tenure_protocol::page::PAGE_SIZE;
 use tenure_protocol::{ConcurrencyControl, SqlError, SqlState, WriterId};
 
 use crate::NodeMemory;
 
-/// A transaction that changes more pages becomes exclusive.
-const MAX_PRIVATE_PAGE_COUNT: usize = 2048;
+/// A transaction whose buffer would be larger writes pages instead.
+const MAX_BUFFER_SIZE: usize = 8 << 20;
 
 static UNLIMITED_MEMORY: NodeMemory = NodeMemory::new(usize::MAX, usize::MAX);
 
@@ -82,10 +81,9 @@ impl Default for Limits {
 }
 
 impl Limits {
-    /// Applies both to a statement and to the statements before it.
-    pub(crate) fn get_max_private_page_count(&self) -> usize {
-        MAX_PRIVATE_PAGE_COUNT.min(self.max_transaction_size_bytes / PAGE_SIZE / 4)
-    }
+    pub(crate) fn get_max_buffer_size(&self) -> usize {
+MAX_BUFFER_SIZE.min(self.max_transaction_size_bytes / 4)
+}
 }
 
 pub(crate) fn create_limit_error(state: SqlState, subject: &str, limit_bytes: u64) -> SqlError {

@@ -13,6 +13,8 @@
 use std::cell::{Cell, RefCell};
 use std::ptr;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::task::{Context, Poll, Wake};
 use std::thread::LocalKey;
 use std::time::Instant;
 
@@ -21,6 +23,7 @@ use corosensei::{Coroutine, CoroutineResult, Yielder};
 use futures::FutureExt;
 use futures::future::LocalBoxFuture;
 use tenure_protocol::{SqlError, SqlState};
+use tokio::sync::Notify;
 
 use crate::coroutine_stack::{CoroutineStack, release_pages};
 use crate::memory::Reservation;
@@ -148,7 +151,7 @@ pub async fn run<T>(
         match wait {
             Wait::Future(future) => {
                 task.progress.wait_count.update(|count| count + 1);
-                if let Err(error) = task.wait_for_data(future).await {
+                if let Err(error) = task.wait(future).await {
                     task.report_failure(error);
                 }
             }
@@ -271,6 +274,28 @@ pub fn suspend_until<T: 'static>(future: impl Future<Output = T> + 'static) -> R
     output
         .take()
         .ok_or_else(|| SqlError::new(SqlState::IO_ERROR, "a page read was abandoned"))
+}
+
+/// Like [`suspend_until`], for a future that borrows. It is polled on the coroutine.
+pub fn block_on<T>(future: impl Future<Output = T>) -> Result<T, SqlError> {
+    struct Signal(Notify);
+    impl Wake for Signal {
+        fn wake(self: Arc<Self>) {
+            self.0.notify_one();
+        }
+    }
+
+    let (signal, mut future) = (Arc::new(Signal(Notify::new())), std::pin::pin!(future));
+    let (waker, mut wait_result) = (signal.clone().into(), Ok(()));
+    loop {
+        // After an interrupt, the future gets one more poll to report that itself.
+        if let Poll::Ready(output) = future.as_mut().poll(&mut Context::from_waker(&waker)) {
+            return Ok(output);
+        }
+        wait_result?;
+        let signal = signal.clone();
+        wait_result = suspend_until(async move { signal.0.notified().await });
+    }
 }
 
 /// Lets other work run if the time slice has expired, and fails if the task is interrupted.

@@ -8,19 +8,15 @@ use bytes::Bytes;
 use tenure_protocol::page::StartupImage;
 use tenure_protocol::statement::{Request, StateId};
 use tenure_protocol::{ConcurrencyControl, Lsn, SessionId, SqlError};
+use tenure_transaction::{Key, RowWrite, TreeId};
 
-use crate::connection::ConnectionPool;
-use crate::locks::{
-    LockMode, LockTable, LockTarget, Predictions, ReleaseHistory, SuspendedWaits, Tickets,
-    WriteLock,
-};
+use crate::connection::{Connection, ConnectionPool};
+use crate::locks::{Locks, Predictions};
 use crate::pages::{PageCache, PageStore, Version};
-use crate::request::{commit_all_floors, execute_batch, execute_request, has_uncommitted_floors};
-use crate::rowids::RowidSequences;
+use crate::request::{execute_batch, execute_request};
 use crate::session::{SessionSlot, SessionTable};
-use crate::task::{Interrupt, TaskContext, is_suspension_error};
-use crate::trace::DigestKey;
-use crate::transfer::StagedTransactions;
+use crate::task::{Interrupt, TaskContext};
+use crate::transaction::{Portal, Stream};
 use crate::{Completion, DatabaseConfig, EngineError, OutputSink, Storage, initialize_sqlite};
 
 /// One database on one thread. Clones share it.
@@ -34,16 +30,7 @@ pub(crate) struct Shared {
     pub sessions: RefCell<SessionTable>,
     pub pool: ConnectionPool,
     pub store: Rc<PageStore>,
-    pub write_lock: Rc<WriteLock>,
     pub concurrency_control: Cell<ConcurrencyControl>,
-    pub tickets: RefCell<Tickets>,
-    pub suspended_waits: RefCell<SuspendedWaits>,
-    pub predictions: RefCell<Predictions>,
-    pub advisory_releases: RefCell<ReleaseHistory>,
-    pub rowid_sequences: RowidSequences,
-    /// For the transactions that begin here.
-    pub digest_key: DigestKey,
-    pub staged_transactions: RefCell<StagedTransactions>,
     /// The share of the cached pages for which the last candidate has no room.
     pub candidate_miss_ratio: Cell<f64>,
     pub is_frozen: Cell<bool>,
@@ -51,8 +38,6 @@ pub(crate) struct Shared {
     pub frozen_head: Cell<Version>,
     /// The sessions that were in a long read at the freeze.
     pub late_readers: RefCell<Vec<SessionId>>,
-    pub replay_count: Cell<u64>,
-    pub replayed_step_count: Cell<u64>,
     pub task_context: Rc<TaskContext>,
     pub is_closed: Cell<bool>,
     last_state_sequence: Cell<u64>,
@@ -63,31 +48,44 @@ impl Shared {
         &self.task_context.locks
     }
 
-    pub fn release_all_locks(&self, session: SessionId) {
-        if !self.get_locks().is_empty() {
-            self.get_locks().release_all_locks(session);
-            self.end_unused_sequences();
+    /// Rolls back SQLite's transaction, and gives `connection` to the pool if another session can use it.
+    pub fn return_connection(&self, mut connection: Box<Connection>) {
+        if connection.release_snapshot().is_ok() && !self.is_closed.get() {
+            let has_spare_memory = self.task_context.memory_account.has_spare_memory();
+            self.pool.return_connection(connection, has_spare_memory);
         }
     }
 
-    pub fn release_schema_lock(&self, session: SessionId, mode: LockMode) {
-        (self.get_locks()).release_lock(session, &LockTarget::Schema, mode);
-        self.end_unused_sequences();
-    }
-
-    pub fn mark_resumed(&self, session: SessionId) {
-        self.suspended_waits.borrow_mut().mark_resumed(session);
-    }
-
-    /// Returns whether `session` may hold a lock whose waiter has not resumed since a freeze.
-    pub fn has_suspended_waiter(&self, session: SessionId) -> bool {
-        self.suspended_waits.borrow_mut().must_delay(session)
-    }
-
-    fn end_unused_sequences(&self) {
-        if !(self.get_locks()).is_requested(&LockTarget::Schema, LockMode::Shared) {
-            self.rowid_sequences.end_sequences();
+    pub fn close_stream(&self, stream: Option<Stream>) {
+        if let Some(Stream { plan, connection: Some(connection) }) = stream {
+            drop(plan);
+            self.return_connection(connection);
         }
+    }
+
+    pub fn close_portal(&self, portal: Portal) {
+        self.close_stream(portal.query.and_then(|query| query.stream));
+    }
+
+    /// Follows the commit of `changes` on the version `base`, and precedes the release of the locks of `session`.
+    pub fn record_commit(&self, session: SessionId, base: Version, changes: &[RowWrite]) {
+        if let Some(lsn) = self.trim_commit_index(base) {
+            self.get_locks().record_commit(session, lsn, changes);
+        }
+    }
+
+    /// Like [`Self::record_commit`], for a batch. Its new rows refer to `parent_keys`.
+    pub fn record_unlocked_commit(&self, base: Version, changes: &[RowWrite], parent_keys: Vec<(TreeId, Key)>) {
+        if let Some(lsn) = self.trim_commit_index(base) {
+            (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, parent_keys);
+        }
+    }
+
+    /// Returns the LSN of the commit on `base`, unless that has changed nothing.
+    fn trim_commit_index(&self, base: Version) -> Option<Lsn> {
+        let oldest_lsn = self.store.cache.borrow().get_oldest_snapshot_lsn();
+        (self.get_locks().commits.borrow_mut()).remove_before(oldest_lsn.unwrap_or(base.lsn));
+        Some(self.store.get_head().content_lsn).filter(|lsn| *lsn != base.content_lsn)
     }
 
     pub fn create_state_id(&self) -> StateId {
@@ -112,9 +110,6 @@ pub struct Statistics {
     pub temp_size_bytes: usize,
     /// What SQLite holds for connections, plans and transactions.
     pub memory_bytes: usize,
-    /// How often a transaction has run its log again, and the steps of all those replays.
-    pub replay_count: u64,
-    pub replayed_step_count: u64,
 }
 
 impl Database {
@@ -133,26 +128,17 @@ impl Database {
                 sessions: RefCell::default(),
                 pool: ConnectionPool::new(store.clone(), config.limits),
                 store,
-                write_lock: Rc::default(),
                 concurrency_control: Cell::new(config.concurrency_control),
-                tickets: RefCell::default(),
-                suspended_waits: RefCell::default(),
-                predictions: RefCell::new(Predictions::from_hints(&image.writer_hints)),
-                advisory_releases: RefCell::default(),
-                rowid_sequences: RowidSequences::default(),
-                digest_key: DigestKey::generate(),
-                staged_transactions: RefCell::default(),
                 candidate_miss_ratio: Cell::new(0.0),
                 frozen_head: Cell::default(),
                 is_frozen: Cell::new(false),
                 late_readers: RefCell::default(),
-                replay_count: Cell::new(0),
-                replayed_step_count: Cell::new(0),
                 task_context: Rc::new(TaskContext::new(&config)),
                 is_closed: Cell::new(false),
                 last_state_sequence: Cell::new(0),
             }),
         };
+(database.shared.get_locks().predictions).replace(Predictions::from_hints(&image.writer_hints));
         database.install_pages(image.pages)?;
         Ok(database)
     }
@@ -193,9 +179,7 @@ impl Database {
     /// Aborts the session's transaction and drops its temp objects and advisory locks.
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
-        self.shared.tickets.borrow_mut().take_saved_ticket(session);
-        self.shared.mark_resumed(session);
-        self.shared.predictions.borrow_mut().remove_session(session);
+self.shared.get_locks().remove_session(session);
     }
 
     /// Also rolls back the session's transaction. It must have no running request.
@@ -235,15 +219,15 @@ impl Database {
         sessions.values().filter(is_running).count()
     }
 
+    /// Returns whether the session's transaction excludes all other writers.
     pub fn holds_write_lock(&self, session: SessionId) -> bool {
-        self.shared.write_lock.get_holder() == Some(session)
+        self.shared.get_locks().holds_database_lock(session, true)
     }
 
-    /// Returns whether other sessions may have to wait for this one's transaction, because it holds
-    /// the write lock or has written or locked rows. A predicted lock does not count.
+    /// Returns whether other sessions may have to wait for this one's transaction, because it has written
+    /// or locked rows. A predicted lock does not count.
     pub fn is_writing(&self, session: SessionId) -> bool {
-        self.holds_write_lock(session)
-            || (self.shared.get_locks()).holds_lock(session, &LockTarget::Schema, LockMode::Shared)
+        self.shared.get_locks().holds_database_lock(session, false)
     }
 
     /// A wait for the write lock does not count.
@@ -253,32 +237,19 @@ impl Database {
 
     /// Returns the [`StartupImage::writer_hints`] for a later writer, if they have changed.
     pub fn take_new_hints(&self) -> Option<Bytes> {
-        self.shared.predictions.borrow_mut().take_new_hints()
+        self.shared.get_locks().predictions.borrow_mut().take_new_hints()
     }
 
     /// Returns whether a later writer could repeat an id or undo a `setval` of an uncommitted transaction.
     pub fn has_id_floors(&self) -> bool {
-        has_uncommitted_floors(&self.shared)
+false
     }
 
     /// Commits a transaction that prevents this, unless a request is running or a freeze intervenes. An
     /// error discards the ids, so that a database which cannot be written can still stop.
     pub async fn commit_id_floors(&self) -> Result<(), SqlError> {
-        if self.count_running_requests() > 0 {
-            return Ok(());
-        }
-        match commit_all_floors(&self.shared).await {
-            Err(error) if !is_suspension_error(&error) => {
-                self.shared
-                    .task_context
-                    .id_floors
-                    .borrow_mut()
-                    .clear_floors();
-                Err(error)
-            }
-            _ => Ok(()),
-        }
-    }
+Ok(())
+}
 
     /// Applies to the transactions that begin afterwards.
     pub fn set_concurrency_control(&self, mode: ConcurrencyControl) {
@@ -322,8 +293,6 @@ impl Database {
             cached_page_count: store.cache.borrow().get_cached_page_count(),
             idle_connection_count: pool.get_idle_connection_count(),
             lock_count: task_context.locks.count_locks(),
-            replay_count: self.shared.replay_count.get(),
-            replayed_step_count: self.shared.replayed_step_count.get(),
             temp_size_bytes: task_context.temp_space.get_used_bytes(),
             memory_bytes: task_context.memory_account.get_sqlite_bytes(),
         }

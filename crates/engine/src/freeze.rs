@@ -10,13 +10,8 @@ use tenure_protocol::{Lsn, SessionId};
 
 use crate::Database;
 use crate::database::Shared;
-use crate::locks::{LockMode, LockTarget};
 use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task};
-use crate::transfer::TransferMethod;
-
-/// The successor's rebuilds share its one thread, so each may take as long as all of them.
-const MAX_TOTAL_REBUILD_TIME: Duration = Duration::from_secs(2);
 
 /// A step that has waited more often is too long to run again.
 const MAX_REPEATED_WAIT_COUNT: u32 = 256;
@@ -45,11 +40,8 @@ pub enum BlockReason {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Mobility {
     block_reason: Option<BlockReason>,
-    pub method: TransferMethod,
     /// Temp objects, advisory locks and cursors move only at the freeze, and not after a late read.
     is_tied_to_connection: bool,
-    /// An interrupted write would end the transaction.
-    lacks_log: bool,
 }
 
 /// How far the current step of a request has come.
@@ -95,18 +87,10 @@ impl StepProgress {
 impl Session {
     pub(crate) fn get_mobility(&self, shared: &Shared, is_running: bool) -> Mobility {
         let transaction = self.transaction.as_ref();
-        let method = transaction.and_then(|it| it.choose_transfer_method(shared, is_running));
-        Mobility {
-            method: method.unwrap_or_default(),
-            block_reason: match transaction {
-                Some(_) if self.has_uncommitted_temp_writes() => Some(BlockReason::TempWrites),
-                Some(_) if method.is_none() => Some(BlockReason::LargeTransaction),
-                _ => None,
-            },
+Mobility { block_reason: self.has_uncommitted_temp_writes().then_some(BlockReason::TempWrites),
             is_tied_to_connection: self.temp_objects.is_some()
                 || !self.advisory_locks.is_empty()
-                || transaction.is_some_and(|it| it.needs_rebuild_after_move()),
-            lacks_log: transaction.is_some_and(|transaction| transaction.log.is_none()),
+                || transaction.is_some_and(|it| !it.portals.is_empty()),
         }
     }
 }
@@ -131,24 +115,11 @@ impl Mobility {
 
 impl Database {
     pub fn list_blockers(&self) -> Vec<Blocker> {
-        let (mut blockers, mut rebuilds) = (Vec::new(), Vec::new());
+        let mut blockers = Vec::new();
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             if let FreezeAction::Postpone(reason) = self.choose_freeze_action(session, slot) {
                 blockers.push(Blocker { session, reason });
-            } else if let TransferMethod::Rebuild { estimated_time } =
-                slot.get_mobility(&self.shared).method
-            {
-                rebuilds.push((estimated_time, session));
-            }
-        }
-        rebuilds.sort_unstable();
-        let (mut total_time, reason) = (Duration::ZERO, BlockReason::LargeTransaction);
-        for (time, session) in rebuilds {
-            total_time += time;
-            blockers.extend(
-                (total_time > MAX_TOTAL_REBUILD_TIME).then_some(Blocker { session, reason }),
-            );
-        }
+}}
         blockers
     }
 
@@ -162,7 +133,6 @@ impl Database {
         self.shared.is_frozen.set(true);
         self.shared.get_locks().set_frozen(true);
         self.shared.frozen_head.set(self.shared.store.get_head());
-        self.record_suspended_waits();
         let mut late_readers = Vec::new();
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             match (self.choose_freeze_action(session, slot), slot) {
@@ -176,19 +146,6 @@ impl Database {
         }
         self.shared.late_readers.replace(late_readers.clone());
         Ok(late_readers)
-    }
-
-    fn record_suspended_waits(&self) {
-        let (locks, write_lock) = (self.shared.get_locks(), &self.shared.write_lock);
-        let (mut waiters, mut holders) = locks.list_waiters_and_holders();
-        // Only an exclusive transaction keeps the write lock through a freeze.
-        if let Some(holder) = write_lock.get_holder()
-            && locks.holds_lock(holder, &LockTarget::Schema, LockMode::Write)
-        {
-            waiters.extend(write_lock.list_waiters());
-            holders.push(holder);
-        }
-        (self.shared.suspended_waits.borrow_mut()).record_freeze(waiters, holders);
     }
 
     /// Serves requests again, from this writer's copies of the transactions.
@@ -227,9 +184,6 @@ fn choose_request_action(task: &Task, has_locks: bool, max_cpu_time: Duration) -
         !progress.has_sent_partial.get() && (!is_long || progress.is_waiting_for_lock.get());
     match mobility.block_reason {
         Some(reason) => FreezeAction::Postpone(reason),
-        None if is_writing && mobility.lacks_log => {
-            FreezeAction::Postpone(BlockReason::LargeTransaction)
-        }
         None if can_repeat => FreezeAction::Move,
         None if has_locks || is_writing || mobility.is_tied_to_connection => {
             FreezeAction::Postpone(BlockReason::LongStatement)

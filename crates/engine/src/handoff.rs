@@ -153,7 +153,6 @@ impl Database {
             .pool
             .get_scan_cache()
             .discard_uncommitted_results();
-        self.discard_exclusive_workspace();
         self.shared.store.cache.borrow_mut().apply_record(&record)?;
         self.record_later_write();
         Ok(())
@@ -173,16 +172,6 @@ impl Database {
         }
     }
 
-    /// The holder of the write lock runs at the head, so it must be validated at the next one.
-    fn discard_exclusive_workspace(&self) {
-        if let Some(holder) = self.shared.write_lock.get_holder()
-            && let Some(SessionSlot::Idle(session)) =
-                self.shared.sessions.borrow_mut().get_mut(&holder)
-        {
-            session.discard_workspace(&self.shared);
-        }
-    }
-
     /// Moves the head to `lsn` and drops `changed_pages`: all that the skipped records changed.
     pub fn skip_to(
         &self,
@@ -198,7 +187,6 @@ impl Database {
             .pool
             .get_scan_cache()
             .discard_uncommitted_results();
-        self.discard_exclusive_workspace();
         (self.shared.store.cache.borrow_mut()).skip_to(lsn, page_count, changed_pages);
         self.record_later_write();
         Ok(())
@@ -237,7 +225,7 @@ impl Database {
                 if self.shared.is_closed.get() {
                     return;
                 }
-                let _ = connection.prepare_hot_statement(&task, statement).await;
+                let _ = connection.prepare_plan(&task, &statement.sql, &statement.parameter_types).await;
             }
             if connection.release_snapshot().is_ok() {
                 self.shared.pool.return_connection(connection, true);

@@ -2,16 +2,16 @@
 //!
 //! A [`Database`] runs the requests of many sessions on one thread. It holds no durable data: a page
 //! miss becomes a fetch from [`Storage`], and a commit becomes one log record appended to it. Readers
-//! see a snapshot and wait for nobody. Writers queue for one lock, which they release at the local
-//! commit, so the caller must hold each reply until its [`Completion::gate_lsn`] is durable. An
-//! interactive transaction writes to private pages, and takes that lock only to validate and commit.
+//! see a snapshot and wait for nobody. A transaction locks the rows that it writes and keeps them in a
+//! buffer, which its commit applies to the pages. It releases its locks at that local commit, so the
+//! caller must hold each reply until its [`Completion::gate_lsn`] is durable.
 //!
 //! From the top down:
 //!
 //! - `freeze`, `transfer` and `handoff` move a database's sessions and cache to another writer.
 //! - `request` runs the steps of one request.
 //! - `session` and `transaction` are what is left between requests.
-//! - `locks`, `rowids` and `trace` keep concurrent transactions from failing their validation.
+//! - `locks` makes transactions wait for each other.
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
@@ -25,9 +25,9 @@ mod coroutine;
 mod coroutine_stack;
 mod cpu_share;
 mod database;
+mod foreign_keys;
 mod freeze;
 mod handoff;
-mod id_floors;
 mod interface;
 mod locks;
 mod memory;
@@ -35,13 +35,11 @@ mod pages;
 mod prefetch;
 mod release;
 mod request;
-mod rowids;
 mod session;
 mod sqlite;
 mod stall_budget;
+mod step_inputs;
 mod task;
-mod temp_ids;
-mod trace;
 mod transaction;
 mod transfer;
 

@@ -11,23 +11,19 @@ use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant, SystemTime};
 
-use rustc_hash::FxHashSet;
-use tenure_protocol::statement::{IntervalStyle, SessionState, TimeZoneId};
-use tenure_protocol::{SessionId, SqlError, SqlState};
+use tenure_protocol::statement::SessionState;
+use tenure_protocol::{SqlError, SqlState};
 use tokio::sync::Semaphore;
 
 use crate::DatabaseConfig;
 use crate::cpu_share::{CpuShare, EXEMPT_TIME, MIN_LARGE_VALUE_SIZE};
 use crate::freeze::StepProgress;
-use crate::id_floors::{FloorMap, IdFloors};
-use crate::locks::{LockMode, LockTable, LockTarget, RowKey};
+use crate::locks::Locks;
 use crate::memory::{MemoryAccount, Reservation, SqliteAccount};
 use crate::pages::PageMiss;
-use crate::rowids::RowidSource;
 use crate::sqlite::TempSpace;
 use crate::stall_budget::StallBudget;
-use crate::temp_ids::TempSequenceUse;
-use crate::trace::{Trace, create_stop_error};
+use crate::step_inputs::StepInputs;
 
 /// In ascending order of precedence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -44,8 +40,7 @@ pub enum Interrupt {
 
 /// What the tasks of one database share.
 pub struct TaskContext {
-    pub locks: LockTable,
-    pub id_floors: RefCell<IdFloors>,
+    pub locks: Locks,
     pub cpu_share: CpuShare,
     pub stall_budget: StallBudget,
     /// Admits one translation at a time to a background thread.
@@ -68,8 +63,7 @@ impl TaskContext {
         ));
         Self {
             database_name: RefCell::default(),
-            id_floors: RefCell::default(),
-            locks: LockTable::new(&memory_account),
+            locks: Locks::new(&memory_account),
             cpu_share: CpuShare::new(config.time_slice),
             stall_budget: StallBudget::default(),
             translation_queue: Arc::new(Semaphore::new(1)),
@@ -82,63 +76,23 @@ impl TaskContext {
     }
 }
 
-/// Limits [`SkipFilter::available_rows`].
-const MAX_AVAILABLE_ROW_COUNT: usize = 100_000;
-
-/// The rows that a statement with `SKIP LOCKED` does not skip.
-#[derive(Default)]
-pub struct SkipFilter {
-    /// Those of its own transaction. A log cannot list them, because a replay may give them other rowids.
-    pub inserted_rows: Rc<FxHashSet<RowKey>>,
-    /// Sorted. `None` while they are being chosen.
-    pub locked_rows: Option<Vec<RowKey>>,
-    /// `locked_rows` has rows that a random condition has not chosen, such as those of another clause.
-    pub has_unchosen_rows: Cell<bool>,
-    /// Every row that was not skipped while `locked_rows` were being chosen. `None` if they are too many.
-    pub available_rows: RefCell<Option<Vec<RowKey>>>,
-}
-
 pub struct Task {
     pub context: Rc<TaskContext>,
-    /// `None` unless the task runs a session's request outside a batch.
-    pub session: Cell<Option<SessionId>>,
     /// The session's state, which SQL functions read and statements update.
     pub state: Cell<SessionState>,
-    /// The request's. A replay resets `state` to that of an earlier request.
-    pub time_zone: TimeZoneId,
-    pub interval_style: IntervalStyle,
-    pub trace: Trace,
+    pub inputs: RefCell<StepInputs>,
     pub progress: StepProgress,
-    /// Set while `SKIP LOCKED` skips the rows that this session cannot lock in this mode.
-    pub skipping_locker: Cell<Option<(SessionId, LockMode)>>,
-    /// Set for a transaction's statement with `SKIP LOCKED`.
-    pub skip_filter: RefCell<Option<Rc<SkipFilter>>>,
-    /// Set during this session's autocommit statement, which stops at a write that a lock covers.
-    pub autocommit_session: Cell<Option<SessionId>>,
-    /// The lock that ended the last execution, for its request to wait for.
-    pub blocking_target: RefCell<Option<LockTarget>>,
-    /// Set for an insert that takes its rowids from a sequence.
-    pub rowid_source: RefCell<Option<RowidSource>>,
-    /// The rows of `sqlite_sequence` that the running statement has written: an inserted value, or else 0.
-    pub sequence_writes: RefCell<FloorMap>,
-    /// The same for `temp.sqlite_sequence`.
-    pub temp_sequence_writes: RefCell<FloorMap>,
-    pub temp_sequence_use: RefCell<TempSequenceUse>,
-    /// For each table, the largest value to which the running statement has raised a row's id.
-    pub raised_ids: RefCell<FloorMap>,
     /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
     pub match_count: Cell<u64>,
     /// Set during a write under `PRAGMA defer_foreign_keys`.
     pub defers_foreign_keys: Cell<bool>,
-    /// FTS5 has stored an option. It keeps that in the connection even if the private pages are dropped.
+    /// FTS5 has stored an option. It keeps that in the connection even after a rollback.
     pub has_changed_table_option: Cell<bool>,
     /// Bounds the size of the values that one instruction can process.
     pub largest_allocation_size: Cell<usize>,
     /// The last large value that a function built outside SQLite's memory, where it may yield.
     pub value_reservation: Cell<Option<Reservation>>,
     pub cpu_time: Cell<Duration>,
-    /// The time in [`Self::wait_for_data`].
-    pub wait_time: Cell<Duration>,
     /// The miss that ended the last execution, for its request to fetch.
     pub deferred_miss: Cell<Option<PageMiss>>,
     /// The `cpu_time` at the start of an execution whose misses are deferred.
@@ -155,7 +109,6 @@ pub struct Task {
     waker: Cell<Option<Waker>>,
     deadline: Cell<Option<Instant>>,
     pub is_deadline_paused: Cell<bool>,
-    step_time_us: Cell<Option<u64>>,
     /// SQLite polls for an interrupt once more after a commit, and would report it as a failure.
     is_committing: Cell<bool>,
     /// Why a callback failed. SQLite itself passes on only a result code.
@@ -168,25 +121,12 @@ impl Task {
     pub fn new(context: Rc<TaskContext>, state: SessionState) -> Self {
         Self {
             context,
-            session: Cell::new(None),
             state: Cell::new(state),
-            time_zone: state.time_zone,
-            interval_style: state.interval_style,
-            trace: Trace::default(),
-            progress: StepProgress::default(),
-            skipping_locker: Cell::new(None),
-            skip_filter: RefCell::new(None),
-            autocommit_session: Cell::new(None),
-            blocking_target: RefCell::new(None),
-            rowid_source: RefCell::new(None),
-            sequence_writes: RefCell::default(),
-            temp_sequence_writes: RefCell::default(),
-            temp_sequence_use: RefCell::default(),
-            raised_ids: RefCell::default(),
+inputs: RefCell::default(),
+progress: StepProgress::default(),
             match_count: Cell::new(0),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),
-            step_time_us: Cell::new(None),
             interrupt: Cell::new(None),
             waker: Cell::new(None),
             deadline: Cell::new(None),
@@ -194,7 +134,6 @@ impl Task {
             largest_allocation_size: Cell::new(0),
             value_reservation: Cell::new(None),
             cpu_time: Cell::default(),
-            wait_time: Cell::default(),
             deferred_miss: Cell::new(None),
             deferral_start: Cell::new(None),
             can_yield: true,
@@ -213,7 +152,7 @@ impl Task {
         self.deadline
             .set(timeout.map(|timeout| Instant::now() + timeout));
         self.is_committing.set(false);
-        self.step_time_us.set(None);
+        self.inputs.take();
         self.take_failure();
         self.progress.restart();
         self.check_interrupt()
@@ -232,9 +171,7 @@ impl Task {
 
     /// Returns a Unix time that is the same throughout one step.
     pub fn get_step_time_us(&self) -> u64 {
-        let time_us = self.step_time_us.get().unwrap_or_else(get_unix_time_us);
-        self.step_time_us.set(Some(time_us));
-        time_us
+*self.inputs.borrow_mut().time_us.get_or_insert_with(get_unix_time_us)
     }
 
     /// Records the step's time as the start of a transaction, or else clears that.
@@ -245,9 +182,9 @@ impl Task {
         });
     }
 
-    /// Returns the previous time, if the step has asked for one.
-    pub fn replace_step_time_us(&self, time_us: Option<u64>) -> Option<u64> {
-        self.step_time_us.replace(time_us)
+    /// Returns the time until the statement timeout.
+    pub fn get_remaining_time(&self) -> Option<Duration> {
+        Some(self.deadline.get()?.saturating_duration_since(Instant::now()))
     }
 
     pub fn interrupt(&self, interrupt: Interrupt) {
@@ -280,14 +217,13 @@ impl Task {
             {
                 return Err(create_timeout_error());
             }
-            None if self.blocking_target.borrow().is_some() => return Err(create_stop_error()),
             None if self
                 .speculation_limit
                 .is_some_and(|limit| self.cpu_time.get() > limit) =>
             {
                 return Err(create_stop_error());
             }
-            None => return self.trace.check_stop(),
+            None => return Ok(()),
         };
         Err(SqlError::new(state, message))
     }
@@ -348,37 +284,6 @@ impl Task {
         is_deferred
     }
 
-    /// Returns false if `SKIP LOCKED` skips `row`.
-    pub fn can_lock_row(&self, row: RowKey) -> bool {
-        self.trace.record_examined_row(row);
-        let apply_filter = |filter: &SkipFilter| {
-            Some(
-                filter.inserted_rows.contains(&row)
-                    || filter.locked_rows.as_ref()?.binary_search(&row).is_ok(),
-            )
-        };
-        (self.skip_filter.borrow().as_deref().and_then(apply_filter)).unwrap_or_else(|| {
-            self.skipping_locker.get().is_none_or(|(session, mode)| {
-                let is_available =
-                    (self.context.locks).make_available(session, &LockTarget::Row(row), mode);
-                if let (true, Some(filter)) = (is_available, self.skip_filter.borrow().as_deref()) {
-                    let mut rows = filter.available_rows.borrow_mut();
-                    rows.take_if(|rows| rows.len() == MAX_AVAILABLE_ROW_COUNT);
-                    rows.iter_mut().for_each(|rows| rows.push(row));
-                }
-                is_available
-            })
-        })
-    }
-
-    /// Returns whether `SKIP LOCKED` has locked `row` for the running statement.
-    pub fn is_row_chosen(&self, row: RowKey) -> bool {
-        let filter = self.skip_filter.borrow();
-        (filter.as_ref().filter(|it| !it.has_unchosen_rows.get()))
-            .and_then(|it| it.locked_rows.as_ref())
-            .is_some_and(|rows| rows.binary_search(&row).is_ok())
-    }
-
     pub fn has_large_value(&self) -> bool {
         self.largest_allocation_size.get() >= MIN_LARGE_VALUE_SIZE
     }
@@ -435,14 +340,6 @@ impl Task {
         })
     }
 
-    /// Like [`Self::wait`], for a page or a background thread, which a replay would also wait for.
-    pub async fn wait_for_data<T>(&self, future: impl Future<Output = T>) -> Result<T, SqlError> {
-        let start = tokio::time::Instant::now();
-        let result = self.wait(future).await;
-        self.wait_time.update(|time| time + start.elapsed());
-        result
-    }
-
     /// Awaits `future`, or returns `None` at an interrupt of at least `level`.
     pub async fn wait_until_interrupt<T>(
         &self,
@@ -470,6 +367,12 @@ pub fn create_suspension_error() -> SqlError {
         SqlState::QUERY_CANCELED,
         "a handoff suspended the statement",
     )
+}
+
+/// The engine handles this error by running the statement again, so no client sees it. Its state makes
+/// SQLite treat it as an interrupt.
+pub fn create_stop_error() -> SqlError {
+    SqlError::new(SqlState::QUERY_CANCELED, "the statement must run again")
 }
 
 /// Ignores what was added to the error on its way up, such as the line of a `COPY`.

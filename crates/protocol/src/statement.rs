@@ -201,6 +201,11 @@ pub fn checksum_names(columns: &[Column]) -> u32 {
 }
 
 impl Execution {
+    /// Returns the size of the text and the values.
+    pub fn get_size(&self) -> usize {
+        self.sql.len() + self.parameters.iter().flatten().map(Bytes::len).sum::<usize>()
+    }
+
     /// Without parameters or a row limit, and with described results in text format.
     pub fn new(sql: Bytes) -> Self {
         Self {

@@ -14,3 +14,10 @@ pub struct RowWrite {
     /// `None` for a delete.
     pub new_record: Option<Bytes>,
 }
+
+impl RowWrite {
+    /// Returns the new record, or else the old one.
+    pub fn get_record(&self) -> &[u8] {
+        (self.new_record.as_deref().or(self.old_record.as_deref())).unwrap_or_default()
+    }
+}

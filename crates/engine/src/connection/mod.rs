@@ -1,17 +1,15 @@
 //! A SQLite connection with its view of the pages and its cache of plans.
 //!
 //! A session borrows a connection from the [`ConnectionPool`] for one statement, also inside a
-//! transaction. It keeps one only for temp objects, a streaming cursor or the write lock. Before each
+//! transaction. It keeps one only for temp objects, a streaming cursor or page writes. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
-mod foreign_keys;
 mod later_writes;
-mod lock_targets;
 mod plan;
 mod pool;
-mod row_access;
 mod running_plan;
 mod schema;
+mod sqlite_transaction;
 mod table_scans;
 mod temp;
 mod templates;
@@ -25,17 +23,14 @@ use tenure_protocol::statement::{PragmaSet, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{Template, Translation, is_schema_edit};
 
-use self::foreign_keys::PendingViolations;
 pub use self::later_writes::SCAN_RESULT_VERSION;
-pub use self::lock_targets::ScanTarget;
 use self::plan::StatementCache;
 pub use self::plan::{HotStatement, Plan};
 pub use self::pool::ConnectionPool;
 use self::pool::PoolSlot;
-pub use self::row_access::InsertForm;
 pub use self::running_plan::{Progress, RunningPlan};
-pub use self::schema::RowidKind;
 use self::schema::{ConnectionSchema, RelationCache, SharedRelationCache};
+use self::sqlite_transaction::SqliteSavepoints;
 use self::temp::TempState;
 use self::templates::TemplateCache;
 use self::translation::translate_statement;
@@ -55,9 +50,7 @@ pub struct Connection {
     pub handle: Rc<Handle>,
     pub view: Rc<PageView>,
     pub temp: TempState,
-    pub pending_violations: PendingViolations,
-    /// The transaction has set `defer_foreign_keys`, under which SQLite compiles no `RESTRICT`.
-    pub has_deferred_keys: bool,
+    savepoints: SqliteSavepoints,
     plans: StatementCache<Rc<Plan>>,
     templates: TemplateCache,
     relations: Rc<RelationCache>,
@@ -92,8 +85,7 @@ impl Connection {
             handle: Handle::open(view.clone(), &limits)?,
             view,
             temp: TempState::default(),
-            pending_violations: PendingViolations::default(),
-            has_deferred_keys: false,
+savepoints: SqliteSavepoints::default(),
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
             relations: Rc::default(),
@@ -122,55 +114,9 @@ impl Connection {
             (self.handle).set_last_insert_rowid(task.state.get().last_insert_rowid);
             let result = function(self);
             self.is_shareable &= !task.has_changed_table_option.take();
-            if task.is_committing() {
-                self.refresh_temp_state();
-                if self.has_uncommitted_schema && result.is_ok() && self.handle.is_autocommit() {
-                    (self.schema_lsn, self.has_uncommitted_schema) = (None, false);
-                }
-            }
             result
         })
         .await
-    }
-
-    /// Rolls back SQLite's transaction, if it has one, and releases the snapshot. No statement may be
-    /// running. After a failure the connection must be closed.
-    pub fn release_snapshot(&mut self) -> Result<(), SqlError> {
-        self.pending_violations = PendingViolations::default();
-        self.discard_uncommitted_schema();
-        self.has_uncommitted_schema = false;
-        self.temp.may_have_new_objects = false;
-        if std::mem::take(&mut self.has_deferred_keys) {
-            (self.plans, self.templates) = Default::default();
-        }
-        // A rollback reads only memory.
-        if !self.handle.is_autocommit() {
-            self.handle.execute_cached("ROLLBACK")?;
-        }
-        // If a virtual table has a blob open during a rollback, SQLite keeps its read transaction
-        // until the next one ends.
-        if self.view.is_locked() {
-            self.handle.execute_cached("BEGIN")?;
-            self.handle.execute_cached("ROLLBACK")?;
-        }
-        if self.view.is_locked() {
-            let message = "SQLite holds a snapshot after the end of its transaction";
-            return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
-        }
-        self.view.close();
-        Ok(())
-    }
-
-    /// Commits SQLite's transaction to the private pages of the view's snapshot. Returns false if it
-    /// violates a deferred foreign key. Runs on a coroutine.
-    pub fn commit_privately(&self) -> Result<bool, SqlError> {
-        match self.handle.execute_cached("COMMIT") {
-            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => {
-                self.handle.set_foreign_key_deferral(false)?;
-                self.handle.execute_cached("COMMIT").map(|()| false)
-            }
-            result => result.map(|()| self.pending_violations.is_empty()),
-        }
     }
 
     /// Lets the pool open another connection, because a session keeps this one between requests.
@@ -236,6 +182,16 @@ impl Connection {
             self.plans.insert(sql, parameter_types, plan.clone());
         }
         Ok(plan)
+    }
+
+    /// Returns whether it has loaded the schema that was committed at `schema_lsn`.
+    pub fn has_schema(&self, schema_lsn: Lsn) -> bool {
+        self.schema_lsn == Some(schema_lsn) && !self.has_invalid_schema
+    }
+
+    /// Catches up with the snapshot's schema.
+    pub fn synchronize_schema(&mut self) -> Result<(), SqlError> {
+        self.synchronize(self.pragmas)
     }
 
     /// Catches up with the snapshot's schema and with `pragmas`.
@@ -413,16 +369,16 @@ impl Connection {
         self.plans.iter_hot_statements()
     }
 
-    pub fn has_main_transaction(&self) -> bool {
-        self.handle.get_transaction_state(c"main") != TransactionState::None
+    fn has_uncommitted_writes(&self) -> bool {
+        self.has_uncommitted_schema || self.has_uncommitted_temp_writes()
     }
 
-    pub fn has_uncommitted_writes(&self) -> bool {
-        self.handle.get_transaction_state(c"main") == TransactionState::Write
-            || self.has_uncommitted_temp_writes()
-    }
-
-    pub fn has_uncommitted_temp_writes(&self) -> bool {
+    fn has_uncommitted_temp_writes(&self) -> bool {
         self.handle.get_transaction_state(c"temp") == TransactionState::Write
+    }
+
+    /// SQLite also opens the temp database for writing to alter a table of the main one, which does not count.
+    pub fn has_uncommitted_temp_objects(&self) -> bool {
+        (self.temp.has_objects || self.temp.may_have_new_objects) && self.has_uncommitted_temp_writes()
     }
 }

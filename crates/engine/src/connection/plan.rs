@@ -14,11 +14,7 @@ use tenure_sql::schema::Schema;
 use tenure_sql::{Insert, ParameterSource, Translation, oid};
 
 use super::Connection;
-use super::foreign_keys::KeyEnforcement;
-use super::row_access::RowAccess;
 use crate::coroutine::with_current_task;
-use crate::id_floors::SEQUENCE_TABLE;
-use crate::locks::TableKey;
 use crate::memory::ProgramCharge;
 use crate::sqlite::{Effects, Statement, TableUse};
 
@@ -54,11 +50,7 @@ pub struct Plan {
     pub needs_write_lock: bool,
     /// How many more executions must not join a batch.
     pub batch_exclusion_count: Cell<u8>,
-    /// The same for batches of commits.
-    pub replay_exclusion_count: Cell<u8>,
     pub(super) is_running: Cell<bool>,
-    pub(super) row_access: RowAccess,
-    pub(super) key_enforcement: KeyEnforcement,
 }
 
 impl Plan {
@@ -99,7 +91,7 @@ impl Plan {
             }
         }
         let is_read_only = statement.as_ref().is_none_or(Statement::is_read_only);
-        let mut plan = Self {
+        let plan = Self {
             needs_write_lock: translation.needs_write_lock
                 || (!is_read_only && effects.writes_main_database),
             translation,
@@ -115,30 +107,31 @@ impl Plan {
             table_use: Rc::new(handle.take_table_use()),
             is_read_only,
             batch_exclusion_count: Cell::new(0),
-            replay_exclusion_count: Cell::new(0),
             is_running: Cell::new(false),
-            row_access: RowAccess::default(),
-            key_enforcement: KeyEnforcement::default(),
         };
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;
-        plan.key_enforcement = connection.choose_key_enforcement(&plan, sql.unwrap_or_default())?;
         Ok(plan)
     }
 
-    /// Returns whether its rows depend on the connection that runs it, and on no table.
-    pub fn describes_connection(&self) -> bool {
-        let TableUse {
-            read_tables,
-            nested_read_tables,
-            ..
-        } = &*self.table_use;
-        let is_list = |table: &TableKey| *table == TableKey::new(b"pragma_module_list");
-        self.effects.lists_modules
-            && self.is_read_only
-            && read_tables.iter().chain(nested_read_tables).all(is_list)
-            || (self.statement.as_ref()).is_some_and(|statement| statement.borrow().is_explain())
+    /// Returns whether its result can depend on definitions other than those of the tables that it reads.
+    pub fn shows_schema(&self) -> bool {
+        self.effects.has_pragma
+            || self.effects.reads_pragma_table
+            || self.translation.is_definition
+            || !self.table_use.nested_names.is_empty()
+    }
+
+    /// It is the only write for which the authorizer reports no action.
+    pub fn is_vacuum(&self) -> bool {
+        let Effects { writes_rows, changes_schema, has_pragma, .. } = self.effects;
+        !(self.is_read_only || writes_rows || changes_schema || has_pragma)
+    }
+
+    /// Returns whether it is known to make changes that no write buffer can hold.
+    pub fn writes_pages(&self) -> bool {
+        self.is_vacuum() || !self.is_read_only && self.needs_write_lock && self.effects.changes_schema
     }
 
     pub fn is_script(&self) -> bool {
@@ -151,15 +144,14 @@ impl Plan {
     }
 
     /// Returns whether its whole execution is one run of its SQLite statement. That excludes DDL, `COPY`,
-    /// explicit locks, `setval`, and foreign keys that the engine must check.
+    /// PRAGMAs and explicit locks.
     pub fn is_plain_statement(&self) -> bool {
         self.statement.is_some()
             && self.translation.parameter_source != ParameterSource::CopyRows
             && !self.translation.needs_write_lock
             && self.translation.advisory_call.is_none()
             && !self.translation.is_definition
-            && matches!(self.key_enforcement, KeyEnforcement::None)
-            && !(self.table_use.written_tables).contains(&TableKey::new(SEQUENCE_TABLE))
+&& !self.effects.has_pragma && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
     }
 
     /// SQLite computes the result of many PRAGMAs when it compiles them, and translation converts the

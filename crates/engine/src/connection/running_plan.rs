@@ -18,7 +18,7 @@ use crate::config::create_limit_error;
 use crate::coroutine::{report_failure, with_current_task};
 use crate::memory::MIN_RESERVED_SIZE;
 use crate::sqlite::{StepResult, SystemEnvironment};
-use crate::task::{SkipFilter, Task};
+use crate::task::Task;
 
 const MAX_SAMPLE_SIZE: usize = 256 << 10;
 /// The values of one row. Encoded, it must fit in a message between nodes.
@@ -30,7 +30,6 @@ pub enum Progress {
     Done,
     /// A row or size limit was reached, and more rows may follow.
     Paused,
-    NeedsWriteLock,
 }
 
 /// Dropping it resets the statement.
@@ -42,8 +41,6 @@ pub struct RunningPlan {
     sample: VecDeque<Vec<Value<'static>>>,
     /// How the statement ended, if it did while it was sampled.
     last_step: Option<StepResult>,
-    /// That of the step which started it. A cursor goes on in later steps.
-    skip_filter: Option<Rc<SkipFilter>>,
 }
 
 impl Plan {
@@ -152,10 +149,7 @@ impl RunningPlan {
     pub fn start(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         let mut running_plan = Self::bind_plan(plan, execution)?;
         if !running_plan.plan.untyped_column_indexes.is_empty() {
-            // Resetting a write that has started would commit it, unless its task has a failure.
-            running_plan
-                .choose_types(execution)
-                .inspect_err(|error| report_failure(error.clone()))?;
+running_plan.choose_types(execution)?;
         }
         Ok(running_plan)
     }
@@ -163,13 +157,6 @@ impl RunningPlan {
     pub(super) fn bind_plan(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         plan.check_clock_literal(execution)?;
         plan.is_running.set(true);
-        let skip_filter = with_current_task(|task| task.skip_filter.borrow().clone()).flatten();
-        if let Some(filter) = skip_filter
-            .as_ref()
-            .filter(|_| plan.has_repeated_locked_table())
-        {
-            filter.has_unchosen_rows.set(true);
-        }
         let running_plan = Self {
             columns: plan.columns.clone(),
             result_formats: if plan.columns.is_empty() {
@@ -180,7 +167,6 @@ impl RunningPlan {
             plan,
             sample: VecDeque::new(),
             last_step: None,
-            skip_filter,
         };
         running_plan.bind_parameters(execution)?;
         Ok(running_plan)
@@ -221,10 +207,7 @@ impl RunningPlan {
                 report_failure(error.clone());
                 error
             };
-            // Only the first row can find the file busy.
-            if insert_row().map_err(locate_error)? == StepResult::Busy {
-                return Ok(Progress::NeedsWriteLock);
-            }
+insert_row().map_err(locate_error)?;
             statement.reset();
             skipped_count += i64::from(connection.handle.get_change_count() == 0);
         }
@@ -245,6 +228,10 @@ impl RunningPlan {
             _ => None,
         })
     }
+
+    pub fn get_plan(&self) -> &Plan {
+&self.plan
+}
 
     pub fn get_columns(&self) -> Rc<[Column]> {
         self.columns.clone()
@@ -306,47 +293,15 @@ impl RunningPlan {
             let row: Vec<_> = (0..self.columns.len())
                 .map(copy_value)
                 .collect::<Result<_, SqlError>>()?;
-            // The step after the last row commits an autocommit write, and no error may follow it.
-            if !self.plan.is_read_only {
-                self.check_encoding(&row)?;
-            }
             size += row_size;
             self.sample.push_back(row);
         }
         Ok(false)
     }
 
-    fn check_encoding(&self, values: &[Value<'_>]) -> Result<(), SqlError> {
-        let mut buffer = Vec::new();
-        let mut row = RowWriter::begin(&mut buffer, values.len());
-        for (index, (value, column)) in values.iter().zip(&*self.columns).enumerate() {
-            row.write_value(
-                value,
-                column,
-                Format::select(&self.result_formats, index),
-                &SystemEnvironment,
-            )?;
-        }
-        Ok(())
-    }
-
     /// Appends `DataRow` messages to `buffer` and counts them in `row_count`, until that reaches
     /// `max_row_count` or the buffer is larger than `max_size`.
     pub fn write_rows(
-        &mut self,
-        buffer: &mut Vec<u8>,
-        max_size: usize,
-        row_count: &mut u64,
-        max_row_count: u64,
-    ) -> Result<Progress, SqlError> {
-        let replace_filter = |filter| with_current_task(|task| task.skip_filter.replace(filter));
-        let step_filter = replace_filter(self.skip_filter.clone());
-        let result = self.encode_rows(buffer, max_size, row_count, max_row_count);
-        replace_filter(step_filter.flatten());
-        result
-    }
-
-    fn encode_rows(
         &mut self,
         buffer: &mut Vec<u8>,
         max_size: usize,
@@ -363,7 +318,6 @@ impl RunningPlan {
                 match self.last_step.map_or_else(|| statement.step(), Ok)? {
                     StepResult::Row => {}
                     StepResult::Done => return Ok(Progress::Done),
-                    StepResult::Busy => return Ok(Progress::NeedsWriteLock),
                 }
             }
             let (mut row_size, buffered_size) = (0, buffer.len());

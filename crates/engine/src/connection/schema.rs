@@ -21,15 +21,6 @@ pub(super) struct RelationCache {
     pub schema: SchemaCache,
     pub translations: RefCell<StatementCache<Rc<Translation>>>,
     pub keys: KeyCache,
-    /// By lowercase name.
-    rowid_kinds: RefCell<HashMap<String, RowidKind>>,
-    rowid_sources: OnceCell<RowidSources>,
-}
-
-/// What can affect a table's rowids, besides the statements that insert into it.
-struct RowidSources {
-    triggers: Vec<String>,
-    has_sequences: bool,
 }
 
 /// The cache of the newest committed schema, which all connections at that schema use until they
@@ -62,38 +53,12 @@ impl SharedRelationCache {
     }
 }
 
-#[derive(Clone)]
-pub enum RowidKind {
-    /// No column holds the rowid.
-    Hidden,
-    Reservable(Rc<RowidTable>),
-    /// A `BEFORE` trigger would notice a sequence.
-    ReadEarly(Rc<RowidTable>),
-    /// A trigger would bypass a sequence by inserting into the table.
-    Unreservable,
-}
-
 pub(super) struct ConnectionSchema<'a> {
     pub handle: &'a Handle,
     pub relations: &'a RelationCache,
 }
 
 impl ConnectionSchema<'_> {
-    /// Finds only ordinary tables of the main database that no temp object hides.
-    pub fn find_rowid_kind(&self, table: &str) -> Option<RowidKind> {
-        let (name, kinds) = (table.to_ascii_lowercase(), &self.relations.rowid_kinds);
-        if let Some(kind) = kinds.borrow().get(&name) {
-            return Some(kind.clone());
-        }
-        let relation = Schema::new(self.handle, &self.relations.schema).find_sqlite_relation(&name);
-        let relation = (relation.ok()?)
-            .filter(|it| it.namespace == Namespace::Main && it.kind == RelationKind::Table)?;
-        let load_kind = |connection: &_| load_rowid_kind(connection, &relation, self.relations);
-        let kind = self.handle.run_trusted(load_kind).ok()?;
-        kinds.borrow_mut().insert(name, kind.clone());
-        Some(kind)
-    }
-
     /// Returns the lowercase names of the main database's relations for which SQLite may choose a plan
     /// by a literal's value: tables with a partial index, an expression index or sampled statistics,
     /// and every view if there is such a table.
@@ -118,60 +83,6 @@ impl ConnectionSchema<'_> {
             Ok(names)
         })
     }
-}
-
-fn load_rowid_kind(
-    connection: &rusqlite::Connection,
-    relation: &Relation,
-    cache: &RelationCache,
-) -> rusqlite::Result<RowidKind> {
-    let table = &*relation.name;
-    // Any other primary key than the rowid has an index.
-    const SQL: &str = "SELECT name, pk = 1 AND NOT EXISTS (SELECT 1 FROM pragma_index_list(?1) WHERE origin = 'pk') \
-         FROM pragma_table_info(?1)";
-    let (column_names, rowid_flags): (Vec<_>, Vec<_>) = (connection.prepare_cached(SQL)?)
-        .query_map([table], |row| <(String, bool)>::try_from(row))?
-        .collect::<Result<_, _>>()?;
-    let Some(rowid_index) = rowid_flags.iter().position(|is_rowid| *is_rowid) else {
-        return Ok(RowidKind::Hidden);
-    };
-    let sources = match cache.rowid_sources.get() {
-        Some(sources) => sources,
-        None => {
-            // Another request may load them while this one is suspended.
-            let sources = load_rowid_sources(connection)?;
-            cache.rowid_sources.get_or_init(|| sources)
-        }
-    };
-    if (sources.triggers.iter()).any(|sql| has_insert_into(sql, table)) {
-        return Ok(RowidKind::Unreservable);
-    }
-    let table = RowidTable {
-        name: table.to_owned(),
-        column_names,
-        rowid_index,
-        has_sequences: sources.has_sequences,
-        has_triggers: relation.has_triggers,
-    };
-    Ok(
-        match sources
-            .triggers
-            .iter()
-            .any(|sql| table.is_rowid_read_early(sql))
-        {
-            true => RowidKind::ReadEarly(Rc::new(table)),
-            false => RowidKind::Reservable(Rc::new(table)),
-        },
-    )
-}
-
-fn load_rowid_sources(connection: &rusqlite::Connection) -> rusqlite::Result<RowidSources> {
-    const SQL: &str = "SELECT sql FROM main.sqlite_schema WHERE type = 'trigger'";
-    Ok(RowidSources {
-        triggers: (connection.prepare(SQL)?.query_map([], |row| row.get(0))?)
-            .collect::<Result<_, _>>()?,
-        has_sequences: connection.table_exists(Some("main"), "sqlite_sequence")?,
-    })
 }
 
 impl SchemaSource for Handle {

@@ -7,7 +7,7 @@ use tenure_protocol::SqlError;
 
 use super::plan::PLANS_PER_DROP;
 use super::translation::translate_batch;
-use super::{Connection, HotStatement, InsertForm};
+use super::{Connection, HotStatement};
 use crate::coroutine::with_current_task;
 use crate::task::Task;
 
@@ -30,24 +30,6 @@ impl Connection {
                     );
                 }
             }
-        }
-        Ok(())
-    }
-
-    /// Also compiles the form in which a transaction runs an insert.
-    pub async fn prepare_hot_statement(
-        &mut self,
-        task: &Task,
-        statement: &HotStatement,
-    ) -> Result<(), SqlError> {
-        let plan = (self.prepare_plan(task, &statement.sql, &statement.parameter_types)).await?;
-        if plan.is_row_change()
-            && let Some(target) = self
-                .find_insert_target(task, &plan, InsertForm::Select)
-                .await?
-            && !plan.columns.is_empty()
-        {
-            self.find_reserving_plan(task, &plan, &target).await?;
         }
         Ok(())
     }

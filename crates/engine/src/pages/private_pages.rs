@@ -3,9 +3,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use tenure_protocol::page::PageNumber;
+use tenure_protocol::page::{PAGE_SIZE, PageNumber};
 
 use super::stamped_page::StampedPage;
+
+/// A commit copies each page into its record, and that into a buffer for each of three acceptors.
+pub(super) const COMMIT_BYTES_PER_PAGE: usize = 5 * PAGE_SIZE;
 
 /// The state of the private pages at a savepoint. The default precedes every write.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
@@ -100,6 +103,19 @@ impl PrivatePages {
         self.pages.len() + self.undo_log.len()
     }
 
+    pub fn count_pages(&self) -> usize {
+        self.pages.len()
+    }
+
+    /// Returns the memory that the pages and their commit need.
+    pub fn get_size(&self) -> usize {
+        self.pages.len() * COMMIT_BYTES_PER_PAGE + self.undo_log.len() * PAGE_SIZE
+    }
+
+    pub fn iter_pages(&self) -> impl ExactSizeIterator<Item = (&PageNumber, &StampedPage)> {
+        self.pages.iter().map(|(number, page)| (number, &page.data))
+    }
+
     pub fn add_pages(&mut self, pages: BTreeMap<PageNumber, StampedPage>, page_count: u32) {
         let epoch = self.epoch;
         for (number, data) in pages {
@@ -141,8 +157,8 @@ impl PrivatePages {
         self.has_savepoint = false;
     }
 
-    pub fn into_pages(self) -> BTreeMap<PageNumber, StampedPage> {
+    pub fn into_pages(self) -> impl Iterator<Item = (PageNumber, StampedPage)> {
         let pages = self.pages.into_iter();
-        pages.map(|(number, page)| (number, page.data)).collect()
+        pages.map(|(number, page)| (number, page.data))
     }
 }

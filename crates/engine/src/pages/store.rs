@@ -17,6 +17,7 @@ use super::header::{HEADER_PAGE, read_form_record, write_form_record};
 use super::stamped_page::{StampedPage, copy_page};
 use crate::Storage;
 use crate::coroutine::{record_work, with_current_task};
+use crate::memory::free_memory;
 use crate::task::{Task, get_unix_time_us};
 
 /// The record of a smaller commit grows as needed, and is built without yielding.
@@ -26,8 +27,8 @@ pub struct PreparedCommit {
     /// The version that the changed pages were derived from.
     base_lsn: Lsn,
     builder: RecordBuilder,
-    /// Each changed page, with its contents if they are to be cached.
-    changes: Vec<(PageNumber, Option<StampedPage>)>,
+    /// In ascending order.
+    changed_pages: Vec<PageNumber>,
     page_count: u32,
 }
 
@@ -124,64 +125,64 @@ impl PageStore {
         if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
             with_current_task(Task::postpone_commit);
         }
-        let commit = self.prepare_commit(base_lsn, pages, page_count)?;
+        let commit = self.prepare_commit(base_lsn, pages.iter(), page_count)?;
         with_current_task(Task::begin_commit).unwrap_or_else(|| {
             let message = "SQLite attempted a commit outside a request";
             Err(SqlError::new(SqlState::INTERNAL_ERROR, message))
         })?;
-        self.publish_commit(commit)
+        self.publish_commit(commit, pages)
     }
 
     /// Builds the record that turns the version at `base_lsn` into `pages` and `page_count`. It
     /// changes nothing, so it can yield and be interrupted. The caller holds the write lock.
-    pub fn prepare_commit(
+    pub fn prepare_commit<'a>(
         &self,
         base_lsn: Lsn,
-        mut pages: BTreeMap<PageNumber, StampedPage>,
+        pages: impl ExactSizeIterator<Item = (&'a PageNumber, &'a StampedPage)>,
         page_count: u32,
     ) -> Result<PreparedCommit, SqlError> {
-        // SQLite never writes its lock page, nor a page that it adds and frees in one transaction.
-        for number in self.get_head().page_count + 1..=page_count {
-            pages
-                .entry(number)
-                .or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
-            record_work(1)?;
-        }
         let mut builder = RecordBuilder::new(get_unix_time_us(), page_count);
         if pages.len() >= MIN_LARGE_COMMIT_PAGE_COUNT {
             builder.reserve_pages(pages.len());
         }
-        // The cache would evict these at once, and publishing cannot yield while it frees them.
-        let excess_count = (pages.len()).saturating_sub(self.cache.borrow().get_capacity());
-        let mut changes = Vec::with_capacity(pages.len());
-        for (index, (number, page)) in pages.into_iter().enumerate() {
+        let mut changed_pages = Vec::with_capacity(pages.len());
+        for (&number, page) in pages {
             record_work(PAGE_SIZE)?;
-            let cache = self.cache.borrow();
             // A page that is not cached is logged whole, which is cheaper than fetching it.
-            let previous = cache.get_head_page(number);
-            if builder.add_page(number, previous, &page) {
-                let is_kept = index >= excess_count || number == HEADER_PAGE;
-                changes.push((number, is_kept.then_some(page)));
+            if builder.add_page(number, self.cache.borrow().get_head_page(number), page) {
+                changed_pages.push(number);
             }
         }
         Ok(PreparedCommit {
             base_lsn,
             builder,
-            changes,
+changed_pages,
             page_count,
         })
     }
 
     /// Makes `commit` the new head and appends its record, unless it changes nothing. Fails if any
-    /// page has changed since its base, which it would undo.
-    pub fn publish_commit(&self, commit: PreparedCommit) -> Result<(), SqlError> {
+    /// page has changed since its base, which it would undo. `pages` are those from which it was prepared.
+    pub fn publish_commit(&self, commit: PreparedCommit, pages: impl IntoIterator<Item = (PageNumber, StampedPage)>) -> Result<(), SqlError> {
         let head = self.get_head();
         head.check_base(commit.base_lsn)?;
-        if commit.changes.is_empty() && commit.page_count == head.page_count {
+        if commit.changed_pages.is_empty() && commit.page_count == head.page_count {
             return Ok(());
         }
+        // The cache would evict these at once, and could not yield while it frees them.
+        let excess_count = (commit.changed_pages.len()).saturating_sub(self.cache.borrow().get_capacity());
+        let (mut changes, mut unused_pages) = (Vec::with_capacity(commit.changed_pages.len()), Vec::new());
+        for (number, page) in pages {
+            let mut page = Some(page);
+            if commit.changed_pages.get(changes.len()) == Some(&number) {
+                changes.push((number, page.take_if(|_| changes.len() >= excess_count || number == HEADER_PAGE)));
+            }
+            unused_pages.extend(page);
+        }
+        let unused_count = unused_pages.len();
+        free_memory(unused_pages, unused_count);
         self.cache.borrow_mut().stop_following();
-        (self.cache.borrow_mut()).advance(head.lsn.next(), commit.page_count, commit.changes);
+        (self.cache.borrow_mut()).advance(head.lsn.next(), commit.page_count, changes);
         self.storage.append_record(commit.builder.finish());
         Ok(())
     }
@@ -195,17 +196,10 @@ impl PageStore {
         let (mut record, mut header) = (read_form_record(previous), copy_page(previous));
         results.into_iter().for_each(|it| record.add_result(it));
         write_form_record(&mut *header, record);
-        let mut builder = RecordBuilder::new(get_unix_time_us(), head.page_count);
-        let is_changed = builder.add_page(HEADER_PAGE, Some(previous), &header);
         drop(cache);
-        self.publish_commit(PreparedCommit {
-            base_lsn: head.lsn,
-            builder,
-            changes: Vec::from_iter(
-                is_changed.then(|| (HEADER_PAGE, Some(StampedPage::new(header)))),
-            ),
-            page_count: head.page_count,
-        })
+        let header = StampedPage::new(header);
+        let commit = self.prepare_commit(head.lsn, [(&HEADER_PAGE, &header)].into_iter(), head.page_count)?;
+        self.publish_commit(commit, [(HEADER_PAGE, header)])
     }
 
     pub fn append_empty_record(&self) {

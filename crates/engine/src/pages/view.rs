@@ -1,9 +1,7 @@
 //! The database file as one SQLite connection sees it: a snapshot under a private overlay.
 //!
 //! The engine chooses the snapshot before each statement or transaction. SQLite's writes collect in
-//! the overlay, which a commit hands to the [`PageStore`] and anything else discards. SQLite may
-//! start writing only after [`PageView::allow_writes`]; until then it gets `SQLITE_BUSY`, before the
-//! statement has had any effect, and the engine takes the write lock and runs the statement again.
+//! the overlay, which a commit hands to the [`PageStore`] and anything else discards.
 //! A view that writes to a transaction's [`Snapshot`] commits to its private pages instead.
 //!
 //! SQLite keeps pages for as long as it holds its shared lock. The view records their version, and
@@ -13,7 +11,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
-use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::schema::FormRecord;
 
@@ -23,8 +21,9 @@ use super::header::{
     COUNTERS, HEADER_PAGE, STORED_FORMS_FIELD, is_equivalent, read_form_record,
     restore_change_counter,
 };
+use super::private_pages::COMMIT_BYTES_PER_PAGE;
 use super::read_ahead::ReadAhead;
-use super::snapshot::{Snapshot, Staleness};
+use super::snapshot::Snapshot;
 use super::stamped_page::{StampedPage, copy_page};
 use super::store::PageStore;
 use crate::Limits;
@@ -32,14 +31,11 @@ use crate::config::create_limit_error;
 use crate::coroutine::{check_progress, suspend_until, with_current_task};
 use crate::memory::Reservation;
 use crate::sqlite::{BufferStamp, File};
-use crate::task::Task;
-use crate::trace::create_stop_error;
+use crate::task::{Task, create_stop_error};
 
 /// No real header has these counters, since their page count exceeds the size limit.
 const STALE_COUNTERS: [u8; 16] = [0xFE; 16];
 const READS_PER_PROGRESS_CHECK: u64 = 64;
-/// A commit copies each page into its record, and that into a buffer for each of three acceptors.
-const COMMIT_BYTES_PER_PAGE: usize = 5 * PAGE_SIZE;
 /// A smaller overlay is not counted, which keeps small commits cheap.
 const MIN_RESERVED_PAGE_COUNT: usize = 16;
 
@@ -63,6 +59,8 @@ pub struct PageView {
     /// The snapshot, with the page count that the overlay gives it.
     version: Cell<Version>,
     overlay: RefCell<BTreeMap<PageNumber, StampedPage>>,
+    /// How many pages of the overlay are not among the private pages.
+    added_page_count: Cell<usize>,
     overlay_reservation: RefCell<Option<Reservation>>,
     /// Present with [`Access::Transaction`].
     snapshot: RefCell<Option<Rc<Snapshot>>>,
@@ -83,6 +81,7 @@ impl PageView {
             access: Cell::new(Access::Closed),
             version: Cell::default(),
             overlay: RefCell::default(),
+added_page_count: Cell::new(0),
             overlay_reservation: RefCell::default(),
             snapshot: RefCell::default(),
             base_lsn: Cell::new(None),
@@ -107,11 +106,6 @@ impl PageView {
     /// Can also be true for a page that was last written before `lsn`, or after this view's version.
     pub(super) fn is_written_after(&self, number: PageNumber, lsn: Lsn) -> bool {
         self.store.cache.borrow().is_written_after(number, lsn)
-    }
-
-    /// Returns the memory that the uncommitted pages and their commit need.
-    pub fn get_overlay_size(&self) -> usize {
-        self.overlay.borrow().len() * COMMIT_BYTES_PER_PAGE
     }
 
     /// Returns whether SQLite holds its shared lock, and so pages of one version.
@@ -210,19 +204,10 @@ impl PageView {
         self.access.set(Access::Transaction { can_write });
     }
 
-    /// Moves to the head, under the write lock. SQLite must not be in a transaction on this file,
-    /// unless it has only read a snapshot that is [`Staleness::Current`].
+    /// Moves to the head, under the write lock. SQLite must not be in a transaction on this file.
     pub fn allow_writes(&self) {
         if self.access.get() == Access::Write {
             return;
-        }
-        let is_current = |snapshot: &Rc<Snapshot>| {
-            snapshot.get_private_page_count() == 0 && snapshot.check_reads() == Staleness::Current
-        };
-        if self.base_lsn.get() == Some(self.get_lsn())
-            && self.snapshot.borrow().as_ref().is_some_and(is_current)
-        {
-            self.base_lsn.set(Some(self.store.get_head().lsn));
         }
         self.close();
         self.version.set(self.store.get_head());
@@ -265,8 +250,8 @@ impl PageView {
             return Ok(());
         }
         if let Some(snapshot) = self.snapshot.borrow().as_ref()
-            && snapshot.read_private_page(number, &mut copy_if_changed)
-        {
+            && let Some(page) = snapshot.get_private_page(number)
+{ copy_if_changed(&page);
             return Ok(());
         }
         let mut version = self.version.get();
@@ -355,7 +340,12 @@ impl PageView {
             max_transaction_size_bytes,
             ..
         } = self.limits;
-        let overlay = self.overlay.borrow();
+        let snapshot = self.snapshot.borrow();
+        let is_new = !self.overlay.borrow().contains_key(&number);
+        let is_added = is_new && (snapshot.as_ref()).is_none_or(|it| it.get_private_page(number).is_none());
+        let private_count = (snapshot.as_ref()).map_or(0, |it| it.get_private_pages().count_pages());
+        let overlay_count = self.overlay.borrow().len();
+        self.added_page_count.update(|count| count + usize::from(is_added));
         if number > self.version.get().page_count
             && u64::from(number) * PAGE_SIZE as u64 > max_database_size_bytes
         {
@@ -364,8 +354,7 @@ impl PageView {
                 "the database",
                 max_database_size_bytes,
             ))
-        } else if overlay.len() >= max_transaction_size_bytes / PAGE_SIZE
-            && !overlay.contains_key(&number)
+        } else if is_added && private_count + self.added_page_count.get() > max_transaction_size_bytes / PAGE_SIZE
         {
             let subject = "the set of pages that the transaction changed";
             Err(create_limit_error(
@@ -374,8 +363,8 @@ impl PageView {
                 max_transaction_size_bytes as u64,
             )
             .with_hint("Split the work into several transactions."))
-        } else if overlay.len() >= MIN_RESERVED_PAGE_COUNT && !overlay.contains_key(&number) {
-            with_current_task(|task| self.reserve_overlay(task, overlay.len() + 1))
+        } else if is_new && private_count + overlay_count >= MIN_RESERVED_PAGE_COUNT {
+            with_current_task(|task| self.reserve_overlay(task, overlay_count + 1))
                 .unwrap_or(Ok(()))
         } else {
             Ok(())
@@ -415,8 +404,9 @@ impl File for PageView {
         }
         self.check_base()?;
         if number == HEADER_PAGE && (offset..offset + target.len()) == COUNTERS {
-            // A transaction must record each page that it reads, and must leave no private page behind.
-            let cache_lsn = self.snapshot.borrow().is_none().then(|| self.get_lsn());
+            // No private page may stay in SQLite's cache.
+            let is_committed = (self.snapshot.borrow().as_ref()).is_none_or(|it| it.get_private_page_count() == 0);
+            let cache_lsn = is_committed.then(|| self.get_lsn());
             let is_current =
                 self.sqlite_cache_lsn.replace(cache_lsn) == cache_lsn && cache_lsn.is_some();
             let counters = if is_current {
@@ -441,11 +431,6 @@ impl File for PageView {
         };
         self.check_base()?;
         self.check_write(number)?;
-        if self.access.get() != Access::Write
-            && self.overlay.borrow().len() >= self.limits.get_max_private_page_count()
-        {
-            with_current_task(|task| task.trace.mark_too_large());
-        }
         let page = if number == HEADER_PAGE {
             self.observe_header(data);
             let Some(page) = self.copy_changed_header(page, stamp) else {
@@ -492,8 +477,14 @@ impl File for PageView {
         let (true, Some(base_lsn)) = (self.can_write(), self.base_lsn.get()) else {
             return Err(create_access_error("commit", HEADER_PAGE));
         };
-        let (pages, page_count) = (self.overlay.take(), self.version.get().page_count);
-        if let Some(snapshot) = self.snapshot.borrow().as_ref() {
+        let (mut pages, page_count) = (self.overlay.take(), self.version.get().page_count);
+        let snapshot = self.snapshot.borrow().clone();
+        let old_page_count = (snapshot.as_ref()).map_or(self.store.get_head().page_count, |it| it.get_page_count());
+        // SQLite never writes its lock page, nor a page that it adds and frees in one transaction.
+        for number in old_page_count + 1..=page_count {
+            pages.entry(number).or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
+        }
+        if let Some(snapshot) = snapshot {
             snapshot.get_version().check_base(base_lsn)?;
             snapshot.add_private_pages(pages, page_count);
             return Ok(());
@@ -506,6 +497,7 @@ impl File for PageView {
     }
 
     fn end_write(&self) {
+self.added_page_count.set(0);
         self.overlay_reservation.take();
         self.overlay.take();
         if let Some(snapshot) = self.snapshot.borrow().as_ref() {

@@ -1,42 +1,39 @@
 //! Runs the short autocommit statements of several sessions in one SQLite transaction.
 //!
 //! Beginning and committing cost more than a point read or a one-row write does. So the reads of a
-//! batch share one snapshot, and its writes then share one commit and one log record. `commit_batch`
-//! does the same for the commits of interactive transactions.
+//! batch share one snapshot, and its writes then share one buffer, one commit and one log record.
 //!
-//! A batch is speculative. It never waits or yields, so no cancel, timeout or freeze falls inside it,
-//! and it reports no error. A read that fails or would have to wait is left to the ordinary path. Such
-//! a write rolls the transaction back, and leaves all writes to it. `journal/decisions/transactions/autocommit-batches.md` has
-//! the measurements.
+//! A batch is speculative. It never waits or yields, so it needs no lock, no cancel, timeout or freeze
+//! falls inside it, and it reports no error. A read that fails or would have to wait is left to the
+//! ordinary path. Such a write leaves all writes to it. `journal/decisions/transactions/autocommit-batches.md`
+//! has the measurements.
 
-use std::cell::Cell;
+use std::cell::RefCell;
 use std::rc::Rc;
-use std::task::{Context, Waker};
-use std::time::Duration;
 
 use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
+use tenure_transaction::{Key, KeyRange, LockMode, LockRequest, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
-use super::admission::is_replayable;
-use super::autocommit::check_table_locks;
-use super::commit_batch::is_batchable_commit;
-use super::cursor::INITIAL_BUFFER_SIZE;
-use super::measure_step;
-use super::statement::{count_changes, describe_plan};
+use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
+use super::output::describe_plan;
+use super::portal::INITIAL_ROWS_CAPACITY;
+use super::write::count_changes;
 use crate::Completion;
 use crate::connection::{Connection, Plan, Progress, RunningPlan};
 use crate::cpu_share::EXEMPT_TIME;
 use crate::database::Shared;
-use crate::session::Session;
-use crate::task::Task;
+use crate::sqlite::{KeyLookup, TreeAccess};
+use crate::task::{Task, create_stop_error};
+use crate::transaction::get_write_mode;
 
-/// Bounds the commit, which cannot yield, and the work that one failure discards.
+/// Bounds the work that one failure discards.
 const MAX_WRITES_PER_COMMIT: usize = 32;
 /// Applies to a statement with its parameters, and to its rows.
-pub(super) const MAX_DATA_SIZE: usize = 16 << 10;
+const MAX_DATA_SIZE: usize = 16 << 10;
 /// A plan that has failed in a batch stays out of them for this many executions.
-pub(super) const EXCLUSION_COUNT: u8 = 64;
+const EXCLUSION_COUNT: u8 = 64;
 
 struct BatchedStatement<'a> {
     /// The position among the caller's requests.
@@ -47,189 +44,125 @@ struct BatchedStatement<'a> {
     plan: Rc<Plan>,
 }
 
-pub fn execute_batch(
-    shared: &Shared,
-    requests: &[(SessionId, Request)],
-) -> Vec<Option<Completion>> {
+pub fn execute_batch(shared: &Shared, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
     let mut completions = vec![None; requests.len()];
-    let mut executions = (requests.iter().enumerate())
-        .filter_map(|(index, (id, request))| Some((index, find_execution(shared, *id, request)?)))
-        .peekable();
-    let commit_indexes = Vec::from_iter(
-        (0..requests.len())
-            .filter(|&index| is_batchable_commit(shared, requests[index].0, &requests[index].1)),
-    );
-    let Some(mut connection) = (executions.peek().map(|(index, _)| index))
-        .or(commit_indexes.first())
-        .and_then(|index| take_connection(shared, &requests[*index].1.state))
-    else {
+    let is_candidate = |(id, request): &&(SessionId, Request)| is_commit(request) || find_execution(shared, *id, request).is_some();
+    let Some(mut connection) = requests.iter().find(is_candidate).and_then(|it| take_connection(shared, &it.1.state)) else {
         return completions;
     };
+    // The commits go first, since they release locks.
+    run_commits(shared, &mut connection, requests, &mut completions);
     connection.view.open_snapshot();
-    let find_statement = |(index, execution): (usize, _)| {
-        let (session, Request { state, .. }) = &requests[index];
-        let plan = find_batchable_plan(&mut connection, state, execution, |plan| {
-            &plan.batch_exclusion_count
-        })?;
-        let has_sequence = |table: &_| shared.rowid_sequences.find_sequence(*table).is_some();
-        (!plan.table_use.written_tables.iter().any(has_sequence)).then_some(BatchedStatement {
-            plan,
-            session: *session,
-            index,
-            state,
-            execution,
-        })
+    let find_statement = |index: usize| {
+        let (session, request) = &requests[index];
+        let execution = find_execution(shared, *session, request)?;
+        let plan = find_batchable_plan(&mut connection, &request.state, execution)?;
+        Some(BatchedStatement { index, session: *session, state: &request.state, execution, plan })
     };
-    let (reads, writes): (Vec<_>, Vec<_>) =
-        (executions.filter_map(find_statement)).partition(|it| it.plan.is_read_only);
-    let mut task = Task::new(shared.task_context.clone(), SessionState::default());
-    task.can_yield = false;
-    let mut batch = Batch {
-        shared,
-        connection: &mut connection,
-        task,
-    };
-    // The commits go first, since they release locks. Their failure does not affect the rest.
-    batch.run_commits(requests, &commit_indexes, &mut completions);
-    let mut complete_statement = |statement: &BatchedStatement<'_>, reply| {
-        (shared.tickets.borrow_mut()).take_saved_ticket(statement.session);
-        shared.mark_resumed(statement.session);
-        completions[statement.index] = Some(Completion {
-            reply,
-            gate_lsn: Some(shared.store.get_head().lsn),
-            resume_step: None,
-        });
-    };
-    if batch.run_reads(&reads, &mut complete_statement).is_some() {
-        (writes.chunks(MAX_WRITES_PER_COMMIT))
-            .try_for_each(|writes| batch.run_writes(writes, &mut complete_statement));
+    let (reads, writes): (Vec<_>, Vec<_>) = ((0..requests.len()).filter_map(find_statement)).partition(|it| it.plan.is_read_only);
+    let mut batch = Batch { shared, connection: &mut connection, completions: &mut completions };
+    if batch.run_reads(&reads).is_some() {
+        (writes.chunks(MAX_WRITES_PER_COMMIT)).try_for_each(|writes| batch.run_writes(writes));
     }
     drop((reads, writes));
-    let mut session = Session {
-        connection: Some(connection),
-        ..Session::default()
-    };
-    session.roll_back(shared);
+    shared.return_connection(connection);
     completions
 }
 
 /// Returns the statement of a request that has only one, from a session without state on the writer.
-fn find_execution<'a>(
-    shared: &Shared,
-    session: SessionId,
-    request: &'a Request,
-) -> Option<&'a Execution> {
-    let [step @ Step::Execute(execution)] = &request.steps[..] else {
+fn find_execution<'a>(shared: &Shared, session: SessionId, request: &'a Request) -> Option<&'a Execution> {
+    let [Step::Execute(execution)] = &request.steps[..] else {
         return None;
     };
     (request.state.transaction.is_none()
         && request.state.temp_objects.is_none()
         && request.state.advisory_locks.is_none()
         && execution.row_limit.is_none()
-        && measure_step(step) <= MAX_DATA_SIZE
-        && !shared.sessions.borrow().contains_key(&session))
+        && execution.get_size() <= MAX_DATA_SIZE
+        && !shared.sessions.borrow().contains_key(&session)
+        && !shared.get_locks().has_suspended_step(session))
     .then_some(execution)
 }
 
+/// Returns only a connection that has loaded the head's schema.
 fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
-    if shared.is_closed.get()
-        || shared.is_frozen.get()
-        || (shared.task_context.id_floors.borrow()).has_assignments(None)
-        || shared.pool.get_idle_connection_count() == 0
-    {
+    if shared.is_closed.get() || shared.is_frozen.get() || shared.pool.get_idle_connection_count() == 0 {
         return None;
     }
     let schema_lsn = shared.store.get_head().schema_lsn;
-    (shared.pool.try_take_connection(state.pragmas, schema_lsn)).ok()?
+    let connection = (shared.pool.try_take_connection(state.pragmas, schema_lsn)).ok()??;
+    if connection.has_schema(schema_lsn) {
+        return Some(connection);
+    }
+    shared.return_connection(connection);
+    None
 }
 
-pub(super) fn find_batchable_plan(
-    connection: &mut Connection,
-    state: &SessionState,
-    execution: &Execution,
-    get_exclusion_count: fn(&Plan) -> &Cell<u8>,
-) -> Option<Rc<Plan>> {
-    let plan =
-        connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
-    let exclusion_count = get_exclusion_count(&plan);
-    let exclusion_count = exclusion_count.replace(exclusion_count.get().saturating_sub(1));
-    (exclusion_count == 0
-        && is_replayable(&plan)
-        && plan.is_plain_statement()
-        && plan.check_execution(execution).is_ok())
-    .then_some(plan)
+fn find_batchable_plan(connection: &mut Connection, state: &SessionState, execution: &Execution) -> Option<Rc<Plan>> {
+    let plan = connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
+    let exclusion_count = &plan.batch_exclusion_count;
+    let is_excluded = exclusion_count.replace(exclusion_count.get().saturating_sub(1)) > 0;
+    (!is_excluded && plan.is_plain_statement() && plan.check_execution(execution).is_ok()).then_some(plan)
 }
 
 /// After a method has returned `None`, SQLite's transaction must be rolled back.
-pub(super) struct Batch<'a> {
-    pub shared: &'a Shared,
-    pub connection: &'a mut Connection,
-    /// Begins and commits the transactions.
-    task: Task,
+struct Batch<'a> {
+    shared: &'a Shared,
+    connection: &'a mut Connection,
+    completions: &'a mut [Option<Completion>],
 }
 
 impl Batch<'_> {
-    fn run_reads(
-        &mut self,
-        reads: &[BatchedStatement<'_>],
-        complete_statement: &mut impl FnMut(&BatchedStatement<'_>, Reply),
-    ) -> Option<()> {
-        self.connection.release_snapshot().ok()?;
-        self.connection.view.open_snapshot();
+    fn run_reads(&mut self, reads: &[BatchedStatement<'_>]) -> Option<()> {
         if reads.len() > 1 {
-            self.execute_command("BEGIN")?;
+            self.connection.begin_statement().ok()?;
         }
         for read in reads {
             if let Some(reply) = self.run_statement(read) {
-                complete_statement(read, reply);
+                self.complete_statement(read, reply);
             }
         }
         self.connection.release_snapshot().ok()
     }
 
-    fn run_writes(
-        &mut self,
-        writes: &[BatchedStatement<'_>],
-        complete_statement: &mut impl FnMut(&BatchedStatement<'_>, Reply),
-    ) -> Option<()> {
-        let replies: Vec<_> = self.run_in_write_transaction(writes[0].session, |batch| {
-            writes
-                .iter()
-                .map(|write| batch.run_statement(write))
-                .collect()
+    fn run_writes(&mut self, writes: &[BatchedStatement<'_>]) -> Option<()> {
+        let (shared, session) = (self.shared, writes[0].session);
+        if !(shared.get_locks()).is_available(session, &LockRequest::for_database(false))
+            || shared.get_locks().write_lock.get_holder().is_some()
+        {
+            return None;
+        }
+        let access = BatchAccess { shared, session, buffer: RefCell::default(), parent_keys: RefCell::default() };
+        self.connection.view.open_snapshot();
+        let replies = self.connection.handle.clone().with_tree_access(&access, || {
+            self.connection.begin_statement().ok()?;
+            let replies: Vec<_> = writes.iter().map(|write| self.run_statement(write)).collect::<Option<_>>()?;
+            let task = self.create_speculative_task(SessionState::default());
+            (self.connection.run(&task, |it| it.flush_statement()).now_or_never()?).ok()?;
+            Some(replies)
         })?;
-        (writes.iter().zip(replies)).for_each(|(write, reply)| complete_statement(write, reply));
+        let (base, changes) = (shared.store.get_head(), Vec::from_iter(access.buffer.borrow().iter_changes()));
+        if !changes.is_empty() && !try_commit_changes(shared, self.connection, session, &changes) {
+            return None;
+        }
+        shared.record_unlocked_commit(base, &changes, access.parent_keys.take());
+        (writes.iter().zip(replies)).for_each(|(write, reply)| self.complete_statement(write, reply));
         Some(())
     }
 
-    /// Runs `function` under the write lock, which it takes for `session`, and commits.
-    pub fn run_in_write_transaction<T>(
-        &mut self,
-        session: SessionId,
-        function: impl FnOnce(&mut Self) -> Option<T>,
-    ) -> Option<T> {
-        let _write_guard = self.shared.write_lock.try_acquire(session)?;
-        let context = &mut Context::from_waker(Waker::noop());
-        if (self.shared.store.storage.poll_write_capacity(context)).is_pending() {
-            return None;
-        }
-        self.connection.view.allow_writes();
-        self.execute_command("BEGIN")?;
-        let output = function(self)?;
-        self.execute_command("COMMIT").map(|()| output)
+    fn complete_statement(&mut self, statement: &BatchedStatement<'_>, reply: Reply) {
+        self.completions[statement.index] = Some(Completion {
+            reply,
+            gate_lsn: Some(self.shared.store.get_head().lsn),
+            resume_step: None,
+        });
     }
 
-    pub fn create_speculative_task(&self, state: SessionState, max_cpu_time: Duration) -> Task {
+    fn create_speculative_task(&self, state: SessionState) -> Task {
         let mut task = Task::new(self.shared.task_context.clone(), state);
-        (task.can_yield, task.speculation_limit) = (false, Some(max_cpu_time));
+        (task.can_yield, task.speculation_limit) = (false, Some(EXEMPT_TIME));
         task.set_miss_deferral(true);
         task
-    }
-
-    fn execute_command(&mut self, sql: &str) -> Option<()> {
-        self.task.start_step(0).ok()?;
-        let execute = |connection: &mut Connection| connection.handle.execute_cached(sql);
-        (self.connection.run(&self.task, execute).now_or_never()?).ok()
     }
 
     fn run_statement(&mut self, statement: &BatchedStatement<'_>) -> Option<Reply> {
@@ -237,36 +170,20 @@ impl Batch<'_> {
         if exclusion_count.get() > 0 {
             return None;
         }
-        let task = self.create_speculative_task(*statement.state, EXEMPT_TIME);
-        task.autocommit_session.set(Some(statement.session));
+        let task = self.create_speculative_task(*statement.state);
         task.set_transaction_time(false);
-        let execute = |connection: &mut Connection| {
-            execute_plan(connection, &task, &statement.plan, statement.execution)
-        };
-        let Some(Ok(Some(outputs))) = self.connection.run(&task, execute).now_or_never() else {
+        let execute = |connection: &mut Connection| execute_plan(connection, &task, &statement.plan, statement.execution);
+        let Some(Ok(outputs)) = self.connection.run(&task, execute).now_or_never() else {
             exclusion_count.set(EXCLUSION_COUNT);
             return None;
         };
-        Some(Reply {
-            outputs,
-            error: None,
-            state: SessionState {
-                step_count: 0,
-                ..task.state.get()
-            },
-        })
+        Some(Reply { outputs, error: None, state: SessionState { step_count: 0, ..task.state.get() } })
     }
 }
 
-/// Runs on a coroutine. Returns `None` if a transaction of the statement's own could end differently.
-pub(super) fn execute_plan(
-    connection: &Connection,
-    task: &Task,
-    plan: &Rc<Plan>,
-    execution: &Execution,
-) -> Result<Option<Vec<Output>>, SqlError> {
+/// Runs on a coroutine. Also fails if a transaction of the statement's own could end differently.
+fn execute_plan(connection: &Connection, task: &Task, plan: &Rc<Plan>, execution: &Execution) -> Result<Vec<Output>, SqlError> {
     let initial_change_count = task.state.get().total_change_count;
-    check_table_locks(task, plan)?;
     let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
     let progress = count_changes(connection, task, plan.is_row_change(), || {
         let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
@@ -274,25 +191,81 @@ pub(super) fn execute_plan(
             outputs.push(describe_plan(plan, &running_plan.get_columns()));
         }
         if !plan.columns.is_empty() {
-            rows.reserve(INITIAL_BUFFER_SIZE);
+            rows.reserve(INITIAL_ROWS_CAPACITY);
         }
         running_plan.write_rows(&mut rows, MAX_DATA_SIZE, &mut row_count, u64::MAX)
     })?;
-    if progress != Progress::Done || task.blocking_target.borrow().is_some() {
-        return Ok(None);
-    }
-    if plan.is_row_change() {
-        let state = task.state.get();
+    let state = task.state.get();
+    // A virtual table postpones some of its indirect changes, which would count for another session.
+    let has_indirect_changes = state.total_change_count != initial_change_count.wrapping_add(state.change_count);
+    if progress != Progress::Done || plan.is_row_change() && has_indirect_changes {
+        return Err(create_stop_error());
+    } else if plan.is_row_change() {
         row_count = state.change_count;
-        // A virtual table postpones some of its indirect changes, which would count for another session.
-        let total_count = initial_change_count.wrapping_add(row_count);
-        if state.total_change_count != total_count || connection.handle.has_deferred_violations() {
-            return Ok(None);
-        }
     }
     if !rows.is_empty() {
         outputs.push(Output::Rows(rows.into()));
     }
     outputs.push(Output::Done { row_count });
-    Ok(Some(outputs))
+    Ok(outputs)
+}
+
+/// Collects the writes of a batch, and stops at one for which a statement would wait.
+struct BatchAccess<'a> {
+    shared: &'a Shared,
+    /// Stands for all sessions of the batch, none of which holds a lock.
+    session: SessionId,
+    buffer: RefCell<WriteBuffer>,
+    parent_keys: RefCell<Vec<(TreeId, Key)>>,
+}
+
+impl BatchAccess<'_> {
+    fn check_lock(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
+        let request = LockRequest::for_key(tree.table, tree.id, key, mode);
+        (self.shared.get_locks().is_available(self.session, &request)).then_some(()).ok_or_else(create_stop_error)
+    }
+}
+
+impl TreeAccess for BatchAccess<'_> {
+    fn is_buffered(&self) -> bool {
+        true
+    }
+
+    fn get_buffer(&self) -> &RefCell<WriteBuffer> {
+        &self.buffer
+    }
+
+    fn get_visible_length(&self) -> usize {
+        usize::MAX
+    }
+
+    fn must_merge_tree(&self, _: TreeId) -> bool {
+        true
+    }
+
+    fn record_read(&self, _: TreeId, _: KeyRange) {}
+
+    fn lock_found_key(&self, tree: &TreeSchema, key: Key, lookup: KeyLookup) -> Result<(), SqlError> {
+        if lookup == KeyLookup::ForeignKeyParent {
+            self.parent_keys.borrow_mut().push((tree.id, key.clone()));
+        }
+        self.check_lock(tree, key, lookup.get_lock_mode())
+    }
+
+    fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {
+        let (locks, mut buffer) = (self.shared.get_locks(), self.buffer.borrow_mut());
+        if !locks.is_empty() {
+            let key = tree.find_lock_key(&write.key, write.get_record());
+            key.map_or(Ok(()), |key| self.check_lock(tree, key, get_write_mode(&write)))?;
+        }
+        if buffer.get_size() + write.get_record().len() > 4 * MAX_BATCH_BUFFER_SIZE || locks.get_table().find_reader(self.session, &write).is_some() {
+            return Err(create_stop_error());
+        }
+        buffer.push(write);
+        Ok(())
+    }
+
+    fn prepare_page_write(&self, _: TreeId) -> Result<(), SqlError> {
+        Err(create_stop_error())
+    }
 }

@@ -1,143 +1,128 @@
-//! Takes a transaction to the head: for its commit, or earlier to become exclusive.
+//! Commits a transaction.
 //!
-//! A transaction that has written no row is serialized at its snapshot. Any other is serialized at its
-//! commit, so all that it has read must be unchanged when it gets the write lock.
+//! One that has written nothing is serialized at its snapshot. Any other is serialized at its commit: its
+//! locks have kept the keys that it writes unchanged, and under `SERIALIZABLE` its reads are validated.
 
-use tenure_protocol::{SqlError, SqlState};
+use std::future::poll_fn;
 
-use super::RunningRequest;
-use super::replay::ReplayBase;
-use super::waits::MAX_COMMIT_WAIT_COUNT;
-use crate::coroutine;
-use crate::locks::{LockMode, LockTarget};
-use crate::pages::Staleness;
-use crate::transaction::{Phase, Residence};
+use tenure_protocol::SqlError;
+use tenure_transaction::RowWrite;
 
-impl RunningRequest<'_> {
-    /// Leaves any writes at the head, under the write lock.
-    pub(super) async fn validate_for_commit(&mut self) -> Result<(), SqlError> {
-        self.get_transaction()?.cursor_checks.clear();
-        if !self.writes_privately() {
-            return self.rebuild_workspace_if_needed().await;
-        } else if !self.get_workspace()?.may_have_writes() {
-            return Ok(());
-        }
-        self.rebuild_workspace_if_needed().await?;
-        self.close_cursors()?;
-        let (mut blocking_targets, mut wait_count) = (self.list_blocking_targets()?, 0);
-        loop {
-            let excludes_others = wait_count == MAX_COMMIT_WAIT_COUNT;
-            match excludes_others {
-                true => self.wait_for_exclusion().await?,
-                false => self.wait_to_write(blocking_targets).await?,
-            }
-            let guard = self.wait_for_write_lock().await?;
-            // Only on private pages can a replay tell whether its writes affect a query.
-            if self.get_log().is_some_and(|log| log.has_expensive_query()) {
-                self.refresh_snapshot().await?;
-                self.close_cursors()?;
-            }
-            self.session.write_guard = Some(guard);
-            let workspace = self.get_workspace()?;
-            let mut previous_workspace = None;
-            if workspace.residence == Residence::Unbuilt
-                || workspace.has_unchecked_foreign_key
-                || !self.try_advance_snapshot()?
-            {
-                let previous = self.replay_log(ReplayBase::Head).await?;
-                previous_workspace = Some(previous.ok_or_else(|| self.abort_for_conflict())?);
-            }
-            // Others may have locked rows meanwhile, and the replay may have written other rows.
-            blocking_targets = self.list_blocking_targets()?;
-            if blocking_targets.is_empty() || excludes_others {
-                return Ok(());
-            }
-            if let Some(workspace) = previous_workspace {
-                self.session.replace_workspace(self.shared, workspace);
-            }
-            self.session.write_guard = None;
-            wait_count += 1;
-        }
+use super::scope::{RequestContext, TransactionScope};
+use super::snapshots::are_reads_current;
+use super::statement::run_command;
+use crate::connection::Connection;
+use crate::memory::free_memory;
+use crate::sqlite::SCHEMA_TREE;
+use crate::transaction::PageChanges;
+
+/// A commit waits for any further page under the write lock, which guarantees its progress.
+const MAX_DEFERRED_MISS_COUNT: usize = 16;
+
+#[derive(PartialEq, Eq)]
+pub enum CommitOutcome {
+    Committed,
+    /// Another commit has changed what the transaction read.
+    Conflict,
+}
+
+/// Any error but a suspension must end the transaction.
+pub async fn commit_transaction(scope: &mut TransactionScope<'_>) -> Result<CommitOutcome, SqlError> {
+    let context = scope.context;
+    scope.forbid_recovery();
+    (scope.transaction.portals.drain(..)).for_each(|portal| context.shared.close_portal(portal));
+    if !scope.transaction.deferred_checks.is_empty() {
+        Box::pin(run_command(scope, |it, checks| checks.check_all(&*it.handle))).await?;
     }
-
-    /// Ends the transaction, unless it fails.
-    pub(super) async fn commit_transaction(&mut self) -> Result<(), SqlError> {
-        let mut private_snapshot = None;
-        if let Some(transaction) = &mut self.session.transaction {
-            transaction.workspace.cursors.clear();
-            private_snapshot = transaction.workspace.snapshot.clone();
-        }
-        let result = match private_snapshot.filter(|it| it.get_private_page_count() > 0) {
-            Some(snapshot) => coroutine::run(&self.task, || snapshot.commit()).await,
-            None => match self.check_pending_violations().await {
-                Ok(()) => self.execute_if_attached("COMMIT").await,
-                failure => failure,
-            },
-        };
-        match result {
-            Ok(()) => {
-                self.commit_id_floors();
-                self.end_transaction()
-            }
-            Err(_) => self.session.discard_workspace(self.shared),
-        }
-        result
+    let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
+    let mut outcome = CommitOutcome::Committed;
+    if let Some(page_changes) = (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone()) {
+        Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
+    } else if !changes.is_empty() {
+        outcome = commit_buffer(scope, &changes).await?;
+    } else if (scope.connection.as_ref()).is_some_and(|it| it.has_uncommitted_temp_objects()) {
+        Box::pin(commit_temp_objects(scope)).await?;
     }
+    let change_count = changes.len();
+    free_memory(changes, change_count);
+    Ok(outcome)
+}
 
-    /// Takes the write lock for the rest of the transaction, which may then have to be rebuilt.
-    pub(super) async fn become_exclusive(&mut self) -> Result<(), SqlError> {
-        if self.get_phase() == Some(Phase::ReadOnly) {
-            let message = "cannot write in a read-only transaction";
-            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
-        } else if self.get_log().is_none() {
-            self.buffer_cursors().await?;
+async fn wait_for_log_capacity(context: &RequestContext<'_>) -> Result<(), SqlError> {
+    let storage = &context.shared.store.storage;
+    (context.task.wait(poll_fn(|context| storage.poll_write_capacity(context)))).await
+}
+
+async fn commit_buffer(scope: &mut TransactionScope<'_>, changes: &[RowWrite]) -> Result<CommitOutcome, SqlError> {
+    let context @ RequestContext { shared, session, task, waiter } = scope.context;
+    let mut miss_count = 0;
+    loop {
+        context.suspend_if_frozen()?;
+        if context.get_locks().write_lock.get_holder().is_some() {
+            scope.release_connection();
         }
-        if !self.record_cursor_digests().await? {
-            return Err(self.abort_for_conflict());
+        let write_guard = waiter.acquire_write_lock(task).await?;
+        wait_for_log_capacity(context).await?;
+        if scope.transaction.is_serializable() && !are_reads_current(scope) {
+            return Ok(CommitOutcome::Conflict);
+        } else if let Some(request) = context.get_locks().find_commit_conflict(*session, changes) {
+            drop(write_guard);
+            scope.release_connection();
+            // No deadlock may take away the locks of an autocommit statement now.
+            waiter.finish_step(context.get_locks(), false);
+            Box::pin(waiter.wait_before_restart(task, &request)).await?;
+            continue;
         }
-        let acquire = async {
-            self.wait_for_exclusion().await?;
-            self.wait_for_write_lock().await
+        let head = shared.store.get_head();
+        let connection = scope.acquire_connection(head.schema_lsn).await?;
+        connection.view.allow_writes();
+        task.set_miss_deferral(miss_count < MAX_DEFERRED_MISS_COUNT && !connection.has_private_state());
+        let result = connection.run(task, |it| it.commit_changes(changes)).await;
+        task.set_miss_deferral(false);
+        let (Err(error), miss) = (result, task.deferred_miss.take()) else {
+            shared.record_commit(*session, head, changes);
+            return Ok(CommitOutcome::Committed);
         };
-        let result = acquire.await;
-        let unneeded_mode = match result {
-            Ok(_) => LockMode::Shared,
-            Err(_) => LockMode::Write,
-        };
-        self.shared.release_schema_lock(self.id, unneeded_mode);
-        self.session.write_guard = Some(result?);
-        self.renumber_hidden_ids();
-        let is_snapshot_in_use = self.session.is_snapshot_in_use();
-        let transaction = self.get_transaction()?;
-        transaction.phase = Phase::Exclusive;
-        let workspace = &mut transaction.workspace;
-        let has_private_pages = workspace.get_private_page_count() > 0;
-        let can_continue = match workspace.snapshot.take().map(|it| it.check_reads()) {
-            _ if has_private_pages => false,
-            None | Some(Staleness::Current) => true,
-            // SQLite reads the page count and the free list only when it starts a transaction.
-            Some(Staleness::CountersChanged) => !is_snapshot_in_use,
-            Some(Staleness::Conflict) => false,
-        };
-        match &self.session.connection {
-            _ if !can_continue => self.session.discard_workspace(self.shared),
-            Some(connection) => connection.view.allow_writes(),
-            None => {}
+        connection.release_snapshot()?;
+        drop(write_guard);
+        scope.release_connection();
+        miss_count += 1;
+        Box::pin(task.wait(shared.store.load_page(miss.ok_or(error)?))).await??;
+    }
+}
+
+/// `changes` are those of the buffer, which the private pages include.
+async fn commit_pages(scope: &mut TransactionScope<'_>, page_changes: &PageChanges, changes: &[RowWrite]) -> Result<(), SqlError> {
+    let context @ RequestContext { shared, task, .. } = scope.context;
+    context.suspend_if_frozen()?;
+    wait_for_log_capacity(context).await?;
+    let snapshot = scope.get_snapshot();
+    let commit = |connection: &mut Connection| {
+        connection.synchronize_schema()?;
+        let mut trees = page_changes.list_changed_trees(&connection.handle)?;
+        let prepared_commit = snapshot.prepare_commit()?;
+        task.begin_commit()?;
+        connection.commit_sqlite_transaction()?;
+        snapshot.publish_commit(prepared_commit)?;
+        let (base, head) = (snapshot.get_version(), shared.store.get_head());
+        trees.extend((head.schema_lsn != base.schema_lsn).then_some(SCHEMA_TREE));
+        shared.record_commit(context.session, base, changes);
+        let mut commits = context.get_locks().commits.borrow_mut();
+        if page_changes.has_rewritten_database {
+            commits.remove_before(head.content_lsn);
+        } else if head.content_lsn != base.content_lsn {
+            trees.into_iter().for_each(|tree| commits.record_tree_change(head.content_lsn, tree));
         }
-        self.publish_mobility();
+        drop(commits);
+        connection.view.allow_writes();
+        connection.finish_commit();
         Ok(())
-    }
+    };
+    scope.open_connection(&snapshot).await?.run(task, commit).await
+}
 
-    /// A cursor would keep the snapshot from moving to the head without a replay.
-    fn close_cursors(&mut self) -> Result<(), SqlError> {
-        if !std::mem::take(&mut self.get_workspace()?.cursors).is_empty() {
-            self.session.release_connection(self.shared);
-        }
-        Ok(())
-    }
-
-    fn list_blocking_targets(&mut self) -> Result<Vec<LockTarget>, SqlError> {
-        let (locks, id) = (self.shared.get_locks(), self.id);
-        Ok((self.get_workspace()?.write_set).list_blocking_targets(locks, id))
-    }
+async fn commit_temp_objects(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
+    let commit = |it: &mut Connection| it.commit_sqlite_transaction().map(|()| it.finish_commit());
+    scope.open_connection(&snapshot).await?.run(task, commit).await
 }

@@ -1,114 +1,84 @@
-//! Savepoints: positions in the undo log of the private pages, or SQLite's own while it is attached.
+//! Savepoints: positions in a transaction's buffer, locks, deferred checks and private pages.
 
 use tenure_protocol::{SqlError, SqlState};
 use tenure_sql::truncate_savepoint_name;
 
-use super::RunningRequest;
-use super::replay::is_transient;
+use super::portal::close_queries;
+use super::scope::TransactionScope;
 use crate::connection::Connection;
 use crate::transaction::Savepoint;
 
-impl RunningRequest<'_> {
-    pub(super) async fn create_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
-        let max_count = self.shared.config.limits.max_savepoint_count;
-        let index = self.get_workspace()?.savepoints.len();
-        if index >= max_count {
-            let message = format!("a transaction may have at most {max_count} savepoints");
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
-        }
-        self.control_savepoint("SAVEPOINT", index).await?;
-        if let Some(connection) = &mut self.session.connection {
-            connection.pending_violations.create_savepoint(index);
-        }
-        let workspace = self.get_workspace()?;
-        let undo_position = (workspace.snapshot.as_ref()).map(|it| it.create_savepoint());
-        workspace.savepoints.push(Savepoint {
-            name: name.to_owned(),
-            undo_position: undo_position.unwrap_or_default(),
-            write_count: workspace.write_set.get_rows().len(),
-        });
-        Ok(())
+pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<(), SqlError> {
+    let (context, index) = (scope.context, scope.transaction.savepoints.len());
+    let max_count = context.shared.config.limits.max_savepoint_count;
+    if index >= max_count {
+        let message = format!("a transaction may have at most {max_count} savepoints");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
+    update_connection(scope, |it| it.create_savepoint(index))?;
+    let transaction = &mut *scope.transaction;
+    let private_snapshot = transaction.page_writes.as_ref().and(transaction.snapshot.as_ref());
+    transaction.savepoints.push(Savepoint {
+        name: name.to_owned(),
+        buffer_length: transaction.buffer.len(),
+        lock_position: context.get_locks().get_position(context.session),
+        deferred_position: transaction.deferred_checks.get_position(),
+        page_position: private_snapshot.map(|snapshot| snapshot.create_savepoint()),
+        has_later_write: false,
+    });
+    Ok(())
+}
 
-    pub(super) async fn release_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
-        let index = self.find_savepoint(name)?;
-        self.control_savepoint("RELEASE", index).await?;
-        self.get_id_floors().release_savepoints(self.id, index);
-        let (session, workspace) = (self.id, self.get_workspace()?);
-        (workspace.temp_ids.floors).release_savepoints(session, index);
-        workspace.savepoints.truncate(index);
-        if let (0, Some(snapshot)) = (index, &workspace.snapshot) {
-            snapshot.release_savepoints();
-        }
-        Ok(())
+/// The last release's gateway truncates no name, and can exchange a session with one that does.
+pub fn find_savepoint(scope: &TransactionScope<'_>, name: &str) -> Result<usize, SqlError> {
+    let has_name = |it: &Savepoint| truncate_savepoint_name(&it.name) == truncate_savepoint_name(name);
+    scope.transaction.savepoints.iter().rposition(has_name).ok_or_else(|| {
+        let message = format!("savepoint \"{name}\" does not exist");
+        SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+    })
+}
+
+/// Releases the savepoint at `index` and all later ones.
+pub fn release_savepoint(scope: &mut TransactionScope<'_>, index: usize) -> Result<(), SqlError> {
+    let savepoints = &mut scope.transaction.savepoints;
+    if index >= savepoints.len() {
+        return Ok(());
     }
-
-    pub(super) async fn roll_back_to_savepoint(&mut self, name: &str) -> Result<(), SqlError> {
-        let index = self.find_savepoint(name)?;
-        // A suspended read would see the rollback, or be aborted by that of a schema change.
-        if self.get_workspace()?.get_private_page_count() > 0
-            || (self.session.connection.as_deref()).is_some_and(Connection::has_uncommitted_writes)
-        {
-            self.buffer_cursors().await?;
-        }
-        if let Some(connection) = &mut self.session.connection {
-            connection.discard_uncommitted_schema();
-        }
-        self.control_savepoint("ROLLBACK TO", index).await?;
-
-        // The ids are all published then, and may belong to a sequence that is being undone.
-        if self.get_id_floors().has_schema_change(self.id) {
-            self.clear_generated_ids();
-        }
-        self.get_id_floors().restore_floors(self.id, index + 1);
-        if let Some(connection) = &mut self.session.connection {
-            connection.pending_violations.roll_back_to(index);
-        }
-        let (session, workspace) = (self.id, self.get_workspace()?);
-        (workspace.temp_ids.floors).restore_floors(session, index + 1);
-        workspace.savepoints.truncate(index + 1);
-        (workspace.write_set).roll_back_to(workspace.savepoints[index].write_count);
-        if let Some(snapshot) = &workspace.snapshot {
-            snapshot.roll_back_to(workspace.savepoints[index].undo_position);
-            self.session.release_connection(self.shared);
-        }
-        let result = Box::pin(self.rewrite_rolled_back_sequences()).await;
-        // The log lacks this step after an interrupt.
-        match (&result, self.get_log()) {
-            (Ok(()), _) => {}
-            (Err(error), Some(_)) if is_transient(error) => {
-                self.session.discard_workspace(self.shared)
-            }
-            (Err(_), _) => self.end_transaction(),
-        }
-        result
+    let has_later_write = savepoints.drain(index..).any(|it| it.has_later_write);
+    match (savepoints.last_mut(), &scope.transaction.snapshot) {
+        (Some(previous), _) => previous.has_later_write |= has_later_write,
+        (None, Some(snapshot)) => snapshot.release_savepoints(),
+        (None, None) => {}
     }
+    update_connection(scope, |it| it.release_savepoint(index))
+}
 
-    /// The last release's gateway truncates no name, and can exchange a session with one that does.
-    fn find_savepoint(&mut self, name: &str) -> Result<usize, SqlError> {
-        let mut savepoints = self.get_workspace()?.savepoints.iter();
-        savepoints
-            .rposition(|other| {
-                truncate_savepoint_name(&other.name) == truncate_savepoint_name(name)
-            })
-            .ok_or_else(|| {
-                SqlError::new(
-                    SqlState::INVALID_SAVEPOINT_SPECIFICATION,
-                    format!("savepoint \"{name}\" does not exist"),
-                )
-            })
+/// Undoes the writes and releases the locks that followed the savepoint at `index`, which stays.
+pub fn roll_back_to_savepoint(scope: &mut TransactionScope<'_>, index: usize) -> Result<(), SqlError> {
+    release_savepoint(scope, index + 1)?;
+    let has_later_write = std::mem::take(&mut scope.transaction.savepoints[index].has_later_write);
+    let savepoint = scope.transaction.savepoints[index].clone();
+    let ends_page_writes = savepoint.page_position.is_none() && scope.transaction.page_writes.is_some();
+    if has_later_write || ends_page_writes {
+        // These started after the savepoint, so PostgreSQL closes them too.
+        close_queries(scope, |it| it.definition.is_private || it.definition.buffer_length > savepoint.buffer_length);
+        update_connection(scope, |it| it.roll_back_to_savepoint(index))?;
     }
+    let transaction = &mut *scope.transaction;
+    transaction.buffer.truncate(savepoint.buffer_length);
+    (transaction.deferred_checks).roll_back_to(&savepoint.deferred_position);
+    if let Some(snapshot) = transaction.page_writes.as_ref().and(transaction.snapshot.as_ref()) {
+        snapshot.roll_back_to(savepoint.page_position.unwrap_or_default());
+        transaction.page_writes.take_if(|_| ends_page_writes);
+    }
+    (scope.context.get_locks()).release_after(scope.context.session, savepoint.lock_position);
+    Ok(())
+}
 
-    async fn control_savepoint(&mut self, command: &str, index: usize) -> Result<(), SqlError> {
-        self.task.progress.is_writing.set(true);
-        if self.writes_privately() {
-            return self.commit_privately().await;
-        }
-        let result = (self.execute_if_attached(&format!("{command} s{index}"))).await;
-        // It is then unknown which savepoints SQLite has, and only a replay can restore them.
-        if (result.as_ref()).is_err_and(|error| !is_transient(error) || self.get_log().is_none()) {
-            self.end_transaction();
-        }
-        result
-    }
+/// After a failure, it is unknown which savepoints SQLite has.
+fn update_connection(
+    scope: &mut TransactionScope<'_>,
+    update: impl FnOnce(&mut Connection) -> Result<(), SqlError>,
+) -> Result<(), SqlError> {
+    (scope.connection.as_deref_mut().map_or(Ok(()), update)).inspect_err(|_| scope.forbid_recovery())
 }

@@ -1,473 +1,357 @@
-//! Describing and executing one statement.
+//! Describes a statement, or runs it until its first rows can be sent.
 
 use std::rc::Rc;
 
-use tenure_protocol::statement::{
-    Column, Description, Execution, Output, SessionState, TransactionMode, TypeOid,
-};
-use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::schema::{ConstraintMode, Namespace};
+use tenure_protocol::statement::{Column, Execution, Output, SessionState, TypeOid};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError};
 use tenure_sql::{CommandTag, ParameterSource};
+use tenure_transaction::{KeyRange, LockRequest};
 
-use super::RunningRequest;
-use super::admission::is_replayable;
-use super::autocommit::{check_table_locks, get_skipping_mode};
-use super::cursor::create_buffer_error;
-use super::reservation::choose_plan;
-use crate::OutputSink;
-use crate::connection::{Connection, InsertForm, Plan, Progress, RunningPlan};
-use crate::coroutine::report_failure;
-use crate::id_floors::SEQUENCE_TABLE;
-use crate::locks::TableKey;
-use crate::pages::Snapshot;
-use crate::sqlite::PragmaAssignment;
+use super::advisory::run_advisory_call;
+use super::attempts::{Attempts, Stop};
+use super::exclusive::check_writable;
+use super::output::describe_plan;
+use super::portal::{
+    INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries, get_max_row_count,
+};
+use super::read_locks::{can_lock_reads, lock_attempt_reads};
+use super::scope::TransactionScope;
+use super::snapshots::{advance_snapshot, choose_snapshot};
+use super::write::run_write;
+use crate::connection::{Connection, Plan, Progress, RunningPlan};
+use crate::foreign_keys::DeferredChecks;
+use crate::sqlite::{ConflictAction, PragmaAssignment, SCHEMA_TREE};
 use crate::task::Task;
-use crate::trace::create_stop_error;
-use crate::transaction::Cursor;
-use crate::transaction::Phase;
+use crate::transaction::{
+    AccessOptions, Portal, PortalQuery, QueryDefinition, Restart, Stream, WriteTarget,
+};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Effect {
-    Read,
-    Write,
-    SchemaChange,
+pub struct StartedStatement {
+    /// Present if the client has not been told the result's columns.
+    pub description: Option<Output>,
+    /// An error is that of `OR FAIL` or `RAISE(FAIL)`, which keep the statement's earlier writes.
+    pub portal: Result<Portal, SqlError>,
 }
 
-impl RunningRequest<'_> {
-    pub(super) async fn describe_statement(
-        &mut self,
-        sql: &[u8],
-        parameter_types: &[TypeOid],
-    ) -> Result<(), SqlError> {
-        // DDL has the description of an empty statement, and is checked against the schema only when it runs.
-        let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
-            true => b"",
-            false => sql,
-        };
-        let plan = self.prepare_plan(sql, parameter_types).await?;
-        self.outputs.push(describe_plan(&plan, &plan.columns));
-        Ok(())
-    }
-
-    pub(super) async fn execute_statement(
-        &mut self,
-        execution: &Execution,
-        sink: &mut impl OutputSink,
-    ) -> Result<(), SqlError> {
-        if let Some(limit) = execution.row_limit {
-            self.remove_cursor(limit.cursor);
-        }
-        // The schema may change during the wait for the lock, so the plan is looked up again after it.
-        let (plan, (cursor, columns)) = loop {
-            let plan = match self.prepared_plan.take() {
-                Some(plan) => plan,
-                None => (self.prepare_plan(&execution.sql, &execution.parameter_types)).await?,
-            };
-            plan.check_execution(execution)?;
-            if let Some(call) = plan.translation.advisory_call {
-                return Box::pin(self.run_advisory_call(call, plan, execution)).await;
-            }
-            let can_write = self.session.write_guard.is_some() || self.writes_privately();
-            let old_temp_sequences = match self.can_redefine_temp_sequences(&plan) {
-                true => Some(Box::pin(self.start_temp_redefinition()).await?),
-                false => None,
-            };
-            let result = if plan.translation.constraint_mode.is_some()
-                && self.get_phase() == Some(Phase::ReadOnly)
-            {
-                Some((Cursor::create_empty(), Rc::default()))
-            } else if (plan.needs_write_lock || plan.is_script()) && !can_write {
-                None
-            } else if plan.translation.is_definition && plan.translation.statements.is_empty() {
-                let cursor = Cursor::Buffered {
-                    rows: Default::default(),
-                    change_count: Some(CommandTag::SKIPPED_ROW_COUNT),
-                };
-                Some((cursor, Rc::default()))
-            } else if let Some(mode) = &plan.translation.constraint_mode {
-                (Box::pin(self.set_constraint_mode(mode)).await?).map(|it| (it, Rc::default()))
-            } else if let Some(assignment) = plan.effects.assignment {
-                Some((
-                    Box::pin(self.assign_pragma(assignment)).await?,
-                    Rc::default(),
-                ))
-            } else if plan.is_script()
-                || plan.translation.is_definition
-                    && !is_replayable(&plan)
-                    && self.can_affect_floors()
-            {
-                Some((
-                    Box::pin(self.run_script(&plan, execution)).await?,
-                    Rc::default(),
-                ))
-            } else if plan.is_row_change()
-                && (self.session.transaction.is_some() || !self.shared.rowid_sequences.is_empty())
-            {
-                let (shared, id) = (self.shared, self.id);
-                let form = (self.session.transaction.as_ref())
-                    .map_or(InsertForm::Select, |it| it.insert_form);
-                let (connection, task) = self.get_connection();
-                let chosen_plan =
-                    choose_plan(shared, id, connection, task, plan.clone(), form).await?;
-                let result = self.start_plan(chosen_plan, execution).await;
-                self.task.rowid_source.take();
-                result?
-            } else {
-                self.start_plan(plan.clone(), execution).await?
-            };
-            if let Some(old_sequences) = old_temp_sequences {
-                Box::pin(self.finish_temp_redefinition(&old_sequences)).await?;
-            }
-            match result {
-                Some(result) => break (plan, result),
-                None if self.session.write_guard.is_some() => return Err(create_busy_error()),
-                None if self.session.transaction.is_some()
-                    || self.needs_implicit_transaction(&plan) =>
-                {
-                    self.is_lock_missing = true;
-                    return Err(create_stop_error());
-                }
-                None => self.lock_for_autocommit(&plan).await?,
-            }
-        };
-        if self.session.transaction.is_none() && matches!(cursor, Cursor::Buffered { .. }) {
-            self.end_transaction();
-        }
-        if execution.result_types.is_none() {
-            self.outputs.push(describe_plan(&plan, &columns));
-        }
-        // Its rows depend on the connection, so a replay must not compare them.
-        if self.session.transaction.is_some() && plan.describes_connection() {
-            self.outputs.finish_digest();
-        }
-        self.send_rows(cursor, execution.row_limit, sink).await
-    }
-
-    pub(super) async fn prepare_plan(
-        &mut self,
-        sql: &[u8],
-        parameter_types: &[TypeOid],
-    ) -> Result<Rc<Plan>, SqlError> {
-        let (connection, task) = self.open_view().await?;
-        connection.prepare_plan(task, sql, parameter_types).await
-    }
-
-    /// Gives the session a connection, at the head unless its transaction has a snapshot already.
-    async fn open_view(&mut self) -> Result<(&mut Connection, &Task), SqlError> {
-        let (store, can_write) = (&self.shared.store, self.writes_privately());
-        let connection = match self.session.connection.take() {
-            Some(connection) => connection,
-            None => self.take_connection().await?,
-        };
-        let connection = self.session.connection.insert(connection);
-        if self.session.write_guard.is_some() {
-            connection.view.allow_writes();
-        } else if let Some(transaction) = &mut self.session.transaction {
-            let snapshot = &mut transaction.workspace.snapshot;
-            let snapshot = snapshot.get_or_insert_with(|| Snapshot::open_at_head(store));
-            (connection.view).open_transaction_snapshot(snapshot, can_write);
-        } else if !connection.has_main_transaction() {
-            connection.view.open_snapshot();
-        }
-        Ok((connection, &self.task))
-    }
-
-    async fn take_connection(&self) -> Result<Box<Connection>, SqlError> {
-        let (pool, pragmas) = (&self.shared.pool, self.task.state.get().pragmas);
-        let cpu_share = &self.task.context.cpu_share;
-        // A preempted request keeps its connection. Taking a colder one would compile the statement again,
-        // which spends the slice and so preempts the next request.
-        if cpu_share.has_unfinished_short_request()
-            && !self.task.has_priority.get()
-            && pool.has_many_statements()
-        {
-            Box::pin(self.task.wait(cpu_share.wait_for_short_requests())).await?;
-        }
-        let schema_lsn = self.get_snapshot_version().schema_lsn;
-        match pool.try_take_connection(pragmas, schema_lsn)? {
-            Some(connection) => Ok(connection),
-            None => {
-                Box::pin(
-                    self.task
-                        .wait(pool.wait_for_connection(pragmas, schema_lsn)),
-                )
-                .await?
-            }
-        }
-    }
-
-    pub(super) fn get_connection(&mut self) -> (&mut Connection, &Task) {
-        let connection = self.session.connection.as_mut();
-        (connection.expect("the step has opened a view"), &self.task)
-    }
-
-    /// Runs `function` on a coroutine, in the session's transaction if it has one. A transaction that
-    /// only reads, and lacks the write lock, needs none in SQLite.
-    pub(super) async fn run_in_transaction<T>(
-        &mut self,
-        effect: Effect,
-        function: impl FnOnce(&mut Connection, &Task) -> Result<T, SqlError>,
-    ) -> Result<T, SqlError> {
-        let is_private = self.writes_privately();
-        let (session, task) = (&mut self.session, &*self.task);
-        let must_attach = effect != Effect::Read || session.write_guard.is_some();
-        let changes_schema = effect == Effect::SchemaChange;
-        let connection = session
-            .connection
-            .as_mut()
-            .expect("the step has opened a view");
-        let run_statement = |connection: &mut Connection| {
-            if let Some(transaction) = session.transaction.as_mut().filter(|_| must_attach) {
-                transaction.workspace.attach(connection, is_private)?;
-            }
-            if changes_schema {
-                connection.begin_schema_change();
-                return connection.track_temp_objects(|it| function(it, task));
-            }
-            function(connection, task)
-        };
-        connection.run(task, run_statement).await
-    }
-
-    /// Returns the rows and their columns, or `None` if the statement turns out to need the write lock.
-    async fn start_plan(
-        &mut self,
-        plan: Rc<Plan>,
-        execution: &Execution,
-    ) -> Result<Option<(Cursor, Rc<[Column]>)>, SqlError> {
-        // Outside a transaction, `FOR UPDATE` is buffered like a write, to release the lock sooner.
-        if plan.is_read_only && (self.session.transaction.is_some() || !plan.needs_write_lock) {
-            let bind_plan = |_: &mut Connection, _: &Task| RunningPlan::start(plan, execution);
-            let running_plan = self.run_in_transaction(Effect::Read, bind_plan).await?;
-            let columns = running_plan.get_columns();
-            return Ok(Some((Cursor::Streaming(running_plan), columns)));
-        }
-        self.buffer_cursors().await?;
-        let is_setval = !plan.columns.is_empty()
-            && plan.table_use.written_tables == [TableKey::new(SEQUENCE_TABLE)];
-        let old_sequences = match is_setval && self.session.transaction.is_some() {
-            true => Some(Box::pin(self.read_stored_sequences()).await?),
-            false => None,
-        };
-        let max_size = self.get_free_buffer_size();
-        let (mut rows, limits) = (Vec::new(), &self.shared.config.limits);
-        let mut columns = plan.columns.clone();
-        let mut write = |connection: &Connection, task: &Task| {
-            count_changes(connection, task, plan.is_row_change(), || {
-                let mut running_plan = RunningPlan::start(plan.clone(), execution)?;
-                if plan.translation.parameter_source == ParameterSource::CopyRows {
-                    return running_plan.copy_rows(execution, connection, &mut rows);
-                }
-                columns = running_plan.get_columns();
-                let result = match running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX) {
-                    Ok(Progress::Paused) => Err(create_buffer_error(
-                        limits,
-                        "the size of the rows that the write returns",
-                    )),
-                    result => result,
-                };
-                // Resetting a write whose rows could not be encoded would otherwise commit it.
-                result.inspect_err(|error| report_failure(error.clone()))
-            })
-        };
-        let defers_keys =
-            (self.session.transaction.as_ref()).is_some_and(|it| it.workspace.defers_foreign_keys);
-        let run_plan = |connection: &mut Connection, task: &Task| {
-            connection.enforce_foreign_keys(task, &plan, defers_keys, |it| write(it, task))
-        };
-        let effect = match plan.effects.changes_schema || plan.invalidates_foreign_keys() {
-            true => Effect::SchemaChange,
-            false => Effect::Write,
-        };
-        check_table_locks(&self.task, &plan)?;
-        self.task.sequence_writes.take();
-        self.task.temp_sequence_writes.take();
-        self.task.temp_sequence_use.take();
-        self.task.raised_ids.take();
-        self.task.set_miss_deferral(self.should_defer_misses(&plan));
-        let locker = self
-            .task
-            .autocommit_session
-            .get()
-            .zip(Some(get_skipping_mode(&plan)));
-        self.task.skipping_locker.set(locker);
-        let result = (self.run_in_transaction(effect, run_plan)).await;
-        self.task.skipping_locker.set(None);
-        self.task.set_miss_deferral(false);
-        if result? == Progress::NeedsWriteLock {
-            return Ok(None);
-        }
-        if let Some(old_sequences) = old_sequences {
-            Box::pin(self.keep_later_ids(&old_sequences)).await?;
-        }
-        self.apply_sequence_writes(&plan, &rows);
-        self.record_temp_ids(&plan, &rows);
-        let raised_ids = self.task.raised_ids.take();
-        if !raised_ids.is_empty() && self.session.transaction.is_some() {
-            Box::pin(self.record_raised_ids(raised_ids)).await?;
-        }
-        let change_count = plan
-            .is_row_change()
-            .then(|| self.task.state.get().change_count);
-        Ok(Some((
-            Cursor::Buffered {
-                rows: self.reserve_rows(rows),
-                change_count,
-            },
-            columns,
-        )))
-    }
-
-    /// Runs the statements of a script atomically, under the write lock.
-    async fn run_script(
-        &mut self,
-        script: &Plan,
-        execution: &Execution,
-    ) -> Result<Cursor, SqlError> {
-        // An edit of `sqlite_schema` is a change that no plan runs.
-        self.buffer_cursors().await?;
-        let is_autocommit = self.session.transaction.is_none();
-        self.begin_transaction(TransactionMode::Deferred).await?;
-        self.store_id_floors().await?;
-        let old_sequences = match is_autocommit {
-            true => None,
-            false => Some(self.read_sequence_state(Namespace::Main).await?),
-        };
-        let mut cursor = Cursor::create_empty();
-        for index in 0..script.translation.statements.len() {
-            let compile = |connection: &mut Connection, _: &Task| {
-                connection.compile_script_statement(&script.translation, index)
-            };
-            let plan = self.run_in_transaction(Effect::Read, compile).await?;
-            (cursor, _) = self
-                .start_plan(plan, execution)
-                .await?
-                .ok_or_else(create_busy_error)?;
-            // A script returns no rows.
-            match &mut cursor {
-                Cursor::Buffered { rows, .. } => rows.clear(),
-                Cursor::Evicted(_) => {}
-                Cursor::Streaming(plan) => {
-                    let drain = |_: &mut Connection, _: &Task| {
-                        plan.write_rows(&mut Vec::new(), usize::MAX, &mut 0, u64::MAX)
-                    };
-                    self.run_in_transaction(Effect::Read, drain).await?;
-                    cursor = Cursor::create_empty();
-                }
-            }
-        }
-        self.clear_generated_ids();
-        if let Some(old_sequences) = old_sequences {
-            let new_sequences = self.read_sequence_state(Namespace::Main).await?;
-            self.get_id_floors()
-                .record_redefinitions(&old_sequences, &new_sequences);
-        } else {
-            self.commit_transaction().await?;
-        }
-        Ok(cursor)
-    }
-
-    /// Returns `None` if the session lacks the write lock. The mode is a part of SQLite's transaction,
-    /// which only the holder of that lock keeps open.
-    async fn set_constraint_mode(
-        &mut self,
-        mode: &ConstraintMode,
-    ) -> Result<Option<Cursor>, SqlError> {
-        if self.session.write_guard.is_none() {
-            return Ok(None);
-        } else if self.session.transaction.is_some() {
-            let set_mode =
-                |connection: &mut Connection, _: &Task| connection.set_constraint_mode(mode);
-            self.run_in_transaction(Effect::Write, set_mode).await?;
-        }
-        Ok(Some(Cursor::create_empty()))
-    }
-
-    async fn assign_pragma(&mut self, assignment: PragmaAssignment) -> Result<Cursor, SqlError> {
-        // SQLite does not apply some settings while a statement is running.
-        self.buffer_cursors().await?;
-        if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
-            if !is_deferred {
-                self.check_pending_violations().await?;
-            }
-            // SQLite would forget the violations, and commit them.
-            if !is_deferred
-                && (self.session.connection.as_ref())
-                    .is_some_and(|it| it.handle.has_deferred_violations())
-            {
-                let message = "cannot turn defer_foreign_keys off while a foreign key is violated";
-                return Err(SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message));
-            }
-            if let Some(transaction) = &mut self.session.transaction {
-                transaction.workspace.defers_foreign_keys = is_deferred;
-            }
-            self.get_connection().0.has_deferred_keys = true;
-            let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
-            self.execute_if_attached(&sql).await?;
-        }
-        let state = self.task.state.get();
-        let pragmas = assignment.apply(state.pragmas, self.session.transaction.is_some())?;
-        self.task.state.set(SessionState { pragmas, ..state });
-        Ok(Cursor::create_empty())
-    }
-
-    pub(super) async fn discard_temp_objects(&mut self) -> Result<(), SqlError> {
-        if self.session.transaction.is_none() {
-            self.session.discard_temp_objects();
-        } else if self.session.temp_objects.is_some() || self.session.has_uncommitted_temp_writes()
-        {
-            self.buffer_cursors().await?;
-            let (connection, task) = self.open_view().await?;
-            connection
-                .run(task, |connection| {
-                    connection.synchronize(task.state.get().pragmas)
-                })
-                .await?;
-            self.run_in_transaction(Effect::SchemaChange, |connection, _| {
-                connection.drop_temp_objects()
-            })
-            .await?;
-        }
-        Ok(())
-    }
+/// One attempt of a statement.
+struct Attempt<'a> {
+    attempts: &'a Attempts,
+    plan: &'a Rc<Plan>,
+    execution: &'a Execution,
 }
 
-/// Runs a write with the session's `last_insert_rowid()`, and updates the session's counters.
-pub(super) fn count_changes(
-    connection: &Connection,
-    task: &Task,
-    is_row_change: bool,
-    write: impl FnOnce() -> Result<Progress, SqlError>,
-) -> Result<Progress, SqlError> {
-    let (handle, mut state) = (&connection.handle, task.state.get());
-    handle.set_last_insert_rowid(state.last_insert_rowid);
-    let previous_total = handle.get_total_change_count();
-    task.match_count.set(0);
-    let result = write();
-    let match_count = task.match_count.get();
-    if result != Ok(Progress::NeedsWriteLock) {
-        let added_count = handle.get_total_change_count().wrapping_sub(previous_total);
-        state.last_insert_rowid = handle.get_last_insert_rowid();
-        state.total_change_count = state.total_change_count.wrapping_add(added_count);
-        if is_row_change {
-            // A statement that fails before it starts leaves another session's count in SQLite.
-            state.change_count = handle.get_change_count().max(match_count).min(added_count);
-        }
-        task.state.set(state);
+pub async fn describe_statement(
+    scope: &mut TransactionScope<'_>,
+    sql: &[u8],
+    parameter_types: &[TypeOid],
+) -> Result<Output, SqlError> {
+    // DDL has the description of an empty statement, and is checked against the schema only when it runs.
+    let sql = match str::from_utf8(sql).is_ok_and(tenure_sql::is_definition) {
+        true => b"",
+        false => sql,
+    };
+    let had_snapshot = scope.transaction.snapshot.is_some();
+    let plan = prepare_plan(scope, sql, parameter_types).await?;
+    scope.transaction.snapshot.take_if(|_| !had_snapshot);
+    Ok(describe_plan(&plan, &plan.columns))
+}
+
+/// Chooses the statement's snapshot, and gives the session a connection at it.
+pub async fn prepare_plan(scope: &mut TransactionScope<'_>, sql: &[u8], parameter_types: &[TypeOid]) -> Result<Rc<Plan>, SqlError> {
+    choose_snapshot(scope)?;
+    close_outdated_streams(scope).await?;
+    let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
+    let result = scope.open_connection(&snapshot).await?.prepare_plan(task, sql, parameter_types).await;
+    if scope.transaction.isolation != IsolationLevel::ReadCommitted
+        && !scope.transaction.is_autocommit
+        && task.get_interrupt().is_none()
+        && result.as_deref().map_or(true, Plan::shows_schema)
+    {
+        scope.transaction.read_set.add_range(SCHEMA_TREE, KeyRange::all());
     }
     result
 }
 
-pub(super) fn describe_plan(plan: &Plan, columns: &[Column]) -> Output {
-    Output::Description(Description {
-        parameter_types: plan.translation.describe_parameters(),
-        columns: columns.to_vec(),
-    })
+/// A query produces about `first_part_size` bytes of rows, unless it must be able to restart after more.
+pub async fn start_statement(
+    scope: &mut TransactionScope<'_>,
+    attempts: &mut Attempts,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, SqlError> {
+    loop {
+        match run_attempt(scope, attempts, execution, first_part_size).await {
+            Ok(statement) => return Ok(statement),
+            // The box keeps the future of an ordinary request small.
+            Err(stop) => Box::pin(attempts.handle_stop(scope, stop)).await?,
+        }
+    }
 }
 
-fn create_busy_error() -> SqlError {
-    SqlError::new(
-        SqlState::INTERNAL_ERROR,
-        "SQLite reported a busy database to the holder of the write lock",
-    )
+async fn run_attempt(
+    scope: &mut TransactionScope<'_>,
+    attempts: &Attempts,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, Stop> {
+    let plan = prepare_plan(scope, &execution.sql, &execution.parameter_types).await?;
+    plan.check_execution(execution)?;
+    let (attempt, translation) = (Attempt { attempts, plan: &plan, execution }, &plan.translation);
+    let portal = if let Some(call) = translation.advisory_call {
+        let description = attempt.describe_result(&plan.columns);
+        let portal = Ok(Box::pin(run_advisory_call(scope, call, plan, execution)).await?);
+        return Ok(StartedStatement { description, portal });
+    } else if let Some(mode) = &translation.constraint_mode {
+        Box::pin(run_command(scope, |it, checks| checks.set_mode(&*it.handle, mode))).await?;
+        Portal::create_empty()
+    } else if let Some(assignment) = plan.effects.assignment {
+        Box::pin(assign_pragma(scope, assignment)).await?;
+        Portal::create_empty()
+    } else {
+        admit_statement(scope, &plan)?;
+        if translation.is_definition && translation.statements.is_empty() {
+            Portal::with_rows(Default::default(), Some(CommandTag::SKIPPED_ROW_COUNT))
+        } else if plan.is_read_only && !plan.is_script() {
+            return attempt.start_query(scope, first_part_size).await;
+        } else {
+            return attempt.run_write(scope).await;
+        }
+    };
+    Ok(StartedStatement { description: attempt.describe_result(&[]), portal: Ok(portal) })
+}
+
+/// Takes the lock on the database that `plan` is known to need. Anything else shows while it runs.
+fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), Stop> {
+    let (context, transaction) = (scope.context, &*scope.transaction);
+    // An integrity check counts the cells of pages.
+    let needs_pages = plan.writes_pages() || plan.effects.checks_integrity && !transaction.buffer.is_empty();
+    if plan.needs_write_lock || plan.translation.is_definition {
+        check_writable(scope)?;
+    }
+    if transaction.page_writes.is_some() || !needs_pages && !plan.needs_write_lock {
+        return Ok(());
+    } else if needs_pages {
+        return Err(Stop::Restart(Restart::PageWrites));
+    }
+    let is_exclusive = transaction.mode == ConcurrencyControl::Lock && !transaction.is_autocommit;
+    let request = LockRequest::for_database(is_exclusive);
+    if !context.get_locks().try_acquire(context.session, &request) {
+        return Err(Stop::Restart(Restart::Wait(request)));
+    }
+    let schema_lsn = scope.get_snapshot().get_version().schema_lsn;
+    if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
+        // If what the transaction has read is outdated, it fails now instead of at `COMMIT`.
+        advance_snapshot(scope)?;
+    }
+    if scope.transaction.snapshot.is_none() {
+        let (snapshot, connection) = (scope.get_snapshot(), scope.get_connection());
+        connection.end_read();
+        if snapshot.get_version().schema_lsn != schema_lsn || connection.view.is_locked() {
+            return Err(Stop::Restart(Restart::Stale));
+        }
+        connection.view.open_transaction_snapshot(&snapshot, false);
+    }
+    Ok(())
+}
+
+impl Attempt<'_> {
+    fn describe_result(&self, columns: &[Column]) -> Option<Output> {
+        (self.execution.result_types.is_none()).then(|| describe_plan(self.plan, columns))
+    }
+
+    /// Runs `function` like [`TransactionScope::run_with_access`], and decides whether its outcome counts.
+    async fn run<T>(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        options: AccessOptions,
+        function: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<T, SqlError>,
+    ) -> Result<T, Stop> {
+        let (task, is_autocommit) = (&scope.context.task, scope.transaction.is_autocommit);
+        let defers_misses = self.attempts.can_defer_miss()
+            && !(is_autocommit && options.is_query)
+            && scope.transaction.page_writes.is_none()
+            && !scope.get_connection().has_private_state();
+        task.set_miss_deferral(defers_misses);
+        let (result, mut outcome) = scope.run_with_access(None, options, function).await;
+        task.set_miss_deferral(false);
+        let miss = task.deferred_miss.take().filter(|_| result.is_err());
+        // An autocommit statement usually commits before any other request runs.
+        let locks_reads = miss.is_none() && task.get_interrupt().is_none() && (!is_autocommit || self.attempts.conflict_count > 0);
+        if outcome.restart.is_none() && locks_reads {
+            outcome.restart = lock_attempt_reads(scope, self.execution, options.is_query, &outcome.reads);
+        }
+        match (outcome.restart.take(), miss) {
+            (Some(restart), _) => Err(Stop::Restart(restart)),
+            (None, Some(miss)) => Err(Stop::Miss(miss)),
+            (None, None) => {
+                scope.record_outcome(outcome, &result);
+                Ok(result?)
+            }
+        }
+    }
+
+    async fn start_query(&self, scope: &mut TransactionScope<'_>, first_part_size: usize) -> Result<StartedStatement, Stop> {
+        let (context, plan, execution) = (scope.context, self.plan, self.execution);
+        let mut options = scope.create_access_options(true);
+        if plan.effects.checks_integrity {
+            options.write_target = WriteTarget::Pages;
+        }
+        // An autocommit statement releases its locks before it waits for its client.
+        let must_finish = plan.needs_write_lock && scope.transaction.is_autocommit;
+        let max_row_count = get_max_row_count(execution.row_limit.filter(|_| !must_finish));
+        let may_restart = plan.needs_write_lock || options.records_reads && context.has_started_locking() && can_lock_reads(scope);
+        let max_size = if may_restart { scope.get_free_row_size() } else { first_part_size };
+        let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
+        let start = |_: &mut Connection, _: &mut DeferredChecks| {
+            let mut plan = RunningPlan::start(plan.clone(), execution)?;
+            let progress = plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)?;
+            Ok((plan.get_columns(), (progress == Progress::Paused).then_some(plan)))
+        };
+        let (columns, unfinished_plan) = self.run(scope, options, start).await?;
+        let mut portal = Portal::with_rows(context.reserve_rows(rows), None);
+        if let Some(plan) = unfinished_plan {
+            if must_finish {
+                return Err(create_row_limit_error(scope, "the size of the rows that the statement locks").into());
+            }
+            let is_private = scope.transaction.page_writes.is_some() || scope.get_connection().has_private_state();
+            portal.query = Some(Box::new(PortalQuery {
+                definition: QueryDefinition {
+                    execution: execution.clone(),
+                    state: context.task.state.get(),
+                    inputs: context.task.inputs.take(),
+                    buffer_length: scope.transaction.buffer.len(),
+                    produced_row_count: row_count,
+                    is_private,
+                    is_declared: false,
+                },
+                snapshot: scope.get_snapshot(),
+                stream: Some(Stream { plan, connection: scope.connection.take_if(|_| !is_private) }),
+            }));
+        }
+        Ok(StartedStatement { description: self.describe_result(&columns), portal: Ok(portal) })
+    }
+
+    async fn run_write(&self, scope: &mut TransactionScope<'_>) -> Result<StartedStatement, Stop> {
+        let (task, plan) = (&*scope.context.task, self.plan);
+        prepare_write(scope).await?;
+        let (mut options, max_size) = (scope.create_access_options(false), scope.get_free_row_size());
+        if plan.translation.is_definition && options.write_target != WriteTarget::Pages {
+            // Its first write to the main database shows that it changes more than temp objects.
+            options.write_target = WriteTarget::Buffer { max_size: 0 };
+        }
+let is_autocommit = scope.transaction.is_autocommit;
+        let mut conflict_action = ConflictAction::Abort;
+        let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
+            // SQLite refuses `VACUUM` in a transaction.
+if !(is_autocommit && plan.is_vacuum()) {
+                connection.begin_statement()?;
+            }
+            let result = run_write(connection, task, checks, (plan, self.execution), max_size);
+            conflict_action = connection.handle.take_conflict_action();
+            match &result {
+                Ok(returned) if returned.is_too_large => return Ok(result),
+                Ok(_) => {}
+                Err(error) if conflict_action == ConflictAction::Fail && plan.translation.parameter_source != ParameterSource::CopyRows => {
+                    task.take_failure().filter(|failure| failure != error).map_or(Ok(()), Err)?;
+                }
+                Err(error) => return Err(error.clone()),
+            }
+if is_autocommit { checks.check_all(&*connection.handle)?; }
+            flush_write(connection, task).map(|()| result)
+        };
+        let mut result = self.run(scope, options, write).await;
+        if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
+            result = Err(create_row_limit_error(scope, "the size of the rows that the write returns").into());
+        } else if conflict_action == ConflictAction::Rollback && matches!(result, Err(Stop::Error(_))) {
+            scope.forbid_recovery();
+        }
+        let result = end_write(scope, result)?;
+        if let (Some(page_writes), true) = (&mut scope.transaction.page_writes, plan.is_vacuum()) {
+            page_writes.changes.has_rewritten_database = true;
+        }
+        Ok(StartedStatement {
+            description: result.as_ref().ok().and_then(|it| self.describe_result(&it.columns)),
+            portal: result.map(|returned| {
+                let change_count = returned.is_row_change.then(|| task.state.get().change_count);
+                Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
+            }),
+        })
+    }
+}
+
+async fn prepare_write(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    scope.context.suspend_if_frozen()?;
+    scope.context.task.progress.is_writing.set(true);
+    if scope.transaction.has_unfinished_query() {
+        finish_private_queries(scope).await?;
+        let snapshot = scope.get_snapshot();
+        Box::pin(scope.open_connection(&snapshot)).await?;
+    }
+    if let Some(savepoint) = scope.transaction.savepoints.last_mut() {
+        savepoint.has_later_write = true;
+    }
+    Ok(())
+}
+
+/// Passes the last point at which a freeze or a cancel undoes the write. Runs on a coroutine.
+fn flush_write(connection: &Connection, task: &Task) -> Result<(), SqlError> {
+    task.check_interrupt()?;
+    connection.flush_statement()
+}
+
+/// Keeps or undoes what the attempt has left in SQLite's transaction.
+fn end_write<T>(scope: &mut TransactionScope<'_>, result: Result<T, Stop>) -> Result<T, Stop> {
+    scope.context.task.postpone_commit();
+    let Err(error) = scope.get_connection().end_statement(result.is_err()) else {
+        return result;
+    };
+    scope.forbid_recovery();
+    match result {
+        Err(Stop::Error(cause)) => Err(cause.into()),
+        _ => Err(error.into()),
+    }
+}
+
+/// Runs the engine's own SQL as a statement of the transaction, with one call of `command` for each attempt.
+pub async fn run_command(
+    scope: &mut TransactionScope<'_>,
+    command: impl Fn(&mut Connection, &mut DeferredChecks) -> Result<(), SqlError>,
+) -> Result<(), SqlError> {
+    let mut attempts = Attempts::start(scope);
+    while let Err(stop) = attempt_command(scope, &command).await {
+        attempts.handle_stop(scope, stop).await?;
+    }
+    Ok(())
+}
+
+async fn attempt_command(
+    scope: &mut TransactionScope<'_>,
+    command: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<(), SqlError>,
+) -> Result<(), Stop> {
+    prepare_plan(scope, b"", &[]).await?;
+    prepare_write(scope).await?;
+    let (task, options) = (&scope.context.task, scope.create_access_options(false));
+    let run = |connection: &mut Connection, checks: &mut DeferredChecks| {
+        connection.begin_statement()?;
+        command(connection, checks)?;
+        flush_write(connection, task)
+    };
+    let (result, mut outcome) = scope.run_with_access(None, options, run).await;
+    if let Some(restart) = outcome.restart.take() {
+        return end_write(scope, Err(Stop::Restart(restart)));
+    }
+    scope.record_outcome(outcome, &result);
+    end_write(scope, result.map_err(Stop::Error))
+}
+
+async fn assign_pragma(scope: &mut TransactionScope<'_>, assignment: PragmaAssignment) -> Result<(), Stop> {
+    // SQLite does not apply some settings while a statement is running.
+    finish_private_queries(scope).await?;
+    if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
+        run_command(scope, |it, checks| checks.set_defers_all(&*it.handle, is_deferred)).await?;
+    }
+    let state = scope.context.task.state.get();
+    let pragmas = assignment.apply(state.pragmas, !scope.transaction.is_autocommit)?;
+    scope.context.task.state.set(SessionState { pragmas, ..state });
+    Ok(())
 }

@@ -21,7 +21,7 @@ use crate::EngineError;
 use crate::coroutine::{is_stack_exhausted, record_allocation, with_current_task};
 use crate::memory::SqliteAccount;
 use crate::task::Task;
-use crate::trace::create_stop_error;
+use crate::task::create_stop_error;
 
 /// A rollback needs no block larger than a cached page with its headers.
 const MAX_ROLLBACK_BLOCK_SIZE: usize = PAGE_SIZE + 1024;

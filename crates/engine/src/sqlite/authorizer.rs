@@ -7,10 +7,8 @@ use rusqlite::ffi;
 use tenure_protocol::{SqlError, SqlState};
 
 use super::pragma::{PragmaAssignment, check_pragma};
-use crate::locks::TableKey;
 
 const ALLOWED_MODULES: &[&str] = &["fts5", "fts5vocab", "rtree", "rtree_i32"];
-const COUNTER_FUNCTIONS: &[&str] = &["changes", "last_insert_rowid", "total_changes"];
 const INTEGRITY_PRAGMAS: [&str; 2] = ["integrity_check", "quick_check"];
 /// `highlight` and `snippet` take quadratic time in one call, which would stall the whole thread.
 const DENIED_FUNCTIONS: &[&str] = &[
@@ -41,66 +39,17 @@ pub struct Effects {
     pub has_pragma: bool,
     /// It runs `integrity_check` or `quick_check`, as a PRAGMA or as a table.
     pub checks_integrity: bool,
-    /// It runs `module_list`, which has the modules that the connection has used.
-    pub lists_modules: bool,
     /// It reads a rowid that is no column, or `last_insert_rowid()`.
     pub reads_rowid: bool,
-    /// It may read the session's counters, or those of the file header.
-    pub reads_counters: bool,
-    /// It runs a query or an insert that is part of a trigger or a view.
-    pub has_nested_query: bool,
-    pub has_nested_insert: bool,
+    pub reads_pragma_table: bool,
     /// SQLite has compiled this PRAGMA to a statement that does nothing.
     pub assignment: Option<PragmaAssignment>,
 }
 
-/// The tables that a statement names, itself or through a view, a trigger or a foreign key.
 #[derive(Debug, Default)]
 pub struct TableUse {
-    pub read_tables: Vec<TableKey>,
-    /// Read by a view or a trigger.
-    pub nested_read_tables: Vec<TableKey>,
-    /// In the `FROM` of a query of a trigger.
-    pub trigger_query_tables: Vec<TableKey>,
-    /// The views, triggers and common tables that it uses.
+    /// The views, triggers and common tables that a statement uses.
     pub nested_names: BTreeSet<String>,
-    /// The first is the statement's own target.
-    pub written_tables: Vec<TableKey>,
-    /// The authorizer's code for the write to that target.
-    target_action: Option<i32>,
-}
-
-impl TableUse {
-    /// Returns the table that SQLite may empty without visiting its rows.
-    pub fn get_cleared_table(&self) -> Option<TableKey> {
-        let is_delete = self.target_action == Some(ffi::SQLITE_DELETE);
-        (self.written_tables.first().copied())
-            .filter(|it| is_delete && !self.read_tables.contains(it))
-    }
-
-    pub fn is_insert(&self) -> bool {
-        self.target_action == Some(ffi::SQLITE_INSERT)
-    }
-
-    fn record_action(&mut self, action: i32, name: &str, is_nested: bool) {
-        let table = TableKey::new(name.as_bytes());
-        let add_table = |tables: &mut Vec<TableKey>| {
-            if !tables.contains(&table) {
-                tables.push(table);
-            }
-        };
-        match action {
-            _ if name.is_empty() && matches!(action, ffi::SQLITE_SELECT | ffi::SQLITE_READ) => {}
-            ffi::SQLITE_SELECT => add_table(&mut self.trigger_query_tables),
-            ffi::SQLITE_READ if is_nested => add_table(&mut self.nested_read_tables),
-            ffi::SQLITE_READ => add_table(&mut self.read_tables),
-            ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
-                self.target_action.get_or_insert(action);
-                add_table(&mut self.written_tables)
-            }
-            _ => {}
-        }
-    }
 }
 
 #[derive(Default)]
@@ -126,14 +75,13 @@ impl Authorizer {
     ) -> Result<Decision, SqlError> {
         let trigger_or_view =
             trigger_or_view.filter(|it| !tenure_sql::KEY_CHECK_TABLES.contains(it));
-        let (origin, is_nested) = (self.origin.get(), trigger_or_view.is_some());
+        let origin = self.origin.get();
         if origin == Origin::Engine {
             return Ok(Decision::Allow);
         }
         let [first, second] = arguments.map(Option::unwrap_or_default);
         if origin == Origin::Client {
             let mut table_use = self.table_use.borrow_mut();
-            table_use.record_action(action, first, is_nested);
             table_use
                 .nested_names
                 .extend(trigger_or_view.map(String::from));
@@ -142,8 +90,6 @@ impl Authorizer {
         let deny = |message: String| Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message));
         let mut effects = self.effects.get();
         let mut decision = Decision::Allow;
-        effects.has_nested_query |= is_nested && action == ffi::SQLITE_SELECT;
-        effects.has_nested_insert |= is_nested && action == ffi::SQLITE_INSERT;
         effects.reads_rowid |= matches!(
             (action, second),
             (ffi::SQLITE_READ, "ROWID") | (ffi::SQLITE_FUNCTION, "last_insert_rowid")
@@ -154,9 +100,7 @@ impl Authorizer {
                 .and_then(|(prefix, name)| prefix.eq_ignore_ascii_case("pragma_").then_some(name)),
             _ => None,
         };
-        effects.reads_counters |=
-            pragma.is_some() || action == ffi::SQLITE_FUNCTION && is_listed(COUNTER_FUNCTIONS);
-        effects.lists_modules |= pragma.is_some_and(|it| it.eq_ignore_ascii_case("module_list"));
+effects.reads_pragma_table |= action == ffi::SQLITE_READ && pragma.is_some();
         effects.checks_integrity |= pragma.is_some_and(|name| {
             INTEGRITY_PRAGMAS
                 .iter()
@@ -190,10 +134,6 @@ impl Authorizer {
                 }
             }
             ffi::SQLITE_INSERT | ffi::SQLITE_UPDATE | ffi::SQLITE_DELETE => {
-                // SQLite then deletes a trigger's rows one by one, and reports each to the row hook.
-                if is_nested && action == ffi::SQLITE_DELETE {
-                    decision = Decision::Ignore;
-                }
                 effects.writes_rows = true;
                 effects.writes_main_database |=
                     schema == Some("main") && first != "sqlite_temp_master";

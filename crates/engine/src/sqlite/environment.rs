@@ -28,12 +28,12 @@ impl Environment for SystemEnvironment {
     }
 
     fn get_time_zone(&self) -> TimeZone {
-        let zone = with_current_task(|task| task.trace.exchange_time_zone(task.time_zone));
+        let zone = with_current_task(|task| task.state.get().time_zone);
         load_time_zone(zone.unwrap_or_default())
     }
 
     fn get_interval_style(&self) -> IntervalStyle {
-        with_current_task(|task| task.trace.exchange_interval_style(task.interval_style))
+        with_current_task(|task| task.state.get().interval_style)
             .unwrap_or_default()
     }
 
@@ -68,31 +68,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn fill_random(&self, target: &mut [u8]) {
-        if with_current_task(|task| task.trace.fill_random(target, fill_fresh_random)) != Some(true)
-        {
-            fill_fresh_random(target);
-        }
-    }
-}
-
-/// Decodes parameters outside a coroutine to the values that they have inside one.
-pub struct LockKeyEnvironment<'a>(pub &'a Task);
-
-impl Environment for LockKeyEnvironment<'_> {
-    fn get_unix_time_micros(&self) -> i64 {
-        (self.0.state.get().transaction_time_us).unwrap_or_else(get_unix_time_us) as i64
-    }
-
-    fn get_time_zone(&self) -> TimeZone {
-        load_time_zone(self.0.time_zone)
-    }
-
-    fn get_interval_style(&self) -> IntervalStyle {
-        self.0.interval_style
-    }
-
-    fn fill_random(&self, target: &mut [u8]) {
-        fill_fresh_random(target);
+if with_current_task(|task| task.inputs.borrow_mut().fill_random(target)).is_none() { rand::fill(target); }
     }
 }
 
@@ -126,11 +102,4 @@ extern "C" fn tenure_record_work(cost: u64) -> c_int {
 #[unsafe(no_mangle)]
 extern "C" fn tenure_record_uninterruptible_work(cost: u64) {
     record_uninterruptible_work(cost as usize);
-}
-
-fn fill_fresh_random(target: &mut [u8]) {
-    for chunk in target.chunks_mut(i32::MAX as usize) {
-        // SAFETY: SQLite writes exactly `chunk.len()` bytes.
-        unsafe { ffi::sqlite3_randomness(chunk.len() as i32, chunk.as_mut_ptr().cast()) };
-    }
 }

@@ -1,12 +1,12 @@
 //! Registers the SQL functions that SQLite lacks, would answer for the wrong session, or could not
-//! repeat in a replay.
+//! repeat in a restarted statement.
 
 use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Value as OwnedValue, ValueRef};
 use rusqlite::{Connection, Error, ffi};
 use tenure_protocol::SqlError;
 use tenure_sql::{
-    CHOOSE_ROWID_FUNCTION, COLLATIONS, Environment, FUNCTIONS, Function, Value,
+    COLLATIONS, Environment, FUNCTIONS, Function, Value,
     encode_function_error,
 };
 
@@ -16,7 +16,6 @@ use super::environment::{CollationEnvironment, SystemEnvironment};
 use super::scalar_calls::register_function;
 use super::slow_functions::{SLOW_BUILT_INS, call_built_in, estimate_cost, run_slow_function};
 use crate::coroutine::{report_failure, with_current_task};
-use crate::task::Task;
 
 /// Marks text as JSON, so that an enclosing JSON function does not quote it.
 const JSON_SUBTYPE: u32 = b'J' as u32;
@@ -72,29 +71,6 @@ pub(super) fn register_functions(
     // SQLite's counters belong to the connection and have no setter. Inside a trigger they have
     // another meaning, which these cannot reproduce, so SQLite refuses them there.
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_DIRECTONLY;
-    connection.create_scalar_function(CHOOSE_ROWID_FUNCTION, 2, flags, choose_rowid)?;
-    for (name, check_row) in [
-        (
-            tenure_sql::CAN_LOCK_ROW_FUNCTION,
-            Task::can_lock_row as fn(&Task, _) -> bool,
-        ),
-        (tenure_sql::IS_ROW_CHOSEN_FUNCTION, Task::is_row_chosen),
-    ] {
-        connection.create_scalar_function(name, 2, flags, move |context| {
-            load_arguments(context)?;
-            // An outer join has found no row.
-            let Some(rowid) = context.get(1)? else {
-                return Ok(Some(name == tenure_sql::CAN_LOCK_ROW_FUNCTION));
-            };
-            let row = crate::locks::RowKey {
-                table: crate::locks::TableKey::new(
-                    context.get_raw(0).as_bytes().unwrap_or_default(),
-                ),
-                rowid,
-            };
-            Ok(with_current_task(|task| check_row(task, row)))
-        })?;
-    }
     connection.create_scalar_function(tenure_sql::COUNT_MATCH_FUNCTION, 1, flags, |context| {
         load_arguments(context)?;
         with_current_task(|task| task.match_count.update(|count| count + 1));
@@ -118,40 +94,7 @@ pub(super) fn register_functions(
     })
 }
 
-fn choose_rowid(context: &mut Context<'_>) -> rusqlite::Result<OwnedValue> {
-    load_arguments(context)?;
-    let (largest_rowid, value) = (context.get(0)?, context.get(1)?);
-    let rowid = with_current_task(|task| {
-        let mut source = task.rowid_source.borrow_mut();
-        let source = source.as_mut()?;
-        if value != OwnedValue::Null {
-            source.reserve_explicit_rowid(convert_to_rowid(&value)?);
-            return None;
-        }
-        let next_rowid =
-            task.apply_id_floor(source.table, source.get_next_rowid(largest_rowid)?)?;
-        let rowid = task.trace.exchange_rowid(next_rowid);
-        Some(source.reserve_generated_rowid(rowid).map(|()| rowid))
-    });
-    let rowid = rowid.flatten().transpose().map_err(encode_error)?;
-    Ok(rowid.map_or(value, OwnedValue::Integer))
-}
-
-/// Returns the rowid that SQLite makes of `value`, if it accepts that.
-fn convert_to_rowid(value: &OwnedValue) -> Option<i64> {
-    let real = match value {
-        OwnedValue::Integer(rowid) => return Some(*rowid),
-        OwnedValue::Real(real) => *real,
-        OwnedValue::Text(text) => match text.trim().parse() {
-            Ok(rowid) => return Some(rowid),
-            Err(_) => text.trim().parse().ok()?,
-        },
-        OwnedValue::Null | OwnedValue::Blob(_) => return None,
-    };
-    (real.fract() == 0.0 && real.abs() < i64::MAX as f64).then_some(real as i64)
-}
-
-/// These behave like SQLite's, whose values a trace could not record.
+/// These behave like SQLite's, whose values a restarted statement could not repeat.
 fn register_random_functions(connection: &Connection, max_size: usize) -> rusqlite::Result<()> {
     let flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;
     connection.create_scalar_function("random", 0, flags, |_| {

@@ -1,5 +1,6 @@
 //! One SQLite connection, confined to its main file and to the engine's limits.
 
+use std::cell::Cell;
 use std::ffi::{CStr, c_char, c_int, c_void};
 use std::ptr;
 use std::rc::Rc;
@@ -17,7 +18,7 @@ use super::functions::register_functions;
 use super::pager_cache::PagerCache;
 use super::row_hook::set_row_hook;
 use super::rows::read_rows;
-use super::statement::{Statement, convert_string};
+use super::statement::{ConflictAction, Statement, convert_string};
 use super::text_functions::register_text_functions;
 use super::trees::TreeHook;
 use super::vfs::{File, VFS_NAME, attach_main_file};
@@ -44,6 +45,8 @@ pub struct Handle {
     /// SQLite has pointers to these, so they are dropped after `connection`.
     authorizer: Rc<Authorizer>,
     tree_hook: Rc<TreeHook>,
+/// That of the last client statement that failed.
+pub(super) conflict_action: Cell<ConflictAction>,
 }
 
 impl Handle {
@@ -55,7 +58,7 @@ impl Handle {
         let handle = Self {
             tree_hook: Rc::new(TreeHook::new(unsafe { connection.handle() })),
             connection,
-            authorizer: Rc::default(),
+            authorizer: Rc::default(), conflict_action: Cell::default(),
         };
         let (raw, authorizer) = (
             handle.get_raw(),
@@ -189,6 +192,10 @@ impl Handle {
         self.authorizer.origin.set(previous_origin);
         output
     }
+
+    pub fn take_conflict_action(&self) -> ConflictAction {
+self.conflict_action.take()
+}
 
     pub fn is_autocommit(&self) -> bool {
         self.connection.is_autocommit()

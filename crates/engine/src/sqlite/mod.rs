@@ -11,7 +11,6 @@ mod functions;
 mod handle;
 mod id_hook;
 mod imported;
-mod key_hook;
 mod pager_cache;
 mod pattern;
 mod pragma;
@@ -25,7 +24,6 @@ mod temp_file;
 #[cfg(test)]
 mod tests;
 mod text_functions;
-#[allow(dead_code, reason = "no request attaches an access yet")]
 mod trees;
 mod vfs;
 mod zone_hook;
@@ -33,18 +31,18 @@ mod zone_hook;
 use std::sync::LazyLock;
 
 pub use authorizer::{Effects, TableUse};
-pub use environment::{LockKeyEnvironment, SystemEnvironment};
+pub use environment::SystemEnvironment;
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::{confine_definition, keeps_stored_forms, load_schema_with_limits};
-pub use key_hook::{ChangedKeys, record_keys};
 pub use pragma::{
     PragmaAssignment, are_foreign_keys_enabled, check_pragma_change, format_pragma_changes,
 };
 pub use rows::read_rows;
-pub use statement::{Statement, StepResult};
+pub use statement::{ConflictAction, Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};
 pub use temp_file::TempSpace;
+pub use trees::{KeyLookup, SCHEMA_TREE, TreeAccess};
 pub use vfs::{BufferStamp, File};
 
 use crate::EngineError;

@@ -15,8 +15,22 @@ use super::Handle;
 pub enum StepResult {
     Row,
     Done,
-    /// The statement writes, but the file does not allow that yet. It has had no effect.
-    Busy,
+}
+
+/// What a failed constraint or `RAISE` undoes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum ConflictAction {
+    /// The transaction.
+    Rollback,
+    /// The statement.
+    #[default]
+    Abort,
+    /// Nothing.
+    Fail,
+}
+
+unsafe extern "C" {
+    fn tenure_get_conflict_action(statement: *mut ffi::sqlite3_stmt) -> c_int;
 }
 
 // SAFETY, for all of this file: `raw` is live until the drop, and is used on one thread. Whatever
@@ -142,8 +156,15 @@ impl Statement {
         match unsafe { ffi::sqlite3_step(self.raw.as_ptr()) } {
             ffi::SQLITE_ROW => Ok(StepResult::Row),
             ffi::SQLITE_DONE => Ok(StepResult::Done),
-            ffi::SQLITE_BUSY => Ok(StepResult::Busy),
-            _ => Err(self.handle.get_error()),
+            _ => {
+                let action = match unsafe { tenure_get_conflict_action(self.raw.as_ptr()) } {
+                    1 => ConflictAction::Rollback,
+                    3 => ConflictAction::Fail,
+                    _ => ConflictAction::Abort,
+                };
+                self.handle.conflict_action.set(action);
+                Err(self.handle.get_error())
+            }
         }
     }
 

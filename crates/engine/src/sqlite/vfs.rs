@@ -220,7 +220,7 @@ unsafe extern "C" fn get_full_path(
     ffi::SQLITE_OK
 }
 
-/// SQLite's date functions see the step's time, which a replay can repeat.
+/// SQLite's date functions see the step's time, which a restart repeats.
 unsafe extern "C" fn get_current_time(_: *mut ffi::sqlite3_vfs, julian_ms: *mut i64) -> c_int {
     let time_us = with_current_task(Task::get_step_time_us).unwrap_or_else(get_unix_time_us);
     unsafe { julian_ms.write(UNIX_EPOCH_JULIAN_MS + (time_us / 1000) as i64) };

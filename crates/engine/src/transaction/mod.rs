@@ -1,115 +1,133 @@
-//! An open transaction, as a value that needs no connection between its statements.
+//! An open transaction, as data that needs no connection between its statements.
 //!
-//! Its [`StepLog`] determines everything else about it. Running the log at a snapshot builds a
-//! [`Workspace`], which is how a transaction is validated, moves to a newer snapshot, and moves to
-//! another writer. Its locks are in the database's lock table, under its session's id.
+//! Its statements read a committed [`Snapshot`] and write to a [`WriteBuffer`]. Its locks are in the
+//! database's lock table, under its session's id.
 
-mod cost;
-mod step_log;
-mod workspace;
-mod write_index;
-mod write_set;
+mod access;
+mod page_writes;
+mod portal;
 
 use std::rc::Rc;
+use std::sync::Arc;
 
-use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
-use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{CursorId, StateId};
+use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
+use tenure_transaction::{LockPosition, ReadSet, WriteBuffer};
 
-pub use self::cost::Cost;
-pub use self::step_log::{LoggedStep, StepLog};
-pub use self::workspace::{Cursor, Residence, Savepoint, Workspace};
-pub use self::write_set::{GeneratedRowids, WriteSet, WriteSummary};
-use crate::connection::InsertForm;
-use crate::locks::{Fingerprint, LockMode, LockTarget};
-use crate::pages::{QueryPages, Snapshot, Version};
+pub use self::access::{AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode};
+pub use self::page_writes::{PageChanges, PageWrites};
+pub use self::portal::{Portal, PortalQuery, QueryDefinition, Stream};
+use crate::foreign_keys::{DeferredChecks, DeferredPosition};
+use crate::memory::{MemoryAccount, Reservation, free_memory};
+use crate::pages::Snapshot;
 
-/// A transaction passes through `Reading`, `Locking` and `Exclusive` in this order, and may skip any.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Phase {
-    /// Declared `READ ONLY`. It reads a snapshot and takes no lock.
-    ReadOnly,
-    /// It has only read its snapshot, and holds at most predicted locks.
-    Reading,
-    /// It writes to private pages and locks rows. It takes the write lock only to commit.
-    Locking,
-    /// It holds the write lock, and runs at the head.
-    Exclusive,
-}
-
-/// A read whose outcome, whether the transaction goes on to write what it read, will be learned.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct ObservedRead {
-    pub statement: Fingerprint,
-    pub target: LockTarget,
-    pub is_followed_by_write: bool,
-}
-
-/// What is known of a cursor whose rows a move to a newer snapshot can change.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct CursorCheck {
-    pub cursor: CursorId,
-    /// It is closed until its first fetch.
-    pub is_declared: bool,
-    /// The step in the log that declared or opened it.
-    pub step_index: usize,
-    pub fetched_row_count: u64,
-    /// The snapshot has moved or is about to, so replays hash its rows.
-    pub is_active: bool,
-    /// Its rows need no hashing, but the first fetch must choose those that the declaration has locked.
-    pub is_locked: bool,
-    /// For each part of its result at the declaration, the index of the first row and a digest.
-    pub digests: Vec<(u64, u64)>,
-    /// A fetch draws other random values than the hashing, so any change to these pages may show.
-    pub random_query_pages: Option<QueryPages>,
-    /// Present if the result at the current snapshot may differ after this many rows.
-    pub unchanged_row_count: Option<u64>,
-    /// Present if `digests` covers only the first rows, and the next fetch must hash the others.
-    pub deferred_base: Option<DeferredBase>,
-}
-
-/// The version at which a cursor was opened.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct DeferredBase {
-    pub version: Version,
-    /// Keeps the pages of `version` readable.
-    #[serde(skip)]
-    pub snapshot: Option<Rc<Snapshot>>,
+pub struct Savepoint {
+    pub name: String,
+    pub buffer_length: usize,
+    pub lock_position: LockPosition,
+    pub deferred_position: DeferredPosition,
+    /// Present if the transaction was writing pages.
+    pub page_position: Option<crate::pages::UndoPosition>,
+    /// A statement has written between this savepoint and the next.
+    pub has_later_write: bool,
 }
 
 pub struct Transaction {
     pub id: StateId,
+    pub isolation: IsolationLevel,
     pub mode: ConcurrencyControl,
-    pub phase: Phase,
+    pub is_read_only: bool,
+    /// It has one statement, and ends with that statement's step.
+    pub is_autocommit: bool,
     pub step_count: u32,
-    pub insert_form: InsertForm,
-    /// `None` once it has outgrown its limit, which a `Locking` transaction avoids.
-    pub log: Option<StepLog>,
-    pub workspace: Workspace,
-    pub cursor_checks: Vec<CursorCheck>,
-    /// The locks of locking clauses that only declarations have requested. No client has relied on them.
-    pub declared_locks: FxHashMap<LockTarget, LockMode>,
-    pub observed_reads: Vec<ObservedRead>,
-    /// Its client prefers waits to aborts, so each of its writes locks its rows.
-    pub has_locking_clause: bool,
-    /// Set once a predicted lock has passed its timeout, after which it takes no other.
-    pub has_expired_prediction: bool,
+    /// Dropped before the session's connection, on which one may be running.
+    pub portals: Vec<Portal>,
+    /// `None` before the first statement, and between those of `READ COMMITTED`.
+    pub snapshot: Option<Rc<Snapshot>>,
+    pub buffer: WriteBuffer,
+    /// No commit up to `snapshot` has changed it since it was read.
+    pub read_set: ReadSet,
+    pub deferred_checks: DeferredChecks,
+    /// Present once it writes to the private pages of `snapshot`, which then include `buffer`.
+    pub page_writes: Option<PageWrites>,
+    pub savepoints: Vec<Savepoint>,
+    pub reservation: Option<Reservation>,
 }
 
 impl Transaction {
-    pub fn has_locks(&self) -> bool {
-        matches!(self.phase, Phase::Locking | Phase::Exclusive)
+    pub fn new(id: StateId, isolation: IsolationLevel, mode: ConcurrencyControl) -> Self {
+        Self {
+            id,
+            isolation,
+            mode,
+            is_read_only: false,
+            is_autocommit: false,
+            step_count: 0,
+            portals: Vec::new(),
+            snapshot: None,
+            buffer: WriteBuffer::default(),
+            read_set: ReadSet::default(),
+            deferred_checks: DeferredChecks::default(),
+            page_writes: None,
+            savepoints: Vec::new(),
+            reservation: None,
+        }
     }
 
-    pub fn locks_key_ranges(&self) -> bool {
-        self.mode == ConcurrencyControl::Hybrid || self.has_locking_clause
+    /// Returns whether a statement can take the newest snapshot whatever has been read before.
+    pub fn has_statement_snapshots(&self) -> bool {
+        self.is_autocommit || self.isolation == IsolationLevel::ReadCommitted
     }
 
-    /// Returns whether another writer must run the log to continue the transaction.
-    pub fn needs_rebuild_after_move(&self) -> bool {
-        self.has_locks()
-            || !self.workspace.cursors.is_empty()
-            || self.workspace.residence != Residence::Detached
+    pub fn is_serializable(&self) -> bool {
+        self.isolation == IsolationLevel::Serializable
     }
+
+    /// Returns whether a portal has yet to read rows from its snapshot.
+    pub fn has_unfinished_query(&self) -> bool {
+        self.portals.iter().any(|portal| portal.query.is_some())
+    }
+
+    pub fn remove_portal(&mut self, id: CursorId) -> Option<Portal> {
+        let index = self.portals.iter().position(|portal| portal.id == id)?;
+        Some(self.portals.swap_remove(index))
+    }
+
+    /// Returns the size of the rows that the portals have produced and not sent.
+    pub fn get_unsent_size(&self) -> usize {
+        self.portals.iter().map(|portal| portal.rows.len()).sum()
+    }
+
+    /// Estimates the bytes that it has allocated. Locks, deferred checks and rows count by themselves.
+    pub fn get_size(&self) -> usize {
+        let queries = self.portals.iter().flat_map(|portal| &portal.query);
+        self.buffer.get_size()
+            + self.read_set.get_size()
+            + (self.snapshot.as_ref()).map_or(0, |snapshot| snapshot.get_private_size())
+            + queries.map(|query| query.get_size()).sum::<usize>()
+    }
+
+    /// Counts its current size against `account`.
+    pub fn reserve_memory(&mut self, account: &Arc<MemoryAccount>) {
+        match (self.get_size(), &mut self.reservation) {
+            (size, Some(reservation)) => reservation.resize(size),
+            (0, None) => {}
+            (size, reservation) => *reservation = Some(Reservation::new(account, size)),
+        }
+    }
+
+    /// Frees the buffer without stalling the thread.
+    pub fn discard_buffer(&mut self) {
+        let block_count = self.buffer.len();
+        free_memory(std::mem::take(&mut self.buffer), block_count);
+    }
+}
+
+pub fn create_conflict_error() -> SqlError {
+    let message = "could not serialize access: another transaction changed data that this one read";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint(
+        "Retry the transaction, or start it with BEGIN IMMEDIATE or SELECT ... FOR UPDATE.",
+    )
 }

@@ -37,7 +37,7 @@ fn create_store() -> Rc<PageStore> {
 
 fn commit_page(store: &PageStore, base_lsn: Lsn, byte: u8) -> Result<(), SqlError> {
     let pages = BTreeMap::from([(2, StampedPage::copy_from(&[byte; PAGE_SIZE]))]);
-    store.publish_commit(store.prepare_commit(base_lsn, pages, 2)?)
+    store.publish_commit(store.prepare_commit(base_lsn, pages.iter(), 2)?, pages)
 }
 
 #[test]

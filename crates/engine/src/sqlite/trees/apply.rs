@@ -41,6 +41,18 @@ impl Handle {
             .try_for_each(|changes| self.apply_to_tree(changes[0].tree, changes))
     }
 
+    /// Leaves SQLite's transaction open on the temp database. Runs on a coroutine.
+    pub fn commit_main_database(&self) -> Result<(), SqlError> {
+        // SAFETY: the connection is open.
+        check_code(unsafe { ffi::tenure_commit_main_database(self.get_raw()) }).map_err(convert_code)
+    }
+
+    /// Leaves SQLite's transaction open on the temp database. Does nothing while a statement is running.
+    pub fn roll_back_main_database(&self) {
+        // SAFETY: the connection is open.
+        unsafe { ffi::tenure_roll_back_main_database(self.get_raw()) };
+    }
+
     fn apply_to_tree(&self, tree: TreeId, changes: &[RowWrite]) -> Result<(), SqlError> {
         let schema = self.get_tree_hook().get_tree_schema(tree)?;
         let mut cursor = WriteCursor {
@@ -70,11 +82,7 @@ impl Handle {
 }
 
 fn apply_change(stored: &mut StoredTree, change: &RowWrite) -> CodeResult<()> {
-    let record = change
-        .new_record
-        .as_deref()
-        .or(change.old_record.as_deref());
-    let order = stored.seek_entry(&change.key, record.unwrap_or_default())?;
+let order = stored.seek_entry(&change.key, change.get_record())?;
     // Locks have kept the entry as the transaction saw it. Anything else would corrupt an index.
     if (order == Some(Ordering::Equal)) != change.old_record.is_some() {
         return Err(SQLITE_INTERNAL);

@@ -115,6 +115,8 @@ unsafe extern "C" {
     pub fn tenure_delete_stored(cursor: *mut BtCursor) -> c_int;
     pub fn tenure_set_tree_hook(connection: *mut sqlite3, hook: *const c_void, mode: HookMode);
     pub fn tenure_begin_page_writes(connection: *mut sqlite3) -> c_int;
+    pub fn tenure_commit_main_database(connection: *mut sqlite3) -> c_int;
+    pub fn tenure_roll_back_main_database(connection: *mut sqlite3);
     pub fn tenure_report_open_scans(connection: *mut sqlite3);
     pub fn tenure_open_tree(
         connection: *mut sqlite3,

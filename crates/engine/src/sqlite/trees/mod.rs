@@ -16,7 +16,7 @@ mod tests;
 use std::cell::RefCell;
 
 use tenure_protocol::SqlError;
-use tenure_transaction::{Key, KeyRange, RowWrite, TreeId, TreeSchema, WriteBuffer};
+use tenure_transaction::{Key, KeyRange, LockMode, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
 pub(super) use self::hook::TreeHook;
 
@@ -28,6 +28,15 @@ pub const SCHEMA_TREE: TreeId = TreeId(1);
 pub enum KeyLookup {
     Uniqueness,
     ForeignKeyParent,
+}
+
+impl KeyLookup {
+    pub fn get_lock_mode(self) -> LockMode {
+        match self {
+            Self::Uniqueness => LockMode::DuplicateCheck,
+            Self::ForeignKeyParent => LockMode::KeyShare,
+        }
+    }
 }
 
 /// What a running statement tells its transaction. An error ends the statement.

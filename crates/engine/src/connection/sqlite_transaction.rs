@@ -1,0 +1,154 @@
+//! SQLite's own transaction on a connection.
+//!
+//! On the main database it lasts for one statement, whose writes end up in a buffer or in private pages.
+//! The temp database has neither, so after a write there it stays open until the client's transaction ends.
+//! Rollbacks and savepoints read only memory, and need no coroutine.
+
+use tenure_protocol::{SqlError, SqlState};
+use tenure_transaction::RowWrite;
+
+use super::Connection;
+
+#[derive(Default)]
+pub(super) struct SqliteSavepoints {
+    /// The running statement has one, because SQLite's transaction was open before it.
+    has_statement: bool,
+    /// The first of the client's savepoints that SQLite has. Its transaction started after the earlier ones.
+    first_index: Option<usize>,
+}
+
+impl Connection {
+    /// Returns whether it has anything that no other connection can see.
+    pub fn has_private_state(&self) -> bool {
+        self.temp.has_objects || self.has_uncommitted_schema || !self.handle.is_autocommit()
+    }
+
+    /// Precedes a statement that writes.
+    pub fn begin_statement(&mut self) -> Result<(), SqlError> {
+        if self.handle.is_autocommit() {
+            return self.handle.execute_cached("BEGIN");
+        }
+        self.handle.execute_cached("SAVEPOINT statement")?;
+        self.savepoints.has_statement = true;
+        Ok(())
+    }
+
+    /// Makes virtual tables write what they have postponed, and ends SQLite's transaction on the main
+    /// database. Runs on a coroutine.
+    pub fn flush_statement(&self) -> Result<(), SqlError> {
+        if self.savepoints.has_statement || self.has_uncommitted_temp_objects() {
+            self.handle.commit_main_database()
+        } else {
+            self.commit_sqlite_transaction()
+        }
+    }
+
+    /// Follows [`Self::flush_statement`], or with `is_undone` a failure. After an error, the uncommitted
+    /// writes to temp objects are lost.
+    pub fn end_statement(&mut self, is_undone: bool) -> Result<(), SqlError> {
+        let has_savepoint = std::mem::take(&mut self.savepoints.has_statement);
+        if is_undone {
+            self.discard_uncommitted_schema();
+        }
+        match (has_savepoint, is_undone) {
+            (false, false) => Ok(()),
+            (false, true) => self.roll_back_sqlite_transaction(),
+            (true, false) => self.handle.execute_cached("RELEASE statement"),
+            (true, true) => {
+                self.handle.execute_cached("ROLLBACK TO statement")?;
+                self.handle.execute_cached("RELEASE statement")?;
+                self.handle.roll_back_main_database();
+                Ok(())
+            }
+        }
+    }
+
+    /// `index` is the number of savepoints that the client's transaction has.
+    pub fn create_savepoint(&mut self, index: usize) -> Result<(), SqlError> {
+        if !self.handle.is_autocommit() {
+            self.handle.execute_trusted(&format!("SAVEPOINT s{index}"))?;
+            self.savepoints.first_index.get_or_insert(index);
+        }
+        Ok(())
+    }
+
+    /// Releases the savepoint at `index`, which must exist, and all later ones.
+    pub fn release_savepoint(&mut self, index: usize) -> Result<(), SqlError> {
+        let Some(first_index) = self.savepoints.first_index else {
+            return Ok(());
+        };
+        self.savepoints.first_index.take_if(|first| index <= *first);
+        self.handle.execute_trusted(&format!("RELEASE s{}", index.max(first_index)))
+    }
+
+    pub fn roll_back_to_savepoint(&mut self, index: usize) -> Result<(), SqlError> {
+        self.discard_uncommitted_schema();
+        match self.savepoints.first_index.is_some_and(|first| first <= index) {
+            true => self.handle.execute_trusted(&format!("ROLLBACK TO s{index}")),
+            false => self.roll_back_sqlite_transaction(),
+        }
+    }
+
+    fn roll_back_sqlite_transaction(&mut self) -> Result<(), SqlError> {
+        self.savepoints = SqliteSavepoints::default();
+        self.temp.may_have_new_objects = false;
+        match self.handle.is_autocommit() {
+            true => Ok(()),
+            false => self.handle.execute_cached("ROLLBACK"),
+        }
+    }
+
+    /// Runs on a coroutine.
+    pub fn commit_sqlite_transaction(&self) -> Result<(), SqlError> {
+        match self.handle.is_autocommit() {
+            true => Ok(()),
+            false => self.handle.execute_cached("COMMIT"),
+        }
+    }
+
+    /// Writes `changes` to the head, which the view must have open for writes, and commits them together
+    /// with any writes to temp objects. Runs on a coroutine.
+    pub fn commit_changes(&mut self, changes: &[RowWrite]) -> Result<(), SqlError> {
+        self.synchronize_schema()?;
+        if self.handle.is_autocommit() {
+            self.handle.execute_cached("BEGIN")?;
+        }
+        self.handle.apply_changes(changes)?;
+        self.commit_sqlite_transaction()?;
+        self.finish_commit();
+        Ok(())
+    }
+
+    /// Follows the commit of the client's transaction. Runs on a coroutine.
+    pub fn finish_commit(&mut self) {
+        self.savepoints = SqliteSavepoints::default();
+        self.refresh_temp_state();
+        if std::mem::take(&mut self.has_uncommitted_schema) {
+            self.schema_lsn = None;
+        }
+    }
+
+    /// Lets the view move to another snapshot, unless a statement is running.
+    pub fn end_read(&self) {
+        if self.view.is_locked() {
+            self.handle.roll_back_main_database();
+        }
+        if !self.view.is_locked() {
+            self.view.close();
+        }
+    }
+
+    /// Rolls back SQLite's transaction, if it has one, and releases the snapshot. No statement may be
+    /// running. After a failure the connection must be closed.
+    pub fn release_snapshot(&mut self) -> Result<(), SqlError> {
+        self.discard_uncommitted_schema();
+        self.has_uncommitted_schema = false;
+        self.roll_back_sqlite_transaction()?;
+        self.end_read();
+        if self.view.is_locked() {
+            let message = "SQLite holds a snapshot after the end of its transaction";
+            return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
+        }
+        Ok(())
+    }
+}

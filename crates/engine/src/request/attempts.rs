@@ -1,0 +1,101 @@
+//! Undoes an attempt of a statement, and gets what the next one needs.
+//!
+//! No output of a statement leaves before its last attempt. The locks of the earlier ones stay, so that
+//! the statement cannot lose the same row twice.
+
+use tenure_protocol::SqlError;
+use tenure_protocol::statement::SessionState;
+use tenure_transaction::{LockTarget, ReadSet};
+
+use super::exclusive::{become_exclusive, start_page_writes};
+use super::scope::TransactionScope;
+use super::snapshots::{refresh_stale_snapshot, try_advance_reader};
+use crate::foreign_keys::DeferredPosition;
+use crate::pages::PageMiss;
+use crate::transaction::Restart;
+
+/// A statement waits for any further page on its connection, so a scan does not keep starting again.
+const MAX_DEFERRED_MISS_COUNT: usize = 4;
+
+/// Why an attempt has no result.
+pub enum Stop {
+    Error(SqlError),
+    Restart(Restart),
+    /// Old snapshots miss often, and would otherwise hold all of the pool's connections.
+    Miss(PageMiss),
+}
+
+impl From<SqlError> for Stop {
+    fn from(error: SqlError) -> Self {
+        Self::Error(error)
+    }
+}
+
+/// The state before a statement's first attempt.
+pub struct Attempts {
+    state: SessionState,
+    buffer_length: usize,
+    deferred_position: DeferredPosition,
+    had_snapshot: bool,
+    miss_count: usize,
+    /// How often the reads of an autocommit statement have changed before its commit.
+    pub conflict_count: usize,
+}
+
+impl Attempts {
+    pub fn start(scope: &TransactionScope<'_>) -> Self {
+        Self {
+            state: scope.context.task.state.get(),
+            buffer_length: scope.transaction.buffer.len(),
+            deferred_position: scope.transaction.deferred_checks.get_position(),
+            had_snapshot: scope.transaction.snapshot.is_some(),
+            miss_count: 0,
+            conflict_count: 0,
+        }
+    }
+
+    pub fn can_defer_miss(&self) -> bool {
+        self.miss_count < MAX_DEFERRED_MISS_COUNT
+    }
+
+    /// Undoes the last attempt. Unless that has failed, the next one can start afterwards.
+    pub async fn handle_stop(&mut self, scope: &mut TransactionScope<'_>, stop: Stop) -> Result<(), SqlError> {
+        let (context, task) = (scope.context, &scope.context.task);
+        scope.transaction.buffer.truncate(self.buffer_length);
+        (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
+        if scope.transaction.is_autocommit {
+            scope.transaction.read_set = ReadSet::default();
+        }
+        if !matches!(stop, Stop::Error(_)) {
+            task.state.set(self.state);
+            task.inputs.borrow_mut().rewind();
+            task.check_interrupt()?;
+        }
+        match stop {
+            Stop::Error(error) => Err(error),
+            Stop::Miss(miss) => {
+                self.miss_count += 1;
+                scope.release_connection();
+                task.wait(context.shared.store.load_page(miss)).await?.map(drop)
+            }
+            Stop::Restart(Restart::Wait(request)) => {
+                context.suspend_if_frozen()?;
+                scope.release_connection();
+                // A first statement starts only after the schema change for which it waits.
+                if !self.had_snapshot && request.target == LockTarget::Database {
+                    scope.transaction.snapshot = None;
+                }
+                context.waiter.wait_before_restart(task, &request).await?;
+                // The previous holder has probably changed the rows.
+                try_advance_reader(scope);
+                Ok(())
+            }
+            Stop::Restart(Restart::Stale) => refresh_stale_snapshot(scope),
+            Stop::Restart(Restart::Exclusive) => {
+                scope.transaction.snapshot.take_if(|_| !self.had_snapshot);
+                become_exclusive(scope).await
+            }
+            Stop::Restart(Restart::PageWrites) => start_page_writes(scope).await,
+        }
+    }
+}

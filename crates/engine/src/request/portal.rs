@@ -1,0 +1,285 @@
+//! Sends a statement's rows, all at once or a limited number at a time.
+//!
+//! A write runs to its end first, so that it never waits for the client while it is half done. A query
+//! produces rows as they are sent, from its own snapshot and a prefix of the buffer.
+
+use std::time::Duration;
+
+use bytes::{Buf, Bytes};
+use tenure_protocol::statement::{CursorId, Output, RowLimit};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::output::OutputBuffer;
+use super::read_locks::lock_fetched_reads;
+use super::scope::TransactionScope;
+use super::snapshots::{abort_for_conflict, create_update_conflict_error};
+use crate::OutputSink;
+use crate::config::create_limit_error;
+use crate::connection::{Connection, Progress, RunningPlan};
+use crate::transaction::{AccessOptions, Portal, PortalQuery, Stream, WriteTarget};
+
+/// Holds a typical row without growing.
+pub const INITIAL_ROWS_CAPACITY: usize = 256;
+/// How many bytes of skipped rows are encoded at a time.
+const SKIPPED_PART_SIZE: usize = 32 << 10;
+/// A new portal keeps its connection if opening it exceeded both limits. The time alone would make each
+/// stall of the thread cost a connection.
+const MAX_CLOSED_STREAM_TIME: Duration = Duration::from_millis(5);
+const MAX_CLOSED_STREAM_CHECK_COUNT: u32 = 100;
+
+pub fn get_max_row_count(limit: Option<RowLimit>) -> u64 {
+    let limit = limit.filter(|limit| limit.row_count != RowLimit::UNLIMITED);
+    limit.map_or(u64::MAX, |limit| limit.row_count.into())
+}
+
+/// Outputs up to `max_row_count` rows and ends the step. Returns whether `portal` may have more.
+pub async fn send_rows(
+    scope: &mut TransactionScope<'_>,
+    portal: &mut Portal,
+    max_row_count: u64,
+    outputs: &mut OutputBuffer<'_, impl OutputSink>,
+) -> Result<bool, SqlError> {
+    let (mut row_count, mut is_query_done) = (0, portal.query.is_none());
+    while row_count < max_row_count {
+        outputs.flush(&scope.context.task, &scope.context.shared.store).await?;
+        let max_size = outputs.get_free_size();
+        if let (Some(query), true) = (&mut portal.query, portal.rows.is_empty()) {
+            let production = produce_rows(scope, query, max_size, max_row_count - row_count);
+            (portal.rows, is_query_done) = Box::pin(production).await?;
+        }
+        outputs.push_rows(split_rows(&mut portal.rows, max_size, &mut row_count, max_row_count));
+        if portal.rows.is_empty() && is_query_done {
+            let row_count = portal.change_count.unwrap_or(row_count);
+            outputs.push(Output::Done { row_count });
+            return Ok(false);
+        }
+    }
+    outputs.push(Output::Suspended);
+    Ok(true)
+}
+
+/// Splits messages off `rows`, under the same limits as [`RunningPlan::write_rows`].
+fn split_rows(rows: &mut Bytes, max_size: usize, row_count: &mut u64, max_row_count: u64) -> Bytes {
+    let mut size = 0;
+    while size < rows.len() && size <= max_size && *row_count < max_row_count {
+        // A type byte, then a length that includes itself.
+        size += 1 + (&rows[size + 1..]).get_u32() as usize;
+        *row_count += 1;
+    }
+    rows.split_to(size)
+}
+
+/// Adds the portal of the step's statement to the transaction.
+pub fn keep_new_portal(scope: &mut TransactionScope<'_>, mut portal: Portal) -> Result<(), SqlError> {
+    let (shared, task) = (scope.context.shared, &scope.context.task);
+    let (portals, max_count) = (&mut scope.transaction.portals, shared.config.limits.max_cursor_count);
+    if portals.iter().filter(|it| !it.is_declared()).count() >= max_count {
+        shared.close_portal(portal);
+        let message = format!("a transaction may have at most {max_count} open cursors");
+        return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+    }
+    // Some drivers open a portal for every query of a single row, and never fetch from it.
+    let is_cheap = task.cpu_time.get() <= MAX_CLOSED_STREAM_TIME
+        || task.progress.check_count.get() <= MAX_CLOSED_STREAM_CHECK_COUNT;
+    if let Some(query) = &mut portal.query {
+        let is_closed = |stream: &mut Stream| {
+            query.definition.is_declared || is_cheap && !stream.plan.get_plan().needs_write_lock
+        };
+        shared.close_stream(query.stream.take_if(is_closed));
+    }
+    portals.push(portal);
+    Ok(())
+}
+
+pub async fn fetch_rows(
+    scope: &mut TransactionScope<'_>,
+    limit: RowLimit,
+    outputs: &mut OutputBuffer<'_, impl OutputSink>,
+) -> Result<(), SqlError> {
+    let mut portal = scope.transaction.remove_portal(limit.cursor).ok_or_else(|| create_missing_cursor_error(limit.cursor))?;
+    let initial_rows = portal.rows.clone();
+    let initial_count = (portal.query.as_ref()).map_or(0, |it| it.definition.produced_row_count);
+    let result = send_rows(scope, &mut portal, get_max_row_count(Some(limit)), outputs).await;
+    // After a freeze the step runs again.
+    if result.is_err() {
+        portal.rows = initial_rows;
+        if let Some(query) = &mut portal.query {
+            query.definition.produced_row_count = initial_count;
+            scope.context.shared.close_stream(query.stream.take());
+        }
+    }
+    match result {
+        Ok(false) => scope.context.shared.close_portal(portal),
+        _ => scope.transaction.portals.push(portal),
+    }
+    result.map(drop)
+}
+
+pub fn create_missing_cursor_error(id: CursorId) -> SqlError {
+    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor {} does not exist", id.0))
+}
+
+/// Closes the portals whose unfinished queries satisfy `is_closed`.
+pub fn close_queries(scope: &mut TransactionScope<'_>, is_closed: impl Fn(&PortalQuery) -> bool) {
+    let portals = (scope.transaction.portals).extract_if(.., |it| it.query.as_deref().is_some_and(&is_closed));
+    portals.for_each(|portal| scope.context.shared.close_portal(portal));
+}
+
+/// Precedes a write, and runs each query on the session's connection to its end.
+pub async fn finish_private_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    close_queries(scope, |it| it.definition.is_private && it.definition.is_declared);
+    if scope.transaction.portals.is_empty() || Box::pin(buffer_queries(scope, |it| it.definition.is_private)).await? {
+        return Ok(());
+    }
+    Err(create_row_limit_error(scope, "the size of the rows that open cursors have left")
+        .with_hint("Close the cursors before writing, or read them in another session."))
+}
+
+/// Precedes a statement, and lets the session's connection move to the transaction's snapshot.
+pub async fn close_outdated_streams(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    if scope.transaction.portals.is_empty() {
+        return Ok(());
+    }
+    let content_lsn = scope.get_snapshot().get_version().content_lsn;
+    let is_outdated = |query: &PortalQuery| {
+        query.definition.is_private && query.stream.is_some() && query.snapshot.get_version().content_lsn != content_lsn
+    };
+    // Without its rows, each fetch between such statements would start the query again.
+    Box::pin(buffer_queries(scope, is_outdated)).await.map(drop)
+}
+
+/// Produces as many rows of the selected queries as the transaction may hold, and closes their streams.
+/// Returns whether those were all their rows.
+async fn buffer_queries(scope: &mut TransactionScope<'_>, is_selected: impl Fn(&PortalQuery) -> bool) -> Result<bool, SqlError> {
+    let mut are_all_done = true;
+    for index in 0..scope.transaction.portals.len() {
+        let Some(mut query) = scope.transaction.portals[index].query.take_if(|it| is_selected(it)) else {
+            continue;
+        };
+        let result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
+        scope.context.shared.close_stream(query.stream.take());
+        let portal = &mut scope.transaction.portals[index];
+        portal.query = (!matches!(result, Ok((_, true)))).then_some(query);
+        portal.rows = scope.context.reserve_rows([&portal.rows[..], &result?.0].concat());
+        are_all_done &= portal.query.is_none();
+    }
+    Ok(are_all_done)
+}
+
+pub fn create_row_limit_error(scope: &TransactionScope<'_>, subject: &str) -> SqlError {
+    let limit = scope.context.shared.config.limits.max_buffered_rows_size_bytes;
+    create_limit_error(SqlState::PROGRAM_LIMIT_EXCEEDED, subject, limit as u64)
+}
+
+/// Returns the next rows of `query`, and whether they are its last. After an error it has produced none.
+async fn produce_rows(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    max_size: usize,
+    max_row_count: u64,
+) -> Result<(Bytes, bool), SqlError> {
+    let mut stream = match query.stream.take() {
+        Some(stream) => stream,
+        None => open_stream(scope, query).await?,
+    };
+    let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
+    let write_rows = || stream.plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count);
+    let result = continue_query(scope, query, stream.connection.as_deref_mut(), write_rows).await;
+    match result {
+        Ok(Progress::Paused) => query.stream = Some(stream),
+        _ => scope.context.shared.close_stream(Some(stream)),
+    }
+    let is_done = result? == Progress::Done;
+    query.definition.produced_row_count += row_count;
+    Ok((scope.context.reserve_rows(rows), is_done))
+}
+
+/// Starts `query` in the state of its first start, and skips the rows that it has produced.
+pub async fn open_stream(scope: &mut TransactionScope<'_>, query: &mut PortalQuery) -> Result<Stream, SqlError> {
+    let context = scope.context;
+    let state = context.task.state.replace(query.definition.state);
+    let mut connection = None;
+    let result = restart_query(scope, query, &mut connection).await;
+    context.task.state.set(state);
+    match result {
+        Ok(plan) => Ok(Stream { plan, connection }),
+        Err(error) => {
+            connection.into_iter().for_each(|it| context.shared.return_connection(it));
+            Err(error)
+        }
+    }
+}
+
+/// Fills `own_connection`, unless the query uses the session's.
+async fn restart_query(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    own_connection: &mut Option<Box<Connection>>,
+) -> Result<RunningPlan, SqlError> {
+    let (context, execution) = (scope.context, query.definition.execution.clone());
+    let connection = if query.definition.is_private {
+        let content_lsn = query.snapshot.get_version().content_lsn;
+        for other in scope.transaction.portals.iter_mut().flat_map(|it| &mut it.query) {
+            if other.definition.is_private && other.snapshot.get_version().content_lsn != content_lsn {
+                context.shared.close_stream(other.stream.take());
+            }
+        }
+        scope.open_connection(&query.snapshot).await?
+    } else {
+        let connection = own_connection.insert(context.take_connection(query.snapshot.get_version().schema_lsn).await?);
+        connection.view.open_transaction_snapshot(&query.snapshot, false);
+        connection
+    };
+    let plan = (connection.prepare_plan(&context.task, &execution.sql, &execution.parameter_types)).await?;
+    plan.check_execution(&execution)?;
+    query.definition.inputs.rewind();
+    let skipped_count = query.definition.produced_row_count;
+    let start = || {
+        let (mut plan, mut row_count) = (RunningPlan::start(plan, &execution)?, 0);
+        while row_count < skipped_count {
+            if plan.write_rows(&mut Vec::new(), SKIPPED_PART_SIZE, &mut row_count, skipped_count)? == Progress::Done {
+                let message = format!("a cursor that has returned {skipped_count} rows has only {row_count}");
+                return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
+            }
+        }
+        Ok(plan)
+    };
+    continue_query(scope, query, own_connection.as_deref_mut(), start).await
+}
+
+/// Runs `function`, which advances `query` on `connection`, and adds its reads to the transaction's.
+async fn continue_query<T>(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+    connection: Option<&mut Connection>,
+    function: impl FnOnce() -> Result<T, SqlError>,
+) -> Result<T, SqlError> {
+    let (context, definition) = (scope.context, &mut query.definition);
+    let current = scope.create_access_options(true);
+    let options = AccessOptions {
+        snapshot_lsn: query.snapshot.get_version().lsn,
+        write_target: match definition.is_private {
+            true => current.write_target,
+            false => WriteTarget::Buffer { max_size: 0 },
+        },
+        visible_length: definition.buffer_length,
+        can_restart: false,
+        can_refresh: false,
+        ..current
+    };
+    std::mem::swap(&mut definition.inputs, &mut context.task.inputs.borrow_mut());
+    let (result, outcome) = scope.run_with_access(connection, options, |_, _| function()).await;
+    std::mem::swap(&mut definition.inputs, &mut context.task.inputs.borrow_mut());
+    if outcome.restart.is_some() {
+        return Err(create_update_conflict_error());
+    } else if scope.transaction.is_serializable() {
+        if options.snapshot_lsn < current.snapshot_lsn
+            && (context.get_locks().commits.borrow()).has_changed(&outcome.reads, options.snapshot_lsn)
+        {
+            return Err(abort_for_conflict(scope));
+        }
+        lock_fetched_reads(scope, &definition.execution, &outcome.reads);
+    }
+    scope.transaction.read_set.append(outcome.reads);
+    result
+}

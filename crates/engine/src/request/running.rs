@@ -1,0 +1,276 @@
+//! Runs the steps of one request in order.
+//!
+//! A [`RunningRequest`] owns its session until it is dropped. It awaits locks and the sink as an ordinary
+//! future, and enters a coroutine only for each call into SQLite.
+
+use std::collections::hash_map::Entry;
+use std::rc::Rc;
+
+use tenure_protocol::statement::{Output, PragmaSet, Reply, Request, SchemaId, SessionState, Step};
+use tenure_protocol::{SessionId, SqlError, SqlState};
+
+use super::output::OutputBuffer;
+use super::portal::get_max_row_count;
+use super::scope::RequestContext;
+use super::step::run_step;
+use crate::database::Shared;
+use crate::locks::LockWaiter;
+use crate::memory::{MIN_RESERVED_SIZE, Reservation};
+use crate::session::{Session, SessionSlot};
+use crate::task::{Interrupt, Task, is_suspension_error};
+use crate::{Completion, OutputSink};
+
+pub async fn execute_request(shared: &Shared, id: SessionId, request: Request, sink: &mut impl OutputSink) -> Completion {
+    let (error, state) = match RunningRequest::start(shared, id, &request) {
+        Ok(Some(mut running_request)) => {
+            let mut outputs = OutputBuffer::new(sink);
+            let result = running_request.run_steps(&request, &mut outputs).await;
+            if running_request.context.task.get_interrupt().is_none()
+                && !shared.is_frozen.get()
+                && shared.get_locks().write_lock.get_holder().is_none()
+            {
+                shared.pool.get_scan_cache().commit_results(&shared.store);
+            }
+            return running_request.finish(result, outputs.take_outputs());
+        }
+        Ok(None) => (None, request.state),
+        Err(error) => {
+            let state = SessionState { transaction: None, ..request.state };
+            (Some(error), state)
+        }
+    };
+    Completion {
+        resume_step: error.is_none().then_some(0),
+        reply: Reply { outputs: Vec::new(), error, state },
+        gate_lsn: Some(shared.store.get_head().lsn),
+    }
+}
+
+/// Returns the size of the text and values of `step`.
+fn measure_step(step: &Step) -> usize {
+    match step {
+        Step::Execute(execution) => execution.get_size(),
+        Step::Describe { sql, .. } => sql.len(),
+        _ => 0,
+    }
+}
+
+fn can_observe_data(step: &Step) -> bool {
+    !matches!(
+        step,
+        Step::Savepoint(_) | Step::ReleaseSavepoint(_) | Step::RollbackToSavepoint(_) | Step::CloseCursor(_)
+    )
+}
+
+pub struct RunningRequest<'a> {
+    context: RequestContext<'a>,
+    session: Session,
+    /// A step's result can depend on data, as an empty result and a row count also do.
+    can_observe_data: bool,
+    is_finished: bool,
+}
+
+impl<'a> RunningRequest<'a> {
+    /// Returns `None` if the database is frozen.
+    pub fn start(shared: &'a Shared, id: SessionId, request: &Request) -> Result<Option<Self>, SqlError> {
+        if shared.is_closed.get() {
+            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the writer has closed the database"));
+        } else if shared.is_frozen.get() {
+            return Ok(None);
+        }
+        let task = Rc::new(Task::new(shared.task_context.clone(), request.state));
+        let session = match shared.sessions.borrow_mut().entry(id) {
+            Entry::Vacant(entry) => {
+                entry.insert(SessionSlot::Running(task.clone()));
+                Session::default()
+            }
+            Entry::Occupied(mut entry) => match entry.get_mut() {
+                SessionSlot::Idle(session) => {
+                    let session = std::mem::take(session);
+                    entry.insert(SessionSlot::Running(task.clone()));
+                    session
+                }
+                SessionSlot::Running(_) => {
+                    let message = format!("session {id} is still running its previous request");
+                    return Err(SqlError::new(SqlState::OBJECT_IN_USE, message));
+                }
+            },
+        };
+        Ok(Some(Self {
+            context: RequestContext {
+                shared,
+                session: id,
+                task,
+                waiter: LockWaiter::new(shared.get_locks(), id, request.timeouts.lock_ms),
+            },
+            session,
+            can_observe_data: request.steps.iter().any(can_observe_data),
+            is_finished: false,
+        }))
+    }
+
+    /// Refuses state that the writer lacks, and discards state that the gateway does not know of.
+    fn check_state(&mut self, state: &SessionState) -> Result<(), SqlError> {
+        let transaction = self.session.transaction.as_ref();
+        let is_expected_transaction = transaction.map(|it| (it.id, it.step_count))
+            == state.transaction.map(|id| (id, state.step_count));
+        let has_expected_locks = state.advisory_locks == self.session.advisory_locks.id;
+        if !has_expected_locks {
+            self.session.release_locks(self.context.shared, self.context.session);
+            if state.advisory_locks.is_some() {
+                let message = "the writer that held this session's advisory locks was lost";
+                return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
+            }
+        }
+        if state.temp_objects != self.session.temp_objects {
+            self.session.discard_temp_objects();
+            if state.temp_objects.is_some() {
+                let message = "the writer that held this session's temp objects was lost";
+                return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
+            }
+        } else if is_expected_transaction && has_expected_locks {
+            return Ok(());
+        }
+        self.end_transaction();
+        match state.transaction {
+            Some(_) => Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "the transaction has been rolled back")),
+            None => Ok(()),
+        }
+    }
+
+    /// Returns the index of the step at which a freeze suspended the request, if one did.
+    async fn run_steps(
+        &mut self,
+        request: &Request,
+        outputs: &mut OutputBuffer<'_, impl OutputSink>,
+    ) -> Result<Option<usize>, SqlError> {
+        self.check_state(&request.state)?;
+        let RequestContext { session, task, .. } = &self.context;
+        if self.session.transaction.is_some() {
+            task.has_priority.set(self.context.get_locks().is_awaited(*session));
+        }
+        let size = request.steps.iter().map(measure_step).sum();
+        let reservation = (size >= MIN_RESERVED_SIZE).then(|| Reservation::try_new(&task.context.memory_account, size));
+        for (index, step) in request.steps.iter().enumerate() {
+            // A step that ends a transaction frees memory, and is never refused.
+            if let (Some(Err(error)), Step::Execute(_) | Step::Describe { .. }) = (&reservation, step) {
+                return Err(error.clone());
+            } else if !self.try_run_step(request, index, outputs).await? {
+                return Ok(Some(index));
+            }
+        }
+        Ok(None)
+    }
+
+    /// Returns false if a freeze has suspended the step at `index`, which has then had no effect.
+    async fn try_run_step(
+        &mut self,
+        request: &Request,
+        index: usize,
+        outputs: &mut OutputBuffer<'_, impl OutputSink>,
+    ) -> Result<bool, SqlError> {
+        let (context @ RequestContext { shared, task, .. }, step) = (&self.context, &request.steps[index]);
+        let was_in_transaction = self.session.transaction.is_some();
+        let opens_cursor = matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
+        (task.progress.mobility).set((self.session.get_mobility(shared, true)).with_cursor(opens_cursor && was_in_transaction));
+        let mut result = outputs.flush(task, &shared.store).await;
+        let (output_position, state) = (outputs.get_position(), task.state.get());
+        result = result
+            .and_then(|()| task.start_step(request.timeouts.statement_ms))
+            .and_then(|()| context.suspend_if_frozen());
+        if !was_in_transaction {
+            task.set_transaction_time(matches!(step, Step::Begin(_)));
+        }
+        if result.is_ok() {
+            result = run_step(context, &mut self.session, (step, request.steps.get(index + 1)), outputs).await;
+        }
+        let is_undone = result.as_ref().is_err_and(is_suspension_error) && task.get_interrupt().is_some();
+        // A cancel or an abort that followed the freeze takes precedence.
+        let is_suspended = is_undone && task.get_interrupt() == Some(Interrupt::Suspend);
+        if is_undone {
+            outputs.truncate(output_position);
+            task.state.set(state);
+            result = if is_suspended { Ok(()) } else { task.check_interrupt() };
+        }
+        context.waiter.finish_step(context.get_locks(), is_suspended);
+        match &mut self.session.transaction {
+            _ if is_suspended && was_in_transaction => {}
+            Some(transaction) if !is_suspended && !matches!(step, Step::Commit | Step::Rollback) => {
+                transaction.step_count = transaction.step_count.wrapping_add(1);
+            }
+            _ => self.end_transaction(),
+        }
+        result.map(|()| !is_suspended)
+    }
+
+    pub fn end_transaction(&mut self) {
+        self.session.end_transaction(self.context.shared, self.context.session);
+        self.context.task.progress.is_writing.set(false);
+    }
+
+    /// Returns whether the client can recover from an error by rolling back to a savepoint.
+    fn can_recover(&self) -> bool {
+        (self.session.transaction.as_ref()).is_some_and(|it| !it.savepoints.is_empty())
+            && self.context.task.get_interrupt() < Some(Interrupt::Abort)
+    }
+
+    fn get_shared_schema(&self) -> Option<SchemaId> {
+        let (context, transaction) = (&self.context, self.session.transaction.as_ref()?);
+        let version = match &transaction.snapshot {
+            Some(snapshot) => snapshot.get_version(),
+            // No schema change commits before this transaction ends.
+            None if context.has_started_locking() => context.shared.store.get_head(),
+            None => return None,
+        };
+        let is_shared = transaction.page_writes.is_none()
+            && self.session.connection.is_none()
+            && context.task.state.get().pragmas == PragmaSet::default();
+        is_shared.then(|| SchemaId { writer: context.shared.config.writer, lsn: version.schema_lsn })
+    }
+
+    pub fn finish(&mut self, result: Result<Option<usize>, SqlError>, outputs: Vec<Output>) -> Completion {
+        if result.is_err() && !self.can_recover() {
+            self.end_transaction();
+        }
+        let portals = self.session.transaction.iter_mut().flat_map(|it| &mut it.portals);
+        let connections = portals.flat_map(|it| it.query.as_mut()?.stream.as_mut()?.connection.as_mut());
+        connections.chain(&mut self.session.connection).for_each(|it| it.release_pool_slot());
+        let (context, transaction) = (&self.context, self.session.transaction.as_ref());
+        if transaction.is_none() {
+            context.task.set_transaction_time(false);
+        }
+        let state = SessionState {
+            transaction: transaction.map(|transaction| transaction.id),
+            step_count: transaction.map_or(0, |transaction| transaction.step_count),
+            schema: self.get_shared_schema(),
+            temp_objects: self.session.temp_objects,
+            advisory_locks: self.session.advisory_locks.id,
+            ..context.task.state.get()
+        };
+        let can_skip_gate = !self.can_observe_data && result.is_ok() && transaction.is_some() && context.has_started_locking();
+        self.is_finished = true;
+        Completion {
+            resume_step: *result.as_ref().unwrap_or(&None),
+            reply: Reply { outputs, error: result.err(), state },
+            gate_lsn: (!can_skip_gate).then(|| context.shared.store.get_head().lsn),
+        }
+    }
+}
+
+impl Drop for RunningRequest<'_> {
+    fn drop(&mut self) {
+        let RequestContext { shared, session: id, .. } = self.context;
+        let interrupt = self.context.task.get_interrupt();
+        if interrupt == Some(Interrupt::Close) {
+            self.session.release_locks(shared, id);
+        } else if !self.is_finished || interrupt >= Some(Interrupt::Abort) {
+            self.session.end_transaction(shared, id);
+        }
+        let mut sessions = shared.sessions.borrow_mut();
+        if self.session.has_state() && interrupt != Some(Interrupt::Close) {
+            sessions.insert(id, SessionSlot::Idle(std::mem::take(&mut self.session)));
+        } else {
+            sessions.remove(&id);
+        }
+    }
+}

@@ -1,0 +1,191 @@
+//! A transaction while one of its steps runs, and the connection that it uses meanwhile.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use tenure_protocol::{IsolationLevel, Lsn, SessionId, SqlError};
+
+use crate::connection::Connection;
+use crate::database::Shared;
+use crate::foreign_keys::DeferredChecks;
+use crate::locks::{AdvisoryLocks, LockWaiter, Locks};
+use crate::memory;
+use crate::pages::Snapshot;
+use crate::sqlite::SCHEMA_TREE;
+use crate::task::{Interrupt, Task};
+use crate::transaction::{AccessOptions, AccessOutcome, StatementAccess, Transaction, WriteTarget};
+
+/// The limit on a write buffer while its database or node is short of memory.
+const MAX_SMALL_BUFFER_SIZE: usize = 256 << 10;
+
+/// What stays the same throughout one request.
+pub struct RequestContext<'a> {
+    pub shared: &'a Shared,
+    pub session: SessionId,
+    pub task: Rc<Task>,
+    pub waiter: LockWaiter,
+}
+
+impl<'a> RequestContext<'a> {
+    pub fn get_locks(&self) -> &'a Locks {
+        self.shared.get_locks()
+    }
+
+    /// A long read that the freeze let finish may not go on to another step, a lock or a write.
+    pub fn suspend_if_frozen(&self) -> Result<(), SqlError> {
+        if !self.shared.is_frozen.get() && !self.task.progress.is_late.get() {
+            return Ok(());
+        }
+        self.task.interrupt(Interrupt::Suspend);
+        self.task.check_interrupt()
+    }
+
+    /// Returns whether the transaction has started to write or to lock rows.
+    pub fn has_started_locking(&self) -> bool {
+        self.get_locks().holds_database_lock(self.session, false)
+    }
+
+    pub fn reserve_rows(&self, rows: Vec<u8>) -> Bytes {
+        memory::reserve_rows(&self.task.context.memory_account, rows)
+    }
+
+    /// Takes a connection from the pool, if possible one that has the schema of `schema_lsn`.
+    pub async fn take_connection(&self, schema_lsn: Lsn) -> Result<Box<Connection>, SqlError> {
+        let (pool, task) = (&self.shared.pool, &self.task);
+        let cpu_share = &task.context.cpu_share;
+        // A preempted request keeps its connection. Taking a colder one would compile the statement again,
+        // which spends the slice and so preempts the next request.
+        if cpu_share.has_unfinished_short_request() && !task.has_priority.get() && pool.has_many_statements() {
+            Box::pin(task.wait(cpu_share.wait_for_short_requests())).await?;
+        }
+        let pragmas = task.state.get().pragmas;
+        match pool.try_take_connection(pragmas, schema_lsn)? {
+            Some(connection) => Ok(connection),
+            None => Box::pin(task.wait(pool.wait_for_connection(pragmas, schema_lsn))).await?,
+        }
+    }
+}
+
+pub struct TransactionScope<'a> {
+    pub context: &'a RequestContext<'a>,
+    pub transaction: &'a mut Transaction,
+    /// The session's.
+    pub connection: &'a mut Option<Box<Connection>>,
+    pub advisory_locks: &'a mut AdvisoryLocks,
+}
+
+impl TransactionScope<'_> {
+    /// Returns the transaction's snapshot, which is the head if it had none.
+    pub fn get_snapshot(&mut self) -> Rc<Snapshot> {
+        let open_snapshot = || Snapshot::open_at_head(&self.context.shared.store);
+        self.transaction.snapshot.get_or_insert_with(open_snapshot).clone()
+    }
+
+    /// Gives the session a connection, unless it has one.
+    pub async fn acquire_connection(&mut self, schema_lsn: Lsn) -> Result<&mut Connection, SqlError> {
+        let page_writes = self.transaction.page_writes.as_ref();
+        if self.connection.is_none() {
+            let connection = self.connection.insert(self.context.take_connection(schema_lsn).await?);
+            // Only after a handoff does such a transaction lack a connection.
+            if page_writes.is_some_and(|it| it.changes.written_trees.contains(&SCHEMA_TREE)) {
+                connection.begin_schema_change();
+                connection.discard_uncommitted_schema();
+            }
+        }
+Ok(self.get_connection())
+    }
+
+    /// Gives the session a connection whose view is at `snapshot`.
+    pub async fn open_connection(&mut self, snapshot: &Rc<Snapshot>) -> Result<&mut Connection, SqlError> {
+        let can_write = self.transaction.page_writes.is_some();
+        let connection = self.acquire_connection(snapshot.get_version().schema_lsn).await?;
+        connection.end_read();
+        connection.view.open_transaction_snapshot(snapshot, can_write);
+        Ok(connection)
+    }
+
+    pub fn get_connection(&mut self) -> &mut Connection {
+        self.connection.as_mut().expect("the step has opened a connection")
+    }
+
+    /// Precedes a wait and the end of a step. The session keeps a connection that has private state.
+    pub fn release_connection(&mut self) {
+        let is_shareable = |connection: &mut Box<Connection>| {
+            !connection.has_private_state() && self.transaction.page_writes.is_none()
+        };
+        match (self.connection.take_if(is_shareable), &*self.connection) {
+            (Some(connection), _) => self.context.shared.return_connection(connection),
+            (None, Some(connection)) => connection.end_read(),
+            (None, None) => {}
+        }
+    }
+
+    /// Returns how many more bytes of rows the transaction may hold.
+    pub fn get_free_row_size(&self) -> usize {
+        let max_size = self.context.shared.config.limits.max_buffered_rows_size_bytes;
+        max_size.saturating_sub(self.transaction.get_unsent_size())
+    }
+
+    /// Makes the step's error end the whole transaction.
+    pub fn forbid_recovery(&mut self) {
+        self.transaction.savepoints.clear();
+    }
+
+    /// Returns the options for a statement at the transaction's snapshot.
+    pub fn create_access_options(&mut self, is_query: bool) -> AccessOptions {
+        let snapshot_lsn = self.get_snapshot().get_version().lsn;
+        let (transaction, shared) = (&*self.transaction, self.context.shared);
+        let mut max_size = shared.config.limits.get_max_buffer_size();
+        if !is_query && !shared.task_context.memory_account.has_spare_memory() {
+            max_size = max_size.min(MAX_SMALL_BUFFER_SIZE);
+        }
+        AccessOptions {
+            snapshot_lsn,
+            write_target: match transaction.page_writes {
+                Some(_) => WriteTarget::Pages,
+                None => WriteTarget::Buffer { max_size },
+            },
+            visible_length: usize::MAX,
+            // `REPEATABLE READ` needs its reads only if it goes on to write pages.
+            records_reads: match transaction.is_autocommit {
+                true => transaction.is_serializable() && !is_query,
+                false => transaction.isolation != IsolationLevel::ReadCommitted,
+            },
+            is_query,
+            can_restart: true,
+            can_refresh: transaction.has_statement_snapshots() || transaction.is_serializable(),
+        }
+    }
+
+    /// Keeps what the last attempt of a statement has read and written. Even an error shows data, unless it
+    /// is an interrupt.
+    pub fn record_outcome<T>(&mut self, outcome: AccessOutcome, result: &Result<T, SqlError>) {
+        if result.is_ok() || self.context.task.check_interrupt().is_ok() {
+            self.transaction.read_set.append(outcome.reads);
+        }
+        if let Some(page_writes) = &mut self.transaction.page_writes {
+            page_writes.changes.written_trees.extend(outcome.written_trees);
+        }
+    }
+
+    /// Runs `function` on a coroutine, where SQL sees and extends the transaction's writes. It uses
+    /// `connection`, or else the session's.
+    pub async fn run_with_access<T>(
+        &mut self,
+        connection: Option<&mut Connection>,
+        options: AccessOptions,
+        function: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<T, SqlError>,
+    ) -> (Result<T, SqlError>, AccessOutcome) {
+        let (RequestContext { task, waiter, session, .. }, transaction) = (self.context, &mut *self.transaction);
+        let connection = (connection.or(self.connection.as_deref_mut())).expect("the step has opened a connection");
+        let access = StatementAccess::new(task, waiter, *session, options, std::mem::take(&mut transaction.buffer));
+        let run_function = |connection: &mut Connection| {
+            let handle = connection.handle.clone();
+            handle.with_tree_access(&access, || function(connection, &mut transaction.deferred_checks))
+        };
+        let result = connection.run(task, run_function).await;
+        let outcome;
+        (transaction.buffer, outcome) = access.finish();
+        (result, outcome)
+    }
+}

@@ -1,0 +1,79 @@
+//! Chooses the snapshot of each statement, by its transaction's isolation level.
+//!
+//! `READ COMMITTED` and autocommit statements take the head. `REPEATABLE READ` keeps its first snapshot.
+//! `SERIALIZABLE` moves to the head while nothing that it has read has changed, which no client can tell
+//! from having started there.
+
+use tenure_protocol::{SqlError, SqlState};
+
+use super::scope::TransactionScope;
+use crate::transaction::create_conflict_error;
+
+/// Returns whether every read of the transaction would have the same result at the head.
+pub fn are_reads_current(scope: &TransactionScope<'_>) -> bool {
+    let (transaction, head) = (&*scope.transaction, scope.context.shared.store.get_head());
+    transaction.snapshot.as_ref().is_none_or(|snapshot| {
+        let (commits, lsn) = (scope.context.get_locks().commits.borrow(), snapshot.get_version().lsn);
+        head.content_lsn <= lsn || !commits.has_changed(&transaction.read_set, lsn)
+    })
+}
+
+/// Makes the next statement run at the head, unless that would change a result of an earlier one.
+pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
+    if scope.transaction.page_writes.is_some() {
+        return true;
+    }
+    let can_advance = scope.transaction.has_statement_snapshots() || are_reads_current(scope);
+    let head = scope.context.shared.store.get_head();
+    (scope.transaction.snapshot).take_if(|it| can_advance && it.get_version().lsn < head.content_lsn);
+    can_advance
+}
+
+/// Like [`try_advance_snapshot`], for a transaction that cannot go on otherwise.
+pub fn advance_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    match try_advance_snapshot(scope) {
+        true => Ok(()),
+        false => Err(abort_for_conflict(scope)),
+    }
+}
+
+/// Returns the error that ends a transaction whose reads have changed.
+pub fn abort_for_conflict(scope: &mut TransactionScope<'_>) -> SqlError {
+    let snapshot_lsn = scope.get_snapshot().get_version().lsn;
+    (scope.context.get_locks()).learn_from_conflict(scope.context.session, snapshot_lsn);
+    scope.forbid_recovery();
+    create_conflict_error()
+}
+
+/// Precedes each attempt of a statement.
+pub fn choose_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    let transaction = &*scope.transaction;
+    if transaction.has_statement_snapshots() {
+        try_advance_snapshot(scope);
+    } else if transaction.is_serializable() && !transaction.buffer.is_empty() {
+        // It could not commit otherwise.
+        advance_snapshot(scope)?;
+    } else if transaction.read_set.is_empty() || scope.context.has_started_locking() {
+        try_advance_reader(scope);
+    }
+    Ok(())
+}
+
+/// Advances a serializable transaction only if that cannot make it fail. A portal that reads an older
+/// snapshot than its transaction's can.
+pub fn try_advance_reader(scope: &mut TransactionScope<'_>) -> bool {
+    scope.transaction.is_serializable() && !scope.transaction.has_unfinished_query() && try_advance_snapshot(scope)
+}
+
+/// Follows an attempt that has locked a key which changed after its snapshot.
+pub fn refresh_stale_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
+    if scope.transaction.has_statement_snapshots() || scope.transaction.is_serializable() {
+        return advance_snapshot(scope);
+    }
+    Err(create_update_conflict_error())
+}
+
+pub fn create_update_conflict_error() -> SqlError {
+    let message = "could not serialize access due to concurrent update";
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, message).with_hint("Retry the transaction.")
+}

@@ -1,0 +1,205 @@
+//! Runs one step, in the session's transaction or in one of its own.
+
+use tenure_protocol::statement::{CursorId, Execution, Output, RowLimit, Step, TransactionMode};
+use tenure_protocol::{SqlError, SqlState};
+
+use super::attempts::{Attempts, Stop};
+use super::commit::{CommitOutcome, commit_transaction};
+use super::exclusive::become_exclusive;
+use super::output::{OutputBuffer, describe_plan};
+use super::portal::{fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows};
+use super::savepoint::{create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint};
+use super::scope::{RequestContext, TransactionScope};
+use super::snapshots::abort_for_conflict;
+use super::statement::{StartedStatement, describe_statement, run_command, start_statement};
+use crate::OutputSink;
+use crate::session::Session;
+use crate::task::is_suspension_error;
+use crate::transaction::{Portal, PortalQuery, Restart, Transaction};
+
+/// An autocommit statement whose reads have changed this often before its commit excludes all writers.
+const MAX_CONFLICT_COUNT: usize = 8;
+
+/// Leaves the session's transaction open, also after `COMMIT` and `ROLLBACK`. `next_step` follows in the
+/// same request.
+pub async fn run_step(
+    context: &RequestContext<'_>,
+    session: &mut Session,
+    (step, next_step): (&Step, Option<&Step>),
+    outputs: &mut OutputBuffer<'_, impl OutputSink>,
+) -> Result<(), SqlError> {
+    let (shared, mut own_transaction) = (context.shared, None);
+    let create_transaction = || {
+        let isolation = context.task.state.get().isolation.get_level();
+        Transaction::new(shared.create_state_id(), isolation, shared.concurrency_control.get())
+    };
+    let is_first_step = session.transaction.is_none();
+    if is_first_step && matches!(step, Step::DiscardTempObjects) {
+        session.discard_temp_objects();
+    }
+    let transaction = match (&mut session.transaction, step) {
+        (Some(transaction), _) => transaction,
+        (slot, Step::Begin(mode)) => slot.insert(Box::new(Transaction {
+            is_read_only: *mode == TransactionMode::ReadOnly,
+            ..create_transaction()
+        })),
+        _ => own_transaction.insert(Transaction { is_autocommit: true, ..create_transaction() }),
+    };
+    let scope = &mut TransactionScope {
+        context,
+        transaction,
+        connection: &mut session.connection,
+        advisory_locks: &mut session.advisory_locks,
+    };
+    let result = match step {
+        Step::Execute(execution) => execute_statement(scope, execution, next_step, outputs).await,
+        // The boxes keep the future of an ordinary request small.
+        Step::Fetch(limit) => Box::pin(fetch_rows(scope, *limit, outputs)).await,
+        Step::Describe { sql, parameter_types } => {
+            (Box::pin(describe_statement(scope, sql, parameter_types)).await).map(|it| outputs.push(it))
+        }
+        _ => (Box::pin(run_control_step(scope, step, is_first_step)).await)
+            .map(|()| outputs.push(Output::Done { row_count: 0 })),
+    };
+    outputs.has_commit |= context.task.is_committing();
+    // As in PostgreSQL, an error releases at once what the client's `ROLLBACK TO` would.
+    if result.as_ref().is_err_and(|error| !is_suspension_error(error))
+        && let Some(index) = scope.transaction.savepoints.len().checked_sub(1)
+    {
+        roll_back_to_savepoint(scope, index)?;
+    }
+    if !scope.transaction.is_autocommit {
+        scope.release_connection();
+        if scope.transaction.has_statement_snapshots() && scope.transaction.page_writes.is_none() {
+            scope.transaction.snapshot = None;
+        }
+        (scope.transaction).reserve_memory(&context.task.context.memory_account);
+    }
+    result
+}
+
+async fn run_control_step(scope: &mut TransactionScope<'_>, step: &Step, is_first_step: bool) -> Result<(), SqlError> {
+    match step {
+        Step::Savepoint(_) | Step::ReleaseSavepoint(_) | Step::RollbackToSavepoint(_) if is_first_step => {
+            let message = "there is no transaction in progress";
+            Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
+        }
+        Step::Begin(TransactionMode::Immediate) if is_first_step => become_exclusive(scope).await,
+        Step::Savepoint(name) => create_savepoint(scope, name),
+        Step::ReleaseSavepoint(name) => release_savepoint(scope, find_savepoint(scope, name)?),
+        Step::RollbackToSavepoint(name) => roll_back_to_savepoint(scope, find_savepoint(scope, name)?),
+        Step::Commit => match commit_transaction(scope).await? {
+            CommitOutcome::Committed => Ok(()),
+            CommitOutcome::Conflict => Err(abort_for_conflict(scope)),
+        },
+        Step::DiscardTempObjects
+            if (scope.connection.as_ref()).is_some_and(|it| it.temp.has_objects || it.has_uncommitted_temp_objects()) =>
+        {
+            run_command(scope, |connection, _| {
+                connection.begin_schema_change();
+                connection.track_temp_objects(|it| it.drop_temp_objects())
+            })
+            .await
+        }
+        Step::CloseCursor(id) => {
+            close_cursor(scope, *id);
+            Ok(())
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Like a first statement, this gives the transaction its snapshot.
+fn close_cursor(scope: &mut TransactionScope<'_>, id: CursorId) {
+    let portals = (scope.transaction.portals).extract_if(.., |it| it.id == id && !it.is_declared());
+    portals.for_each(|portal| scope.context.shared.close_portal(portal));
+    scope.get_snapshot();
+}
+
+async fn execute_statement(
+    scope: &mut TransactionScope<'_>,
+    execution: &Execution,
+    next_step: Option<&Step>,
+    outputs: &mut OutputBuffer<'_, impl OutputSink>,
+) -> Result<(), SqlError> {
+    let shared = scope.context.shared;
+    let mut old_portal = execution.row_limit.and_then(|limit| scope.transaction.remove_portal(limit.cursor));
+    (old_portal.take_if(|it| !it.is_declared()).into_iter()).for_each(|it| shared.close_portal(it));
+    let run_statement = async {
+        let statement = match old_portal.as_ref().and_then(|it| it.query.as_deref()) {
+            Some(declaration) => Box::pin(open_declared_cursor(scope, declaration, execution)).await?,
+            None => run_and_autocommit(scope, execution, outputs.get_free_size()).await?,
+        };
+        outputs.has_commit |= scope.context.task.is_committing();
+        let mut portal = statement.portal?;
+        statement.description.into_iter().for_each(|it| outputs.push(it));
+        let result = send_rows(scope, &mut portal, get_max_row_count(execution.row_limit), outputs).await;
+        let (Ok(true), Some(limit), false) = (&result, execution.row_limit, scope.transaction.is_autocommit) else {
+            shared.close_portal(portal);
+            return result.map(drop);
+        };
+        portal.id = limit.cursor;
+        if let Some(query) = &mut portal.query {
+            query.definition.is_declared = is_declaration(limit, next_step);
+        }
+        keep_new_portal(scope, portal)
+    };
+    // After a freeze the step runs again.
+    run_statement.await.inspect_err(|_| scope.transaction.portals.extend(old_portal))
+}
+
+/// A gateway declares a cursor in this way, because only the first fetch has the formats of its result.
+fn is_declaration(limit: RowLimit, next_step: Option<&Step>) -> bool {
+    limit.row_count == 0 && next_step == Some(&Step::CloseCursor(limit.cursor))
+}
+
+async fn open_declared_cursor(
+    scope: &mut TransactionScope<'_>,
+    declaration: &PortalQuery,
+    execution: &Execution,
+) -> Result<StartedStatement, SqlError> {
+    let mut query = Box::new(PortalQuery {
+        definition: declaration.definition.clone(),
+        snapshot: declaration.snapshot.clone(),
+        stream: None,
+    });
+    (query.definition.execution, query.definition.is_declared) = (execution.clone(), false);
+    let stream = open_stream(scope, &mut query).await?;
+    let plan = &query.stream.insert(stream).plan;
+    Ok(StartedStatement {
+        description: (execution.result_types.is_none()).then(|| describe_plan(plan.get_plan(), &plan.get_columns())),
+        portal: Ok(Portal { query: Some(query), ..Portal::create_empty() }),
+    })
+}
+
+/// An autocommit statement gets no error for a conflict, since it can run again instead.
+async fn run_and_autocommit(
+    scope: &mut TransactionScope<'_>,
+    execution: &Execution,
+    first_part_size: usize,
+) -> Result<StartedStatement, SqlError> {
+    let (context, mut attempts) = (scope.context, Attempts::start(scope));
+    loop {
+        let statement = start_statement(scope, &mut attempts, execution, first_part_size).await?;
+        if !scope.transaction.is_autocommit {
+            return Ok(statement);
+        } else if !context.task.progress.is_writing.get()
+            || Box::pin(commit_transaction(scope)).await? == CommitOutcome::Committed
+        {
+            // Its client may be slow to read the rows.
+            scope.transaction.page_writes = None;
+            scope.transaction.discard_buffer();
+            scope.release_connection();
+            context.get_locks().release_transaction_locks(context.session);
+            return Ok(statement);
+        }
+        attempts.conflict_count += 1;
+        let restart = match attempts.conflict_count {
+            ..MAX_CONFLICT_COUNT => Restart::Stale,
+            _ => Restart::Exclusive,
+        };
+        // This undoes its writes to temp objects.
+        (scope.connection.as_mut()).map_or(Ok(()), |it| it.release_snapshot())?;
+        Box::pin(attempts.handle_stop(scope, Stop::Restart(restart))).await?;
+    }
+}

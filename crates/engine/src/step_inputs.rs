@@ -1,0 +1,39 @@
+//! The time and the random values of one step.
+//!
+//! A statement that restarts, and a portal that is opened again, get the same ones. They therefore choose
+//! the rows whose locks and pages they have waited for.
+
+use chacha20::ChaCha12Rng;
+use rand::{Rng, SeedableRng};
+use serde::{Deserialize, Serialize};
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct StepInputs {
+    /// A Unix time.
+    pub time_us: Option<u64>,
+    random_seed: Option<[u8; 32]>,
+    /// A named algorithm, which gives the same values in every build.
+    #[serde(skip)]
+    generator: Option<Box<ChaCha12Rng>>,
+}
+
+impl StepInputs {
+    pub fn fill_random(&mut self, target: &mut [u8]) {
+        let seed = *self.random_seed.get_or_insert_with(rand::random);
+        (self.generator)
+            .get_or_insert_with(|| Box::new(ChaCha12Rng::from_seed(seed)))
+            .fill_bytes(target);
+    }
+
+    /// Makes the random values start again.
+    pub fn rewind(&mut self) {
+        self.generator = None;
+    }
+}
+
+/// A clone is rewound.
+impl Clone for StepInputs {
+    fn clone(&self) -> Self {
+        Self { generator: None, ..*self }
+    }
+}

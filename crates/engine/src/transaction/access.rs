@@ -1,0 +1,208 @@
+//! Connects the cursors of one running statement to its transaction's buffer, reads and locks.
+
+use std::cell::RefCell;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
+use tenure_transaction::{
+    Key, KeyRange, LockMode, LockRequest, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
+};
+
+use crate::coroutine::{block_on, record_work};
+use crate::locks::LockWaiter;
+use crate::memory::{MIN_RESERVED_SIZE, Reservation};
+use crate::sqlite::{KeyLookup, SCHEMA_TREE, TreeAccess};
+use crate::task::{Task, create_stop_error};
+
+/// The cost of a lock and a buffer entry, in the unit of [`record_work`].
+const WRITE_COST: usize = 2048;
+
+/// Why an attempt of a statement must be undone, and what precedes the next one.
+pub enum Restart {
+    Wait(LockRequest),
+    /// A commit after its snapshot has changed a key that it has locked.
+    Stale,
+    /// It needs the exclusive lock on the database.
+    Exclusive,
+    /// It must write pages instead of a buffer.
+    PageWrites,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum WriteTarget {
+    /// A buffer that would exceed `max_size` bytes causes [`Restart::PageWrites`].
+    Buffer { max_size: usize },
+    Pages,
+}
+
+#[derive(Clone, Copy)]
+pub struct AccessOptions {
+    pub snapshot_lsn: Lsn,
+    pub write_target: WriteTarget,
+    /// How many writes of the buffer the statement sees.
+    pub visible_length: usize,
+    pub records_reads: bool,
+    /// Only a query's own reads of `sqlite_schema` are part of its result.
+    pub is_query: bool,
+    /// False once the client may have some of its rows.
+    pub can_restart: bool,
+    /// A restart gets a newer snapshot, so a stale attempt goes on to collect its other locks.
+    pub can_refresh: bool,
+}
+
+#[derive(Default)]
+pub struct AccessOutcome {
+    pub restart: Option<Restart>,
+    pub reads: ReadSet,
+    /// Empty unless the statement writes pages.
+    pub written_trees: BTreeSet<TreeId>,
+}
+
+pub struct StatementAccess<'a> {
+    task: &'a Task,
+    waiter: &'a LockWaiter,
+    session: SessionId,
+    options: AccessOptions,
+    initial_cpu_time: Duration,
+    buffer: RefCell<WriteBuffer>,
+    /// The size of the buffer that is counted against the node, and the part of it that this statement holds.
+    reserved_growth: RefCell<(usize, Vec<Reservation>)>,
+    outcome: RefCell<AccessOutcome>,
+}
+
+/// Returns the mode in which `write` locks its key.
+pub fn get_write_mode(write: &RowWrite) -> LockMode {
+    match (&write.old_record, &write.new_record) {
+        (None, _) => LockMode::Insert,
+        (Some(_), Some(_)) => LockMode::Write,
+        (Some(_), None) => LockMode::Delete,
+    }
+}
+
+impl<'a> StatementAccess<'a> {
+    pub fn new(task: &'a Task, waiter: &'a LockWaiter, session: SessionId, options: AccessOptions, buffer: WriteBuffer) -> Self {
+        Self {
+            task,
+            waiter,
+            session,
+            options,
+            initial_cpu_time: task.cpu_time.get(),
+            reserved_growth: RefCell::new((buffer.get_size(), Vec::new())),
+            buffer: RefCell::new(buffer),
+            outcome: RefCell::default(),
+        }
+    }
+
+    pub fn finish(self) -> (WriteBuffer, AccessOutcome) {
+        (self.buffer.into_inner(), self.outcome.into_inner())
+    }
+
+    /// Returns the error that ends the attempt.
+    fn stop_for(&self, restart: Restart) -> SqlError {
+        self.outcome.borrow_mut().restart.get_or_insert(restart);
+        create_stop_error()
+    }
+
+    /// A short attempt ends, and waits without its connection. A long one would otherwise repeat its work
+    /// for each lock that it meets.
+    fn wait_for_lock(&self, request: LockRequest) -> Result<(), SqlError> {
+        let time_slice = self.task.context.cpu_share.time_slice;
+        let is_short = self.task.cpu_time.get() - self.initial_cpu_time < time_slice;
+        // A stale attempt may not need the lock at a newer snapshot.
+        if self.options.can_restart && (is_short || self.outcome.borrow().restart.is_some()) {
+            return Err(self.stop_for(Restart::Wait(request)));
+        }
+        block_on(self.waiter.acquire(self.task, &request))?
+    }
+
+    /// Returns whether a commit after the snapshot conflicts with the lock.
+    fn acquire_key_lock(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<bool, SqlError> {
+        let locks = &self.task.context.locks;
+        let request = LockRequest::for_key(tree.table, tree.id, key.clone(), mode);
+        if !locks.try_acquire(self.session, &request) {
+            self.wait_for_lock(request)?;
+        }
+        locks.check_memory(self.session)?;
+        Ok((locks.commits.borrow()).is_stale(tree.id, &key, mode, self.options.snapshot_lsn))
+    }
+
+    fn lock_key(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
+        if self.acquire_key_lock(tree, key, mode)? {
+            let error = self.stop_for(Restart::Stale);
+            if !self.options.can_refresh {
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    fn reserve_buffer(&self, size: usize) -> Result<(), SqlError> {
+        let (reserved_size, reservations) = &mut *self.reserved_growth.borrow_mut();
+        if size >= *reserved_size + MIN_RESERVED_SIZE {
+            let growth = size - std::mem::replace(reserved_size, size);
+            reservations.push(Reservation::try_new(&self.task.context.memory_account, growth)?);
+        }
+        Ok(())
+    }
+}
+
+impl TreeAccess for StatementAccess<'_> {
+    fn is_buffered(&self) -> bool {
+        self.options.write_target != WriteTarget::Pages
+    }
+
+    fn get_buffer(&self) -> &RefCell<WriteBuffer> {
+        &self.buffer
+    }
+
+    fn get_visible_length(&self) -> usize {
+        self.options.visible_length
+    }
+
+    fn must_merge_tree(&self, tree: TreeId) -> bool {
+        !self.options.is_query
+            || self.options.records_reads
+            || !(self.buffer.borrow().view_tree(tree, self.options.visible_length)).is_empty()
+    }
+
+    fn record_read(&self, tree: TreeId, range: KeyRange) {
+        if self.options.records_reads && (tree != SCHEMA_TREE || self.options.is_query) {
+            self.outcome.borrow_mut().reads.add_range(tree, range);
+        }
+    }
+
+    fn lock_found_key(&self, tree: &TreeSchema, key: Key, lookup: KeyLookup) -> Result<(), SqlError> {
+        self.lock_key(tree, key, lookup.get_lock_mode())
+    }
+
+    fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {
+        let (WriteTarget::Buffer { max_size }, false) = (self.options.write_target, self.options.is_query) else {
+            let message = "a read-only statement attempted a write";
+            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        };
+        let record = write.get_record();
+        let size = self.buffer.borrow().get_size() + record.len();
+        if size > max_size {
+            return Err(self.stop_for(Restart::PageWrites));
+        }
+        record_work(WRITE_COST + record.len())?;
+        self.reserve_buffer(size)?;
+        if let Some(key) = tree.find_lock_key(&write.key, record) {
+            self.lock_key(tree, key, get_write_mode(&write))?;
+        }
+        if let Some(request) = (self.task.context.locks).find_read_lock_conflict(self.session, &write) {
+            self.wait_for_lock(request)?;
+        }
+        self.buffer.borrow_mut().push(write);
+        Ok(())
+    }
+
+    fn prepare_page_write(&self, tree: TreeId) -> Result<(), SqlError> {
+        if self.is_buffered() {
+            return Err(self.stop_for(Restart::PageWrites));
+        }
+        self.outcome.borrow_mut().written_trees.insert(tree);
+        Ok(())
+    }
+}

@@ -1,0 +1,71 @@
+//! The rows of a statement that its client has yet to fetch.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tenure_protocol::statement::{CursorId, Execution, SessionState};
+
+use crate::connection::{Connection, RunningPlan};
+use crate::pages::Snapshot;
+use crate::step_inputs::StepInputs;
+
+pub struct Portal {
+    pub id: CursorId,
+    /// Whole `DataRow` messages, which precede those of `query`.
+    pub rows: Bytes,
+    /// What a write reports instead of the number of rows returned.
+    pub change_count: Option<u64>,
+    pub query: Option<Box<PortalQuery>>,
+}
+
+/// A query that may have more rows. It sees nothing that was written after its start.
+pub struct PortalQuery {
+    pub definition: QueryDefinition,
+    pub snapshot: Rc<Snapshot>,
+    /// Without it, the next fetch starts the query again and skips the rows that it has produced.
+    pub stream: Option<Stream>,
+}
+
+/// With a snapshot, this determines the rows of a query.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct QueryDefinition {
+    pub execution: Execution,
+    pub state: SessionState,
+    pub inputs: StepInputs,
+    /// How many writes of its transaction's buffer it sees.
+    pub buffer_length: usize,
+    pub produced_row_count: u64,
+    /// It runs on its session's own connection. Temp objects and private pages have no earlier versions,
+    /// so it must finish before its transaction writes again.
+    pub is_private: bool,
+    /// It only keeps the state of a `DECLARE`, until the first fetch sends the execution again.
+    pub is_declared: bool,
+}
+
+/// A suspended SQLite statement.
+pub struct Stream {
+    pub plan: RunningPlan,
+    /// `None` for the session's own connection.
+    pub connection: Option<Box<Connection>>,
+}
+
+impl Portal {
+    pub fn with_rows(rows: Bytes, change_count: Option<u64>) -> Self {
+        Self { id: CursorId::UNUSED, rows, change_count, query: None }
+    }
+
+    pub fn create_empty() -> Self {
+        Self::with_rows(Bytes::new(), None)
+    }
+
+    pub fn is_declared(&self) -> bool {
+        (self.query.as_ref()).is_some_and(|query| query.definition.is_declared)
+    }
+}
+
+impl PortalQuery {
+    pub fn get_size(&self) -> usize {
+        size_of::<Self>() + self.definition.execution.get_size()
+    }
+}
