@@ -153,6 +153,18 @@ pub struct SessionId {
     pub sequence: u64,
 }
 
+impl SessionId {
+    /// Returns what the client sees as its backend's process id. Two gateways rarely use the same one.
+    pub fn get_process_id(self) -> i32 {
+        const GATEWAY_STRIDE: u64 = 0x9E37_79B9;
+        self.gateway
+            .0
+            .wrapping_mul(GATEWAY_STRIDE)
+            .wrapping_add(self.sequence) as i32
+            & i32::MAX
+    }
+}
+
 impl fmt::Display for SessionId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}-{}", self.gateway, self.sequence)

@@ -18,9 +18,12 @@ pub fn has_session_lock_call(sql: &str) -> bool {
     })
 }
 
-/// Returns whether `sql` calls one of these functions or has a locking clause.
+/// Returns whether `sql` calls one of these functions, has a locking clause or is `LOCK TABLE`.
 pub fn can_request_lock(sql: &str) -> bool {
     let mut cursor = Cursor::new(sql);
+    if cursor.is_at("LOCK") {
+        return true;
+    }
     while cursor.advance().is_some() {
         if cursor.accept_any(&["FOR UPDATE", "FOR SHARE", "FOR NO KEY", "FOR KEY SHARE"]) {
             return true;

@@ -29,6 +29,15 @@ pub trait Environment {
         String::new()
     }
 
+    fn get_process_id(&self) -> i32 {
+        0
+    }
+
+    /// Returns the process ids of the sessions for whose locks the one with `process_id` waits.
+    fn list_blocking_processes(&self, _process_id: i64) -> Vec<i32> {
+        Vec::new()
+    }
+
     fn get_isolation(&self) -> SessionIsolation {
         SessionIsolation::default()
     }

@@ -27,6 +27,7 @@ mod identifier;
 mod insert;
 mod json;
 mod lexer;
+mod locking;
 mod parameters;
 mod parse;
 pub mod portable;
@@ -38,7 +39,6 @@ pub mod schema;
 mod session_state;
 mod set_value;
 mod split;
-mod table_scan;
 mod template;
 mod translate;
 mod tree;
@@ -73,6 +73,10 @@ pub use insert::{
 };
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
+pub use locking::{
+    ClauseTable, IS_RECHECKED_FUNCTION, LOCK_ROWS_FUNCTION, LockStrength, LockingClause,
+    RECHECK_VALUE_FUNCTION, RequestedLocks, RowLock, TableLocks, WaitPolicy,
+};
 pub use parse::estimate_tree_size;
 pub use resolve::{ARE_KEYS_DEFERRED_FUNCTION, KEY_CHECK_TABLES};
 pub use session_state::{
@@ -80,10 +84,6 @@ pub use session_state::{
     parse_pragma_value, set_session_pragma,
 };
 pub use split::split_statements;
-pub use table_scan::{
-    CAN_LOCK_ROW_FUNCTION, Comparison, IS_ROW_CHOSEN_FUNCTION, KeyCondition, LockingClause,
-    Operand, RowAccess, TableScan, WaitPolicy,
-};
 pub use template::{Literals, Template};
 pub use translate::{ParameterSource, Translation, is_definition, translate};
 pub use types::{

@@ -15,13 +15,13 @@ use crate::datetime::ClockLiteral;
 use crate::ddl::{check_temp_triggers, translate_definition};
 use crate::directives::{self, EMPTY_PATH_DIRECTIVE, SYNTAX_CHECK_DIRECTIVE};
 use crate::errors::create_unsupported_error;
+use crate::locking::{RequestedLocks, TableLocks};
 use crate::parse::parse_data_statement;
 use crate::pragma::find_pragma_column_type;
 use crate::resolve::{ParameterCast, Resolver};
 use crate::schema::{ConstraintMode, Schema};
 use crate::set_value::{SET_VALUE_FUNCTION, translate_set_value};
 use crate::split::split_statements;
-use crate::table_scan::RowAccess;
 use crate::template::Literals;
 use crate::tree::{Action, Statement};
 use crate::types::{Type, VOID, oid};
@@ -60,7 +60,7 @@ pub struct Translation {
     pub parameter_types: Vec<TypeOid>,
     /// The statement locks rows, as `SELECT ... FOR UPDATE` does.
     pub needs_write_lock: bool,
-    pub row_access: RowAccess,
+    pub locks: RequestedLocks,
     pub advisory_call: Option<AdvisoryCall>,
     /// The statement is DDL, even if it turns out to change nothing.
     pub is_definition: bool,
@@ -158,6 +158,16 @@ pub fn translate(
                 return Ok(Translation {
                     constraint_mode: Some(ConstraintMode::parse(&sql, schema)?),
                     needs_write_lock: true,
+                    ..Translation::default()
+                });
+            }
+            b"lock" => {
+                let tables = Some(TableLocks::parse(&sql, schema)?);
+                return Ok(Translation {
+                    locks: RequestedLocks {
+                        tables,
+                        ..RequestedLocks::default()
+                    },
                     ..Translation::default()
                 });
             }
@@ -265,8 +275,8 @@ pub(crate) fn translate_data_statement(
         parameter_casts: resolver.parameter_casts,
         has_local_time_literal: resolver.has_local_time_literal,
         clock_literal: resolver.clock_literal,
-        needs_write_lock: !resolver.row_access.locking_clauses.is_empty(),
-        row_access: resolver.row_access,
+        needs_write_lock: resolver.requested_locks != RequestedLocks::default(),
+        locks: resolver.requested_locks,
         advisory_call: resolver.advisory_call,
         result_shape: ResultShape::Resolved(columns.collect()),
         ..Translation::default()

@@ -11,10 +11,9 @@ use super::reads::ObservedReads;
 use super::timeouts::SuspendedStep;
 use super::{Locks, Predictions, ReleaseHistory};
 
-/// Everything except the commit index and the write lock.
+/// Everything except the lock table, the commit index and the write lock.
 #[derive(Default, Serialize, Deserialize)]
 pub struct LocksImage {
-    table: LockTable,
     suspended_steps: FxHashMap<SessionId, SuspendedStep>,
     /// The sessions that hold or await predicted locks.
     predicting_sessions: Vec<SessionId>,
@@ -25,6 +24,7 @@ pub struct LocksImage {
 }
 
 impl Locks {
+    /// Must precede the export of the table, from which it removes expired locks.
     pub fn export(&self) -> LocksImage {
         self.update_state(|state| {
             let timeouts = &state.timeouts;
@@ -36,7 +36,6 @@ impl Locks {
                 .into_iter()
                 .for_each(|session| state.table.release_predicted_locks(session));
             LocksImage {
-                table: state.table.clone(),
                 suspended_steps: timeouts.suspended_steps.clone(),
                 predicting_sessions,
                 write_delay: timeouts.write_delay,
@@ -48,15 +47,15 @@ impl Locks {
     }
 
     /// Must precede the first request, with which the timeouts start.
-    pub fn import(&self, image: LocksImage) -> Result<(), String> {
-        image.table.check_consistency()?;
+    pub fn import(&self, image: LocksImage, table: LockTable) -> Result<(), String> {
+        table.check_consistency()?;
         if !self.is_empty() {
             return Err("the writer has granted locks before it imports others".into());
         }
         self.predictions.replace(image.predictions);
         self.advisory_releases.replace(image.advisory_releases);
         self.update_state(|state| {
-            (state.table, state.observed_reads) = (image.table, image.observed_reads);
+            (state.table, state.observed_reads) = (table, image.observed_reads);
             let timeouts = &mut state.timeouts;
             (timeouts.suspended_steps, timeouts.write_delay) =
                 (image.suspended_steps, image.write_delay);

@@ -29,8 +29,8 @@ use crate::wire::{Client, Interrupt, Outcome, abbreviate_error};
 
 const SESSION_GAUGE: &str = "tenure_gateway_sessions";
 
-fn generate_cancel_key(sequence: u64) -> CancelKey {
-    let process_id = sequence & i32::MAX as u64;
+fn generate_cancel_key(session: SessionId) -> CancelKey {
+    let process_id = session.get_process_id() as u64;
     CancelKey((process_id << 32 | u64::from(rand::random::<u32>())).to_be_bytes())
 }
 
@@ -137,7 +137,7 @@ impl SessionHandle {
         let image = HandleImage {
             database: credentials.database,
             id: SessionId { gateway, sequence },
-            cancel_key: generate_cancel_key(sequence),
+            cancel_key: generate_cancel_key(SessionId { gateway, sequence }),
             client_address,
             pins: Pins::default(),
             route: credentials.route,

@@ -153,6 +153,7 @@ pub(crate) fn find_relation(schema_name: Option<&str>, name: &str) -> Option<Cat
     };
     let sql = format!("{with_clause} SELECT * FROM {}", definition.name);
     let kind = RelationKind::View {
+        source_sql: None,
         query_sql: sql.clone(),
     };
     let relation = Arc::new(Relation::new(

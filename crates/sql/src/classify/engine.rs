@@ -9,7 +9,7 @@ use crate::lexer::Token;
 use crate::set_value::SET_VALUE_FUNCTION;
 
 /// The keyword, the tag and whether the command can write. The most frequent commands come first.
-const COMMANDS: [(&str, CommandTag, bool); 14] = [
+const COMMANDS: [(&str, CommandTag, bool); 15] = [
     ("SELECT", CommandTag::SELECT, false),
     ("INSERT", CommandTag::INSERT, true),
     ("UPDATE", CommandTag::UPDATE, true),
@@ -23,6 +23,7 @@ const COMMANDS: [(&str, CommandTag, bool); 14] = [
     ("VACUUM", CommandTag::VACUUM, true),
     ("ANALYZE", CommandTag("ANALYZE"), true),
     ("REINDEX", CommandTag("REINDEX"), true),
+    ("LOCK", CommandTag("LOCK TABLE"), false),
     ("TRUNCATE", CommandTag("TRUNCATE TABLE"), true),
 ];
 
@@ -46,12 +47,8 @@ const SCHEMA_COMMANDS: [&str; 16] = [
 ];
 
 /// Commands that PostgreSQL or SQLite has, each group with its alternative.
-const UNSUPPORTED_COMMANDS: [(&[&str], &str); 7] = [
+const UNSUPPORTED_COMMANDS: [(&[&str], &str); 6] = [
     (&["LISTEN", "NOTIFY"], "Poll a table instead."),
-    (
-        &["LOCK"],
-        "Start the transaction with BEGIN IMMEDIATE to take the write lock.",
-    ),
     (&["MERGE"], "Use INSERT ... ON CONFLICT DO UPDATE."),
     (&["DO", "CALL"], "Send the statements in one transaction."),
     (

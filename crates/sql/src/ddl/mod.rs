@@ -26,6 +26,7 @@ use tenure_protocol::SqlError;
 
 pub(crate) use self::expressions::render_conversion;
 pub(crate) use self::names::find_object;
+pub(crate) use self::names::get_relation;
 use self::script::Script;
 pub use self::script::is_schema_edit;
 pub(crate) use self::script::render_error;

@@ -180,7 +180,7 @@ pub(crate) fn find_object(
     }
 }
 
-pub(super) fn get_relation(
+pub(crate) fn get_relation(
     schema: Schema<'_>,
     name: &QualifiedName,
 ) -> Result<Arc<Relation>, SqlError> {

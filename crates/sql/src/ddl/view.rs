@@ -60,6 +60,7 @@ pub(super) fn create_view(
     let columns = Column::list_for_view(query.columns.iter().cloned(), &query.ascii_columns);
     let kind = RelationKind::View {
         query_sql: query.sql.clone(),
+        source_sql: Some(source.to_owned()),
     };
     let relation = Relation {
         ignores_case: new_name.name.ignores_case,

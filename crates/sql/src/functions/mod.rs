@@ -227,6 +227,8 @@ static TYPED_FUNCTIONS: &[Function] = &[
     define_deterministic("pg_raise", 2, clauses::raise_error),
 
     define_volatile("current_database", 0, |_, environment| Ok(environment.get_database_name().into())),
+    define_volatile("pg_backend_pid", 0, |_, environment| Ok(Value::Integer(environment.get_process_id().into()))),
+    define_volatile("pg_blocking_pids", 1, strict!(settings::list_blocking_processes)),
     define_volatile("current_setting", 1, strict!(settings::get_current_setting)),
     define_deterministic("tenure_describe_relation", 1, |arguments, environment| catalog::describe_once("relation", catalog::describe_relation, arguments, environment)),
     define_deterministic("tenure_describe_constraints", 1, |arguments, environment| catalog::describe_once("constraints", catalog::describe_constraints, arguments, environment)),

@@ -6,13 +6,15 @@ use sqlparser::tokenizer::{Token, TokenWithSpan};
 
 /// Separates a frame's `EXCLUDE` clause from the window name that carries it. No identifier has it.
 const EXCLUSION_SEPARATOR: char = '\0';
+/// The first name after `OF` in a clause that was `FOR NO KEY UPDATE` or `FOR KEY SHARE`.
+pub(crate) const KEY_STRENGTH_MARKER: &str = "\0";
 /// Bounds the search for the start of a clause.
 const MAX_CLAUSE_TOKEN_COUNT: usize = 1000;
 
 /// Respells the clause that ends `tokens`, if it is one of them.
 pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
     use Keyword::{
-        FETCH, FOR, INTO, KEY, NO, OFFSET, ONLY, OR, REPLACE, ROW, ROWS, SELECT, SHARE, UPDATE,
+        FETCH, FOR, INTO, KEY, NO, OF, OFFSET, ONLY, OR, REPLACE, ROW, ROWS, SELECT, SHARE, UPDATE,
         WINDOW,
     };
     let end = tokens.len();
@@ -33,8 +35,13 @@ pub(super) fn normalize_suffix(tokens: &mut Vec<TokenWithSpan>) {
         }
         (Token::RParen, _) => move_frame_exclusion(tokens),
         (_, [_, _, ROW | ROWS, ONLY]) => replace_fetch_clause(tokens),
-        (_, [FOR, NO, KEY, UPDATE]) => drop(tokens.drain(end - 3..end - 1)),
-        (_, [_, FOR, KEY, SHARE]) => drop(tokens.remove(end - 2)),
+        (_, [FOR, NO, KEY, UPDATE]) => mark_key_strength(tokens, end - 3),
+        (_, [_, FOR, KEY, SHARE]) => mark_key_strength(tokens, end - 2),
+        (_, [UPDATE | SHARE, OF, _, OF])
+            if tokens[end - 2].token == create_key_strength_marker() =>
+        {
+            tokens[end - 1].token = Token::Period;
+        }
         // SQLite allows these names, which `sqlparser` takes for the end of an empty select list.
         (Token::Word(word), [.., SELECT, OFFSET | FETCH | WINDOW]) => {
             tokens[end - 1].token = Token::make_word(&word.value.to_ascii_lowercase(), Some('"'));
@@ -85,6 +92,20 @@ fn replace_fetch_clause(tokens: &mut Vec<TokenWithSpan>) {
         true => tokens[count_start - 1].token = Token::Number("1".to_owned(), false),
         false => drop(tokens.remove(count_start - 1)),
     }
+}
+
+fn create_key_strength_marker() -> Token {
+    Token::make_word(KEY_STRENGTH_MARKER, Some('"'))
+}
+
+/// Replaces the `NO KEY` or `KEY` at `start` by [`KEY_STRENGTH_MARKER`].
+fn mark_key_strength(tokens: &mut Vec<TokenWithSpan>, start: usize) {
+    let span = tokens[start].span;
+    tokens.drain(start..tokens.len() - 1);
+    tokens.extend(
+        [Token::make_keyword("OF"), create_key_strength_marker()]
+            .map(|token| TokenWithSpan::new(token, span)),
+    );
 }
 
 /// `FOR UPDATE OF a, b` becomes `FOR UPDATE OF a.b`, which PostgreSQL's grammar leaves unused.

@@ -18,7 +18,7 @@ use tenure_protocol::SqlError;
 pub(crate) use self::depth::create_depth_error;
 use self::depth::{MAX_NESTING_DEPTH, create_nesting_error};
 use self::dialect::UnionDialect;
-pub(crate) use self::gaps::split_window_name;
+pub(crate) use self::gaps::{KEY_STRENGTH_MARKER, split_window_name};
 use self::tokens::tokenize;
 pub(crate) use self::upsert::{ConflictTarget, Upsert};
 use crate::errors::create_syntax_error;

@@ -131,14 +131,12 @@ impl Resolver<'_> {
     /// Resolves the other tables of an `UPDATE` or `DELETE`, which cannot see the target, and its `WHERE`.
     fn resolve_search(
         &mut self,
-        target: SourceId,
         tables: &[ast::TableWithJoins],
         filter: Option<&Expr>,
     ) -> Result<(Option<FromItem>, Option<Expression>)> {
         let start = self.get_scope().get_end();
         let from = self.run_from_position(start, |resolver| resolver.resolve_from(tables))?;
         let filter = self.resolve_filter(filter)?;
-        self.record_scans(Some(target), from.as_ref(), filter.as_ref());
         Ok((from, filter))
     }
 
@@ -152,8 +150,7 @@ impl Resolver<'_> {
             }
             None => &[],
         };
-        let (mut from, filter) =
-            self.resolve_search(target.source, tables, update.selection.as_ref())?;
+        let (mut from, filter) = self.resolve_search(tables, update.selection.as_ref())?;
         let mut assignments = self.resolve_assignments(target.source, &update.assignments)?;
         // `OR IGNORE` and `OR FAIL` can leave a row unchanged after its new values are computed.
         if target.conflict_resolution.is_some() {
@@ -193,7 +190,7 @@ impl Resolver<'_> {
         };
         let target = self.resolve_scanned_target(targets, None)?;
         let tables = delete.using.as_deref().unwrap_or_default();
-        let filter = match self.resolve_search(target.source, tables, delete.selection.as_ref())? {
+        let filter = match self.resolve_search(tables, delete.selection.as_ref())? {
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };

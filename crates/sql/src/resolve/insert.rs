@@ -51,9 +51,6 @@ impl Resolver<'_> {
             column_indexes.push(index);
             rows = self.append_default(rows, &relation, index)?;
         }
-        if !upserts.is_empty() || insert.or.is_some() {
-            self.record_conflict_scans(&relation, &column_indexes, &rows);
-        }
         let has_several_rows = !self.has_at_most_one_row(&rows);
         if !upserts.is_empty() {
             if relation.name.eq_ignore_ascii_case("excluded")

@@ -1,264 +1,444 @@
-//! `FOR UPDATE` and `FOR SHARE`. The engine takes the locks, so the generated query has no such clause.
+//! `FOR UPDATE` and `FOR SHARE`. A query with such a clause becomes
+//!
+//! ```sql
+//! SELECT columns FROM (SELECT columns, keys FROM ... ORDER BY ... OFFSET 0)
+//! WHERE tenure_lock_rows(clause_index, keys) LIMIT ... OFFSET ...
+//! ```
+//!
+//! SQLite runs the subquery as a coroutine, so it locks no row beyond the last one that is fetched.
 
 use std::sync::Arc;
 
 use sqlparser::ast;
 
 use super::names::fold_path;
-
 use super::{Resolver, Result, refuse};
+use crate::compile::compile_stored_query;
 use crate::generate::Naming;
+use crate::locking::{ClauseTable, LockStrength, LockingClause, RowLock, WaitPolicy};
+use crate::parse::{KEY_STRENGTH_MARKER, parse_query};
+use crate::quoting::quote_name;
+use crate::routines::{Routine, Volatility};
 use crate::schema::{Column, Namespace, RelationKind};
-use crate::table_scan::{LockingClause, WaitPolicy};
-use crate::tree::{Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, SourceId};
+use crate::tree::{
+    Expression, ExpressionKind, FromItem, Origin, Query, QueryBody, Select, SourceId,
+};
 use crate::types::Type;
+use crate::value::Value;
 
-/// What existed before a query was resolved, which shows whether it depends on anything outside it.
-#[derive(Clone, Copy)]
-pub(super) struct QueryStart {
-    first_source: SourceId,
-    /// `None` if there was no common table to use.
-    common_table_use_count: Option<usize>,
-}
+/// `SKIP LOCKED` asks for an incomplete result, so the engine does not validate what SQLite reads from a
+/// table whose alias starts with this.
+const UNVALIDATED_ALIAS_PREFIX: &str = "tenure_unvalidated_";
 
-/// A locking clause with the rowids of its tables.
-pub(super) type PendingLock = (LockingClause, Vec<Expression>);
+/// The lock for some sources of a query, or else for all.
+type SourceLock = (Option<Vec<SourceId>>, RowLock);
 
-/// The tables that a locking clause reaches in one query.
+/// The tables from which each row of a query comes, and the expressions of their keys.
 #[derive(Default)]
-struct LockedTables {
-    names: Vec<String>,
-    rowids: Vec<Expression>,
-    has_view: bool,
-    has_random_condition: bool,
-    has_exempt_condition: bool,
-    /// Describes a part of the query whose rows cannot be locked one by one.
-    obstacle: Option<&'static str>,
+pub(super) struct RowKeys {
+    tables: Vec<ClauseTable>,
+    keys: Vec<Expression>,
 }
 
 impl Resolver<'_> {
-    pub(super) fn mark_query_start(&self) -> QueryStart {
-        QueryStart {
-            first_source: self.sources.len(),
-            common_table_use_count: (!self.common_tables.is_empty())
-                .then_some(self.common_table_use_count),
-        }
-    }
-
     /// Resolves the locking clauses of the `SELECT` in the current scope.
     pub(super) fn resolve_locks(
         &mut self,
-        sources: &[&ast::LockClause],
+        clauses: &[&ast::LockClause],
         query: &mut Query,
-    ) -> Result<Vec<PendingLock>> {
-        let mut locks = Vec::new();
-        for source in sources {
-            let resolve_names = |names| {
-                let names = fold_path(names).into_iter();
-                names
-                    .map(|name| self.resolve_qualifier(&[name]))
-                    .collect::<Result<Vec<_>>>()
-            };
-            let named_sources = source.of.as_ref().map(resolve_names).transpose()?;
-            let wait_policy = match source.nonblock {
+    ) -> Result<RowKeys> {
+        if clauses.is_empty() {
+            return Ok(RowKeys::default());
+        } else if self.stored_in.is_some() {
+            return refuse(
+                "a locking clause in a view or trigger",
+                "Lock the rows in the statement that uses it.",
+            );
+        }
+        let locks = clauses
+            .iter()
+            .map(|clause| self.resolve_lock(clause))
+            .collect::<Result<Vec<_>>>()?;
+        self.find_row_keys(query, &locks)
+    }
+
+    fn resolve_lock(&mut self, clause: &ast::LockClause) -> Result<SourceLock> {
+        let mut names = Vec::from_iter(clause.of.iter().flat_map(fold_path));
+        let has_key_keyword = names
+            .extract_if(.., |name| name.text == KEY_STRENGTH_MARKER)
+            .count()
+            > 0;
+        let lock = RowLock {
+            strength: match (clause.lock_type, has_key_keyword) {
+                (ast::LockType::Share, true) => LockStrength::KeyShare,
+                (ast::LockType::Share, false) => LockStrength::Share,
+                (ast::LockType::Update, true) => LockStrength::NoKeyUpdate,
+                (ast::LockType::Update, false) => LockStrength::Update,
+            },
+            wait_policy: match clause.nonblock {
                 None => WaitPolicy::Wait,
                 Some(ast::NonBlock::Nowait) => WaitPolicy::NoWait,
                 Some(ast::NonBlock::SkipLocked) => WaitPolicy::SkipLocked,
-            };
-            let mut tables = self.lock_tables(query, named_sources.as_deref(), wait_policy);
-            if let Some(obstacle) = tables.obstacle {
-                require_waiting(wait_policy, obstacle)?;
-                tables.rowids.clear();
-            }
-            let clause = LockingClause {
-                is_exclusive: source.lock_type == ast::LockType::Update,
-                wait_policy,
-                tables: tables.names,
-                has_view: tables.has_view,
-                has_random_condition: tables.has_random_condition,
-                has_exempt_condition: tables.has_exempt_condition,
-                rowid_query: None,
-            };
-            locks.push((clause, tables.rowids));
-        }
-        Ok(locks)
-    }
-
-    /// Finds the tables in `FROM` and in its subqueries, and adds the conditions of `SKIP LOCKED`.
-    fn lock_tables(
-        &mut self,
-        query: &mut Query,
-        named_sources: Option<&[SourceId]>,
-        wait_policy: WaitPolicy,
-    ) -> LockedTables {
-        let mut tables = LockedTables::default();
-        let QueryBody::Select(select) = &mut query.body else {
-            let is_set_operation = matches!(query.body, QueryBody::SetOperation(..));
-            tables.obstacle = is_set_operation.then_some("a set operation");
-            return tables;
+            },
         };
-        if select.is_distinct || select.group_keys.is_some() {
-            tables.obstacle = Some("a query with DISTINCT, GROUP BY or an aggregate");
-        }
-        let (mut conditions, mut chosen_conditions) = (Vec::new(), Vec::new());
-        for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut) {
-            let relation = self.sources[source].relation.clone();
-            match (origin, &relation.kind) {
-                _ if named_sources.is_some_and(|named| !named.contains(&source)) => {}
-                (Origin::Subquery(subquery), _) => {
-                    self.lock_subquery((source, subquery), wait_policy, &mut tables)
-                }
-                (_, RelationKind::View { .. }) => {
-                    (tables.obstacle, tables.has_view) = (Some("a view"), true)
-                }
-                (Origin::Relation { arguments, .. }, kind)
-                    if relation.namespace == Namespace::Main && arguments.is_empty() =>
-                {
-                    tables.names.push(relation.name.clone());
-                    let rowid = self.create_rowid_reference(source);
-                    let Some(rowid) = rowid.filter(|_| *kind == RelationKind::Table) else {
-                        tables.obstacle = Some("a virtual or WITHOUT ROWID table");
-                        continue;
-                    };
-                    let operands = [Expression::from_text(&relation.name), rowid.clone()];
-                    let syntax = &["tenure_is_row_chosen(", ", ", ")"];
-                    let is_chosen = Expression::from_syntax(syntax, operands.clone(), Type::Bool);
-                    chosen_conditions.push((source, is_chosen));
-                    let syntax = &["tenure_can_lock_row(", ", ", ")"];
-                    conditions.push(Expression::from_syntax(syntax, operands, Type::Bool));
-                    tables.rowids.push(rowid);
-                }
-                _ => {}
-            }
-        }
-        if wait_policy == WaitPolicy::SkipLocked {
-            if let Some(filter) = &mut select.filter {
-                exempt_chosen_rows(filter, &chosen_conditions, &mut tables);
-            }
-            if let Some(from) = &select.from {
-                from.visit(&mut |part| {
-                    tables.has_random_condition |= is_random_call(part);
-                    true
-                });
-            }
-        }
-        if wait_policy == WaitPolicy::SkipLocked && !conditions.is_empty() {
-            let terms = select.filter.take().into_iter().chain(conditions).collect();
-            select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
-        }
-        tables
-    }
-
-    /// Gives `subquery` a further column for the rowids of each of its tables.
-    fn lock_subquery(
-        &mut self,
-        (source, subquery): (SourceId, &mut Query),
-        wait_policy: WaitPolicy,
-        tables: &mut LockedTables,
-    ) {
-        let inner = self.lock_tables(subquery, None, wait_policy);
-        // Only the rows that the outer query returns get locked, and a replay skips all others.
-        let depends_on_other_rows = wait_policy == WaitPolicy::SkipLocked
-            && !inner.names.is_empty()
-            && (subquery.offset.is_some() || self.sources[source].is_nullable);
-        tables.obstacle = (tables.obstacle.or(inner.obstacle))
-            .or(depends_on_other_rows.then_some("a subquery with OFFSET or in an outer join"));
-        tables.names.extend(inner.names);
-        tables.has_view |= inner.has_view;
-        for rowid in inner
-            .rowids
+        let sources = names
             .into_iter()
-            .filter(|_| inner.obstacle.is_none())
-        {
-            let column = Column::new("rowid", rowid.data_type);
-            (Arc::make_mut(&mut self.sources[source].relation).columns).push(column.clone());
-            (tables.rowids).push(self.create_reference(source, subquery.columns.len()));
-            subquery.columns.push(column);
-            if let QueryBody::Select(select) = &mut subquery.body {
-                select.outputs.push(rowid);
-            }
-        }
+            .map(|name| self.resolve_qualifier(&[name]))
+            .collect::<Result<Vec<_>>>()?;
+        Ok((Some(sources).filter(|it| !it.is_empty()), lock))
     }
 
-    /// Completes `locks` once `query` has all its clauses.
-    pub(super) fn record_locks(
-        &mut self,
-        locks: Vec<PendingLock>,
-        query: &Query,
-        start: QueryStart,
-    ) -> Result<()> {
-        for (mut clause, mut rowids) in locks {
-            if self.stored_in.is_some() {
-                return refuse(
-                    "a locking clause in a view or trigger",
-                    "Lock the rows in the statement that uses it.",
-                );
-            }
-            let is_outer = |part: &Expression| {
-                part.as_column()
-                    .is_some_and(|it| it.source < start.first_source)
-            };
-            let can_stand_alone = (start.common_table_use_count)
-                .is_none_or(|count| count == self.common_table_use_count)
-                && !query.has_expression(|expression| expression.contains(is_outer));
-            if !can_stand_alone && !rowids.is_empty() {
-                let obstacle = "a subquery that uses a column or WITH query of an outer query";
-                require_waiting(clause.wait_policy, obstacle)?;
-            }
-            self.charge_work(self.source_size)?;
-            if can_stand_alone && !rowids.is_empty() {
-                let mut query = query.clone();
-                // PostgreSQL also locks the rows that OFFSET skips.
-                (query.limit, query.offset) = (query.create_row_count(), None);
-                if let QueryBody::Select(select) = &mut query.body {
-                    select.outputs.append(&mut rowids);
+    /// Returns the keys for the caller to lock. Rows that `query` merges are locked as it reads them.
+    fn find_row_keys(&mut self, query: &mut Query, locks: &[SourceLock]) -> Result<RowKeys> {
+        let mut row_keys = RowKeys::default();
+        match &mut query.body {
+            QueryBody::Values(_) => {}
+            QueryBody::SetOperation(_, operands) => {
+                require_waiting(locks, "a set operation")?;
+                for operand in operands.iter_mut() {
+                    let operand_keys = self.find_row_keys(operand, locks)?;
+                    if let QueryBody::Select(select) = &mut operand.body {
+                        self.add_lock_condition(select, operand_keys, None);
+                    }
                 }
-                clause.rowid_query =
-                    Some(self.generate_sql(|it| it.render_query(&query, Naming::Result))?);
             }
-            self.row_access.locking_clauses.push(clause);
+            QueryBody::Select(select) => {
+                for (source, origin) in select.from.iter_mut().flat_map(FromItem::list_sources_mut)
+                {
+                    self.add_source_keys(
+                        source,
+                        origin,
+                        merge_locks(locks, source),
+                        &mut row_keys,
+                    )?;
+                }
+                if select.is_distinct || select.group_keys.is_some() {
+                    require_waiting(locks, "a query with DISTINCT, GROUP BY or an aggregate")?;
+                    self.add_lock_condition(select, std::mem::take(&mut row_keys), None);
+                }
+            }
+        }
+        Ok(row_keys)
+    }
+
+    fn add_source_keys(
+        &mut self,
+        source: SourceId,
+        origin: &mut Origin,
+        lock: Option<RowLock>,
+        row_keys: &mut RowKeys,
+    ) -> Result<()> {
+        let relation = self.sources[source].relation.clone();
+        let is_stored = relation.namespace == Namespace::Main
+            && matches!(origin, Origin::Relation { arguments, .. } if arguments.is_empty());
+        let locks = Vec::from_iter(lock.map(|lock| (None, lock)));
+        match (&mut *origin, &relation.kind) {
+            (_, RelationKind::Table) if is_stored => self.add_table_keys(source, lock, row_keys),
+            _ if lock.is_none() => {}
+            (Origin::Subquery(subquery), _) => {
+                self.add_subquery_keys(source, subquery, &locks, row_keys)?
+            }
+            (
+                Origin::Relation { .. },
+                RelationKind::View {
+                    query_sql,
+                    source_sql,
+                },
+            ) => match self.expand_view(relation.namespace, query_sql, source_sql.as_deref())? {
+                Some(query) => {
+                    (*origin, self.sources[source].is_derived) =
+                        (Origin::Subquery(query.into()), true);
+                    self.descend(|resolver| {
+                        resolver.add_source_keys(source, origin, lock, row_keys)
+                    })?;
+                }
+                None => {
+                    self.lock_database(&locks, "a view that is older than a change of its tables")?
+                }
+            },
+            _ if is_stored => self.lock_database(&locks, "a virtual table")?,
+            _ => {}
         }
         Ok(())
     }
-}
 
-/// Lets the rows that `SKIP LOCKED` has locked pass each random term of `filter`, which would draw other
-/// values than when it chose them. `chosen_conditions` tells those rows for each locked table. A term
-/// that reads any other row must still be evaluated.
-fn exempt_chosen_rows(
-    filter: &mut Expression,
-    chosen_conditions: &[(SourceId, Expression)],
-    tables: &mut LockedTables,
-) {
-    if filter.kind == ExpressionKind::And {
-        return (filter.operands.iter_mut())
-            .for_each(|it| exempt_chosen_rows(it, chosen_conditions, tables));
-    } else if !filter.contains(is_random_call) {
-        return;
+    fn add_table_keys(&mut self, source: SourceId, lock: Option<RowLock>, row_keys: &mut RowKeys) {
+        if lock.is_some_and(|lock| lock.wait_policy == WaitPolicy::SkipLocked) {
+            self.sources[source].qualifier = Some(format!("{UNVALIDATED_ALIAS_PREFIX}{source}"));
+        }
+        let (relation, qualifier) = (
+            &self.sources[source].relation,
+            self.sources[source].qualifier.as_deref(),
+        );
+        // A reference would convert a legacy column, and the key is its stored value.
+        let read_stored_value = |index: &usize| {
+            let [table, column] = [
+                qualifier.unwrap_or_default(),
+                &relation.columns[*index].name,
+            ]
+            .map(quote_name);
+            Expression::new(
+                ExpressionKind::Stored(format!("{table}.{column}").into()),
+                Vec::new(),
+                Type::Any,
+            )
+        };
+        let primary_key = relation.unique_keys.iter().filter(|key| key.is_primary);
+        let keys = match self.create_rowid_reference(source) {
+            Some(rowid) => vec![rowid],
+            None => primary_key
+                .flat_map(|key| &key.column_indexes)
+                .map(read_stored_value)
+                .collect(),
+        };
+        row_keys.tables.push(ClauseTable {
+            name: relation.name.clone(),
+            key_count: keys.len(),
+            lock,
+        });
+        row_keys.keys.extend(keys);
     }
-    let reads_only =
-        |source| !filter.contains(|it| it.as_column().is_some_and(|it| it.source != source));
-    if !filter.has_subquery()
-        && let Some((_, is_chosen)) = chosen_conditions.iter().find(|(it, _)| reads_only(*it))
-    {
-        *filter =
-            Expression::from_terms(ExpressionKind::Or, vec![is_chosen.clone(), filter.clone()]);
-        tables.has_exempt_condition = true;
-    } else {
-        tables.has_random_condition = true;
+
+    /// Gives `subquery` a further column for each key, unless it has a limit, which must follow the locks.
+    fn add_subquery_keys(
+        &mut self,
+        source: SourceId,
+        subquery: &mut Query,
+        locks: &[SourceLock],
+        row_keys: &mut RowKeys,
+    ) -> Result<()> {
+        let inner_keys = self.find_row_keys(subquery, locks)?;
+        if subquery.limit.is_some() || subquery.offset.is_some() {
+            return self.lock_result_rows(subquery, inner_keys, false);
+        }
+        row_keys.tables.extend(inner_keys.tables);
+        row_keys
+            .keys
+            .extend(self.append_columns(source, subquery, inner_keys.keys));
+        Ok(())
+    }
+
+    /// Adds `values` to the result of `subquery`, which is `source`, and returns the references to them.
+    fn append_columns(
+        &mut self,
+        source: SourceId,
+        subquery: &mut Query,
+        values: Vec<Expression>,
+    ) -> Vec<Expression> {
+        let columns = Vec::from_iter(
+            values
+                .iter()
+                .map(|value| Column::new("key", value.data_type)),
+        );
+        let indexes = subquery.columns.len()..subquery.columns.len() + columns.len();
+        Arc::make_mut(&mut self.sources[source].relation)
+            .columns
+            .extend(columns.clone());
+        subquery.columns.extend(columns);
+        if let QueryBody::Select(select) = &mut subquery.body {
+            select.outputs.extend(values);
+        }
+        indexes
+            .map(|index| self.create_reference(source, index))
+            .collect()
+    }
+
+    /// Returns the view's query, unless its source no longer translates to what is stored.
+    fn expand_view(
+        &mut self,
+        namespace: Namespace,
+        query_sql: &str,
+        source_sql: Option<&str>,
+    ) -> Result<Option<Query>> {
+        let Some(source_sql) = source_sql else {
+            return Ok(None);
+        };
+        let schema = match namespace {
+            Namespace::Main => self.schema.without_temp(),
+            Namespace::Temp => self.schema,
+        };
+        if !compile_stored_query(source_sql, Some(namespace), schema)
+            .is_ok_and(|it| it.sql == query_sql)
+        {
+            return Ok(None);
+        }
+        let source = parse_query(source_sql)?;
+        self.source_size += query_sql.len();
+        let outer = (
+            std::mem::replace(&mut self.schema, schema),
+            std::mem::take(&mut self.common_tables),
+        );
+        let query = self.resolve_query(&source);
+        (self.schema, self.common_tables) = outer;
+        query.map(Some)
+    }
+
+    fn lock_database(&mut self, locks: &[SourceLock], obstacle: &str) -> Result<()> {
+        self.requested_locks.locks_database = true;
+        require_waiting(locks, obstacle)
+    }
+
+    /// Makes `query`, which has all its clauses, lock each row that it returns or that its `OFFSET` skips.
+    pub(super) fn lock_result_rows(
+        &mut self,
+        query: &mut Query,
+        row_keys: RowKeys,
+        can_recheck: bool,
+    ) -> Result<()> {
+        if row_keys.tables.iter().all(|table| table.lock.is_none()) {
+            return Ok(());
+        }
+        let (columns, limit) = (query.columns.clone(), query.limit.take());
+        // SQLite neither merges a query that has an offset into its reader, nor moves conditions into it.
+        let offset = query.offset.replace(create_integer(0));
+        query.stage_starts.clear();
+        let source = self.add_derived_source("locked", columns.clone())?;
+        let outputs = self.forward_outputs(source, query, can_recheck);
+        let recheck_query = can_recheck
+            .then(|| self.generate_recheck_query(query, &row_keys.keys))
+            .transpose()?;
+        let keys = self.append_columns(source, query, row_keys.keys);
+        let inner = std::mem::replace(query, Query::from_select(Select::default(), columns));
+        let from = Some(FromItem::Source(
+            source,
+            Origin::Subquery(inner.into()).into(),
+        ));
+        let mut select = Select {
+            outputs,
+            from,
+            ..Select::default()
+        };
+        self.add_lock_condition(
+            &mut select,
+            RowKeys {
+                tables: row_keys.tables,
+                keys,
+            },
+            recheck_query,
+        );
+        (query.body, query.limit, query.offset) = (QueryBody::Select(select.into()), limit, offset);
+        Ok(())
+    }
+
+    /// Returns the select list of a query that passes on the rows of `query`, which is its `source`.
+    fn forward_outputs(
+        &self,
+        source: SourceId,
+        query: &mut Query,
+        can_recheck: bool,
+    ) -> Vec<Expression> {
+        let forward_output = |(index, output): (usize, &mut Expression)| match output.data_type {
+            // The caller has yet to give this literal or parameter a type.
+            Type::Unknown => {
+                std::mem::replace(output, Expression::from_constant(Value::Null, Type::Text))
+            }
+            data_type if can_recheck => {
+                let syntax = &[
+                    "(CASE WHEN tenure_is_rechecked() THEN tenure_recheck_value(",
+                    ") ELSE ",
+                    " END)",
+                ];
+                Expression::from_syntax(
+                    syntax,
+                    [create_integer(index), self.create_reference(source, index)],
+                    data_type,
+                )
+            }
+            _ => self.create_reference(source, index),
+        };
+        match &mut query.body {
+            QueryBody::Select(select) => select
+                .outputs
+                .iter_mut()
+                .enumerate()
+                .map(forward_output)
+                .collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn generate_recheck_query(&mut self, query: &Query, keys: &[Expression]) -> Result<String> {
+        self.charge_work(self.source_size)?;
+        let mut query = Query {
+            order: Vec::new(),
+            offset: None,
+            ..query.clone()
+        };
+        if let QueryBody::Select(select) = &mut query.body {
+            for (index, key) in keys.iter().enumerate() {
+                let syntax = &["(", " IS (SELECT tenure_recheck_value(", ")))"];
+                add_condition(
+                    select,
+                    Expression::from_syntax(
+                        syntax,
+                        [key.clone(), create_integer(index)],
+                        Type::Bool,
+                    ),
+                );
+            }
+        }
+        self.generate_sql(|generator| generator.render_query(&query, Naming::Positional))
+    }
+
+    fn add_lock_condition(
+        &mut self,
+        select: &mut Select,
+        RowKeys { tables, keys }: RowKeys,
+        recheck_query: Option<String>,
+    ) {
+        let clauses = &mut self.requested_locks.clauses;
+        if tables.iter().any(|table| table.lock.is_some()) {
+            let operands = Vec::from_iter([create_integer(clauses.len())].into_iter().chain(keys));
+            let placeholders =
+                Vec::from_iter((0..operands.len()).map(|index| format!("{{{index}}}")));
+            let template = format!("tenure_lock_rows({})", placeholders.join(", "));
+            let mut routine = Routine::new(vec![Type::Any; operands.len()], Type::Bool, template);
+            routine.volatility = Volatility::Volatile;
+            add_condition(
+                select,
+                Expression::new(ExpressionKind::Call(routine.into()), operands, Type::Bool),
+            );
+            clauses.push(LockingClause {
+                tables,
+                recheck_query,
+            });
+        }
     }
 }
 
-fn is_random_call(expression: &Expression) -> bool {
-    matches!(&expression.kind, ExpressionKind::Call(it) if it.is_random())
+fn merge_locks(locks: &[SourceLock], source: SourceId) -> Option<RowLock> {
+    (locks.iter())
+        .filter(|(sources, _)| {
+            sources
+                .as_ref()
+                .is_none_or(|sources| sources.contains(&source))
+        })
+        .map(|(_, lock)| *lock)
+        .reduce(|left, right| RowLock {
+            strength: left.strength.max(right.strength),
+            wait_policy: left.wait_policy.max(right.wait_policy),
+        })
 }
 
-/// Without its rows, a clause can only wait for their key range.
-fn require_waiting(wait_policy: WaitPolicy, obstacle: &str) -> Result<()> {
-    let keywords = match wait_policy {
-        WaitPolicy::Wait => return Ok(()),
-        WaitPolicy::NoWait => "NOWAIT",
-        WaitPolicy::SkipLocked => "SKIP LOCKED",
+fn add_condition(select: &mut Select, condition: Expression) {
+    let terms = select
+        .filter
+        .take()
+        .into_iter()
+        .chain([condition])
+        .collect();
+    select.filter = Some(Expression::from_terms(ExpressionKind::And, terms));
+}
+
+fn create_integer(value: usize) -> Expression {
+    Expression::from_constant(Value::Integer(value as i64), Type::Int8)
+}
+
+fn require_waiting(locks: &[SourceLock], obstacle: &str) -> Result<()> {
+    let keywords = match locks.iter().map(|(_, lock)| lock.wait_policy).max() {
+        None | Some(WaitPolicy::Wait) => return Ok(()),
+        Some(WaitPolicy::NoWait) => "NOWAIT",
+        Some(WaitPolicy::SkipLocked) => "SKIP LOCKED",
     };
     refuse(
         &format!("{keywords} on {obstacle}"),

@@ -29,10 +29,10 @@ mod ordered_scans;
 mod ordering;
 mod queries;
 mod restrictions;
-mod scans;
 mod scope;
 mod select;
 mod table_functions;
+mod unique_search;
 mod windows;
 
 use std::collections::HashSet;
@@ -49,9 +49,9 @@ use crate::advisory::AdvisoryCall;
 use crate::datetime::ClockLiteral;
 use crate::errors::create_unsupported_error;
 use crate::generate::Generator;
+use crate::locking::RequestedLocks;
 use crate::parse::{DataStatement, create_depth_error};
 use crate::schema::{Namespace, Relation, Schema};
-use crate::table_scan::RowAccess;
 use crate::tree::{Expression, ExpressionKind, Source, Statement};
 use crate::types::Type;
 use crate::value::Value;
@@ -88,7 +88,9 @@ pub(crate) struct Resolver<'a> {
     pub clock_literal: Option<ClockLiteral>,
     /// The type that each string literal of a definition took from its context.
     pub literal_types: Vec<Type>,
-    pub row_access: RowAccess,
+    pub requested_locks: RequestedLocks,
+    /// The rows of the next query go directly to the client.
+    is_at_result_query: bool,
     pub advisory_call: Option<AdvisoryCall>,
     allows_advisory_call: bool,
     /// If present, collects the types of the branches to which PostgreSQL's planner may reduce a `CASE`
@@ -121,7 +123,8 @@ impl<'a> Resolver<'a> {
             has_local_time_literal: false,
             clock_literal: None,
             literal_types: Vec::new(),
-            row_access: RowAccess::default(),
+            requested_locks: RequestedLocks::default(),
+            is_at_result_query: false,
             advisory_call: None,
             allows_advisory_call: false,
             foldable_branch_types: None,
@@ -152,6 +155,7 @@ impl<'a> Resolver<'a> {
                 | ast::SetExpr::Delete(statement) => (query.with.as_ref(), statement),
                 _ => {
                     self.allow_advisory_call(query);
+                    self.is_at_result_query = true;
                     let query = self.resolve_result_query(query)?;
                     return Ok(Statement::Query(self.add_relation_names(query)?.into()));
                 }

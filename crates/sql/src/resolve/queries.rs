@@ -6,6 +6,7 @@ use sqlparser::ast::{
 use tenure_protocol::SqlState;
 
 use super::coercion::check_comparable;
+use super::locking::RowKeys;
 use super::scope::Clause;
 use super::{Resolver, Result, fail, refuse};
 use crate::errors::create_syntax_error;
@@ -134,15 +135,15 @@ impl Resolver<'_> {
         clauses: &Clauses<'_>,
         definition: Option<usize>,
     ) -> Result<Query> {
-        let start = self.mark_query_start();
+        let is_result_query = std::mem::take(&mut self.is_at_result_query);
         let outer_count = self.common_tables.len();
         let common_tables = self.define_common_tables(clauses.with)?;
         let order = clauses.order.unwrap_or_default();
-        let mut locks = Vec::new();
+        let mut row_keys = RowKeys::default();
         let mut query = self.descend(|resolver| match body {
             SetExpr::Select(select) => resolver.run_in_scope(|resolver| {
                 let mut query = resolver.resolve_select(select, order)?;
-                locks = resolver.resolve_locks(&clauses.locks, &mut query)?;
+                row_keys = resolver.resolve_locks(&clauses.locks, &mut query)?;
                 Ok(query)
             }),
             _ if !clauses.locks.is_empty() => refuse(
@@ -157,14 +158,15 @@ impl Resolver<'_> {
         if let Some(limit) = clauses.limit {
             query.limit = Some(self.resolve_row_count(limit, &["pg_limit(", ")"])?);
         }
-        if locks.is_empty()
+        if clauses.locks.is_empty()
             && let Some(starts) = self.find_stage_starts(&query)
         {
             query.stage_starts = starts;
         }
         query.common_tables.extend(common_tables);
         self.common_tables.truncate(outer_count);
-        self.record_locks(locks, &query, start)?;
+        let can_recheck = is_result_query && self.requested_locks.clauses.is_empty();
+        self.lock_result_rows(&mut query, row_keys, can_recheck)?;
         Ok(query)
     }
 

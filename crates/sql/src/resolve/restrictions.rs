@@ -89,7 +89,7 @@ impl Resolver<'_> {
             return Ok(Restrictions::default());
         }
         let view_sizes = self.sources.iter().map(|it| match &it.relation.kind {
-            RelationKind::View { query_sql } => query_sql.len(),
+            RelationKind::View { query_sql, .. } => query_sql.len(),
             _ => 0,
         });
         builder.render_checks(

@@ -60,7 +60,6 @@ impl Resolver<'_> {
             .transpose()?;
         let mut order = self.resolve_query_order(order, &outputs)?;
         let group_keys = self.resolve_group_keys(&source.group_by)?;
-        self.record_scans(None, from.as_ref(), filter.as_ref());
 
         let scope = self.get_scope();
         scope.outputs = Rc::default();
@@ -193,7 +192,6 @@ impl Resolver<'_> {
     ) -> Result<Query> {
         self.run_in_scope(|resolver| {
             let from = resolver.resolve_named_source(name, arguments, None, None)?;
-            resolver.record_scans(None, Some(&from), None);
             resolver.select_all(from, order)
         })
     }

@@ -65,11 +65,7 @@ static SQLITE_TABLE: LazyLock<OverloadTable> = LazyLock::new(|| index_signatures
 const IDENTITY_TEMPLATE: &str = "{0}";
 
 impl Routine {
-    pub fn is_random(&self) -> bool {
-        self.volatility == Volatility::Volatile && self.template.contains("random")
-    }
-
-    fn new(argument_types: Vec<Type>, result_type: Type, template: String) -> Self {
+    pub fn new(argument_types: Vec<Type>, result_type: Type, template: String) -> Self {
         Self {
             argument_types,
             result_type,

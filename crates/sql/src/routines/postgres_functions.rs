@@ -163,6 +163,8 @@ pub(super) static POSTGRES_FUNCTIONS: &[Signature] = &[
     define_native("current_database", &[], NAME).stable(),
     define_native("current_setting", &[TEXT], TEXT).stable(),
     define("current_setting", &[TEXT, BOOL], TEXT, "current_setting(iif({1} IS NULL, NULL, {0}))").stable(),
+    define_native("pg_backend_pid", &[], INT4).stable(),
+    define_native("pg_blocking_pids", &[INT4], Exact(Type::Array(&Type::Int4))).volatile(),
     define_native("pg_is_in_recovery", &[], BOOL),
     // See the OIDs in catalog/relations.sql.
     define("pg_table_is_visible", &[OID], BOOL, "(max({0}, 16384) % 2 = 0)"),

@@ -125,6 +125,7 @@ impl Schema<'_> {
         let view = ViewDefinition::parse_stored(&object.sql)?;
         let kind = RelationKind::View {
             query_sql: view.query.sql.clone(),
+            source_sql: view.query.source.clone(),
         };
         let Some(types) = view.column_types else {
             let mut relation = self.load_from_pragma(object.namespace, &object.name, kind)?;

@@ -41,6 +41,8 @@ pub enum RelationKind {
     View {
         /// In SQLite's dialect.
         query_sql: String,
+        /// What the client wrote, unless the view is legacy or part of the catalog.
+        source_sql: Option<String>,
     },
 }
 

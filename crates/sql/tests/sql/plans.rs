@@ -103,35 +103,25 @@ fn a_limited_scan_reads_few_rows_of_a_large_tie() {
 }
 
 #[test]
-fn scans_report_the_key_conditions_of_each_table() {
-    let sql = "SELECT 1 FROM u JOIN t ON t.id = u.a WHERE u.a = $1 AND n >= 5 AND price = 1 OFFSET 2 LIMIT 3 FOR SHARE OF t";
-    let database = Database::new(SCHEMA);
-    let access = database.translate(sql, &[oid::INT4]).unwrap().row_access;
-    let summary = Vec::from_iter(access.scans.iter().map(|scan| {
-        let conditions = scan
-            .conditions
-            .iter()
-            .map(|it| (it.column_index, it.comparison.clone()));
-        (&*scan.table, scan.is_unique, Vec::from_iter(conditions))
-    }));
-    let equality = (0, Comparison::OneOf(vec![Operand::Parameter(0)]));
-    let range = (1, Comparison::AtLeast(Operand::Constant(Value::Integer(5))));
-    assert_eq!(
-        summary,
-        [
-            ("u", false, vec![equality.clone()]),
-            ("t", true, vec![range, equality])
-        ]
-    );
-
-    let fill = "INSERT INTO t (id, n, price) VALUES (9, 5, 1); INSERT INTO u SELECT 9, i FROM generate_series(1, 9) i";
-    database.run_script(fill).unwrap();
-    let clause = &access.locking_clauses[0];
-    let mut query = database
-        .connection
-        .prepare(clause.rowid_query.as_ref().unwrap())
-        .unwrap();
-    let rowids = query.query_map([9], |row| row.get::<_, i64>(1)).unwrap();
-    assert_eq!(Vec::from_iter(rowids.map(Result::unwrap)), [9; 5]);
-    assert!(clause.tables == ["t"] && !clause.is_exclusive);
+fn each_table_gets_the_strongest_of_its_locking_clauses() {
+    use tenure_sql::{LockStrength::*, WaitPolicy::*};
+    for (clauses, expected) in [
+        ("FOR SHARE OF t", [None, Some((Share, Wait))]),
+        (
+            "FOR NO KEY UPDATE OF t, u NOWAIT",
+            [Some((NoKeyUpdate, NoWait)); 2],
+        ),
+        (
+            "FOR KEY SHARE FOR UPDATE OF u SKIP LOCKED",
+            [Some((Update, SkipLocked)), Some((KeyShare, Wait))],
+        ),
+    ] {
+        let sql = format!("SELECT 1 FROM u JOIN t ON t.id = u.a {clauses}");
+        let locks = Database::new(SCHEMA).translate(&sql, &[]).unwrap().locks;
+        let tables = locks.clauses[0].tables.iter();
+        assert_eq!(
+            Vec::from_iter(tables.map(|table| table.lock.map(|it| (it.strength, it.wait_policy)))),
+            expected
+        );
+    }
 }

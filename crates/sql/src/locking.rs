@@ -1,0 +1,135 @@
+//! The locks that a statement asks for: locking clauses and `LOCK TABLE`.
+//!
+//! The generated query calls the engine for each row that a clause returns, after any sorting and before
+//! `OFFSET` and `LIMIT`.
+
+use tenure_protocol::SqlError;
+use tenure_transaction::TableMode;
+
+use crate::ddl::get_relation;
+use crate::errors::create_unsupported_error;
+use crate::schema::definition::Parser;
+use crate::schema::{Namespace, RelationKind, Schema};
+
+/// `tenure_lock_rows(clause_index, key, ...)` locks one row of each table of a [`LockingClause`]. It is
+/// false if the clause leaves them out.
+pub const LOCK_ROWS_FUNCTION: &str = "tenure_lock_rows";
+/// `tenure_is_rechecked()` is true if [`LockingClause::recheck_query`] has replaced the last locked rows.
+pub const IS_RECHECKED_FUNCTION: &str = "tenure_is_rechecked";
+/// `tenure_recheck_value(index)` is a column of that replacement. Within that query, it is a key.
+pub const RECHECK_VALUE_FUNCTION: &str = "tenure_recheck_value";
+
+const TABLE_MODES: [(&str, TableMode); 8] = [
+    ("ACCESS SHARE MODE", TableMode::AccessShare),
+    ("ROW SHARE MODE", TableMode::RowShare),
+    ("ROW EXCLUSIVE MODE", TableMode::RowExclusive),
+    (
+        "SHARE UPDATE EXCLUSIVE MODE",
+        TableMode::ShareUpdateExclusive,
+    ),
+    ("SHARE MODE", TableMode::Share),
+    ("SHARE ROW EXCLUSIVE MODE", TableMode::ShareRowExclusive),
+    ("EXCLUSIVE MODE", TableMode::Exclusive),
+    ("ACCESS EXCLUSIVE MODE", TableMode::AccessExclusive),
+];
+
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct RequestedLocks {
+    pub clauses: Vec<LockingClause>,
+    /// A clause reaches rows that have no keys, such as those of a virtual table.
+    pub locks_database: bool,
+    pub tables: Option<TableLocks>,
+}
+
+/// The `FOR UPDATE` and `FOR SHARE` clauses that apply to one query.
+#[derive(Clone, Debug, PartialEq)]
+pub struct LockingClause {
+    pub tables: Vec<ClauseTable>,
+    /// Selects the result columns again for the rows with given keys. It has the statement's parameters.
+    /// Only a clause whose rows go directly to the client has one.
+    pub recheck_query: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct ClauseTable {
+    /// The stored name.
+    pub name: String,
+    /// The number of values that identify a row. They are NULL if an outer join has found none.
+    pub key_count: usize,
+    /// `None` if the query only reads the table.
+    pub lock: Option<RowLock>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct RowLock {
+    pub strength: LockStrength,
+    pub wait_policy: WaitPolicy,
+}
+
+/// In ascending order of precedence among the clauses for one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum LockStrength {
+    KeyShare,
+    Share,
+    NoKeyUpdate,
+    Update,
+}
+
+/// In ascending order of precedence among the clauses for one table.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WaitPolicy {
+    Wait,
+    SkipLocked,
+    NoWait,
+}
+
+/// `LOCK TABLE`.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableLocks {
+    /// The stored names, without those of temp tables.
+    pub names: Vec<String>,
+    pub mode: TableMode,
+    pub can_wait: bool,
+}
+
+impl TableLocks {
+    pub(crate) fn parse(sql: &str, schema: Schema<'_>) -> Result<Self, SqlError> {
+        let mut parser = Parser::for_session(sql, schema);
+        parser.expect("LOCK")?;
+        parser.accept("TABLE");
+        let paths = parser.take_list(|parser| {
+            parser.accept("ONLY");
+            let path = parser.take_qualified_name();
+            parser.accept("*");
+            path
+        })?;
+        let mode = match parser.accept("IN") {
+            true => TABLE_MODES
+                .into_iter()
+                .find_map(|(phrase, mode)| parser.accept(phrase).then_some(mode)),
+            false => Some(TableMode::AccessExclusive),
+        };
+        let (mode, can_wait) = (
+            mode.ok_or_else(|| parser.create_error())?,
+            !parser.accept("NOWAIT"),
+        );
+        parser.expect_end()?;
+        let mut names = Vec::new();
+        for path in &paths {
+            let relation = get_relation(schema, path)?;
+            if relation.kind != RelationKind::Table {
+                let hint = "Lock ordinary tables, or start the transaction with BEGIN IMMEDIATE.";
+                return Err(create_unsupported_error(
+                    "LOCK TABLE on a view or a virtual table",
+                    hint,
+                ));
+            }
+            names.extend((relation.namespace == Namespace::Main).then(|| relation.name.clone()));
+        }
+        Ok(Self {
+            names,
+            mode,
+            can_wait,
+        })
+    }
+}
