@@ -5,6 +5,8 @@ use std::ops::{Deref, DerefMut};
 
 use serde::{Deserialize, Serialize};
 
+use crate::version::FieldSince;
+
 /// A five-character PostgreSQL error code.
 #[derive(Clone, Copy, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct SqlState([u8; 5]);
@@ -71,6 +73,7 @@ define_sql_states! {
     SYNTAX_ERROR_OR_ACCESS_RULE_VIOLATION = b"42000",
     INSUFFICIENT_PRIVILEGE = b"42501",
     SYNTAX_ERROR = b"42601",
+    INVALID_NAME = b"42602",
     DUPLICATE_COLUMN = b"42701",
     AMBIGUOUS_COLUMN = b"42702",
     UNDEFINED_COLUMN = b"42703",
@@ -93,6 +96,7 @@ define_sql_states! {
     DUPLICATE_TABLE = b"42P07",
     AMBIGUOUS_ALIAS = b"42P09",
     INVALID_COLUMN_REFERENCE = b"42P10",
+    INDETERMINATE_DATATYPE = b"42P18",
     WINDOWING_ERROR = b"42P20",
     INVALID_TABLE_DEFINITION = b"42P16",
     INVALID_OBJECT_DEFINITION = b"42P17",
@@ -166,6 +170,20 @@ pub struct ErrorFields {
     pub context: Option<Box<str>>,
     /// PostgreSQL's `R` field. Drivers match on it to recognize a stale prepared statement.
     pub routine: Option<String>,
+    #[serde(default, with = "FieldSince::<5>")]
+    pub diagnostics: Diagnostics,
+}
+
+/// The fields from which a program learns what an error concerns.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Diagnostics {
+    pub detail: Option<String>,
+    pub schema: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+    /// The number of a character in the statement's text, from 1.
+    pub position: Option<u32>,
 }
 
 impl SqlError {
@@ -177,12 +195,32 @@ impl SqlError {
             hint: None,
             context: None,
             routine: None,
+            diagnostics: Diagnostics::default(),
         }))
     }
 
     #[must_use]
     pub fn with_hint(mut self, hint: impl Into<String>) -> Self {
         self.hint = Some(hint.into());
+        self
+    }
+
+    #[must_use]
+    pub fn with_detail(mut self, detail: impl Into<String>) -> Self {
+        self.diagnostics.detail = Some(detail.into());
+        self
+    }
+
+    #[must_use]
+    pub fn with_table(mut self, schema: &str, table: &str) -> Self {
+        self.diagnostics.schema = Some(schema.into());
+        self.diagnostics.table = Some(table.into());
+        self
+    }
+
+    #[must_use]
+    pub fn with_constraint(mut self, constraint: &str) -> Self {
+        self.diagnostics.constraint = Some(constraint.into());
         self
     }
 

@@ -3,6 +3,8 @@
 //! The gateway keeps everything about a session that can outlive a writer and sends it with each
 //! [`Request`], so any writer can serve the session's next one.
 
+use std::hash::{Hash, Hasher};
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -78,6 +80,33 @@ pub enum IntervalStyle {
     Iso8601,
 }
 
+/// The run-time parameters that a session has set, such as `search_path`, by their canonical names.
+///
+/// Each name and each value ends with a zero byte, so that a copy for every statement is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Settings(pub Bytes);
+
+impl Settings {
+    pub fn iter(&self) -> impl Iterator<Item = (&str, &str)> {
+        let mut texts = str::from_utf8(&self.0).unwrap_or_default().split('\0');
+        std::iter::from_fn(move || texts.next().zip(texts.next()))
+    }
+
+    pub fn get(&self, name: &str) -> Option<&str> {
+        self.iter()
+            .find_map(|(other, value)| (other == name).then_some(value))
+    }
+}
+
+impl<'a> FromIterator<(&'a str, &'a str)> for Settings {
+    fn from_iter<T: IntoIterator<Item = (&'a str, &'a str)>>(entries: T) -> Self {
+        let texts = entries
+            .into_iter()
+            .flat_map(|(name, value)| [name, "\0", value, "\0"]);
+        Self(String::from_iter(texts).into())
+    }
+}
+
 /// A session's state between two requests. The gateway returns the last value it received.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SessionState {
@@ -139,6 +168,8 @@ pub enum Step {
     Describe {
         sql: Bytes,
         parameter_types: Vec<TypeOid>,
+        #[serde(default, with = "FieldSince::<5>")]
+        settings: Settings,
     },
     /// Runs a statement. Outside a transaction it commits by itself.
     Execute(Execution),
@@ -151,6 +182,15 @@ pub enum Step {
 }
 
 impl Step {
+    /// Returns a [`Self::Describe`] with the default settings.
+    pub fn describe(sql: Bytes, parameter_types: Vec<TypeOid>) -> Self {
+        Self::Describe {
+            sql,
+            parameter_types,
+            settings: Settings::default(),
+        }
+    }
+
     /// Returns whether it executes a statement that contains `text`, in any letter case.
     pub fn contains_sql(&self, text: &str) -> bool {
         matches!(self, Self::Execute(execution)
@@ -189,6 +229,8 @@ pub struct Execution {
     /// such as `'today'` had another value then, the step fails likewise.
     pub prepare_time_s: Option<u32>,
     pub row_limit: Option<RowLimit>,
+    #[serde(default, with = "FieldSince::<5>")]
+    pub settings: Settings,
 }
 
 pub fn checksum_names(columns: &[Column]) -> u32 {
@@ -214,6 +256,7 @@ impl Execution {
             has_time_zone_changed: false,
             prepare_time_s: None,
             row_limit: None,
+            settings: Settings::default(),
         }
     }
 }
@@ -240,12 +283,28 @@ impl RowLimit {
     pub const UNLIMITED: u32 = u32::MAX;
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Column {
     pub name: String,
     pub type_oid: TypeOid,
     /// PostgreSQL's `atttypmod`, which is -1 for a type without a length or precision.
     pub type_modifier: i32,
+    #[serde(default, with = "FieldSince::<5>")]
+    pub origin: ColumnOrigin,
+}
+
+/// Omits `origin`, since builds without it compute the digests of a transaction's results too.
+impl Hash for Column {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        (&self.name, self.type_oid, self.type_modifier).hash(state);
+    }
+}
+
+/// The column of a table or view that a result column is. Both fields are 0 for an expression.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnOrigin {
+    pub table_oid: u32,
+    pub column_number: u16,
 }
 
 impl Column {
@@ -254,6 +313,7 @@ impl Column {
             name: name.into(),
             type_oid,
             type_modifier: -1,
+            origin: ColumnOrigin::default(),
         }
     }
 }

@@ -254,6 +254,7 @@ pub(crate) fn translate_data_statement(
             None => find_static_oid(column.data_type),
         },
         type_modifier: column.data_type.get_modifier(),
+        origin: Default::default(),
     });
     Ok(Translation {
         statements: vec![sql],

@@ -92,6 +92,7 @@ fn create_step(
         result_name_checksum: None,
         has_time_zone_changed: false,
         prepare_time_s: None,
+        settings: Default::default(),
         row_limit: None,
     })
 }

@@ -399,6 +399,7 @@ impl<'a> RunningRequest<'a> {
             Step::Describe {
                 sql,
                 parameter_types,
+                ..
             } => self.describe_statement(sql, parameter_types).await?,
             Step::CloseCursor(id) => self.close_cursor(*id),
             Step::Begin(mode) => self.begin_transaction(*mode).await?,

@@ -46,10 +46,7 @@ async fn a_before_trigger_neither_skips_nor_sees_a_reserved_id() {
 async fn a_definition_is_described_although_it_cannot_run_yet() {
     let fixture = Fixture::create("CREATE TABLE t (a int)").await;
     let [mut client] = fixture.connect();
-    let step = Step::Describe {
-        sql: "CREATE TABLE t (a int)".into(),
-        parameter_types: Vec::new(),
-    };
+    let step = Step::describe("CREATE TABLE t (a int)".into(), Vec::new());
     let reply = client.send_steps(vec![step]).await.reply;
     assert!(
         matches!(reply.outputs[..], [Output::Description(_), ..]),

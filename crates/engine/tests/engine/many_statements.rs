@@ -53,10 +53,7 @@ async fn private_schema_changes_do_not_reach_other_connections() {
 }
 
 async fn describe_parameters(client: &mut Client, sql: &str, types: &[TypeOid]) -> Vec<TypeOid> {
-    let step = Step::Describe {
-        sql: sql.to_owned().into(),
-        parameter_types: types.to_vec(),
-    };
+    let step = Step::describe(sql.to_owned().into(), types.to_vec());
     let reply = client.send_steps(vec![step]).await.reply;
     match &reply.outputs[..] {
         [Output::Description(description), ..] => description.parameter_types.clone(),

@@ -109,6 +109,7 @@ impl Batch {
             Step::Describe {
                 sql,
                 parameter_types,
+                ..
             } => sql.len() + size_of_val(&parameter_types[..]),
             Step::Savepoint(name)
             | Step::ReleaseSavepoint(name)

@@ -44,10 +44,10 @@ impl Session {
         );
         // The writer resolves the columns again for each batch of rows. With their description among the
         // transaction's results, a migration that changes them meanwhile is a conflict.
-        let step = Step::Describe {
-            sql: build_copy_column_query(decode_sql(sql)?)?.into(),
-            parameter_types: Vec::new(),
-        };
+        let step = Step::describe(
+            build_copy_column_query(decode_sql(sql)?)?.into(),
+            Vec::new(),
+        );
         self.push_transactional_step(step, StepOutput::Discard, false);
         self.request_description(&statement);
         self.run_batch().await?;

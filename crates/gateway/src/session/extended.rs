@@ -96,10 +96,7 @@ impl Session {
     pub(super) fn request_description(&mut self, statement: &Rc<Prepared>) {
         self.load_shared_description(statement);
         if statement.description.get().is_none() && !self.batch.is_describing(statement) {
-            let step = Step::Describe {
-                sql: statement.sql.clone(),
-                parameter_types: statement.declared_types.clone(),
-            };
+            let step = Step::describe(statement.sql.clone(), statement.declared_types.clone());
             self.push_step(step, StepOutput::Description(statement.clone()));
         }
     }

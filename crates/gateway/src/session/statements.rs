@@ -91,10 +91,8 @@ impl Session {
             };
             // An older writer would also resolve the statement's names.
             if self.handle.get_cluster_version() >= ClusterVersion(4) {
-                let step = Step::Describe {
-                    sql: format!("{SYNTAX_CHECK_DIRECTIVE}{sql}").into(),
-                    parameter_types: Vec::new(),
-                };
+                let step =
+                    Step::describe(format!("{SYNTAX_CHECK_DIRECTIVE}{sql}").into(), Vec::new());
                 self.push_step(step, StepOutput::Discard);
             }
             if self.batch.is_full() {

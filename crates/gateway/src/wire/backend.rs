@@ -111,13 +111,21 @@ pub(crate) fn write_error(output: &mut Vec<u8>, severity: Severity, error: &SqlE
         Severity::Error => (b'E', "ERROR"),
         Severity::Fatal => (b'E', "FATAL"),
     };
+    let diagnostics = &error.diagnostics;
+    let position = diagnostics.position.map(|position| position.to_string());
     let fields = [
         (b'S', Some(severity)),
         (b'V', Some(severity)),
         (b'C', Some(error.state.as_str())),
         (b'M', Some(error.message.as_str())),
+        (b'D', diagnostics.detail.as_deref()),
         (b'H', error.hint.as_deref()),
+        (b'P', position.as_deref()),
         (b'W', error.context.as_deref()),
+        (b's', diagnostics.schema.as_deref()),
+        (b't', diagnostics.table.as_deref()),
+        (b'c', diagnostics.column.as_deref()),
+        (b'n', diagnostics.constraint.as_deref()),
         (b'R', error.routine.as_deref()),
     ];
     write_message(output, tag, |body| {
@@ -146,10 +154,9 @@ pub(crate) fn write_row_description(output: &mut Vec<u8>, columns: &[Column], fo
     write_message(output, b'T', |body| {
         body.put_u16(columns.len() as u16);
         for (index, column) in columns.iter().enumerate() {
-            let (table_oid, column_number) = (0, 0);
             write_string(body, &column.name);
-            body.put_u32(table_oid);
-            body.put_u16(column_number);
+            body.put_u32(column.origin.table_oid);
+            body.put_u16(column.origin.column_number);
             body.put_u32(column.type_oid.0);
             body.put_i16(tenure_sql::get_type_size(column.type_oid));
             body.put_i32(column.type_modifier);

@@ -61,6 +61,7 @@ pub(crate) fn abbreviate_error(mut error: SqlError) -> SqlError {
     };
     error.message = abbreviate(&error.message);
     error.hint = error.hint.as_deref().map(abbreviate);
+    error.diagnostics.detail = error.diagnostics.detail.as_deref().map(abbreviate);
     error.context = error.context.as_deref().map(|text| abbreviate(text).into());
     error
 }

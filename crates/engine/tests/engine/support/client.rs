@@ -144,10 +144,7 @@ pub fn create_execution(sql: &str) -> Execution {
 }
 
 pub fn create_describe_step(sql: &str) -> Step {
-    Step::Describe {
-        sql: Bytes::copy_from_slice(sql.as_bytes()),
-        parameter_types: Vec::new(),
-    }
+    Step::describe(Bytes::copy_from_slice(sql.as_bytes()), Vec::new())
 }
 
 /// Each of `values` is a row with one column.
