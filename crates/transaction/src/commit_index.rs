@@ -317,10 +317,24 @@ impl CommitIndex {
         self.size
     }
 
-    pub fn export_since(&self, since: Lsn) -> CommitDelta {
-        let entries = self.entries.range(self.find_first_index(since)..);
+    pub fn count_keys_since(&self, since: Lsn) -> u64 {
+        self.count_keys_from(self.find_first_index(since))
+    }
+
+    /// Takes the commits of whole log records while `remaining_size` is positive, and subtracts their
+    /// sizes from it. Advances `since` to the last of them.
+    pub fn export_since(&self, since: &mut Lsn, remaining_size: &mut usize) -> CommitDelta {
+        let mut commits = Vec::new();
+        for Entry { commit, .. } in self.entries.range(self.find_first_index(*since)..) {
+            if *remaining_size == 0 && commit.lsn > *since {
+                break;
+            }
+            *remaining_size = remaining_size.saturating_sub(commit.compute_size());
+            *since = commit.lsn;
+            commits.push(commit.clone());
+        }
         CommitDelta {
-            commits: entries.map(|entry| entry.commit.clone()).collect(),
+            commits,
             floor_lsn: self.floor_lsn,
             tree_change_lsns: self.tree_change_lsns.clone(),
         }

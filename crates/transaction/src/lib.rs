@@ -10,6 +10,7 @@ mod commit_index;
 mod key;
 mod key_encoding;
 mod locks;
+mod log_suffix;
 mod merge;
 mod read_index;
 mod read_set;
@@ -24,9 +25,10 @@ pub use commit_index::{CommitDelta, CommitIndex};
 pub use key::{Key, KeyRange, TreeId};
 pub use key_encoding::{Collation, EncodedRecord, FieldFormat, encode_field, encode_record};
 pub use locks::{
-    AdvisoryKey, LockKind, LockMode, LockPosition, LockRequest, LockTable, LockTarget, TableMode,
-    WaitOutcome,
+    AdvisoryKey, LockDelta, LockExporter, LockKind, LockMode, LockPosition, LockRequest, LockTable,
+    LockTableImage, LockTarget, TableMode, WaitOutcome,
 };
+pub use log_suffix::LogSuffix;
 pub use merge::{Direction, MergingCursor, Position, StoredCursor};
 pub use read_index::Read;
 pub use read_set::ReadSet;

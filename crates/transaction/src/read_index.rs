@@ -32,7 +32,7 @@ impl Read {
     }
 
     /// Estimates the bytes that the read takes in a [`ReadIndex`].
-    pub(crate) fn get_size(&self) -> usize {
+    pub fn get_size(&self) -> usize {
         2 * (size_of::<Self>() + self.range.get_heap_size()) + self.filter.get_heap_size()
     }
 }

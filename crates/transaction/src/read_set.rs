@@ -21,6 +21,11 @@ pub struct ReadSet {
     index: ReadIndex<()>,
     read_count: usize,
     size: usize,
+    /// See [`Self::enable_log`].
+    #[serde(skip)]
+    log: Option<Vec<Read>>,
+    #[serde(skip)]
+    merge_count: u32,
 }
 
 impl ReadSet {
@@ -36,7 +41,7 @@ impl ReadSet {
     }
 
     pub fn append(&mut self, other: Self) {
-        if self.is_empty() {
+        if self.is_empty() && self.log.is_none() {
             *self = other;
         } else {
             let reads = other
@@ -51,6 +56,7 @@ impl ReadSet {
     pub fn shrink_to(&mut self, max_size: usize) {
         while self.size > max_size {
             let old_set = std::mem::take(self);
+            self.merge_count = old_set.merge_count + 1;
             let mut reads = Vec::from_iter(old_set.iter());
             reads.sort_unstable_by_key(|read| (read.tree, &read.range.start));
             for tree_reads in reads.chunk_by(|left, right| left.tree == right.tree) {
@@ -72,7 +78,7 @@ impl ReadSet {
         if self.index.count_collisions(&read) >= MAX_COLLISION_COUNT {
             read = Read::new(read.tree, KeyRange::all());
         }
-        let size = read.get_size();
+        let (size, logged_read) = (read.get_size(), self.log.as_ref().map(|_| read.clone()));
         if self.unindexed_reads.contains(&read) {
             return;
         } else if self.unindexed_reads.len() < MAX_UNINDEXED_COUNT {
@@ -82,6 +88,19 @@ impl ReadSet {
         }
         self.read_count += 1;
         self.size += size;
+        if let Some(log) = &mut self.log {
+            log.extend(logged_read);
+        }
+    }
+
+    /// Returns all reads, with the number of times that ranges have been merged. While that number is
+    /// unchanged, the result of a later call starts with the same reads.
+    pub fn enable_log(&mut self) -> (&[Read], u32) {
+        let log = self
+            .log
+            .take()
+            .unwrap_or_else(|| self.iter().cloned().collect());
+        (self.log.insert(log), self.merge_count)
     }
 
     pub fn is_affected_by(&self, write: &RowWrite) -> bool {

@@ -13,9 +13,11 @@ mod owner;
 mod read_locks;
 mod request;
 mod table;
+mod transfer;
 mod waits;
 
 pub use mode::{LockMode, TableMode};
 pub use owner::{LockPosition, WaitOutcome};
 pub use request::{AdvisoryKey, LockKind, LockRequest, LockTarget};
 pub use table::LockTable;
+pub use transfer::{LockDelta, LockExporter, LockTableImage};

@@ -20,7 +20,7 @@ pub enum WaitOutcome {
     Deadlock,
 }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub(super) enum Acquisition {
     Lock(LockTarget, LockMode, LockKind),
     Read(Box<Read>, LockKind),

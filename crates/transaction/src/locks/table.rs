@@ -234,7 +234,11 @@ impl LockTable {
         }
     }
 
-    fn release_acquisitions(&mut self, session: SessionId, acquisitions: Vec<Acquisition>) {
+    pub(super) fn release_acquisitions(
+        &mut self,
+        session: SessionId,
+        acquisitions: Vec<Acquisition>,
+    ) {
         // All modes of a target are removed before it is granted, or a later waiter could get it first.
         let mut awaited_targets = Vec::new();
         for acquisition in acquisitions {

@@ -2,7 +2,8 @@
 
 use proptest::prelude::*;
 use tenure_transaction::{
-    AdvisoryKey, LockKind, LockMode, LockPosition, LockRequest, LockTable, LockTarget, WaitOutcome,
+    AdvisoryKey, LockExporter, LockKind, LockMode, LockPosition, LockRequest, LockTable,
+    LockTarget, WaitOutcome,
 };
 
 use crate::lock_schedules::{ROW_MODES, create_row_request, create_session};
@@ -17,6 +18,7 @@ enum Action {
     RollbackToSavepoint,
     Cancel,
     Commit,
+    SendAhead,
     Handoff,
 }
 
@@ -31,6 +33,8 @@ struct ModelSession {
 #[derive(Default)]
 struct Model {
     table: LockTable,
+    exporter: LockExporter,
+    staged_table: LockTable,
     sessions: [ModelSession; SESSION_COUNT],
 }
 
@@ -53,10 +57,15 @@ fn generate_action() -> impl Strategy<Value = Action> {
     prop_oneof![
         12 => generate_request().prop_map(Action::Acquire),
         1 => generate_request().prop_map(Action::Preempt),
+        2 => Just(Action::SendAhead),
         5 => prop::sample::select(vec![
             Action::Savepoint, Action::RollbackToSavepoint, Action::Cancel, Action::Commit, Action::Handoff,
         ]),
     ]
+}
+
+fn copy_encoded<T: serde::Serialize + serde::de::DeserializeOwned>(value: &T) -> T {
+    postcard::from_bytes_exact(&postcard::to_vec(value).unwrap()).unwrap()
 }
 
 impl Model {
@@ -67,8 +76,20 @@ impl Model {
             &mut self.table,
         );
         match action {
+            Action::SendAhead => {
+                let delta = self.exporter.export_delta(table, 1, &mut (500 * index));
+                self.staged_table
+                    .import_delta(copy_encoded(&delta))
+                    .unwrap();
+            }
             Action::Handoff => {
-                *table = postcard::from_bytes_exact(&postcard::to_vec(table).unwrap()).unwrap()
+                let (image, size) = (
+                    std::mem::take(&mut self.exporter).export_image(table),
+                    table.get_size(),
+                );
+                *table = std::mem::take(&mut self.staged_table);
+                table.import_image(copy_encoded(&image)).unwrap();
+                assert_eq!(table.get_size(), size);
             }
             Action::Commit => {
                 table.release_transaction_locks(id);

@@ -137,10 +137,10 @@ proptest! {
             let (writes, shared) = (Vec::from_iter(writes.iter().map(ModelWrite::to_write)), get_shared(number).to_write());
             index.record_commit(Lsn(number as u64 + 1), &writes, [(shared.tree, shared.key)]);
             index.remove_before(Lsn(oldest_snapshot.min(number / 2) as u64));
-            let delta = postcard::to_vec(&index.export_since(Lsn(number as u64))).unwrap();
+            let delta = postcard::to_vec(&index.export_since(&mut Lsn(number as u64), &mut 1)).unwrap();
             moved_index.import(postcard::from_bytes_exact(&delta).unwrap()).unwrap();
         }
-        prop_assert!(CommitIndex::default().import(index.export_since(Lsn::ZERO)).is_ok());
+        prop_assert!(CommitIndex::default().import(index.export_since(&mut Lsn(0), &mut 1_000_000)).is_ok());
         let max_size = index.get_size() / 2;
         index.shrink_to(max_size);
         prop_assert!(index.get_size() <= max_size);
