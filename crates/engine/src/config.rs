@@ -82,8 +82,8 @@ impl Default for Limits {
 
 impl Limits {
     pub(crate) fn get_max_buffer_size(&self) -> usize {
-MAX_BUFFER_SIZE.min(self.max_transaction_size_bytes / 4)
-}
+        MAX_BUFFER_SIZE.min(self.max_transaction_size_bytes / 4)
+    }
 }
 
 pub(crate) fn create_limit_error(state: SqlState, subject: &str, limit_bytes: u64) -> SqlError {

@@ -38,13 +38,14 @@ pub(crate) struct Shared {
     pub frozen_head: Cell<Version>,
     /// The sessions that were in a long read at the freeze.
     pub late_readers: RefCell<Vec<SessionId>>,
+    pub restart_count: Cell<u64>,
     pub task_context: Rc<TaskContext>,
     pub is_closed: Cell<bool>,
     last_state_sequence: Cell<u64>,
 }
 
 impl Shared {
-    pub fn get_locks(&self) -> &LockTable {
+    pub fn get_locks(&self) -> &Locks {
         &self.task_context.locks
     }
 
@@ -57,7 +58,11 @@ impl Shared {
     }
 
     pub fn close_stream(&self, stream: Option<Stream>) {
-        if let Some(Stream { plan, connection: Some(connection) }) = stream {
+        if let Some(Stream {
+            plan,
+            connection: Some(connection),
+        }) = stream
+        {
             drop(plan);
             self.return_connection(connection);
         }
@@ -75,7 +80,12 @@ impl Shared {
     }
 
     /// Like [`Self::record_commit`], for a batch. Its new rows refer to `parent_keys`.
-    pub fn record_unlocked_commit(&self, base: Version, changes: &[RowWrite], parent_keys: Vec<(TreeId, Key)>) {
+    pub fn record_unlocked_commit(
+        &self,
+        base: Version,
+        changes: &[RowWrite],
+        parent_keys: Vec<(TreeId, Key)>,
+    ) {
         if let Some(lsn) = self.trim_commit_index(base) {
             (self.get_locks().commits.borrow_mut()).record_commit(lsn, changes, parent_keys);
         }
@@ -110,6 +120,8 @@ pub struct Statistics {
     pub temp_size_bytes: usize,
     /// What SQLite holds for connections, plans and transactions.
     pub memory_bytes: usize,
+    /// How often a statement has been undone and run again.
+    pub restart_count: u64,
 }
 
 impl Database {
@@ -133,12 +145,14 @@ impl Database {
                 frozen_head: Cell::default(),
                 is_frozen: Cell::new(false),
                 late_readers: RefCell::default(),
+                restart_count: Cell::new(0),
                 task_context: Rc::new(TaskContext::new(&config)),
                 is_closed: Cell::new(false),
                 last_state_sequence: Cell::new(0),
             }),
         };
-(database.shared.get_locks().predictions).replace(Predictions::from_hints(&image.writer_hints));
+        (database.shared.get_locks().predictions)
+            .replace(Predictions::from_hints(&image.writer_hints));
         database.install_pages(image.pages)?;
         Ok(database)
     }
@@ -179,7 +193,7 @@ impl Database {
     /// Aborts the session's transaction and drops its temp objects and advisory locks.
     pub fn close_session(&self, session: SessionId) {
         self.interrupt_session(session, Interrupt::Close);
-self.shared.get_locks().remove_session(session);
+        self.shared.get_locks().remove_session(session);
     }
 
     /// Also rolls back the session's transaction. It must have no running request.
@@ -237,19 +251,23 @@ self.shared.get_locks().remove_session(session);
 
     /// Returns the [`StartupImage::writer_hints`] for a later writer, if they have changed.
     pub fn take_new_hints(&self) -> Option<Bytes> {
-        self.shared.get_locks().predictions.borrow_mut().take_new_hints()
+        self.shared
+            .get_locks()
+            .predictions
+            .borrow_mut()
+            .take_new_hints()
     }
 
     /// Returns whether a later writer could repeat an id or undo a `setval` of an uncommitted transaction.
     pub fn has_id_floors(&self) -> bool {
-false
+        false
     }
 
     /// Commits a transaction that prevents this, unless a request is running or a freeze intervenes. An
     /// error discards the ids, so that a database which cannot be written can still stop.
     pub async fn commit_id_floors(&self) -> Result<(), SqlError> {
-Ok(())
-}
+        Ok(())
+    }
 
     /// Applies to the transactions that begin afterwards.
     pub fn set_concurrency_control(&self, mode: ConcurrencyControl) {
@@ -293,6 +311,7 @@ Ok(())
             cached_page_count: store.cache.borrow().get_cached_page_count(),
             idle_connection_count: pool.get_idle_connection_count(),
             lock_count: task_context.locks.count_locks(),
+            restart_count: self.shared.restart_count.get(),
             temp_size_bytes: task_context.temp_space.get_used_bytes(),
             memory_bytes: task_context.memory_account.get_sqlite_bytes(),
         }

@@ -87,7 +87,10 @@ impl StepProgress {
 impl Session {
     pub(crate) fn get_mobility(&self, shared: &Shared, is_running: bool) -> Mobility {
         let transaction = self.transaction.as_ref();
-Mobility { block_reason: self.has_uncommitted_temp_writes().then_some(BlockReason::TempWrites),
+        Mobility {
+            block_reason: self
+                .has_uncommitted_temp_writes()
+                .then_some(BlockReason::TempWrites),
             is_tied_to_connection: self.temp_objects.is_some()
                 || !self.advisory_locks.is_empty()
                 || transaction.is_some_and(|it| !it.portals.is_empty()),
@@ -119,7 +122,8 @@ impl Database {
         for (&session, slot) in self.shared.sessions.borrow().iter() {
             if let FreezeAction::Postpone(reason) = self.choose_freeze_action(session, slot) {
                 blockers.push(Blocker { session, reason });
-}}
+            }
+        }
         blockers
     }
 

@@ -225,7 +225,9 @@ impl Database {
                 if self.shared.is_closed.get() {
                     return;
                 }
-                let _ = connection.prepare_plan(&task, &statement.sql, &statement.parameter_types).await;
+                let _ = connection
+                    .prepare_plan(&task, &statement.sql, &statement.parameter_types)
+                    .await;
             }
             if connection.release_snapshot().is_ok() {
                 self.shared.pool.return_connection(connection, true);

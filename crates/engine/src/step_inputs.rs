@@ -34,6 +34,9 @@ impl StepInputs {
 /// A clone is rewound.
 impl Clone for StepInputs {
     fn clone(&self) -> Self {
-        Self { generator: None, ..*self }
+        Self {
+            generator: None,
+            ..*self
+        }
     }
 }

@@ -122,8 +122,8 @@ impl Task {
         Self {
             context,
             state: Cell::new(state),
-inputs: RefCell::default(),
-progress: StepProgress::default(),
+            inputs: RefCell::default(),
+            progress: StepProgress::default(),
             match_count: Cell::new(0),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),
@@ -171,7 +171,11 @@ progress: StepProgress::default(),
 
     /// Returns a Unix time that is the same throughout one step.
     pub fn get_step_time_us(&self) -> u64 {
-*self.inputs.borrow_mut().time_us.get_or_insert_with(get_unix_time_us)
+        *self
+            .inputs
+            .borrow_mut()
+            .time_us
+            .get_or_insert_with(get_unix_time_us)
     }
 
     /// Records the step's time as the start of a transaction, or else clears that.
@@ -184,7 +188,11 @@ progress: StepProgress::default(),
 
     /// Returns the time until the statement timeout.
     pub fn get_remaining_time(&self) -> Option<Duration> {
-        Some(self.deadline.get()?.saturating_duration_since(Instant::now()))
+        Some(
+            self.deadline
+                .get()?
+                .saturating_duration_since(Instant::now()),
+        )
     }
 
     pub fn interrupt(&self, interrupt: Interrupt) {

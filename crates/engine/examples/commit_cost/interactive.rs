@@ -304,6 +304,6 @@ pub async fn measure_workload(workload: &'static str) {
         .await
         .expect("every request succeeds");
     let time_us = (get_thread_time() - start_time).as_secs_f64() * 1e6 / COMMIT_COUNT as f64;
-    let step_count = database.get_statistics().replayed_step_count as f64 / COMMIT_COUNT as f64;
+    let step_count = database.get_statistics().restart_count as f64 / COMMIT_COUNT as f64;
     println!("{workload:<28}{time_us:>6.2} µs{step_count:>6.1} steps replayed outside batches");
 }

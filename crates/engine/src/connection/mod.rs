@@ -85,7 +85,7 @@ impl Connection {
             handle: Handle::open(view.clone(), &limits)?,
             view,
             temp: TempState::default(),
-savepoints: SqliteSavepoints::default(),
+            savepoints: SqliteSavepoints::default(),
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
             relations: Rc::default(),
@@ -373,12 +373,13 @@ savepoints: SqliteSavepoints::default(),
         self.has_uncommitted_schema || self.has_uncommitted_temp_writes()
     }
 
-    fn has_uncommitted_temp_writes(&self) -> bool {
+    pub fn has_uncommitted_temp_writes(&self) -> bool {
         self.handle.get_transaction_state(c"temp") == TransactionState::Write
     }
 
     /// SQLite also opens the temp database for writing to alter a table of the main one, which does not count.
     pub fn has_uncommitted_temp_objects(&self) -> bool {
-        (self.temp.has_objects || self.temp.may_have_new_objects) && self.has_uncommitted_temp_writes()
+        (self.temp.has_objects || self.temp.may_have_new_objects)
+            && self.has_uncommitted_temp_writes()
     }
 }

@@ -125,13 +125,19 @@ impl Plan {
 
     /// It is the only write for which the authorizer reports no action.
     pub fn is_vacuum(&self) -> bool {
-        let Effects { writes_rows, changes_schema, has_pragma, .. } = self.effects;
+        let Effects {
+            writes_rows,
+            changes_schema,
+            has_pragma,
+            ..
+        } = self.effects;
         !(self.is_read_only || writes_rows || changes_schema || has_pragma)
     }
 
     /// Returns whether it is known to make changes that no write buffer can hold.
     pub fn writes_pages(&self) -> bool {
-        self.is_vacuum() || !self.is_read_only && self.needs_write_lock && self.effects.changes_schema
+        self.is_vacuum()
+            || !self.is_read_only && self.needs_write_lock && self.effects.changes_schema
     }
 
     pub fn is_script(&self) -> bool {
@@ -151,7 +157,8 @@ impl Plan {
             && !self.translation.needs_write_lock
             && self.translation.advisory_call.is_none()
             && !self.translation.is_definition
-&& !self.effects.has_pragma && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
+            && !self.effects.has_pragma
+            && (self.is_read_only || self.is_row_change() && self.effects.writes_main_database)
     }
 
     /// SQLite computes the result of many PRAGMAs when it compiles them, and translation converts the

@@ -149,7 +149,7 @@ impl RunningPlan {
     pub fn start(plan: Rc<Plan>, execution: &Execution) -> Result<Self, SqlError> {
         let mut running_plan = Self::bind_plan(plan, execution)?;
         if !running_plan.plan.untyped_column_indexes.is_empty() {
-running_plan.choose_types(execution)?;
+            running_plan.choose_types(execution)?;
         }
         Ok(running_plan)
     }
@@ -207,7 +207,7 @@ running_plan.choose_types(execution)?;
                 report_failure(error.clone());
                 error
             };
-insert_row().map_err(locate_error)?;
+            insert_row().map_err(locate_error)?;
             statement.reset();
             skipped_count += i64::from(connection.handle.get_change_count() == 0);
         }
@@ -230,8 +230,8 @@ insert_row().map_err(locate_error)?;
     }
 
     pub fn get_plan(&self) -> &Plan {
-&self.plan
-}
+        &self.plan
+    }
 
     pub fn get_columns(&self) -> Rc<[Column]> {
         self.columns.clone()

@@ -1,16 +1,13 @@
 //! The tables and views of a connection, as translation and rowid sequences need them.
 
-use std::cell::{OnceCell, RefCell};
-use std::collections::{HashMap, HashSet};
+use std::cell::RefCell;
+use std::collections::HashSet;
 use std::rc::{Rc, Weak};
 
 use tenure_protocol::{Lsn, SqlError};
-use tenure_sql::schema::{
-    Namespace, Relation, RelationKind, Row, Schema, SchemaCache, SchemaSource,
-};
-use tenure_sql::{RowidTable, Translation, has_insert_into};
+use tenure_sql::Translation;
+use tenure_sql::schema::{Row, SchemaCache, SchemaSource};
 
-use super::foreign_keys::KeyCache;
 use super::plan::StatementCache;
 use super::table_scans::ScanCache;
 use crate::sqlite::{Handle, read_rows};
@@ -20,7 +17,6 @@ use crate::sqlite::{Handle, read_rows};
 pub(super) struct RelationCache {
     pub schema: SchemaCache,
     pub translations: RefCell<StatementCache<Rc<Translation>>>,
-    pub keys: KeyCache,
 }
 
 /// The cache of the newest committed schema, which all connections at that schema use until they

@@ -66,7 +66,8 @@ impl Connection {
     /// `index` is the number of savepoints that the client's transaction has.
     pub fn create_savepoint(&mut self, index: usize) -> Result<(), SqlError> {
         if !self.handle.is_autocommit() {
-            self.handle.execute_trusted(&format!("SAVEPOINT s{index}"))?;
+            self.handle
+                .execute_trusted(&format!("SAVEPOINT s{index}"))?;
             self.savepoints.first_index.get_or_insert(index);
         }
         Ok(())
@@ -78,13 +79,20 @@ impl Connection {
             return Ok(());
         };
         self.savepoints.first_index.take_if(|first| index <= *first);
-        self.handle.execute_trusted(&format!("RELEASE s{}", index.max(first_index)))
+        self.handle
+            .execute_trusted(&format!("RELEASE s{}", index.max(first_index)))
     }
 
     pub fn roll_back_to_savepoint(&mut self, index: usize) -> Result<(), SqlError> {
         self.discard_uncommitted_schema();
-        match self.savepoints.first_index.is_some_and(|first| first <= index) {
-            true => self.handle.execute_trusted(&format!("ROLLBACK TO s{index}")),
+        match self
+            .savepoints
+            .first_index
+            .is_some_and(|first| first <= index)
+        {
+            true => self
+                .handle
+                .execute_trusted(&format!("ROLLBACK TO s{index}")),
             false => self.roll_back_sqlite_transaction(),
         }
     }

@@ -25,7 +25,11 @@ pub struct Snapshot {
 impl Snapshot {
     pub fn open(store: &Rc<PageStore>, version: Version) -> Rc<Self> {
         store.cache.borrow_mut().open_snapshot(version.lsn);
-        Rc::new(Self { store: store.clone(), version, private_pages: RefCell::default() })
+        Rc::new(Self {
+            store: store.clone(),
+            version,
+            private_pages: RefCell::default(),
+        })
     }
 
     pub fn open_at_head(store: &Rc<PageStore>) -> Rc<Self> {
@@ -70,12 +74,14 @@ impl Snapshot {
     /// Runs on a coroutine, under the write lock.
     pub fn prepare_commit(&self) -> Result<PreparedCommit, SqlError> {
         let pages = self.private_pages.borrow();
-        self.store.prepare_commit(self.version.lsn, pages.iter_pages(), self.get_page_count())
+        self.store
+            .prepare_commit(self.version.lsn, pages.iter_pages(), self.get_page_count())
     }
 
     /// Makes the private pages the new head.
     pub fn publish_commit(&self, commit: PreparedCommit) -> Result<(), SqlError> {
-        self.store.publish_commit(commit, self.private_pages.take().into_pages())
+        self.store
+            .publish_commit(commit, self.private_pages.take().into_pages())
     }
 
     pub(super) fn get_page_count(&self) -> u32 {
@@ -88,7 +94,11 @@ impl Snapshot {
     }
 
     /// Takes the pages that a statement has changed.
-    pub(super) fn add_private_pages(&self, pages: BTreeMap<PageNumber, StampedPage>, page_count: u32) {
+    pub(super) fn add_private_pages(
+        &self,
+        pages: BTreeMap<PageNumber, StampedPage>,
+        page_count: u32,
+    ) {
         self.private_pages.borrow_mut().add_pages(pages, page_count);
     }
 }

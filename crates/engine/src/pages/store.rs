@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber, ZERO_PAGE};
+use tenure_protocol::page::{PAGE_SIZE, Page, PageNumber};
 use tenure_protocol::record::RecordBuilder;
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::schema::ScanResult;
@@ -156,26 +156,35 @@ impl PageStore {
         Ok(PreparedCommit {
             base_lsn,
             builder,
-changed_pages,
+            changed_pages,
             page_count,
         })
     }
 
     /// Makes `commit` the new head and appends its record, unless it changes nothing. Fails if any
     /// page has changed since its base, which it would undo. `pages` are those from which it was prepared.
-    pub fn publish_commit(&self, commit: PreparedCommit, pages: impl IntoIterator<Item = (PageNumber, StampedPage)>) -> Result<(), SqlError> {
+    pub fn publish_commit(
+        &self,
+        commit: PreparedCommit,
+        pages: impl IntoIterator<Item = (PageNumber, StampedPage)>,
+    ) -> Result<(), SqlError> {
         let head = self.get_head();
         head.check_base(commit.base_lsn)?;
         if commit.changed_pages.is_empty() && commit.page_count == head.page_count {
             return Ok(());
         }
         // The cache would evict these at once, and could not yield while it frees them.
-        let excess_count = (commit.changed_pages.len()).saturating_sub(self.cache.borrow().get_capacity());
-        let (mut changes, mut unused_pages) = (Vec::with_capacity(commit.changed_pages.len()), Vec::new());
+        let excess_count =
+            (commit.changed_pages.len()).saturating_sub(self.cache.borrow().get_capacity());
+        let (mut changes, mut unused_pages) =
+            (Vec::with_capacity(commit.changed_pages.len()), Vec::new());
         for (number, page) in pages {
             let mut page = Some(page);
             if commit.changed_pages.get(changes.len()) == Some(&number) {
-                changes.push((number, page.take_if(|_| changes.len() >= excess_count || number == HEADER_PAGE)));
+                changes.push((
+                    number,
+                    page.take_if(|_| changes.len() >= excess_count || number == HEADER_PAGE),
+                ));
             }
             unused_pages.extend(page);
         }
@@ -198,7 +207,11 @@ changed_pages,
         write_form_record(&mut *header, record);
         drop(cache);
         let header = StampedPage::new(header);
-        let commit = self.prepare_commit(head.lsn, [(&HEADER_PAGE, &header)].into_iter(), head.page_count)?;
+        let commit = self.prepare_commit(
+            head.lsn,
+            [(&HEADER_PAGE, &header)].into_iter(),
+            head.page_count,
+        )?;
         self.publish_commit(commit, [(HEADER_PAGE, header)])
     }
 

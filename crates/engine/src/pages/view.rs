@@ -81,7 +81,7 @@ impl PageView {
             access: Cell::new(Access::Closed),
             version: Cell::default(),
             overlay: RefCell::default(),
-added_page_count: Cell::new(0),
+            added_page_count: Cell::new(0),
             overlay_reservation: RefCell::default(),
             snapshot: RefCell::default(),
             base_lsn: Cell::new(None),
@@ -251,7 +251,8 @@ added_page_count: Cell::new(0),
         }
         if let Some(snapshot) = self.snapshot.borrow().as_ref()
             && let Some(page) = snapshot.get_private_page(number)
-{ copy_if_changed(&page);
+        {
+            copy_if_changed(&page);
             return Ok(());
         }
         let mut version = self.version.get();
@@ -342,10 +343,13 @@ added_page_count: Cell::new(0),
         } = self.limits;
         let snapshot = self.snapshot.borrow();
         let is_new = !self.overlay.borrow().contains_key(&number);
-        let is_added = is_new && (snapshot.as_ref()).is_none_or(|it| it.get_private_page(number).is_none());
-        let private_count = (snapshot.as_ref()).map_or(0, |it| it.get_private_pages().count_pages());
+        let is_added =
+            is_new && (snapshot.as_ref()).is_none_or(|it| it.get_private_page(number).is_none());
+        let private_count =
+            (snapshot.as_ref()).map_or(0, |it| it.get_private_pages().count_pages());
         let overlay_count = self.overlay.borrow().len();
-        self.added_page_count.update(|count| count + usize::from(is_added));
+        self.added_page_count
+            .update(|count| count + usize::from(is_added));
         if number > self.version.get().page_count
             && u64::from(number) * PAGE_SIZE as u64 > max_database_size_bytes
         {
@@ -354,7 +358,8 @@ added_page_count: Cell::new(0),
                 "the database",
                 max_database_size_bytes,
             ))
-        } else if is_added && private_count + self.added_page_count.get() > max_transaction_size_bytes / PAGE_SIZE
+        } else if is_added
+            && private_count + self.added_page_count.get() > max_transaction_size_bytes / PAGE_SIZE
         {
             let subject = "the set of pages that the transaction changed";
             Err(create_limit_error(
@@ -405,7 +410,8 @@ impl File for PageView {
         self.check_base()?;
         if number == HEADER_PAGE && (offset..offset + target.len()) == COUNTERS {
             // No private page may stay in SQLite's cache.
-            let is_committed = (self.snapshot.borrow().as_ref()).is_none_or(|it| it.get_private_page_count() == 0);
+            let is_committed =
+                (self.snapshot.borrow().as_ref()).is_none_or(|it| it.get_private_page_count() == 0);
             let cache_lsn = is_committed.then(|| self.get_lsn());
             let is_current =
                 self.sqlite_cache_lsn.replace(cache_lsn) == cache_lsn && cache_lsn.is_some();
@@ -479,10 +485,13 @@ impl File for PageView {
         };
         let (mut pages, page_count) = (self.overlay.take(), self.version.get().page_count);
         let snapshot = self.snapshot.borrow().clone();
-        let old_page_count = (snapshot.as_ref()).map_or(self.store.get_head().page_count, |it| it.get_page_count());
+        let old_page_count =
+            (snapshot.as_ref()).map_or(self.store.get_head().page_count, |it| it.get_page_count());
         // SQLite never writes its lock page, nor a page that it adds and frees in one transaction.
         for number in old_page_count + 1..=page_count {
-            pages.entry(number).or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
+            pages
+                .entry(number)
+                .or_insert_with(|| StampedPage::copy_from(&ZERO_PAGE));
         }
         if let Some(snapshot) = snapshot {
             snapshot.get_version().check_base(base_lsn)?;
@@ -497,7 +506,7 @@ impl File for PageView {
     }
 
     fn end_write(&self) {
-self.added_page_count.set(0);
+        self.added_page_count.set(0);
         self.overlay_reservation.take();
         self.overlay.take();
         if let Some(snapshot) = self.snapshot.borrow().as_ref() {

@@ -16,5 +16,8 @@ pub async fn run_advisory_call(
     _plan: Rc<Plan>,
     _execution: &Execution,
 ) -> Result<Portal, SqlError> {
-    Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, "advisory locks"))
+    Err(SqlError::new(
+        SqlState::FEATURE_NOT_SUPPORTED,
+        "advisory locks",
+    ))
 }

@@ -59,7 +59,11 @@ impl Attempts {
     }
 
     /// Undoes the last attempt. Unless that has failed, the next one can start afterwards.
-    pub async fn handle_stop(&mut self, scope: &mut TransactionScope<'_>, stop: Stop) -> Result<(), SqlError> {
+    pub async fn handle_stop(
+        &mut self,
+        scope: &mut TransactionScope<'_>,
+        stop: Stop,
+    ) -> Result<(), SqlError> {
         let (context, task) = (scope.context, &scope.context.task);
         scope.transaction.buffer.truncate(self.buffer_length);
         (scope.transaction.deferred_checks).roll_back_to(&self.deferred_position);
@@ -70,13 +74,16 @@ impl Attempts {
             task.state.set(self.state);
             task.inputs.borrow_mut().rewind();
             task.check_interrupt()?;
+            context.shared.restart_count.update(|count| count + 1);
         }
         match stop {
             Stop::Error(error) => Err(error),
             Stop::Miss(miss) => {
                 self.miss_count += 1;
                 scope.release_connection();
-                task.wait(context.shared.store.load_page(miss)).await?.map(drop)
+                task.wait(context.shared.store.load_page(miss))
+                    .await?
+                    .map(drop)
             }
             Stop::Restart(Restart::Wait(request)) => {
                 context.suspend_if_frozen()?;

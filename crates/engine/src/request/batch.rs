@@ -14,7 +14,9 @@ use std::rc::Rc;
 use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
-use tenure_transaction::{Key, KeyRange, LockMode, LockRequest, RowWrite, TreeId, TreeSchema, WriteBuffer};
+use tenure_transaction::{
+    Key, KeyRange, LockMode, LockRequest, RowWrite, TreeId, TreeSchema, WriteBuffer,
+};
 
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
 use super::output::describe_plan;
@@ -44,10 +46,19 @@ struct BatchedStatement<'a> {
     plan: Rc<Plan>,
 }
 
-pub fn execute_batch(shared: &Shared, requests: &[(SessionId, Request)]) -> Vec<Option<Completion>> {
+pub fn execute_batch(
+    shared: &Shared,
+    requests: &[(SessionId, Request)],
+) -> Vec<Option<Completion>> {
     let mut completions = vec![None; requests.len()];
-    let is_candidate = |(id, request): &&(SessionId, Request)| is_commit(request) || find_execution(shared, *id, request).is_some();
-    let Some(mut connection) = requests.iter().find(is_candidate).and_then(|it| take_connection(shared, &it.1.state)) else {
+    let is_candidate = |(id, request): &&(SessionId, Request)| {
+        is_commit(request) || find_execution(shared, *id, request).is_some()
+    };
+    let Some(mut connection) = requests
+        .iter()
+        .find(is_candidate)
+        .and_then(|it| take_connection(shared, &it.1.state))
+    else {
         return completions;
     };
     // The commits go first, since they release locks.
@@ -57,10 +68,21 @@ pub fn execute_batch(shared: &Shared, requests: &[(SessionId, Request)]) -> Vec<
         let (session, request) = &requests[index];
         let execution = find_execution(shared, *session, request)?;
         let plan = find_batchable_plan(&mut connection, &request.state, execution)?;
-        Some(BatchedStatement { index, session: *session, state: &request.state, execution, plan })
+        Some(BatchedStatement {
+            index,
+            session: *session,
+            state: &request.state,
+            execution,
+            plan,
+        })
     };
-    let (reads, writes): (Vec<_>, Vec<_>) = ((0..requests.len()).filter_map(find_statement)).partition(|it| it.plan.is_read_only);
-    let mut batch = Batch { shared, connection: &mut connection, completions: &mut completions };
+    let (reads, writes): (Vec<_>, Vec<_>) =
+        ((0..requests.len()).filter_map(find_statement)).partition(|it| it.plan.is_read_only);
+    let mut batch = Batch {
+        shared,
+        connection: &mut connection,
+        completions: &mut completions,
+    };
     if batch.run_reads(&reads).is_some() {
         (writes.chunks(MAX_WRITES_PER_COMMIT)).try_for_each(|writes| batch.run_writes(writes));
     }
@@ -70,7 +92,11 @@ pub fn execute_batch(shared: &Shared, requests: &[(SessionId, Request)]) -> Vec<
 }
 
 /// Returns the statement of a request that has only one, from a session without state on the writer.
-fn find_execution<'a>(shared: &Shared, session: SessionId, request: &'a Request) -> Option<&'a Execution> {
+fn find_execution<'a>(
+    shared: &Shared,
+    session: SessionId,
+    request: &'a Request,
+) -> Option<&'a Execution> {
     let [Step::Execute(execution)] = &request.steps[..] else {
         return None;
     };
@@ -86,7 +112,10 @@ fn find_execution<'a>(shared: &Shared, session: SessionId, request: &'a Request)
 
 /// Returns only a connection that has loaded the head's schema.
 fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connection>> {
-    if shared.is_closed.get() || shared.is_frozen.get() || shared.pool.get_idle_connection_count() == 0 {
+    if shared.is_closed.get()
+        || shared.is_frozen.get()
+        || shared.pool.get_idle_connection_count() == 0
+    {
         return None;
     }
     let schema_lsn = shared.store.get_head().schema_lsn;
@@ -98,11 +127,17 @@ fn take_connection(shared: &Shared, state: &SessionState) -> Option<Box<Connecti
     None
 }
 
-fn find_batchable_plan(connection: &mut Connection, state: &SessionState, execution: &Execution) -> Option<Rc<Plan>> {
-    let plan = connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
+fn find_batchable_plan(
+    connection: &mut Connection,
+    state: &SessionState,
+    execution: &Execution,
+) -> Option<Rc<Plan>> {
+    let plan =
+        connection.find_cached_plan(state.pragmas, &execution.sql, &execution.parameter_types)?;
     let exclusion_count = &plan.batch_exclusion_count;
     let is_excluded = exclusion_count.replace(exclusion_count.get().saturating_sub(1)) > 0;
-    (!is_excluded && plan.is_plain_statement() && plan.check_execution(execution).is_ok()).then_some(plan)
+    (!is_excluded && plan.is_plain_statement() && plan.check_execution(execution).is_ok())
+        .then_some(plan)
 }
 
 /// After a method has returned `None`, SQLite's transaction must be rolled back.
@@ -132,21 +167,41 @@ impl Batch<'_> {
         {
             return None;
         }
-        let access = BatchAccess { shared, session, buffer: RefCell::default(), parent_keys: RefCell::default() };
+        let access = BatchAccess {
+            shared,
+            session,
+            buffer: RefCell::default(),
+            parent_keys: RefCell::default(),
+        };
         self.connection.view.open_snapshot();
-        let replies = self.connection.handle.clone().with_tree_access(&access, || {
-            self.connection.begin_statement().ok()?;
-            let replies: Vec<_> = writes.iter().map(|write| self.run_statement(write)).collect::<Option<_>>()?;
-            let task = self.create_speculative_task(SessionState::default());
-            (self.connection.run(&task, |it| it.flush_statement()).now_or_never()?).ok()?;
-            Some(replies)
-        })?;
-        let (base, changes) = (shared.store.get_head(), Vec::from_iter(access.buffer.borrow().iter_changes()));
+        let replies = self
+            .connection
+            .handle
+            .clone()
+            .with_tree_access(&access, || {
+                self.connection.begin_statement().ok()?;
+                let replies: Vec<_> = writes
+                    .iter()
+                    .map(|write| self.run_statement(write))
+                    .collect::<Option<_>>()?;
+                let task = self.create_speculative_task(SessionState::default());
+                (self
+                    .connection
+                    .run(&task, |it| it.flush_statement())
+                    .now_or_never()?)
+                .ok()?;
+                Some(replies)
+            })?;
+        let (base, changes) = (
+            shared.store.get_head(),
+            Vec::from_iter(access.buffer.borrow().iter_changes()),
+        );
         if !changes.is_empty() && !try_commit_changes(shared, self.connection, session, &changes) {
             return None;
         }
         shared.record_unlocked_commit(base, &changes, access.parent_keys.take());
-        (writes.iter().zip(replies)).for_each(|(write, reply)| self.complete_statement(write, reply));
+        (writes.iter().zip(replies))
+            .for_each(|(write, reply)| self.complete_statement(write, reply));
         Some(())
     }
 
@@ -172,17 +227,31 @@ impl Batch<'_> {
         }
         let task = self.create_speculative_task(*statement.state);
         task.set_transaction_time(false);
-        let execute = |connection: &mut Connection| execute_plan(connection, &task, &statement.plan, statement.execution);
+        let execute = |connection: &mut Connection| {
+            execute_plan(connection, &task, &statement.plan, statement.execution)
+        };
         let Some(Ok(outputs)) = self.connection.run(&task, execute).now_or_never() else {
             exclusion_count.set(EXCLUSION_COUNT);
             return None;
         };
-        Some(Reply { outputs, error: None, state: SessionState { step_count: 0, ..task.state.get() } })
+        Some(Reply {
+            outputs,
+            error: None,
+            state: SessionState {
+                step_count: 0,
+                ..task.state.get()
+            },
+        })
     }
 }
 
 /// Runs on a coroutine. Also fails if a transaction of the statement's own could end differently.
-fn execute_plan(connection: &Connection, task: &Task, plan: &Rc<Plan>, execution: &Execution) -> Result<Vec<Output>, SqlError> {
+fn execute_plan(
+    connection: &Connection,
+    task: &Task,
+    plan: &Rc<Plan>,
+    execution: &Execution,
+) -> Result<Vec<Output>, SqlError> {
     let initial_change_count = task.state.get().total_change_count;
     let (mut outputs, mut rows, mut row_count) = (Vec::with_capacity(2), Vec::new(), 0);
     let progress = count_changes(connection, task, plan.is_row_change(), || {
@@ -197,7 +266,8 @@ fn execute_plan(connection: &Connection, task: &Task, plan: &Rc<Plan>, execution
     })?;
     let state = task.state.get();
     // A virtual table postpones some of its indirect changes, which would count for another session.
-    let has_indirect_changes = state.total_change_count != initial_change_count.wrapping_add(state.change_count);
+    let has_indirect_changes =
+        state.total_change_count != initial_change_count.wrapping_add(state.change_count);
     if progress != Progress::Done || plan.is_row_change() && has_indirect_changes {
         return Err(create_stop_error());
     } else if plan.is_row_change() {
@@ -222,7 +292,9 @@ struct BatchAccess<'a> {
 impl BatchAccess<'_> {
     fn check_lock(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<(), SqlError> {
         let request = LockRequest::for_key(tree.table, tree.id, key, mode);
-        (self.shared.get_locks().is_available(self.session, &request)).then_some(()).ok_or_else(create_stop_error)
+        (self.shared.get_locks().is_available(self.session, &request))
+            .then_some(())
+            .ok_or_else(create_stop_error)
     }
 }
 
@@ -245,7 +317,12 @@ impl TreeAccess for BatchAccess<'_> {
 
     fn record_read(&self, _: TreeId, _: KeyRange) {}
 
-    fn lock_found_key(&self, tree: &TreeSchema, key: Key, lookup: KeyLookup) -> Result<(), SqlError> {
+    fn lock_found_key(
+        &self,
+        tree: &TreeSchema,
+        key: Key,
+        lookup: KeyLookup,
+    ) -> Result<(), SqlError> {
         if lookup == KeyLookup::ForeignKeyParent {
             self.parent_keys.borrow_mut().push((tree.id, key.clone()));
         }
@@ -256,9 +333,16 @@ impl TreeAccess for BatchAccess<'_> {
         let (locks, mut buffer) = (self.shared.get_locks(), self.buffer.borrow_mut());
         if !locks.is_empty() {
             let key = tree.find_lock_key(&write.key, write.get_record());
-            key.map_or(Ok(()), |key| self.check_lock(tree, key, get_write_mode(&write)))?;
+            key.map_or(Ok(()), |key| {
+                self.check_lock(tree, key, get_write_mode(&write))
+            })?;
         }
-        if buffer.get_size() + write.get_record().len() > 4 * MAX_BATCH_BUFFER_SIZE || locks.get_table().find_reader(self.session, &write).is_some() {
+        if buffer.get_size() + write.get_record().len() > 4 * MAX_BATCH_BUFFER_SIZE
+            || locks
+                .get_table()
+                .find_reader(self.session, &write)
+                .is_some()
+        {
             return Err(create_stop_error());
         }
         buffer.push(write);

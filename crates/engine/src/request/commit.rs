@@ -27,16 +27,23 @@ pub enum CommitOutcome {
 }
 
 /// Any error but a suspension must end the transaction.
-pub async fn commit_transaction(scope: &mut TransactionScope<'_>) -> Result<CommitOutcome, SqlError> {
+pub async fn commit_transaction(
+    scope: &mut TransactionScope<'_>,
+) -> Result<CommitOutcome, SqlError> {
     let context = scope.context;
     scope.forbid_recovery();
     (scope.transaction.portals.drain(..)).for_each(|portal| context.shared.close_portal(portal));
     if !scope.transaction.deferred_checks.is_empty() {
-        Box::pin(run_command(scope, |it, checks| checks.check_all(&*it.handle))).await?;
+        Box::pin(run_command(scope, |it, checks| {
+            checks.check_all(&*it.handle)
+        }))
+        .await?;
     }
     let changes = Vec::from_iter(scope.transaction.buffer.iter_changes());
     let mut outcome = CommitOutcome::Committed;
-    if let Some(page_changes) = (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone()) {
+    if let Some(page_changes) =
+        (scope.transaction.page_writes.as_ref()).map(|it| it.changes.clone())
+    {
         Box::pin(commit_pages(scope, &page_changes, &changes)).await?;
     } else if !changes.is_empty() {
         outcome = commit_buffer(scope, &changes).await?;
@@ -50,11 +57,22 @@ pub async fn commit_transaction(scope: &mut TransactionScope<'_>) -> Result<Comm
 
 async fn wait_for_log_capacity(context: &RequestContext<'_>) -> Result<(), SqlError> {
     let storage = &context.shared.store.storage;
-    (context.task.wait(poll_fn(|context| storage.poll_write_capacity(context)))).await
+    (context
+        .task
+        .wait(poll_fn(|context| storage.poll_write_capacity(context))))
+    .await
 }
 
-async fn commit_buffer(scope: &mut TransactionScope<'_>, changes: &[RowWrite]) -> Result<CommitOutcome, SqlError> {
-    let context @ RequestContext { shared, session, task, waiter } = scope.context;
+async fn commit_buffer(
+    scope: &mut TransactionScope<'_>,
+    changes: &[RowWrite],
+) -> Result<CommitOutcome, SqlError> {
+    let context @ RequestContext {
+        shared,
+        session,
+        task,
+        waiter,
+    } = scope.context;
     let mut miss_count = 0;
     loop {
         context.suspend_if_frozen()?;
@@ -76,7 +94,9 @@ async fn commit_buffer(scope: &mut TransactionScope<'_>, changes: &[RowWrite]) -
         let head = shared.store.get_head();
         let connection = scope.acquire_connection(head.schema_lsn).await?;
         connection.view.allow_writes();
-        task.set_miss_deferral(miss_count < MAX_DEFERRED_MISS_COUNT && !connection.has_private_state());
+        task.set_miss_deferral(
+            miss_count < MAX_DEFERRED_MISS_COUNT && !connection.has_private_state(),
+        );
         let result = connection.run(task, |it| it.commit_changes(changes)).await;
         task.set_miss_deferral(false);
         let (Err(error), miss) = (result, task.deferred_miss.take()) else {
@@ -92,7 +112,11 @@ async fn commit_buffer(scope: &mut TransactionScope<'_>, changes: &[RowWrite]) -
 }
 
 /// `changes` are those of the buffer, which the private pages include.
-async fn commit_pages(scope: &mut TransactionScope<'_>, page_changes: &PageChanges, changes: &[RowWrite]) -> Result<(), SqlError> {
+async fn commit_pages(
+    scope: &mut TransactionScope<'_>,
+    page_changes: &PageChanges,
+    changes: &[RowWrite],
+) -> Result<(), SqlError> {
     let context @ RequestContext { shared, task, .. } = scope.context;
     context.suspend_if_frozen()?;
     wait_for_log_capacity(context).await?;
@@ -111,18 +135,28 @@ async fn commit_pages(scope: &mut TransactionScope<'_>, page_changes: &PageChang
         if page_changes.has_rewritten_database {
             commits.remove_before(head.content_lsn);
         } else if head.content_lsn != base.content_lsn {
-            trees.into_iter().for_each(|tree| commits.record_tree_change(head.content_lsn, tree));
+            trees
+                .into_iter()
+                .for_each(|tree| commits.record_tree_change(head.content_lsn, tree));
         }
         drop(commits);
         connection.view.allow_writes();
         connection.finish_commit();
         Ok(())
     };
-    scope.open_connection(&snapshot).await?.run(task, commit).await
+    scope
+        .open_connection(&snapshot)
+        .await?
+        .run(task, commit)
+        .await
 }
 
 async fn commit_temp_objects(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
     let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
     let commit = |it: &mut Connection| it.commit_sqlite_transaction().map(|()| it.finish_commit());
-    scope.open_connection(&snapshot).await?.run(task, commit).await
+    scope
+        .open_connection(&snapshot)
+        .await?
+        .run(task, commit)
+        .await
 }

@@ -23,12 +23,22 @@ pub const MAX_BATCH_BUFFER_SIZE: usize = 64 << 10;
 
 /// Writes `changes` to the head under the write lock, which it takes for `session`. Returns false, with no
 /// effect, if that fails or would have to wait.
-pub fn try_commit_changes(shared: &Shared, connection: &mut Connection, session: SessionId, changes: &[RowWrite]) -> bool {
+pub fn try_commit_changes(
+    shared: &Shared,
+    connection: &mut Connection,
+    session: SessionId,
+    changes: &[RowWrite],
+) -> bool {
     let context = &mut Context::from_waker(Waker::noop());
     let Some(_write_guard) = shared.get_locks().write_lock.try_acquire(session) else {
         return false;
     };
-    if shared.store.storage.poll_write_capacity(context).is_pending() {
+    if shared
+        .store
+        .storage
+        .poll_write_capacity(context)
+        .is_pending()
+    {
         return false;
     }
     let mut task = Task::new(shared.task_context.clone(), SessionState::default());
@@ -46,7 +56,11 @@ pub fn is_commit(request: &Request) -> bool {
 }
 
 /// Returns the changes that `request` commits and their size, if they can follow `earlier_changes`.
-fn find_changes(shared: &Shared, (id, request): &(SessionId, Request), earlier_changes: &[RowWrite]) -> Option<(Vec<RowWrite>, usize)> {
+fn find_changes(
+    shared: &Shared,
+    (id, request): &(SessionId, Request),
+    earlier_changes: &[RowWrite],
+) -> Option<(Vec<RowWrite>, usize)> {
     let (sessions, locks, state) = (shared.sessions.borrow(), shared.get_locks(), &request.state);
     let SessionSlot::Idle(session) = sessions.get(id).filter(|_| is_commit(request))? else {
         return None;
@@ -54,10 +68,17 @@ fn find_changes(shared: &Shared, (id, request): &(SessionId, Request), earlier_c
     let transaction = session.transaction.as_ref()?;
     let (reads, size) = (&transaction.read_set, transaction.buffer.get_size());
     let has_changed_reads = || {
-        (transaction.snapshot.as_ref()).is_some_and(|it| locks.commits.borrow().has_changed(reads, it.get_version().lsn))
-            || earlier_changes.iter().any(|change| reads.is_affected_by(change))
+        (transaction.snapshot.as_ref()).is_some_and(|it| {
+            locks
+                .commits
+                .borrow()
+                .has_changed(reads, it.get_version().lsn)
+        }) || earlier_changes
+            .iter()
+            .any(|change| reads.is_affected_by(change))
     };
-    let is_batchable = (Some(transaction.id), transaction.step_count) == (state.transaction, state.step_count)
+    let is_batchable = (Some(transaction.id), transaction.step_count)
+        == (state.transaction, state.step_count)
         && session.connection.is_none()
         && state.temp_objects.is_none()
         && session.advisory_locks.id == state.advisory_locks
@@ -67,7 +88,10 @@ fn find_changes(shared: &Shared, (id, request): &(SessionId, Request), earlier_c
         && !locks.has_suspended_step(*id)
         && !(transaction.is_serializable() && has_changed_reads());
     let changes = is_batchable.then(|| Vec::from_iter(transaction.buffer.iter_changes()))?;
-    locks.find_commit_conflict(*id, &changes).is_none().then_some((changes, size))
+    locks
+        .find_commit_conflict(*id, &changes)
+        .is_none()
+        .then_some((changes, size))
 }
 
 /// Completes those of `requests` that only commit a small transaction.
@@ -81,7 +105,9 @@ pub fn run_commits(
     loop {
         // Each member is a request's index, with the range of its changes.
         let (mut members, mut changes, mut total_size) = (Vec::new(), Vec::new(), 0);
-        while total_size < MAX_BATCH_BUFFER_SIZE && let Some(index) = indexes.next() {
+        while total_size < MAX_BATCH_BUFFER_SIZE
+            && let Some(index) = indexes.next()
+        {
             if let Some((own_changes, size)) = find_changes(shared, &requests[index], &changes) {
                 members.push((index, changes.len()..changes.len() + own_changes.len()));
                 changes.extend(own_changes);
@@ -89,7 +115,9 @@ pub fn run_commits(
             }
         }
         let base = shared.store.get_head();
-        let commit = |(index, _): &(usize, _)| try_commit_changes(shared, connection, requests[*index].0, &changes);
+        let commit = |(index, _): &(usize, _)| {
+            try_commit_changes(shared, connection, requests[*index].0, &changes)
+        };
         if !members.first().is_some_and(commit) {
             return;
         }
@@ -100,7 +128,8 @@ pub fn run_commits(
                 unreachable!("a batch runs only the idle sessions of a database that is serving");
             };
             request.end_transaction();
-            completions[index] = Some(request.finish(Ok(None), vec![Output::Done { row_count: 0 }]));
+            completions[index] =
+                Some(request.finish(Ok(None), vec![Output::Done { row_count: 0 }]));
         }
     }
 }

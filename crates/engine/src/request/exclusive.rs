@@ -55,11 +55,16 @@ pub async fn start_page_writes(scope: &mut TransactionScope<'_>) -> Result<(), S
     };
     let result = connection.run(task, apply_buffer).await;
     task.postpone_commit();
-    let end_result = connection.end_statement(result.is_err()).inspect_err(|_| scope.forbid_recovery());
+    let end_result = connection
+        .end_statement(result.is_err())
+        .inspect_err(|_| scope.forbid_recovery());
     let changes = result?;
     // A freeze was allowed for the transaction as it was before.
     end_result.and_then(|()| task.check_interrupt())?;
     scope.transaction.snapshot = Some(snapshot);
-    scope.transaction.page_writes = Some(PageWrites { changes, _write_guard: write_guard });
+    scope.transaction.page_writes = Some(PageWrites {
+        changes,
+        _write_guard: write_guard,
+    });
     Ok(())
 }

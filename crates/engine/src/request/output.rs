@@ -22,7 +22,12 @@ pub struct OutputBuffer<'a, S> {
 
 impl<'a, S: OutputSink> OutputBuffer<'a, S> {
     pub fn new(sink: &'a mut S) -> Self {
-        Self { sink, outputs: Vec::new(), size: 0, has_commit: false }
+        Self {
+            sink,
+            outputs: Vec::new(),
+            size: 0,
+            has_commit: false,
+        }
     }
 
     pub fn push(&mut self, output: Output) {
@@ -69,7 +74,10 @@ impl<'a, S: OutputSink> OutputBuffer<'a, S> {
             Some(()) => Ok(()),
             None if self.has_commit => {
                 let message = "the request was interrupted while it sent the result of a commit";
-                Err(SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message))
+                Err(SqlError::new(
+                    SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
+                    message,
+                ))
             }
             None => task.check_interrupt(),
         }

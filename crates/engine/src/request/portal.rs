@@ -41,13 +41,20 @@ pub async fn send_rows(
 ) -> Result<bool, SqlError> {
     let (mut row_count, mut is_query_done) = (0, portal.query.is_none());
     while row_count < max_row_count {
-        outputs.flush(&scope.context.task, &scope.context.shared.store).await?;
+        outputs
+            .flush(&scope.context.task, &scope.context.shared.store)
+            .await?;
         let max_size = outputs.get_free_size();
         if let (Some(query), true) = (&mut portal.query, portal.rows.is_empty()) {
             let production = produce_rows(scope, query, max_size, max_row_count - row_count);
             (portal.rows, is_query_done) = Box::pin(production).await?;
         }
-        outputs.push_rows(split_rows(&mut portal.rows, max_size, &mut row_count, max_row_count));
+        outputs.push_rows(split_rows(
+            &mut portal.rows,
+            max_size,
+            &mut row_count,
+            max_row_count,
+        ));
         if portal.rows.is_empty() && is_query_done {
             let row_count = portal.change_count.unwrap_or(row_count);
             outputs.push(Output::Done { row_count });
@@ -70,9 +77,15 @@ fn split_rows(rows: &mut Bytes, max_size: usize, row_count: &mut u64, max_row_co
 }
 
 /// Adds the portal of the step's statement to the transaction.
-pub fn keep_new_portal(scope: &mut TransactionScope<'_>, mut portal: Portal) -> Result<(), SqlError> {
+pub fn keep_new_portal(
+    scope: &mut TransactionScope<'_>,
+    mut portal: Portal,
+) -> Result<(), SqlError> {
     let (shared, task) = (scope.context.shared, &scope.context.task);
-    let (portals, max_count) = (&mut scope.transaction.portals, shared.config.limits.max_cursor_count);
+    let (portals, max_count) = (
+        &mut scope.transaction.portals,
+        shared.config.limits.max_cursor_count,
+    );
     if portals.iter().filter(|it| !it.is_declared()).count() >= max_count {
         shared.close_portal(portal);
         let message = format!("a transaction may have at most {max_count} open cursors");
@@ -96,7 +109,10 @@ pub async fn fetch_rows(
     limit: RowLimit,
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
-    let mut portal = scope.transaction.remove_portal(limit.cursor).ok_or_else(|| create_missing_cursor_error(limit.cursor))?;
+    let mut portal = scope
+        .transaction
+        .remove_portal(limit.cursor)
+        .ok_or_else(|| create_missing_cursor_error(limit.cursor))?;
     let initial_rows = portal.rows.clone();
     let initial_count = (portal.query.as_ref()).map_or(0, |it| it.definition.produced_row_count);
     let result = send_rows(scope, &mut portal, get_max_row_count(Some(limit)), outputs).await;
@@ -116,23 +132,33 @@ pub async fn fetch_rows(
 }
 
 pub fn create_missing_cursor_error(id: CursorId) -> SqlError {
-    SqlError::new(SqlState::INVALID_CURSOR_NAME, format!("cursor {} does not exist", id.0))
+    SqlError::new(
+        SqlState::INVALID_CURSOR_NAME,
+        format!("cursor {} does not exist", id.0),
+    )
 }
 
 /// Closes the portals whose unfinished queries satisfy `is_closed`.
 pub fn close_queries(scope: &mut TransactionScope<'_>, is_closed: impl Fn(&PortalQuery) -> bool) {
-    let portals = (scope.transaction.portals).extract_if(.., |it| it.query.as_deref().is_some_and(&is_closed));
+    let portals = (scope.transaction.portals)
+        .extract_if(.., |it| it.query.as_deref().is_some_and(&is_closed));
     portals.for_each(|portal| scope.context.shared.close_portal(portal));
 }
 
 /// Precedes a write, and runs each query on the session's connection to its end.
 pub async fn finish_private_queries(scope: &mut TransactionScope<'_>) -> Result<(), SqlError> {
-    close_queries(scope, |it| it.definition.is_private && it.definition.is_declared);
-    if scope.transaction.portals.is_empty() || Box::pin(buffer_queries(scope, |it| it.definition.is_private)).await? {
+    close_queries(scope, |it| {
+        it.definition.is_private && it.definition.is_declared
+    });
+    if scope.transaction.portals.is_empty()
+        || Box::pin(buffer_queries(scope, |it| it.definition.is_private)).await?
+    {
         return Ok(());
     }
-    Err(create_row_limit_error(scope, "the size of the rows that open cursors have left")
-        .with_hint("Close the cursors before writing, or read them in another session."))
+    Err(
+        create_row_limit_error(scope, "the size of the rows that open cursors have left")
+            .with_hint("Close the cursors before writing, or read them in another session."),
+    )
 }
 
 /// Precedes a statement, and lets the session's connection move to the transaction's snapshot.
@@ -142,7 +168,9 @@ pub async fn close_outdated_streams(scope: &mut TransactionScope<'_>) -> Result<
     }
     let content_lsn = scope.get_snapshot().get_version().content_lsn;
     let is_outdated = |query: &PortalQuery| {
-        query.definition.is_private && query.stream.is_some() && query.snapshot.get_version().content_lsn != content_lsn
+        query.definition.is_private
+            && query.stream.is_some()
+            && query.snapshot.get_version().content_lsn != content_lsn
     };
     // Without its rows, each fetch between such statements would start the query again.
     Box::pin(buffer_queries(scope, is_outdated)).await.map(drop)
@@ -150,24 +178,37 @@ pub async fn close_outdated_streams(scope: &mut TransactionScope<'_>) -> Result<
 
 /// Produces as many rows of the selected queries as the transaction may hold, and closes their streams.
 /// Returns whether those were all their rows.
-async fn buffer_queries(scope: &mut TransactionScope<'_>, is_selected: impl Fn(&PortalQuery) -> bool) -> Result<bool, SqlError> {
+async fn buffer_queries(
+    scope: &mut TransactionScope<'_>,
+    is_selected: impl Fn(&PortalQuery) -> bool,
+) -> Result<bool, SqlError> {
     let mut are_all_done = true;
     for index in 0..scope.transaction.portals.len() {
-        let Some(mut query) = scope.transaction.portals[index].query.take_if(|it| is_selected(it)) else {
+        let Some(mut query) = scope.transaction.portals[index]
+            .query
+            .take_if(|it| is_selected(it))
+        else {
             continue;
         };
         let result = produce_rows(scope, &mut query, scope.get_free_row_size(), u64::MAX).await;
         scope.context.shared.close_stream(query.stream.take());
         let portal = &mut scope.transaction.portals[index];
         portal.query = (!matches!(result, Ok((_, true)))).then_some(query);
-        portal.rows = scope.context.reserve_rows([&portal.rows[..], &result?.0].concat());
+        portal.rows = scope
+            .context
+            .reserve_rows([&portal.rows[..], &result?.0].concat());
         are_all_done &= portal.query.is_none();
     }
     Ok(are_all_done)
 }
 
 pub fn create_row_limit_error(scope: &TransactionScope<'_>, subject: &str) -> SqlError {
-    let limit = scope.context.shared.config.limits.max_buffered_rows_size_bytes;
+    let limit = scope
+        .context
+        .shared
+        .config
+        .limits
+        .max_buffered_rows_size_bytes;
     create_limit_error(SqlState::PROGRAM_LIMIT_EXCEEDED, subject, limit as u64)
 }
 
@@ -183,7 +224,11 @@ async fn produce_rows(
         None => open_stream(scope, query).await?,
     };
     let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
-    let write_rows = || stream.plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count);
+    let write_rows = || {
+        stream
+            .plan
+            .write_rows(&mut rows, max_size, &mut row_count, max_row_count)
+    };
     let result = continue_query(scope, query, stream.connection.as_deref_mut(), write_rows).await;
     match result {
         Ok(Progress::Paused) => query.stream = Some(stream),
@@ -195,7 +240,10 @@ async fn produce_rows(
 }
 
 /// Starts `query` in the state of its first start, and skips the rows that it has produced.
-pub async fn open_stream(scope: &mut TransactionScope<'_>, query: &mut PortalQuery) -> Result<Stream, SqlError> {
+pub async fn open_stream(
+    scope: &mut TransactionScope<'_>,
+    query: &mut PortalQuery,
+) -> Result<Stream, SqlError> {
     let context = scope.context;
     let state = context.task.state.replace(query.definition.state);
     let mut connection = None;
@@ -204,7 +252,9 @@ pub async fn open_stream(scope: &mut TransactionScope<'_>, query: &mut PortalQue
     match result {
         Ok(plan) => Ok(Stream { plan, connection }),
         Err(error) => {
-            connection.into_iter().for_each(|it| context.shared.return_connection(it));
+            connection
+                .into_iter()
+                .for_each(|it| context.shared.return_connection(it));
             Err(error)
         }
     }
@@ -219,26 +269,47 @@ async fn restart_query(
     let (context, execution) = (scope.context, query.definition.execution.clone());
     let connection = if query.definition.is_private {
         let content_lsn = query.snapshot.get_version().content_lsn;
-        for other in scope.transaction.portals.iter_mut().flat_map(|it| &mut it.query) {
-            if other.definition.is_private && other.snapshot.get_version().content_lsn != content_lsn {
+        for other in scope
+            .transaction
+            .portals
+            .iter_mut()
+            .flat_map(|it| &mut it.query)
+        {
+            if other.definition.is_private
+                && other.snapshot.get_version().content_lsn != content_lsn
+            {
                 context.shared.close_stream(other.stream.take());
             }
         }
         scope.open_connection(&query.snapshot).await?
     } else {
-        let connection = own_connection.insert(context.take_connection(query.snapshot.get_version().schema_lsn).await?);
-        connection.view.open_transaction_snapshot(&query.snapshot, false);
+        let connection = own_connection.insert(
+            context
+                .take_connection(query.snapshot.get_version().schema_lsn)
+                .await?,
+        );
+        connection
+            .view
+            .open_transaction_snapshot(&query.snapshot, false);
         connection
     };
-    let plan = (connection.prepare_plan(&context.task, &execution.sql, &execution.parameter_types)).await?;
+    let plan = (connection.prepare_plan(&context.task, &execution.sql, &execution.parameter_types))
+        .await?;
     plan.check_execution(&execution)?;
     query.definition.inputs.rewind();
     let skipped_count = query.definition.produced_row_count;
     let start = || {
         let (mut plan, mut row_count) = (RunningPlan::start(plan, &execution)?, 0);
         while row_count < skipped_count {
-            if plan.write_rows(&mut Vec::new(), SKIPPED_PART_SIZE, &mut row_count, skipped_count)? == Progress::Done {
-                let message = format!("a cursor that has returned {skipped_count} rows has only {row_count}");
+            if plan.write_rows(
+                &mut Vec::new(),
+                SKIPPED_PART_SIZE,
+                &mut row_count,
+                skipped_count,
+            )? == Progress::Done
+            {
+                let message =
+                    format!("a cursor that has returned {skipped_count} rows has only {row_count}");
                 return Err(SqlError::new(SqlState::INTERNAL_ERROR, message));
             }
         }
@@ -267,14 +338,23 @@ async fn continue_query<T>(
         can_refresh: false,
         ..current
     };
-    std::mem::swap(&mut definition.inputs, &mut context.task.inputs.borrow_mut());
-    let (result, outcome) = scope.run_with_access(connection, options, |_, _| function()).await;
-    std::mem::swap(&mut definition.inputs, &mut context.task.inputs.borrow_mut());
+    std::mem::swap(
+        &mut definition.inputs,
+        &mut context.task.inputs.borrow_mut(),
+    );
+    let (result, outcome) = scope
+        .run_with_access(connection, options, |_, _| function())
+        .await;
+    std::mem::swap(
+        &mut definition.inputs,
+        &mut context.task.inputs.borrow_mut(),
+    );
     if outcome.restart.is_some() {
         return Err(create_update_conflict_error());
     } else if scope.transaction.is_serializable() {
         if options.snapshot_lsn < current.snapshot_lsn
-            && (context.get_locks().commits.borrow()).has_changed(&outcome.reads, options.snapshot_lsn)
+            && (context.get_locks().commits.borrow())
+                .has_changed(&outcome.reads, options.snapshot_lsn)
         {
             return Err(abort_for_conflict(scope));
         }

@@ -26,9 +26,15 @@ pub fn lock_attempt_reads(
         ReadLockOutcome::Wait(request) => return Some(Restart::Wait(request)),
         ReadLockOutcome::Locked => {}
     }
-    if !locks.commits.borrow().has_changed(reads, scope.get_snapshot().get_version().lsn) {
+    if !locks
+        .commits
+        .borrow()
+        .has_changed(reads, scope.get_snapshot().get_version().lsn)
+    {
         None
-    } else if context.has_started_locking() || !scope.transaction.has_unfinished_query() && are_reads_current(scope) {
+    } else if context.has_started_locking()
+        || !scope.transaction.has_unfinished_query() && are_reads_current(scope)
+    {
         Some(Restart::Stale)
     } else {
         // It can still commit as a reader, but no longer write.
@@ -51,7 +57,9 @@ pub fn can_lock_reads(scope: &TransactionScope<'_>) -> bool {
         && !transaction.is_read_only
         && transaction.mode != ConcurrencyControl::Lock
         && !context.task.progress.is_late.get()
-        && !context.get_locks().holds_database_lock(context.session, true)
+        && !context
+            .get_locks()
+            .holds_database_lock(context.session, true)
 }
 
 fn request_read_locks(
@@ -64,21 +72,32 @@ fn request_read_locks(
     if reads.is_empty() || !can_lock_reads(scope) {
         return ReadLockOutcome::Unlocked;
     }
-    let mut recent_writes = scope.transaction.buffer.get_writes().iter().rev().take(MAX_EXAMINED_WRITE_COUNT);
+    let mut recent_writes = scope
+        .transaction
+        .buffer
+        .get_writes()
+        .iter()
+        .rev()
+        .take(MAX_EXAMINED_WRITE_COUNT);
     let statement = ReadingStatement {
         sql: &execution.sql,
         reads,
         is_query,
         context: match scope.context.has_started_locking() {
-false => ReadContext::NoWrite,
-true if recent_writes.any(|write| write.old_record.is_some()) => ReadContext::ChangedRow,
-true => ReadContext::OnlyInserts,
-},
+            false => ReadContext::NoWrite,
+            true if recent_writes.any(|write| write.old_record.is_some()) => {
+                ReadContext::ChangedRow
+            }
+            true => ReadContext::OnlyInserts,
+        },
         mode: match scope.transaction.is_autocommit {
             true => ConcurrencyControl::Hybrid,
             false => scope.transaction.mode,
         },
         can_wait,
     };
-    scope.context.get_locks().lock_reads(scope.context.session, &statement)
+    scope
+        .context
+        .get_locks()
+        .lock_reads(scope.context.session, &statement)
 }

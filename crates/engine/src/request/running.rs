@@ -20,7 +20,12 @@ use crate::session::{Session, SessionSlot};
 use crate::task::{Interrupt, Task, is_suspension_error};
 use crate::{Completion, OutputSink};
 
-pub async fn execute_request(shared: &Shared, id: SessionId, request: Request, sink: &mut impl OutputSink) -> Completion {
+pub async fn execute_request(
+    shared: &Shared,
+    id: SessionId,
+    request: Request,
+    sink: &mut impl OutputSink,
+) -> Completion {
     let (error, state) = match RunningRequest::start(shared, id, &request) {
         Ok(Some(mut running_request)) => {
             let mut outputs = OutputBuffer::new(sink);
@@ -35,13 +40,20 @@ pub async fn execute_request(shared: &Shared, id: SessionId, request: Request, s
         }
         Ok(None) => (None, request.state),
         Err(error) => {
-            let state = SessionState { transaction: None, ..request.state };
+            let state = SessionState {
+                transaction: None,
+                ..request.state
+            };
             (Some(error), state)
         }
     };
     Completion {
         resume_step: error.is_none().then_some(0),
-        reply: Reply { outputs: Vec::new(), error, state },
+        reply: Reply {
+            outputs: Vec::new(),
+            error,
+            state,
+        },
         gate_lsn: Some(shared.store.get_head().lsn),
     }
 }
@@ -58,7 +70,10 @@ fn measure_step(step: &Step) -> usize {
 fn can_observe_data(step: &Step) -> bool {
     !matches!(
         step,
-        Step::Savepoint(_) | Step::ReleaseSavepoint(_) | Step::RollbackToSavepoint(_) | Step::CloseCursor(_)
+        Step::Savepoint(_)
+            | Step::ReleaseSavepoint(_)
+            | Step::RollbackToSavepoint(_)
+            | Step::CloseCursor(_)
     )
 }
 
@@ -72,9 +87,16 @@ pub struct RunningRequest<'a> {
 
 impl<'a> RunningRequest<'a> {
     /// Returns `None` if the database is frozen.
-    pub fn start(shared: &'a Shared, id: SessionId, request: &Request) -> Result<Option<Self>, SqlError> {
+    pub fn start(
+        shared: &'a Shared,
+        id: SessionId,
+        request: &Request,
+    ) -> Result<Option<Self>, SqlError> {
         if shared.is_closed.get() {
-            return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the writer has closed the database"));
+            return Err(SqlError::new(
+                SqlState::CANNOT_CONNECT_NOW,
+                "the writer has closed the database",
+            ));
         } else if shared.is_frozen.get() {
             return Ok(None);
         }
@@ -116,7 +138,8 @@ impl<'a> RunningRequest<'a> {
             == state.transaction.map(|id| (id, state.step_count));
         let has_expected_locks = state.advisory_locks == self.session.advisory_locks.id;
         if !has_expected_locks {
-            self.session.release_locks(self.context.shared, self.context.session);
+            self.session
+                .release_locks(self.context.shared, self.context.session);
             if state.advisory_locks.is_some() {
                 let message = "the writer that held this session's advisory locks was lost";
                 return Err(SqlError::new(SqlState::CRASH_SHUTDOWN, message));
@@ -133,7 +156,10 @@ impl<'a> RunningRequest<'a> {
         }
         self.end_transaction();
         match state.transaction {
-            Some(_) => Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, "the transaction has been rolled back")),
+            Some(_) => Err(SqlError::new(
+                SqlState::SERIALIZATION_FAILURE,
+                "the transaction has been rolled back",
+            )),
             None => Ok(()),
         }
     }
@@ -147,13 +173,17 @@ impl<'a> RunningRequest<'a> {
         self.check_state(&request.state)?;
         let RequestContext { session, task, .. } = &self.context;
         if self.session.transaction.is_some() {
-            task.has_priority.set(self.context.get_locks().is_awaited(*session));
+            task.has_priority
+                .set(self.context.get_locks().is_awaited(*session));
         }
         let size = request.steps.iter().map(measure_step).sum();
-        let reservation = (size >= MIN_RESERVED_SIZE).then(|| Reservation::try_new(&task.context.memory_account, size));
+        let reservation = (size >= MIN_RESERVED_SIZE)
+            .then(|| Reservation::try_new(&task.context.memory_account, size));
         for (index, step) in request.steps.iter().enumerate() {
             // A step that ends a transaction frees memory, and is never refused.
-            if let (Some(Err(error)), Step::Execute(_) | Step::Describe { .. }) = (&reservation, step) {
+            if let (Some(Err(error)), Step::Execute(_) | Step::Describe { .. }) =
+                (&reservation, step)
+            {
                 return Err(error.clone());
             } else if !self.try_run_step(request, index, outputs).await? {
                 return Ok(Some(index));
@@ -169,10 +199,15 @@ impl<'a> RunningRequest<'a> {
         index: usize,
         outputs: &mut OutputBuffer<'_, impl OutputSink>,
     ) -> Result<bool, SqlError> {
-        let (context @ RequestContext { shared, task, .. }, step) = (&self.context, &request.steps[index]);
+        let (context @ RequestContext { shared, task, .. }, step) =
+            (&self.context, &request.steps[index]);
         let was_in_transaction = self.session.transaction.is_some();
-        let opens_cursor = matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
-        (task.progress.mobility).set((self.session.get_mobility(shared, true)).with_cursor(opens_cursor && was_in_transaction));
+        let opens_cursor =
+            matches!(step, Step::Execute(it) if get_max_row_count(it.row_limit) < u64::MAX);
+        (task.progress.mobility).set(
+            (self.session.get_mobility(shared, true))
+                .with_cursor(opens_cursor && was_in_transaction),
+        );
         let mut result = outputs.flush(task, &shared.store).await;
         let (output_position, state) = (outputs.get_position(), task.state.get());
         result = result
@@ -182,20 +217,35 @@ impl<'a> RunningRequest<'a> {
             task.set_transaction_time(matches!(step, Step::Begin(_)));
         }
         if result.is_ok() {
-            result = run_step(context, &mut self.session, (step, request.steps.get(index + 1)), outputs).await;
+            result = run_step(
+                context,
+                &mut self.session,
+                (step, request.steps.get(index + 1)),
+                outputs,
+            )
+            .await;
         }
-        let is_undone = result.as_ref().is_err_and(is_suspension_error) && task.get_interrupt().is_some();
+        let is_undone =
+            result.as_ref().is_err_and(is_suspension_error) && task.get_interrupt().is_some();
         // A cancel or an abort that followed the freeze takes precedence.
         let is_suspended = is_undone && task.get_interrupt() == Some(Interrupt::Suspend);
         if is_undone {
             outputs.truncate(output_position);
             task.state.set(state);
-            result = if is_suspended { Ok(()) } else { task.check_interrupt() };
+            result = if is_suspended {
+                Ok(())
+            } else {
+                task.check_interrupt()
+            };
         }
-        context.waiter.finish_step(context.get_locks(), is_suspended);
+        context
+            .waiter
+            .finish_step(context.get_locks(), is_suspended);
         match &mut self.session.transaction {
             _ if is_suspended && was_in_transaction => {}
-            Some(transaction) if !is_suspended && !matches!(step, Step::Commit | Step::Rollback) => {
+            Some(transaction)
+                if !is_suspended && !matches!(step, Step::Commit | Step::Rollback) =>
+            {
                 transaction.step_count = transaction.step_count.wrapping_add(1);
             }
             _ => self.end_transaction(),
@@ -204,7 +254,8 @@ impl<'a> RunningRequest<'a> {
     }
 
     pub fn end_transaction(&mut self) {
-        self.session.end_transaction(self.context.shared, self.context.session);
+        self.session
+            .end_transaction(self.context.shared, self.context.session);
         self.context.task.progress.is_writing.set(false);
     }
 
@@ -225,16 +276,30 @@ impl<'a> RunningRequest<'a> {
         let is_shared = transaction.page_writes.is_none()
             && self.session.connection.is_none()
             && context.task.state.get().pragmas == PragmaSet::default();
-        is_shared.then(|| SchemaId { writer: context.shared.config.writer, lsn: version.schema_lsn })
+        is_shared.then(|| SchemaId {
+            writer: context.shared.config.writer,
+            lsn: version.schema_lsn,
+        })
     }
 
-    pub fn finish(&mut self, result: Result<Option<usize>, SqlError>, outputs: Vec<Output>) -> Completion {
+    pub fn finish(
+        &mut self,
+        result: Result<Option<usize>, SqlError>,
+        outputs: Vec<Output>,
+    ) -> Completion {
         if result.is_err() && !self.can_recover() {
             self.end_transaction();
         }
-        let portals = self.session.transaction.iter_mut().flat_map(|it| &mut it.portals);
-        let connections = portals.flat_map(|it| it.query.as_mut()?.stream.as_mut()?.connection.as_mut());
-        connections.chain(&mut self.session.connection).for_each(|it| it.release_pool_slot());
+        let portals = self
+            .session
+            .transaction
+            .iter_mut()
+            .flat_map(|it| &mut it.portals);
+        let connections =
+            portals.flat_map(|it| it.query.as_mut()?.stream.as_mut()?.connection.as_mut());
+        connections
+            .chain(&mut self.session.connection)
+            .for_each(|it| it.release_pool_slot());
         let (context, transaction) = (&self.context, self.session.transaction.as_ref());
         if transaction.is_none() {
             context.task.set_transaction_time(false);
@@ -247,11 +312,18 @@ impl<'a> RunningRequest<'a> {
             advisory_locks: self.session.advisory_locks.id,
             ..context.task.state.get()
         };
-        let can_skip_gate = !self.can_observe_data && result.is_ok() && transaction.is_some() && context.has_started_locking();
+        let can_skip_gate = !self.can_observe_data
+            && result.is_ok()
+            && transaction.is_some()
+            && context.has_started_locking();
         self.is_finished = true;
         Completion {
             resume_step: *result.as_ref().unwrap_or(&None),
-            reply: Reply { outputs, error: result.err(), state },
+            reply: Reply {
+                outputs,
+                error: result.err(),
+                state,
+            },
             gate_lsn: (!can_skip_gate).then(|| context.shared.store.get_head().lsn),
         }
     }
@@ -259,7 +331,11 @@ impl<'a> RunningRequest<'a> {
 
 impl Drop for RunningRequest<'_> {
     fn drop(&mut self) {
-        let RequestContext { shared, session: id, .. } = self.context;
+        let RequestContext {
+            shared,
+            session: id,
+            ..
+        } = self.context;
         let interrupt = self.context.task.get_interrupt();
         if interrupt == Some(Interrupt::Close) {
             self.session.release_locks(shared, id);

@@ -17,7 +17,10 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
     }
     update_connection(scope, |it| it.create_savepoint(index))?;
     let transaction = &mut *scope.transaction;
-    let private_snapshot = transaction.page_writes.as_ref().and(transaction.snapshot.as_ref());
+    let private_snapshot = transaction
+        .page_writes
+        .as_ref()
+        .and(transaction.snapshot.as_ref());
     transaction.savepoints.push(Savepoint {
         name: name.to_owned(),
         buffer_length: transaction.buffer.len(),
@@ -31,11 +34,17 @@ pub fn create_savepoint(scope: &mut TransactionScope<'_>, name: &str) -> Result<
 
 /// The last release's gateway truncates no name, and can exchange a session with one that does.
 pub fn find_savepoint(scope: &TransactionScope<'_>, name: &str) -> Result<usize, SqlError> {
-    let has_name = |it: &Savepoint| truncate_savepoint_name(&it.name) == truncate_savepoint_name(name);
-    scope.transaction.savepoints.iter().rposition(has_name).ok_or_else(|| {
-        let message = format!("savepoint \"{name}\" does not exist");
-        SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
-    })
+    let has_name =
+        |it: &Savepoint| truncate_savepoint_name(&it.name) == truncate_savepoint_name(name);
+    scope
+        .transaction
+        .savepoints
+        .iter()
+        .rposition(has_name)
+        .ok_or_else(|| {
+            let message = format!("savepoint \"{name}\" does not exist");
+            SqlError::new(SqlState::INVALID_SAVEPOINT_SPECIFICATION, message)
+        })
 }
 
 /// Releases the savepoint at `index` and all later ones.
@@ -54,20 +63,30 @@ pub fn release_savepoint(scope: &mut TransactionScope<'_>, index: usize) -> Resu
 }
 
 /// Undoes the writes and releases the locks that followed the savepoint at `index`, which stays.
-pub fn roll_back_to_savepoint(scope: &mut TransactionScope<'_>, index: usize) -> Result<(), SqlError> {
+pub fn roll_back_to_savepoint(
+    scope: &mut TransactionScope<'_>,
+    index: usize,
+) -> Result<(), SqlError> {
     release_savepoint(scope, index + 1)?;
     let has_later_write = std::mem::take(&mut scope.transaction.savepoints[index].has_later_write);
     let savepoint = scope.transaction.savepoints[index].clone();
-    let ends_page_writes = savepoint.page_position.is_none() && scope.transaction.page_writes.is_some();
+    let ends_page_writes =
+        savepoint.page_position.is_none() && scope.transaction.page_writes.is_some();
     if has_later_write || ends_page_writes {
         // These started after the savepoint, so PostgreSQL closes them too.
-        close_queries(scope, |it| it.definition.is_private || it.definition.buffer_length > savepoint.buffer_length);
+        close_queries(scope, |it| {
+            it.definition.is_private || it.definition.buffer_length > savepoint.buffer_length
+        });
         update_connection(scope, |it| it.roll_back_to_savepoint(index))?;
     }
     let transaction = &mut *scope.transaction;
     transaction.buffer.truncate(savepoint.buffer_length);
     (transaction.deferred_checks).roll_back_to(&savepoint.deferred_position);
-    if let Some(snapshot) = transaction.page_writes.as_ref().and(transaction.snapshot.as_ref()) {
+    if let Some(snapshot) = transaction
+        .page_writes
+        .as_ref()
+        .and(transaction.snapshot.as_ref())
+    {
         snapshot.roll_back_to(savepoint.page_position.unwrap_or_default());
         transaction.page_writes.take_if(|_| ends_page_writes);
     }
@@ -80,5 +99,6 @@ fn update_connection(
     scope: &mut TransactionScope<'_>,
     update: impl FnOnce(&mut Connection) -> Result<(), SqlError>,
 ) -> Result<(), SqlError> {
-    (scope.connection.as_deref_mut().map_or(Ok(()), update)).inspect_err(|_| scope.forbid_recovery())
+    (scope.connection.as_deref_mut().map_or(Ok(()), update))
+        .inspect_err(|_| scope.forbid_recovery())
 }

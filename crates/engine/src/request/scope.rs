@@ -55,7 +55,10 @@ impl<'a> RequestContext<'a> {
         let cpu_share = &task.context.cpu_share;
         // A preempted request keeps its connection. Taking a colder one would compile the statement again,
         // which spends the slice and so preempts the next request.
-        if cpu_share.has_unfinished_short_request() && !task.has_priority.get() && pool.has_many_statements() {
+        if cpu_share.has_unfinished_short_request()
+            && !task.has_priority.get()
+            && pool.has_many_statements()
+        {
             Box::pin(task.wait(cpu_share.wait_for_short_requests())).await?;
         }
         let pragmas = task.state.get().pragmas;
@@ -78,34 +81,51 @@ impl TransactionScope<'_> {
     /// Returns the transaction's snapshot, which is the head if it had none.
     pub fn get_snapshot(&mut self) -> Rc<Snapshot> {
         let open_snapshot = || Snapshot::open_at_head(&self.context.shared.store);
-        self.transaction.snapshot.get_or_insert_with(open_snapshot).clone()
+        self.transaction
+            .snapshot
+            .get_or_insert_with(open_snapshot)
+            .clone()
     }
 
     /// Gives the session a connection, unless it has one.
-    pub async fn acquire_connection(&mut self, schema_lsn: Lsn) -> Result<&mut Connection, SqlError> {
+    pub async fn acquire_connection(
+        &mut self,
+        schema_lsn: Lsn,
+    ) -> Result<&mut Connection, SqlError> {
         let page_writes = self.transaction.page_writes.as_ref();
         if self.connection.is_none() {
-            let connection = self.connection.insert(self.context.take_connection(schema_lsn).await?);
+            let connection = self
+                .connection
+                .insert(self.context.take_connection(schema_lsn).await?);
             // Only after a handoff does such a transaction lack a connection.
             if page_writes.is_some_and(|it| it.changes.written_trees.contains(&SCHEMA_TREE)) {
                 connection.begin_schema_change();
                 connection.discard_uncommitted_schema();
             }
         }
-Ok(self.get_connection())
+        Ok(self.get_connection())
     }
 
     /// Gives the session a connection whose view is at `snapshot`.
-    pub async fn open_connection(&mut self, snapshot: &Rc<Snapshot>) -> Result<&mut Connection, SqlError> {
+    pub async fn open_connection(
+        &mut self,
+        snapshot: &Rc<Snapshot>,
+    ) -> Result<&mut Connection, SqlError> {
         let can_write = self.transaction.page_writes.is_some();
-        let connection = self.acquire_connection(snapshot.get_version().schema_lsn).await?;
+        let connection = self
+            .acquire_connection(snapshot.get_version().schema_lsn)
+            .await?;
         connection.end_read();
-        connection.view.open_transaction_snapshot(snapshot, can_write);
+        connection
+            .view
+            .open_transaction_snapshot(snapshot, can_write);
         Ok(connection)
     }
 
     pub fn get_connection(&mut self) -> &mut Connection {
-        self.connection.as_mut().expect("the step has opened a connection")
+        self.connection
+            .as_mut()
+            .expect("the step has opened a connection")
     }
 
     /// Precedes a wait and the end of a step. The session keeps a connection that has private state.
@@ -122,7 +142,12 @@ Ok(self.get_connection())
 
     /// Returns how many more bytes of rows the transaction may hold.
     pub fn get_free_row_size(&self) -> usize {
-        let max_size = self.context.shared.config.limits.max_buffered_rows_size_bytes;
+        let max_size = self
+            .context
+            .shared
+            .config
+            .limits
+            .max_buffered_rows_size_bytes;
         max_size.saturating_sub(self.transaction.get_unsent_size())
     }
 
@@ -164,7 +189,10 @@ Ok(self.get_connection())
             self.transaction.read_set.append(outcome.reads);
         }
         if let Some(page_writes) = &mut self.transaction.page_writes {
-            page_writes.changes.written_trees.extend(outcome.written_trees);
+            page_writes
+                .changes
+                .written_trees
+                .extend(outcome.written_trees);
         }
     }
 
@@ -176,12 +204,29 @@ Ok(self.get_connection())
         options: AccessOptions,
         function: impl FnOnce(&mut Connection, &mut DeferredChecks) -> Result<T, SqlError>,
     ) -> (Result<T, SqlError>, AccessOutcome) {
-        let (RequestContext { task, waiter, session, .. }, transaction) = (self.context, &mut *self.transaction);
-        let connection = (connection.or(self.connection.as_deref_mut())).expect("the step has opened a connection");
-        let access = StatementAccess::new(task, waiter, *session, options, std::mem::take(&mut transaction.buffer));
+        let (
+            RequestContext {
+                task,
+                waiter,
+                session,
+                ..
+            },
+            transaction,
+        ) = (self.context, &mut *self.transaction);
+        let connection = (connection.or(self.connection.as_deref_mut()))
+            .expect("the step has opened a connection");
+        let access = StatementAccess::new(
+            task,
+            waiter,
+            *session,
+            options,
+            std::mem::take(&mut transaction.buffer),
+        );
         let run_function = |connection: &mut Connection| {
             let handle = connection.handle.clone();
-            handle.with_tree_access(&access, || function(connection, &mut transaction.deferred_checks))
+            handle.with_tree_access(&access, || {
+                function(connection, &mut transaction.deferred_checks)
+            })
         };
         let result = connection.run(task, run_function).await;
         let outcome;

@@ -13,7 +13,10 @@ use crate::transaction::create_conflict_error;
 pub fn are_reads_current(scope: &TransactionScope<'_>) -> bool {
     let (transaction, head) = (&*scope.transaction, scope.context.shared.store.get_head());
     transaction.snapshot.as_ref().is_none_or(|snapshot| {
-        let (commits, lsn) = (scope.context.get_locks().commits.borrow(), snapshot.get_version().lsn);
+        let (commits, lsn) = (
+            scope.context.get_locks().commits.borrow(),
+            snapshot.get_version().lsn,
+        );
         head.content_lsn <= lsn || !commits.has_changed(&transaction.read_set, lsn)
     })
 }
@@ -25,7 +28,8 @@ pub fn try_advance_snapshot(scope: &mut TransactionScope<'_>) -> bool {
     }
     let can_advance = scope.transaction.has_statement_snapshots() || are_reads_current(scope);
     let head = scope.context.shared.store.get_head();
-    (scope.transaction.snapshot).take_if(|it| can_advance && it.get_version().lsn < head.content_lsn);
+    (scope.transaction.snapshot)
+        .take_if(|it| can_advance && it.get_version().lsn < head.content_lsn);
     can_advance
 }
 
@@ -62,7 +66,9 @@ pub fn choose_snapshot(scope: &mut TransactionScope<'_>) -> Result<(), SqlError>
 /// Advances a serializable transaction only if that cannot make it fail. A portal that reads an older
 /// snapshot than its transaction's can.
 pub fn try_advance_reader(scope: &mut TransactionScope<'_>) -> bool {
-    scope.transaction.is_serializable() && !scope.transaction.has_unfinished_query() && try_advance_snapshot(scope)
+    scope.transaction.is_serializable()
+        && !scope.transaction.has_unfinished_query()
+        && try_advance_snapshot(scope)
 }
 
 /// Follows an attempt that has locked a key which changed after its snapshot.

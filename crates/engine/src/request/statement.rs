@@ -12,7 +12,8 @@ use super::attempts::{Attempts, Stop};
 use super::exclusive::check_writable;
 use super::output::describe_plan;
 use super::portal::{
-    INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries, get_max_row_count,
+    INITIAL_ROWS_CAPACITY, close_outdated_streams, create_row_limit_error, finish_private_queries,
+    get_max_row_count,
 };
 use super::read_locks::{can_lock_reads, lock_attempt_reads};
 use super::scope::TransactionScope;
@@ -57,17 +58,28 @@ pub async fn describe_statement(
 }
 
 /// Chooses the statement's snapshot, and gives the session a connection at it.
-pub async fn prepare_plan(scope: &mut TransactionScope<'_>, sql: &[u8], parameter_types: &[TypeOid]) -> Result<Rc<Plan>, SqlError> {
+pub async fn prepare_plan(
+    scope: &mut TransactionScope<'_>,
+    sql: &[u8],
+    parameter_types: &[TypeOid],
+) -> Result<Rc<Plan>, SqlError> {
     choose_snapshot(scope)?;
     close_outdated_streams(scope).await?;
     let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
-    let result = scope.open_connection(&snapshot).await?.prepare_plan(task, sql, parameter_types).await;
+    let result = scope
+        .open_connection(&snapshot)
+        .await?
+        .prepare_plan(task, sql, parameter_types)
+        .await;
     if scope.transaction.isolation != IsolationLevel::ReadCommitted
         && !scope.transaction.is_autocommit
         && task.get_interrupt().is_none()
         && result.as_deref().map_or(true, Plan::shows_schema)
     {
-        scope.transaction.read_set.add_range(SCHEMA_TREE, KeyRange::all());
+        scope
+            .transaction
+            .read_set
+            .add_range(SCHEMA_TREE, KeyRange::all());
     }
     result
 }
@@ -96,13 +108,26 @@ async fn run_attempt(
 ) -> Result<StartedStatement, Stop> {
     let plan = prepare_plan(scope, &execution.sql, &execution.parameter_types).await?;
     plan.check_execution(execution)?;
-    let (attempt, translation) = (Attempt { attempts, plan: &plan, execution }, &plan.translation);
+    let (attempt, translation) = (
+        Attempt {
+            attempts,
+            plan: &plan,
+            execution,
+        },
+        &plan.translation,
+    );
     let portal = if let Some(call) = translation.advisory_call {
         let description = attempt.describe_result(&plan.columns);
         let portal = Ok(Box::pin(run_advisory_call(scope, call, plan, execution)).await?);
-        return Ok(StartedStatement { description, portal });
+        return Ok(StartedStatement {
+            description,
+            portal,
+        });
     } else if let Some(mode) = &translation.constraint_mode {
-        Box::pin(run_command(scope, |it, checks| checks.set_mode(&*it.handle, mode))).await?;
+        Box::pin(run_command(scope, |it, checks| {
+            checks.set_mode(&*it.handle, mode)
+        }))
+        .await?;
         Portal::create_empty()
     } else if let Some(assignment) = plan.effects.assignment {
         Box::pin(assign_pragma(scope, assignment)).await?;
@@ -117,14 +142,18 @@ async fn run_attempt(
             return attempt.run_write(scope).await;
         }
     };
-    Ok(StartedStatement { description: attempt.describe_result(&[]), portal: Ok(portal) })
+    Ok(StartedStatement {
+        description: attempt.describe_result(&[]),
+        portal: Ok(portal),
+    })
 }
 
 /// Takes the lock on the database that `plan` is known to need. Anything else shows while it runs.
 fn admit_statement(scope: &mut TransactionScope<'_>, plan: &Plan) -> Result<(), Stop> {
     let (context, transaction) = (scope.context, &*scope.transaction);
     // An integrity check counts the cells of pages.
-    let needs_pages = plan.writes_pages() || plan.effects.checks_integrity && !transaction.buffer.is_empty();
+    let needs_pages =
+        plan.writes_pages() || plan.effects.checks_integrity && !transaction.buffer.is_empty();
     if plan.needs_write_lock || plan.translation.is_definition {
         check_writable(scope)?;
     }
@@ -176,9 +205,12 @@ impl Attempt<'_> {
         task.set_miss_deferral(false);
         let miss = task.deferred_miss.take().filter(|_| result.is_err());
         // An autocommit statement usually commits before any other request runs.
-        let locks_reads = miss.is_none() && task.get_interrupt().is_none() && (!is_autocommit || self.attempts.conflict_count > 0);
+        let locks_reads = miss.is_none()
+            && task.get_interrupt().is_none()
+            && (!is_autocommit || self.attempts.conflict_count > 0);
         if outcome.restart.is_none() && locks_reads {
-            outcome.restart = lock_attempt_reads(scope, self.execution, options.is_query, &outcome.reads);
+            outcome.restart =
+                lock_attempt_reads(scope, self.execution, options.is_query, &outcome.reads);
         }
         match (outcome.restart.take(), miss) {
             (Some(restart), _) => Err(Stop::Restart(restart)),
@@ -190,7 +222,11 @@ impl Attempt<'_> {
         }
     }
 
-    async fn start_query(&self, scope: &mut TransactionScope<'_>, first_part_size: usize) -> Result<StartedStatement, Stop> {
+    async fn start_query(
+        &self,
+        scope: &mut TransactionScope<'_>,
+        first_part_size: usize,
+    ) -> Result<StartedStatement, Stop> {
         let (context, plan, execution) = (scope.context, self.plan, self.execution);
         let mut options = scope.create_access_options(true);
         if plan.effects.checks_integrity {
@@ -199,21 +235,34 @@ impl Attempt<'_> {
         // An autocommit statement releases its locks before it waits for its client.
         let must_finish = plan.needs_write_lock && scope.transaction.is_autocommit;
         let max_row_count = get_max_row_count(execution.row_limit.filter(|_| !must_finish));
-        let may_restart = plan.needs_write_lock || options.records_reads && context.has_started_locking() && can_lock_reads(scope);
-        let max_size = if may_restart { scope.get_free_row_size() } else { first_part_size };
+        let may_restart = plan.needs_write_lock
+            || options.records_reads && context.has_started_locking() && can_lock_reads(scope);
+        let max_size = if may_restart {
+            scope.get_free_row_size()
+        } else {
+            first_part_size
+        };
         let (mut rows, mut row_count) = (Vec::with_capacity(INITIAL_ROWS_CAPACITY), 0);
         let start = |_: &mut Connection, _: &mut DeferredChecks| {
             let mut plan = RunningPlan::start(plan.clone(), execution)?;
             let progress = plan.write_rows(&mut rows, max_size, &mut row_count, max_row_count)?;
-            Ok((plan.get_columns(), (progress == Progress::Paused).then_some(plan)))
+            Ok((
+                plan.get_columns(),
+                (progress == Progress::Paused).then_some(plan),
+            ))
         };
         let (columns, unfinished_plan) = self.run(scope, options, start).await?;
         let mut portal = Portal::with_rows(context.reserve_rows(rows), None);
         if let Some(plan) = unfinished_plan {
             if must_finish {
-                return Err(create_row_limit_error(scope, "the size of the rows that the statement locks").into());
+                return Err(create_row_limit_error(
+                    scope,
+                    "the size of the rows that the statement locks",
+                )
+                .into());
             }
-            let is_private = scope.transaction.page_writes.is_some() || scope.get_connection().has_private_state();
+            let is_private = scope.transaction.page_writes.is_some()
+                || scope.get_connection().has_private_state();
             portal.query = Some(Box::new(PortalQuery {
                 definition: QueryDefinition {
                     execution: execution.clone(),
@@ -225,25 +274,34 @@ impl Attempt<'_> {
                     is_declared: false,
                 },
                 snapshot: scope.get_snapshot(),
-                stream: Some(Stream { plan, connection: scope.connection.take_if(|_| !is_private) }),
+                stream: Some(Stream {
+                    plan,
+                    connection: scope.connection.take_if(|_| !is_private),
+                }),
             }));
         }
-        Ok(StartedStatement { description: self.describe_result(&columns), portal: Ok(portal) })
+        Ok(StartedStatement {
+            description: self.describe_result(&columns),
+            portal: Ok(portal),
+        })
     }
 
     async fn run_write(&self, scope: &mut TransactionScope<'_>) -> Result<StartedStatement, Stop> {
         let (task, plan) = (&*scope.context.task, self.plan);
         prepare_write(scope).await?;
-        let (mut options, max_size) = (scope.create_access_options(false), scope.get_free_row_size());
+        let (mut options, max_size) = (
+            scope.create_access_options(false),
+            scope.get_free_row_size(),
+        );
         if plan.translation.is_definition && options.write_target != WriteTarget::Pages {
             // Its first write to the main database shows that it changes more than temp objects.
             options.write_target = WriteTarget::Buffer { max_size: 0 };
         }
-let is_autocommit = scope.transaction.is_autocommit;
+        let is_autocommit = scope.transaction.is_autocommit;
         let mut conflict_action = ConflictAction::Abort;
         let write = |connection: &mut Connection, checks: &mut DeferredChecks| {
             // SQLite refuses `VACUUM` in a transaction.
-if !(is_autocommit && plan.is_vacuum()) {
+            if !(is_autocommit && plan.is_vacuum()) {
                 connection.begin_statement()?;
             }
             let result = run_write(connection, task, checks, (plan, self.execution), max_size);
@@ -251,18 +309,31 @@ if !(is_autocommit && plan.is_vacuum()) {
             match &result {
                 Ok(returned) if returned.is_too_large => return Ok(result),
                 Ok(_) => {}
-                Err(error) if conflict_action == ConflictAction::Fail && plan.translation.parameter_source != ParameterSource::CopyRows => {
-                    task.take_failure().filter(|failure| failure != error).map_or(Ok(()), Err)?;
+                Err(error)
+                    if conflict_action == ConflictAction::Fail
+                        && plan.translation.parameter_source != ParameterSource::CopyRows =>
+                {
+                    task.take_failure()
+                        .filter(|failure| failure != error)
+                        .map_or(Ok(()), Err)?;
                 }
                 Err(error) => return Err(error.clone()),
             }
-if is_autocommit { checks.check_all(&*connection.handle)?; }
+            if is_autocommit {
+                checks.check_all(&*connection.handle)?;
+            }
             flush_write(connection, task).map(|()| result)
         };
         let mut result = self.run(scope, options, write).await;
         if matches!(&result, Ok(Ok(returned)) if returned.is_too_large) {
-            result = Err(create_row_limit_error(scope, "the size of the rows that the write returns").into());
-        } else if conflict_action == ConflictAction::Rollback && matches!(result, Err(Stop::Error(_))) {
+            result = Err(create_row_limit_error(
+                scope,
+                "the size of the rows that the write returns",
+            )
+            .into());
+        } else if conflict_action == ConflictAction::Rollback
+            && matches!(result, Err(Stop::Error(_)))
+        {
             scope.forbid_recovery();
         }
         let result = end_write(scope, result)?;
@@ -270,9 +341,14 @@ if is_autocommit { checks.check_all(&*connection.handle)?; }
             page_writes.changes.has_rewritten_database = true;
         }
         Ok(StartedStatement {
-            description: result.as_ref().ok().and_then(|it| self.describe_result(&it.columns)),
+            description: result
+                .as_ref()
+                .ok()
+                .and_then(|it| self.describe_result(&it.columns)),
             portal: result.map(|returned| {
-                let change_count = returned.is_row_change.then(|| task.state.get().change_count);
+                let change_count = returned
+                    .is_row_change
+                    .then(|| task.state.get().change_count);
                 Portal::with_rows(scope.context.reserve_rows(returned.rows), change_count)
             }),
         })
@@ -344,14 +420,24 @@ async fn attempt_command(
     end_write(scope, result.map_err(Stop::Error))
 }
 
-async fn assign_pragma(scope: &mut TransactionScope<'_>, assignment: PragmaAssignment) -> Result<(), Stop> {
+async fn assign_pragma(
+    scope: &mut TransactionScope<'_>,
+    assignment: PragmaAssignment,
+) -> Result<(), Stop> {
     // SQLite does not apply some settings while a statement is running.
     finish_private_queries(scope).await?;
     if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
-        run_command(scope, |it, checks| checks.set_defers_all(&*it.handle, is_deferred)).await?;
+        run_command(scope, |it, checks| {
+            checks.set_defers_all(&*it.handle, is_deferred)
+        })
+        .await?;
     }
     let state = scope.context.task.state.get();
     let pragmas = assignment.apply(state.pragmas, !scope.transaction.is_autocommit)?;
-    scope.context.task.state.set(SessionState { pragmas, ..state });
+    scope
+        .context
+        .task
+        .state
+        .set(SessionState { pragmas, ..state });
     Ok(())
 }

@@ -8,7 +8,9 @@ use super::commit::{CommitOutcome, commit_transaction};
 use super::exclusive::become_exclusive;
 use super::output::{OutputBuffer, describe_plan};
 use super::portal::{fetch_rows, get_max_row_count, keep_new_portal, open_stream, send_rows};
-use super::savepoint::{create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint};
+use super::savepoint::{
+    create_savepoint, find_savepoint, release_savepoint, roll_back_to_savepoint,
+};
 use super::scope::{RequestContext, TransactionScope};
 use super::snapshots::abort_for_conflict;
 use super::statement::{StartedStatement, describe_statement, run_command, start_statement};
@@ -31,7 +33,11 @@ pub async fn run_step(
     let (shared, mut own_transaction) = (context.shared, None);
     let create_transaction = || {
         let isolation = context.task.state.get().isolation.get_level();
-        Transaction::new(shared.create_state_id(), isolation, shared.concurrency_control.get())
+        Transaction::new(
+            shared.create_state_id(),
+            isolation,
+            shared.concurrency_control.get(),
+        )
     };
     let is_first_step = session.transaction.is_none();
     if is_first_step && matches!(step, Step::DiscardTempObjects) {
@@ -43,7 +49,10 @@ pub async fn run_step(
             is_read_only: *mode == TransactionMode::ReadOnly,
             ..create_transaction()
         })),
-        _ => own_transaction.insert(Transaction { is_autocommit: true, ..create_transaction() }),
+        _ => own_transaction.insert(Transaction {
+            is_autocommit: true,
+            ..create_transaction()
+        }),
     };
     let scope = &mut TransactionScope {
         context,
@@ -55,15 +64,20 @@ pub async fn run_step(
         Step::Execute(execution) => execute_statement(scope, execution, next_step, outputs).await,
         // The boxes keep the future of an ordinary request small.
         Step::Fetch(limit) => Box::pin(fetch_rows(scope, *limit, outputs)).await,
-        Step::Describe { sql, parameter_types } => {
-            (Box::pin(describe_statement(scope, sql, parameter_types)).await).map(|it| outputs.push(it))
-        }
+        Step::Describe {
+            sql,
+            parameter_types,
+            ..
+        } => (Box::pin(describe_statement(scope, sql, parameter_types)).await)
+            .map(|it| outputs.push(it)),
         _ => (Box::pin(run_control_step(scope, step, is_first_step)).await)
             .map(|()| outputs.push(Output::Done { row_count: 0 })),
     };
     outputs.has_commit |= context.task.is_committing();
     // As in PostgreSQL, an error releases at once what the client's `ROLLBACK TO` would.
-    if result.as_ref().is_err_and(|error| !is_suspension_error(error))
+    if result
+        .as_ref()
+        .is_err_and(|error| !is_suspension_error(error))
         && let Some(index) = scope.transaction.savepoints.len().checked_sub(1)
     {
         roll_back_to_savepoint(scope, index)?;
@@ -78,22 +92,31 @@ pub async fn run_step(
     result
 }
 
-async fn run_control_step(scope: &mut TransactionScope<'_>, step: &Step, is_first_step: bool) -> Result<(), SqlError> {
+async fn run_control_step(
+    scope: &mut TransactionScope<'_>,
+    step: &Step,
+    is_first_step: bool,
+) -> Result<(), SqlError> {
     match step {
-        Step::Savepoint(_) | Step::ReleaseSavepoint(_) | Step::RollbackToSavepoint(_) if is_first_step => {
+        Step::Savepoint(_) | Step::ReleaseSavepoint(_) | Step::RollbackToSavepoint(_)
+            if is_first_step =>
+        {
             let message = "there is no transaction in progress";
             Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message))
         }
         Step::Begin(TransactionMode::Immediate) if is_first_step => become_exclusive(scope).await,
         Step::Savepoint(name) => create_savepoint(scope, name),
         Step::ReleaseSavepoint(name) => release_savepoint(scope, find_savepoint(scope, name)?),
-        Step::RollbackToSavepoint(name) => roll_back_to_savepoint(scope, find_savepoint(scope, name)?),
+        Step::RollbackToSavepoint(name) => {
+            roll_back_to_savepoint(scope, find_savepoint(scope, name)?)
+        }
         Step::Commit => match commit_transaction(scope).await? {
             CommitOutcome::Committed => Ok(()),
             CommitOutcome::Conflict => Err(abort_for_conflict(scope)),
         },
         Step::DiscardTempObjects
-            if (scope.connection.as_ref()).is_some_and(|it| it.temp.has_objects || it.has_uncommitted_temp_objects()) =>
+            if (scope.connection.as_ref())
+                .is_some_and(|it| it.temp.has_objects || it.has_uncommitted_temp_objects()) =>
         {
             run_command(scope, |connection, _| {
                 connection.begin_schema_change();
@@ -123,18 +146,35 @@ async fn execute_statement(
     outputs: &mut OutputBuffer<'_, impl OutputSink>,
 ) -> Result<(), SqlError> {
     let shared = scope.context.shared;
-    let mut old_portal = execution.row_limit.and_then(|limit| scope.transaction.remove_portal(limit.cursor));
+    let mut old_portal = execution
+        .row_limit
+        .and_then(|limit| scope.transaction.remove_portal(limit.cursor));
     (old_portal.take_if(|it| !it.is_declared()).into_iter()).for_each(|it| shared.close_portal(it));
     let run_statement = async {
         let statement = match old_portal.as_ref().and_then(|it| it.query.as_deref()) {
-            Some(declaration) => Box::pin(open_declared_cursor(scope, declaration, execution)).await?,
+            Some(declaration) => {
+                Box::pin(open_declared_cursor(scope, declaration, execution)).await?
+            }
             None => run_and_autocommit(scope, execution, outputs.get_free_size()).await?,
         };
         outputs.has_commit |= scope.context.task.is_committing();
         let mut portal = statement.portal?;
-        statement.description.into_iter().for_each(|it| outputs.push(it));
-        let result = send_rows(scope, &mut portal, get_max_row_count(execution.row_limit), outputs).await;
-        let (Ok(true), Some(limit), false) = (&result, execution.row_limit, scope.transaction.is_autocommit) else {
+        statement
+            .description
+            .into_iter()
+            .for_each(|it| outputs.push(it));
+        let result = send_rows(
+            scope,
+            &mut portal,
+            get_max_row_count(execution.row_limit),
+            outputs,
+        )
+        .await;
+        let (Ok(true), Some(limit), false) = (
+            &result,
+            execution.row_limit,
+            scope.transaction.is_autocommit,
+        ) else {
             shared.close_portal(portal);
             return result.map(drop);
         };
@@ -145,7 +185,9 @@ async fn execute_statement(
         keep_new_portal(scope, portal)
     };
     // After a freeze the step runs again.
-    run_statement.await.inspect_err(|_| scope.transaction.portals.extend(old_portal))
+    run_statement
+        .await
+        .inspect_err(|_| scope.transaction.portals.extend(old_portal))
 }
 
 /// A gateway declares a cursor in this way, because only the first fetch has the formats of its result.
@@ -167,8 +209,12 @@ async fn open_declared_cursor(
     let stream = open_stream(scope, &mut query).await?;
     let plan = &query.stream.insert(stream).plan;
     Ok(StartedStatement {
-        description: (execution.result_types.is_none()).then(|| describe_plan(plan.get_plan(), &plan.get_columns())),
-        portal: Ok(Portal { query: Some(query), ..Portal::create_empty() }),
+        description: (execution.result_types.is_none())
+            .then(|| describe_plan(plan.get_plan(), &plan.get_columns())),
+        portal: Ok(Portal {
+            query: Some(query),
+            ..Portal::create_empty()
+        }),
     })
 }
 
@@ -190,7 +236,9 @@ async fn run_and_autocommit(
             scope.transaction.page_writes = None;
             scope.transaction.discard_buffer();
             scope.release_connection();
-            context.get_locks().release_transaction_locks(context.session);
+            context
+                .get_locks()
+                .release_transaction_locks(context.session);
             return Ok(statement);
         }
         attempts.conflict_count += 1;

@@ -43,11 +43,17 @@ pub fn run_write(
 }
 
 /// A script returns no rows.
-fn run_script(connection: &mut Connection, task: &Task, script: &Plan, execution: &Execution) -> Result<ReturnedRows, SqlError> {
+fn run_script(
+    connection: &mut Connection,
+    task: &Task,
+    script: &Plan,
+    execution: &Execution,
+) -> Result<ReturnedRows, SqlError> {
     let mut result = ReturnedRows::default();
     for index in 0..script.translation.statements.len() {
         let plan = connection.compile_script_statement(&script.translation, index)?;
-        result.is_row_change = run_plan(connection, task, &plan, execution, usize::MAX)?.is_row_change;
+        result.is_row_change =
+            run_plan(connection, task, &plan, execution, usize::MAX)?.is_row_change;
     }
     Ok(result)
 }
@@ -61,12 +67,20 @@ fn run_plan(
 ) -> Result<ReturnedRows, SqlError> {
     let run = |connection: &mut Connection| {
         count_changes(connection, task, plan.is_row_change(), || {
-            let (mut running_plan, mut rows) = (RunningPlan::start(plan.clone(), execution)?, Vec::new());
+            let (mut running_plan, mut rows) =
+                (RunningPlan::start(plan.clone(), execution)?, Vec::new());
             let progress = match plan.translation.parameter_source {
-                ParameterSource::CopyRows => running_plan.copy_rows(execution, connection, &mut rows),
+                ParameterSource::CopyRows => {
+                    running_plan.copy_rows(execution, connection, &mut rows)
+                }
                 _ => running_plan.write_rows(&mut rows, max_size, &mut 0, u64::MAX),
             };
-            Ok(ReturnedRows { columns: running_plan.get_columns(), rows, is_row_change: plan.is_row_change(), is_too_large: progress? == Progress::Paused })
+            Ok(ReturnedRows {
+                columns: running_plan.get_columns(),
+                rows,
+                is_row_change: plan.is_row_change(),
+                is_too_large: progress? == Progress::Paused,
+            })
         })
     };
     if plan.effects.changes_schema {
@@ -77,7 +91,12 @@ fn run_plan(
 }
 
 /// Runs a write with the session's `last_insert_rowid()`, and updates the session's counters.
-pub fn count_changes<T>(connection: &Connection, task: &Task, is_row_change: bool, write: impl FnOnce() -> T) -> T {
+pub fn count_changes<T>(
+    connection: &Connection,
+    task: &Task,
+    is_row_change: bool,
+    write: impl FnOnce() -> T,
+) -> T {
     let (handle, mut state) = (&connection.handle, task.state.get());
     handle.set_last_insert_rowid(state.last_insert_rowid);
     let previous_total = handle.get_total_change_count();

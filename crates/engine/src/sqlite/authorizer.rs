@@ -100,7 +100,7 @@ impl Authorizer {
                 .and_then(|(prefix, name)| prefix.eq_ignore_ascii_case("pragma_").then_some(name)),
             _ => None,
         };
-effects.reads_pragma_table |= action == ffi::SQLITE_READ && pragma.is_some();
+        effects.reads_pragma_table |= action == ffi::SQLITE_READ && pragma.is_some();
         effects.checks_integrity |= pragma.is_some_and(|name| {
             INTEGRITY_PRAGMAS
                 .iter()

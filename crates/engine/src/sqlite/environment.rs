@@ -33,8 +33,7 @@ impl Environment for SystemEnvironment {
     }
 
     fn get_interval_style(&self) -> IntervalStyle {
-        with_current_task(|task| task.state.get().interval_style)
-            .unwrap_or_default()
+        with_current_task(|task| task.state.get().interval_style).unwrap_or_default()
     }
 
     fn get_database_name(&self) -> String {
@@ -68,7 +67,9 @@ impl Environment for SystemEnvironment {
     }
 
     fn fill_random(&self, target: &mut [u8]) {
-if with_current_task(|task| task.inputs.borrow_mut().fill_random(target)).is_none() { rand::fill(target); }
+        if with_current_task(|task| task.inputs.borrow_mut().fill_random(target)).is_none() {
+            rand::fill(target);
+        }
     }
 }
 

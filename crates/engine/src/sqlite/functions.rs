@@ -5,10 +5,7 @@ use rusqlite::functions::{Context, FunctionFlags};
 use rusqlite::types::{Value as OwnedValue, ValueRef};
 use rusqlite::{Connection, Error, ffi};
 use tenure_protocol::SqlError;
-use tenure_sql::{
-    COLLATIONS, Environment, FUNCTIONS, Function, Value,
-    encode_function_error,
-};
+use tenure_sql::{COLLATIONS, Environment, FUNCTIONS, Function, Value, encode_function_error};
 
 use super::aggregates::register_aggregates;
 use super::allocator::load_arguments;

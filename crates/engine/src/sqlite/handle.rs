@@ -45,8 +45,8 @@ pub struct Handle {
     /// SQLite has pointers to these, so they are dropped after `connection`.
     authorizer: Rc<Authorizer>,
     tree_hook: Rc<TreeHook>,
-/// That of the last client statement that failed.
-pub(super) conflict_action: Cell<ConflictAction>,
+    /// That of the last client statement that failed.
+    pub(super) conflict_action: Cell<ConflictAction>,
 }
 
 impl Handle {
@@ -58,7 +58,8 @@ impl Handle {
         let handle = Self {
             tree_hook: Rc::new(TreeHook::new(unsafe { connection.handle() })),
             connection,
-            authorizer: Rc::default(), conflict_action: Cell::default(),
+            authorizer: Rc::default(),
+            conflict_action: Cell::default(),
         };
         let (raw, authorizer) = (
             handle.get_raw(),
@@ -194,8 +195,8 @@ impl Handle {
     }
 
     pub fn take_conflict_action(&self) -> ConflictAction {
-self.conflict_action.take()
-}
+        self.conflict_action.take()
+    }
 
     pub fn is_autocommit(&self) -> bool {
         self.connection.is_autocommit()

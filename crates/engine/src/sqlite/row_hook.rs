@@ -25,7 +25,11 @@ unsafe extern "C" fn handle_row_write(
 ) {
     // The table of options has no rowids.
     // SAFETY: SQLite passes a C string.
-    if new_rowid == 0 && unsafe { CStr::from_ptr(table) }.to_bytes().ends_with(b"_config") {
+    if new_rowid == 0
+        && unsafe { CStr::from_ptr(table) }
+            .to_bytes()
+            .ends_with(b"_config")
+    {
         with_current_task(|task| task.has_changed_table_option.set(true));
     }
 }

@@ -32,7 +32,9 @@ pub enum Restart {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum WriteTarget {
     /// A buffer that would exceed `max_size` bytes causes [`Restart::PageWrites`].
-    Buffer { max_size: usize },
+    Buffer {
+        max_size: usize,
+    },
     Pages,
 }
 
@@ -81,7 +83,13 @@ pub fn get_write_mode(write: &RowWrite) -> LockMode {
 }
 
 impl<'a> StatementAccess<'a> {
-    pub fn new(task: &'a Task, waiter: &'a LockWaiter, session: SessionId, options: AccessOptions, buffer: WriteBuffer) -> Self {
+    pub fn new(
+        task: &'a Task,
+        waiter: &'a LockWaiter,
+        session: SessionId,
+        options: AccessOptions,
+        buffer: WriteBuffer,
+    ) -> Self {
         Self {
             task,
             waiter,
@@ -117,7 +125,12 @@ impl<'a> StatementAccess<'a> {
     }
 
     /// Returns whether a commit after the snapshot conflicts with the lock.
-    fn acquire_key_lock(&self, tree: &TreeSchema, key: Key, mode: LockMode) -> Result<bool, SqlError> {
+    fn acquire_key_lock(
+        &self,
+        tree: &TreeSchema,
+        key: Key,
+        mode: LockMode,
+    ) -> Result<bool, SqlError> {
         let locks = &self.task.context.locks;
         let request = LockRequest::for_key(tree.table, tree.id, key.clone(), mode);
         if !locks.try_acquire(self.session, &request) {
@@ -141,7 +154,10 @@ impl<'a> StatementAccess<'a> {
         let (reserved_size, reservations) = &mut *self.reserved_growth.borrow_mut();
         if size >= *reserved_size + MIN_RESERVED_SIZE {
             let growth = size - std::mem::replace(reserved_size, size);
-            reservations.push(Reservation::try_new(&self.task.context.memory_account, growth)?);
+            reservations.push(Reservation::try_new(
+                &self.task.context.memory_account,
+                growth,
+            )?);
         }
         Ok(())
     }
@@ -163,7 +179,11 @@ impl TreeAccess for StatementAccess<'_> {
     fn must_merge_tree(&self, tree: TreeId) -> bool {
         !self.options.is_query
             || self.options.records_reads
-            || !(self.buffer.borrow().view_tree(tree, self.options.visible_length)).is_empty()
+            || !(self
+                .buffer
+                .borrow()
+                .view_tree(tree, self.options.visible_length))
+            .is_empty()
     }
 
     fn record_read(&self, tree: TreeId, range: KeyRange) {
@@ -172,12 +192,19 @@ impl TreeAccess for StatementAccess<'_> {
         }
     }
 
-    fn lock_found_key(&self, tree: &TreeSchema, key: Key, lookup: KeyLookup) -> Result<(), SqlError> {
+    fn lock_found_key(
+        &self,
+        tree: &TreeSchema,
+        key: Key,
+        lookup: KeyLookup,
+    ) -> Result<(), SqlError> {
         self.lock_key(tree, key, lookup.get_lock_mode())
     }
 
     fn write_entry(&self, tree: &TreeSchema, write: RowWrite) -> Result<(), SqlError> {
-        let (WriteTarget::Buffer { max_size }, false) = (self.options.write_target, self.options.is_query) else {
+        let (WriteTarget::Buffer { max_size }, false) =
+            (self.options.write_target, self.options.is_query)
+        else {
             let message = "a read-only statement attempted a write";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         };
@@ -191,7 +218,9 @@ impl TreeAccess for StatementAccess<'_> {
         if let Some(key) = tree.find_lock_key(&write.key, record) {
             self.lock_key(tree, key, get_write_mode(&write))?;
         }
-        if let Some(request) = (self.task.context.locks).find_read_lock_conflict(self.session, &write) {
+        if let Some(request) =
+            (self.task.context.locks).find_read_lock_conflict(self.session, &write)
+        {
             self.wait_for_lock(request)?;
         }
         self.buffer.borrow_mut().push(write);

@@ -15,7 +15,9 @@ use tenure_protocol::statement::{CursorId, StateId};
 use tenure_protocol::{ConcurrencyControl, IsolationLevel, SqlError, SqlState};
 use tenure_transaction::{LockPosition, ReadSet, WriteBuffer};
 
-pub use self::access::{AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode};
+pub use self::access::{
+    AccessOptions, AccessOutcome, Restart, StatementAccess, WriteTarget, get_write_mode,
+};
 pub use self::page_writes::{PageChanges, PageWrites};
 pub use self::portal::{Portal, PortalQuery, QueryDefinition, Stream};
 use crate::foreign_keys::{DeferredChecks, DeferredPosition};

@@ -50,8 +50,12 @@ impl PageChanges {
     /// include the parents of foreign keys, whose rows may have new children.
     pub fn list_changed_trees(&self, handle: &Handle) -> Result<BTreeSet<TreeId>, SqlError> {
         let objects = read_schema_objects(handle)?;
-        let written_objects = objects.iter().filter(|it| self.written_trees.contains(&it.tree));
-        let changed_objects = objects.symmetric_difference(&self.initial_objects).chain(written_objects);
+        let written_objects = objects
+            .iter()
+            .filter(|it| self.written_trees.contains(&it.tree));
+        let changed_objects = objects
+            .symmetric_difference(&self.initial_objects)
+            .chain(written_objects);
         let mut names = BTreeSet::from_iter(changed_objects.map(|it| it.table_name.clone()));
         handle.run_trusted(|connection| {
             let sql = "SELECT lower(\"table\") FROM pragma_foreign_key_list(?1, 'main')";
@@ -63,8 +67,13 @@ impl PageChanges {
             }
             Ok(())
         })?;
-        let objects = objects.union(&self.initial_objects).filter(|it| names.contains(&it.table_name));
-        Ok((objects.map(|it| it.tree).chain(self.written_trees.iter().copied())).collect())
+        let objects = objects
+            .union(&self.initial_objects)
+            .filter(|it| names.contains(&it.table_name));
+        Ok((objects
+            .map(|it| it.tree)
+            .chain(self.written_trees.iter().copied()))
+        .collect())
     }
 }
 
@@ -78,6 +87,9 @@ fn read_schema_objects(handle: &Handle) -> Result<BTreeSet<SchemaObject>, SqlErr
     };
     handle.run_trusted(|connection| {
         let sql = "SELECT lower(tbl_name), coalesce(rootpage, 0), sql FROM main.sqlite_schema";
-        connection.prepare(sql)?.query_map([], read_object)?.collect()
+        connection
+            .prepare(sql)?
+            .query_map([], read_object)?
+            .collect()
     })
 }

@@ -52,7 +52,12 @@ pub struct Stream {
 
 impl Portal {
     pub fn with_rows(rows: Bytes, change_count: Option<u64>) -> Self {
-        Self { id: CursorId::UNUSED, rows, change_count, query: None }
+        Self {
+            id: CursorId::UNUSED,
+            rows,
+            change_count,
+            query: None,
+        }
     }
 
     pub fn create_empty() -> Self {

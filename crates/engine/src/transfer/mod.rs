@@ -26,20 +26,40 @@ const VERSION_MARKER: [u8; 2] = [0x80, 0x00];
 pub struct TransactionExporter;
 
 impl TransactionExporter {
-    pub fn export_ahead(&mut self, _: usize) -> Option<Bytes> { None }
+    pub fn export_ahead(&mut self, _: usize) -> Option<Bytes> {
+        None
+    }
     pub fn set_cache_capacity(&self, _: usize) {}
-    pub fn list_blockers(&mut self) -> Vec<SessionId> { Vec::new() }
-    pub fn is_caught_up(&self) -> bool { true }
-    pub fn export_final(&mut self) -> Bytes { Bytes::new() }
+    pub fn list_blockers(&mut self) -> Vec<SessionId> {
+        Vec::new()
+    }
+    pub fn is_caught_up(&self) -> bool {
+        true
+    }
+    pub fn export_final(&mut self) -> Bytes {
+        Bytes::new()
+    }
 }
 
 impl Database {
-    pub fn create_exporter(&self) -> TransactionExporter { TransactionExporter }
-    pub fn export_late_transaction(&self, _: SessionId) -> Option<Bytes> { None }
-    pub fn stage_transactions(&self, _: &[u8]) -> Result<(), EngineError> { Ok(()) }
-    pub fn install_transactions(&self, _: &[u8]) -> Result<(), EngineError> { Ok(()) }
-    pub fn install_late_transaction(&self, _: &[u8]) -> Result<(), EngineError> { Ok(()) }
-    pub fn discard_staged_transactions(&self) { self.shared.store.cache.borrow_mut().stop_following(); }
+    pub fn create_exporter(&self) -> TransactionExporter {
+        TransactionExporter
+    }
+    pub fn export_late_transaction(&self, _: SessionId) -> Option<Bytes> {
+        None
+    }
+    pub fn stage_transactions(&self, _: &[u8]) -> Result<(), EngineError> {
+        Ok(())
+    }
+    pub fn install_transactions(&self, _: &[u8]) -> Result<(), EngineError> {
+        Ok(())
+    }
+    pub fn install_late_transaction(&self, _: &[u8]) -> Result<(), EngineError> {
+        Ok(())
+    }
+    pub fn discard_staged_transactions(&self) {
+        self.shared.store.cache.borrow_mut().stop_following();
+    }
 }
 
 fn encode(shared: &Shared, value: &impl Serialize) -> Bytes {

@@ -277,7 +277,7 @@ async fn neither_a_replay_nor_a_handoff_repeats_a_call() {
     let successor = hand_off(&fixture, [&mut client, &mut other]);
     other.query(INCREMENT).await;
     client.query("COMMIT").await;
-    assert!(successor.get_statistics().replay_count > 0);
+    assert!(successor.get_statistics().restart_count > 0);
     for expected in [("t", "exclusive"), ("t", "free"), ("f", "free")] {
         hand_off(&fixture, [&mut client, &mut other]);
         let result = client.query(UNLOCK).await.concat();

@@ -510,12 +510,12 @@ async fn floors_replay_no_transaction_before_its_commit() {
         "INSERT INTO audit DEFAULT VALUES RETURNING id",
     ] {
         other.query(&format!("BEGIN;; {sql};; ROLLBACK")).await;
-        let replay_count = fixture.database.get_statistics().replay_count;
+        let replay_count = fixture.database.get_statistics().restart_count;
         client
             .query(&format!("{INSERT};; INSERT INTO t DEFAULT VALUES"))
             .await;
         assert_eq!(
-            fixture.database.get_statistics().replay_count,
+            fixture.database.get_statistics().restart_count,
             replay_count,
             "{sql}"
         );

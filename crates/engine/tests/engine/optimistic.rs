@@ -58,7 +58,7 @@ async fn unchanged_pages_commit_without_a_replay() {
     assert!(!fixture.database.holds_write_lock(client.id));
     other.query("INSERT INTO event VALUES (1, 'a')").await;
     client.query("COMMIT").await;
-    assert_eq!(fixture.database.get_statistics().replay_count, 0);
+    assert_eq!(fixture.database.get_statistics().restart_count, 0);
     let [mut reader] = fixture.reopen(1000).connect();
     let sql = "SELECT length(data) FROM file WHERE id = 4;; SELECT body FROM event;; PRAGMA integrity_check";
     assert_eq!(reader.query(sql).await, ["400000", "a", "ok"]);
@@ -133,7 +133,7 @@ async fn replay_repeats_the_time_and_the_random_values() {
             .await,
         expected
     );
-    assert_eq!(fixture.database.get_statistics().replay_count, 1);
+    assert_eq!(fixture.database.get_statistics().restart_count, 1);
     assert_ne!(client.query(&sql).await, expected);
 }
 

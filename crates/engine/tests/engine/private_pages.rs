@@ -67,7 +67,7 @@ async fn long_transaction_on_changing_pages_replays_a_linear_number_of_steps() {
     let [mut client, mut other] = fixture.connect();
     other.timeouts.lock_ms = 1;
     for (read_sql, max_step_count) in [("SELECT 1", 1000), (SELECT_FIRST, 6000)] {
-        let initial_count = fixture.database.get_statistics().replayed_step_count;
+        let initial_count = fixture.database.get_statistics().restart_count;
         client.query("BEGIN").await;
         for _ in 0..500 {
             client.query(&format!("{INCREMENT};; {read_sql}")).await;
@@ -78,7 +78,7 @@ async fn long_transaction_on_changing_pages_replays_a_linear_number_of_steps() {
             other.query("INSERT INTO event DEFAULT VALUES").await;
         }
         client.query("COMMIT").await;
-        let step_count = fixture.database.get_statistics().replayed_step_count - initial_count;
+        let step_count = fixture.database.get_statistics().restart_count - initial_count;
         assert!(step_count <= max_step_count, "{step_count}");
     }
     assert_eq!(client.query(SELECT_FIRST).await, ["1010"]);
@@ -165,7 +165,7 @@ async fn replay_repeats_an_expensive_query_only_if_its_pages_have_changed() {
             .try_query("COMMIT")
             .await
             .map_err(|error| error.state);
-        let step_count = fixture.database.get_statistics().replayed_step_count;
+        let step_count = fixture.database.get_statistics().restart_count;
         assert_eq!(result.map(|_| step_count), expected, "{sql}");
     }
 }

@@ -51,7 +51,7 @@ async fn commit_after_a_handoff_repeats_no_expensive_query() {
         );
         // The validation repeats the insert, and so does a rebuild.
         let expected = 1 + u64::from(min_copied_rebuild_time == Duration::MAX);
-        assert!(successor.get_statistics().replayed_step_count <= expected);
+        assert!(successor.get_statistics().restart_count <= expected);
     }
 }
 
@@ -78,7 +78,7 @@ async fn slow_transaction_moves_with_its_pages_savepoints_and_cursors() {
         "{SELECT_FIRST};; ROLLBACK TO s;; COMMIT;; {SELECT_FIRST};; PRAGMA integrity_check"
     );
     assert_eq!(client.query(&sql).await, ["12", "11", "ok"]);
-    assert_eq!(successor.get_statistics().replay_count, 0);
+    assert_eq!(successor.get_statistics().restart_count, 0);
 }
 
 #[tokio::test(start_paused = true)]

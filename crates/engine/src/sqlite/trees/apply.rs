@@ -44,7 +44,8 @@ impl Handle {
     /// Leaves SQLite's transaction open on the temp database. Runs on a coroutine.
     pub fn commit_main_database(&self) -> Result<(), SqlError> {
         // SAFETY: the connection is open.
-        check_code(unsafe { ffi::tenure_commit_main_database(self.get_raw()) }).map_err(convert_code)
+        check_code(unsafe { ffi::tenure_commit_main_database(self.get_raw()) })
+            .map_err(convert_code)
     }
 
     /// Leaves SQLite's transaction open on the temp database. Does nothing while a statement is running.
@@ -82,7 +83,7 @@ impl Handle {
 }
 
 fn apply_change(stored: &mut StoredTree, change: &RowWrite) -> CodeResult<()> {
-let order = stored.seek_entry(&change.key, change.get_record())?;
+    let order = stored.seek_entry(&change.key, change.get_record())?;
     // Locks have kept the entry as the transaction saw it. Anything else would corrupt an index.
     if (order == Some(Ordering::Equal)) != change.old_record.is_some() {
         return Err(SQLITE_INTERNAL);

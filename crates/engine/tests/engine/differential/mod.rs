@@ -199,7 +199,7 @@ impl Run {
             }
             self.follow_log(&candidate, &writer).await;
             router.switch_to(candidate, &mut exporter);
-            (self.replay_count).update(|count| count + writer.get_statistics().replay_count);
+            (self.replay_count).update(|count| count + writer.get_statistics().restart_count);
         }
     }
 
@@ -227,7 +227,7 @@ impl Run {
                 () = run.hand_off_repeatedly(&router) => {}
             }
             let writer = router.get_writer();
-            (run.replay_count).update(|count| count + writer.get_statistics().replay_count);
+            (run.replay_count).update(|count| count + writer.get_statistics().restart_count);
             (run.suspension_count).update(|count| count + router.suspension_count.get());
             writer.close();
         }

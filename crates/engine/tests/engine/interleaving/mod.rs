@@ -120,7 +120,7 @@ impl Run {
         if self.router.try_freeze().await {
             storage.apply_new_records(&candidate);
             self.router.switch_to(candidate, &mut exporter);
-            (self.replay_count).update(|count| count + writer.get_statistics().replay_count);
+            (self.replay_count).update(|count| count + writer.get_statistics().restart_count);
         }
     }
 
