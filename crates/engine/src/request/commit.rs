@@ -92,7 +92,12 @@ async fn commit_buffer(
             continue;
         }
         let head = shared.store.get_head();
-        let connection = scope.acquire_connection(head.schema_lsn).await?;
+        scope.acquire_connection(head.schema_lsn).await?;
+        // The cache would keep the replaced pages for the transaction's own snapshot.
+        if scope.transaction.is_serializable() || scope.transaction.has_statement_snapshots() {
+            scope.transaction.snapshot = None;
+        }
+        let connection = scope.get_connection();
         connection.view.allow_writes();
         task.set_miss_deferral(
             miss_count < MAX_DEFERRED_MISS_COUNT && !connection.has_private_state(),
@@ -104,6 +109,7 @@ async fn commit_buffer(
             return Ok(CommitOutcome::Committed);
         };
         connection.release_snapshot()?;
+        scope.get_snapshot();
         drop(write_guard);
         scope.release_connection();
         miss_count += 1;

@@ -68,8 +68,10 @@ pub async fn run_step(
             sql,
             parameter_types,
             ..
-        } => (Box::pin(describe_statement(scope, sql, parameter_types)).await)
-            .map(|it| outputs.push(it)),
+        } => (Box::pin(describe_statement(scope, sql, parameter_types)).await).map(|description| {
+            outputs.push(description);
+            outputs.push(Output::Done { row_count: 0 });
+        }),
         _ => (Box::pin(run_control_step(scope, step, is_first_step)).await)
             .map(|()| outputs.push(Output::Done { row_count: 0 })),
     };
