@@ -56,7 +56,10 @@ pub struct Attachment {
     pub flush_lsn: Option<Lsn>,
     /// The end of the last index of this generation that the controller validated.
     pub validated_lsn: Option<Lsn>,
+    attached_at: Instant,
     pub is_upload_due: bool,
+    /// The generation needs an index although it has no records. See [`State::is_trim_due`].
+    pub is_trim_due: bool,
     /// A finished merge waits for the index of the next upload.
     pub has_deferred_summary: bool,
     /// The garbage collection that the uploader has yet to start.
@@ -71,7 +74,9 @@ impl Attachment {
             generation,
             flush_lsn: None,
             validated_lsn: None,
+            attached_at: Instant::now(),
             is_upload_due: false,
+            is_trim_due: false,
             has_deferred_summary: false,
             collection: None,
             is_ending: false,
@@ -171,6 +176,7 @@ impl State {
     pub fn has_upload_work(&self) -> bool {
         self.attachment.as_ref().is_some_and(|attachment| {
             attachment.is_upload_due
+                || attachment.is_trim_due
                 || attachment.flush_lsn.is_some()
                 || attachment.collection.is_some()
         })
@@ -313,11 +319,13 @@ impl State {
         let (oldest_time, is_deferred) = (self.memory.get_oldest_time(), self.can_defer_layer());
         let is_boundary_passed = self.poll_upload_phase(config, now);
         let is_backlog_due = self.is_backlog_due(config);
+        let is_trim_due = self.is_trim_due(config, now);
         if let Some(attachment) = &mut self.attachment {
             self.is_ingest_paused = exceeds(3);
             attachment.is_upload_due =
                 is_boundary_passed || is_backlog_due || is_upload_due(oldest_time, is_deferred);
-            return attachment.is_upload_due.then_some(Work::Upload);
+            attachment.is_trim_due = is_trim_due;
+            return (attachment.is_upload_due || is_trim_due).then_some(Work::Upload);
         }
         self.is_ingest_paused = exceeds(2);
         // A follower's oldest segment also has records that its index covers.
@@ -325,6 +333,19 @@ impl State {
         (is_upload_due(oldest_time, size < MAX_BUNDLED_SIZE)
             && self.poll_refresh(config.upload_size, now))
         .then_some(Work::Refresh)
+    }
+
+    /// The generation that wrote `index` may have ended before its trim. Only an index of the current
+    /// generation permits that trim, so an idle database gets one before it is unloaded.
+    fn is_trim_due(&self, config: &Config, now: Instant) -> bool {
+        let (Some(attachment), Some(index)) = (&self.attachment, &self.index) else {
+            return false;
+        };
+        let delay = config.upload_interval.min(config.idle_timeout / 2);
+        index.version.generation < attachment.generation
+            && index.get_end_lsn() > Lsn::ZERO
+            && self.memory.get_size() == 0
+            && now.duration_since(attachment.attached_at) >= delay
     }
 
     /// The records that a new uploader finds are older than their ingest shows. A wrong clock of their

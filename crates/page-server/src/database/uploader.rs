@@ -316,7 +316,7 @@ impl Uploader {
         state.get_attachment(self.generation)?.collection.take()
     }
 
-    /// Returns the records to upload if an upload is due. A `Flush` may need one without any.
+    /// Returns the records to upload if an upload is due. A `Flush` or a trim may need one without any.
     fn take_due_records(&self) -> Result<Option<MemoryLayer>, StorageError> {
         let mut state = self.database.state.lock();
         let (has_records, ingested_lsn) = (state.memory.get_size() > 0, state.memory.get_end_lsn());
@@ -330,8 +330,9 @@ impl Uploader {
         let is_flush_due = attachment.flush_lsn.is_some_and(|lsn| {
             lsn <= ingested_lsn && (lsn > self.index.get_end_lsn() || !self.has_published)
         });
-        let is_due =
-            is_flush_due || (has_records && attachment.is_upload_due && !attachment.is_ending);
+        let is_upload_due = (has_records && attachment.is_upload_due)
+            || (attachment.is_trim_due && !self.has_published);
+        let is_due = is_flush_due || (is_upload_due && !attachment.is_ending);
         let max_size = self.context.config.upload_size * MAX_LAYER_SIZE_FACTOR;
         Ok(is_due.then(|| state.memory.seal_prefix(max_size)))
     }

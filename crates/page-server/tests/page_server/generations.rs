@@ -315,3 +315,23 @@ async fn nothing_is_trimmed_or_deleted_once_the_store_has_another_owner() {
     let tombstone = format!("deleted/{DATABASE}").into();
     cluster.store.head(&tombstone).await.unwrap_err();
 }
+
+#[tokio::test]
+async fn a_generation_without_records_trims_the_upload_of_its_stale_predecessor() {
+    let cluster = Cluster::start().await;
+    let stale = cluster.start_server(create_config()).await;
+    let stale_generation = cluster.controller.issue_generation();
+    let generation = cluster.controller.issue_generation();
+    let mut reference = Reference::new(1);
+    cluster.commit_records(DATABASE, &reference.generate_records(5));
+    let result = stale.flush_database(stale_generation, Lsn(5)).await;
+    assert_eq!(result, Err(StaleGeneration(stale_generation)));
+    assert_eq!(cluster.get_max_trim_lsn(), Lsn::ZERO);
+
+    let mut config = create_config();
+    config.upload_interval = Duration::from_millis(100);
+    let successor = cluster.start_server(config).await;
+    successor.attach_database(generation).await.unwrap();
+    cluster.wait_for_trim(Lsn(5)).await;
+    successor.check_state(&reference, Lsn(5)).await.unwrap();
+}
