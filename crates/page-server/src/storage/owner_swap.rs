@@ -1,9 +1,10 @@
 //! Replaces the object `owner` so that a write that arrives after a later restore's has no effect.
 
+use std::error::Error;
 use std::path::Path as FilePath;
 
 use object_store::path::Path;
-use object_store::{PutMode, UpdateVersion};
+use object_store::{PutMode, RetryError, UpdateVersion};
 use tenure_node::wait_at_failpoint;
 use tenure_protocol::{Epoch, StoreOwner};
 
@@ -12,6 +13,7 @@ use super::ownership::{CLAIM_PREFIX, compare_owners};
 use crate::StorageError;
 
 const STAGED_SUFFIX: &str = ".owner";
+const NOT_IMPLEMENTED_STATUS: u16 = 501;
 
 impl Storage {
     /// The caller has claimed the epoch of `owner`.
@@ -54,34 +56,48 @@ impl Storage {
             .await
     }
 
+    /// Writes unconditionally only if the server has refused `If-Match` as such. After any other
+    /// failure, an unconditional write could arrive after a later restore's.
     async fn put_owner_conditionally(
         &self,
         previous: Option<StoreOwner>,
         owner: StoreOwner,
     ) -> Result<(), StorageError> {
         let object = self.read_owner_object().await?;
-        let mode = object.as_ref().map_or(PutMode::Create, |object| {
-            let e_tag = object.metadata.e_tag.clone();
-            PutMode::Update(UpdateVersion {
+        let mode = match object.as_ref().map(|object| object.metadata.e_tag.clone()) {
+            None => PutMode::Create,
+            // A server without ETags has no `If-Match`.
+            Some(None) => PutMode::Overwrite,
+            Some(e_tag) => PutMode::Update(UpdateVersion {
                 e_tag,
                 version: None,
-            })
-        });
-        compare_owners(object, previous)?;
+            }),
+        };
+        compare_owners(object.clone(), previous)?;
         wait_at_failpoint("restore-claimed").await;
-        if self.write_owner(owner, mode).await.is_ok() {
+        let Err(error) = self.write_owner(owner, mode).await else {
             return Ok(());
-        }
+        };
         match self.read_owner_object().await? {
-            // The S3 client has repeated a write whose response was lost.
-            Some(object) if object.owner == owner => Ok(()),
-            object => {
-                compare_owners(object, previous)?;
-                // The owner is unchanged, so the server does not support `If-Match`.
+            // The write has taken effect, and its response was lost.
+            Some(current) if current.owner == owner => Ok(()),
+            current if current == object && is_condition_refused(&error) => {
                 Ok(self.write_owner(owner, PutMode::Overwrite).await?)
             }
+            current => compare_owners(current, previous).and(Err(error.into())),
         }
     }
+}
+
+/// Returns whether `error`, for an `If-Match` with the current ETag, shows that the server lacks that header.
+fn is_condition_refused(error: &object_store::Error) -> bool {
+    use object_store::Error::{NotImplemented, NotSupported, Precondition};
+    let status = std::iter::successors(error.source(), |&error| error.source())
+        .find_map(|error| error.downcast_ref::<RetryError>()?.status());
+    matches!(
+        error,
+        NotImplemented { .. } | NotSupported { .. } | Precondition { .. }
+    ) || status.is_some_and(|status| status.as_u16() == NOT_IMPLEMENTED_STATUS)
 }
 
 fn get_staged_path(epoch: Epoch) -> Path {

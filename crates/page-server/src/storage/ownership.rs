@@ -123,8 +123,8 @@ impl Storage {
             && self.has_object(&get_claim_path(catalog.epoch)).await?
         {
             tracing::warn!("undoing the late write of the owner {}", owner.catalog);
-            let owner = StoreOwner { catalog, ..owner };
-            self.write_owner(owner, PutMode::Overwrite).await?;
+            self.swap_owner(Some(owner), StoreOwner { catalog, ..owner })
+                .await?;
         }
         Ok(())
     }

@@ -182,6 +182,10 @@ fn open_s3_storage(root: &TempDir, serve: fn(TcpListener)) -> Arc<Storage> {
         .with_bucket_name("bucket")
         .with_access_key_id("key")
         .with_secret_access_key("secret")
+        .with_retry(object_store::RetryConfig {
+            max_retries: 0,
+            ..Default::default()
+        })
         .with_allow_http(true);
     std::thread::spawn(move || serve(listener));
     Storage::open(
@@ -386,4 +390,47 @@ async fn a_late_conditional_write_does_not_replace_the_owner() {
     assert!(matches!(late_result, Err(StorageError::LaterClaim(_))));
     let actual = fast.read_owner_object().await.unwrap().unwrap().owner;
     assert_eq!(actual, expected);
+}
+
+const FIRST_OWNER: StoreOwner = StoreOwner {
+    catalog: CatalogId {
+        cluster_id: 1,
+        epoch: Epoch::ZERO,
+    },
+    store_id: 1,
+};
+
+/// Answers each read with `FIRST_OWNER`, a write with `If-Match` with `STATUS`, and any other with 200.
+fn serve_owner<const STATUS: u16>(listener: TcpListener) {
+    for socket in listener.incoming() {
+        let mut socket = socket.unwrap();
+        let lines = BufReader::new(&socket).lines().map(Result::unwrap);
+        let headers = Vec::from_iter(lines.take_while(|line| !line.is_empty()));
+        let is_conditional = headers.iter().any(|line| line.starts_with("if-match"));
+        let status = if is_conditional { STATUS } else { 200 };
+        let body = format!("{FIRST_OWNER}\n");
+        let response = format!(
+            "HTTP/1.1 {status} \r\nETag: \"1\"\r\nConnection: close\r\nContent-Length: {}\r\n\
+             Last-Modified: Mon, 01 Jan 2024 00:00:00 GMT\r\n\r\n{body}",
+            body.len()
+        );
+        socket.write_all(response.as_bytes()).unwrap();
+        let _ = std::io::copy(&mut socket, &mut std::io::sink());
+    }
+}
+
+async fn is_owner_overwritten_after<const STATUS: u16>() -> bool {
+    let root = TempDir::new().unwrap();
+    let storage = open_s3_storage(&root, serve_owner::<STATUS>);
+    let mut owner = FIRST_OWNER;
+    owner.catalog.epoch = Epoch(1);
+    storage.swap_owner(Some(FIRST_OWNER), owner).await.is_ok()
+}
+
+#[tokio::test]
+async fn only_a_refusal_of_if_match_leads_to_an_unconditional_write_of_the_owner() {
+    assert!(is_owner_overwritten_after::<501>().await);
+    assert!(is_owner_overwritten_after::<412>().await);
+    assert!(!is_owner_overwritten_after::<504>().await);
+    assert!(!is_owner_overwritten_after::<400>().await);
 }
