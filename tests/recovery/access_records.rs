@@ -11,7 +11,6 @@ use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
 use crate::start_cluster;
 use crate::support::{TestCluster, get_sqlstate, wait_until};
-use crate::upgrades::install_build;
 
 async fn rehearse_without_tombstones(live: &TestCluster) -> TestCluster {
     let copy_path = live.get_data_path().join("copy");
@@ -88,15 +87,6 @@ async fn deleted_database_is_recovered_with_a_backup_from_after_the_deletion() {
     ledger
         .assert_complete(&rehearse_without_tombstones(&live).await)
         .await;
-}
-
-#[tokio::test]
-async fn name_reused_before_version_4_goes_to_its_last_database() {
-    let mut live = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
-    install_build(&live, ("old", 3, 3));
-    live.start_again().await;
-    let expected = delete_name_twice(&live).await;
-    assert_last_database_has_name(&live, &expected).await;
 }
 
 /// Returns the id of the second database, which is newer than the backup.

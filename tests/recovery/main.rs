@@ -27,6 +27,7 @@ mod released_stores;
 mod released_upgrade;
 mod replaced_acceptors;
 mod skipped_branches;
+mod stopped_upgrades;
 mod store_copies;
 mod store_ownership;
 mod suspension;

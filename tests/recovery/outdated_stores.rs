@@ -8,11 +8,10 @@ use serde_json::json;
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
-use crate::released_upgrade::VERSION_3_TENURE;
 use crate::start_cluster;
+use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
 use crate::store_copies::*;
-use crate::support::{TENURE, TestCluster, wait_until};
-use crate::upgrades::replace_process;
+use crate::support::{TestCluster, wait_until};
 
 /// It exceeds each of the leader's samples.
 const OTHER_DATABASE_COUNT: usize = 17;
@@ -183,23 +182,10 @@ async fn page_server_that_missed_a_move_refuses_the_previous_store() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the outdated copy was accepted")]
-async fn known_issue_previous_store_is_refused_before_cluster_version_4() {
-    assert_previous_store_is_refused(start_upgraded_cluster().await, false).await;
-}
-
-/// Returns a cluster whose controllers and page servers run this build, at the last release's cluster version.
-async fn start_upgraded_cluster() -> TestCluster {
-    let arguments = ["--no-restart", "--compute", "small=1"];
-    let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(VERSION_3_TENURE);
-    cluster.start_again().await;
-    cluster.install_executable(TENURE);
-    let ids = ["controller", "page-server"].map(|role| cluster.list_node_ids(role));
-    for id in ids.iter().flatten() {
-        replace_process(&cluster, id, None).await;
-    }
-    cluster
+async fn previous_store_is_refused_after_an_upgrade_from_cluster_version_3() {
+    let mut cluster = start_version_3_cluster(&[]).await;
+    upgrade_stopped_cluster(&mut cluster).await;
+    assert_previous_store_is_refused(cluster, false).await;
 }
 
 #[tokio::test]

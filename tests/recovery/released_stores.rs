@@ -1,4 +1,4 @@
-//! This build adds the records that the last release did not write to its object store.
+//! This build adds the records that a release before 48f26e56 did not write to its object store.
 
 use std::fs;
 
@@ -8,28 +8,21 @@ use crate::access_records::{assert_last_database_has_name, delete_name_twice};
 use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
-use crate::released_upgrade::VERSION_3_TENURE;
-use crate::support::{TENURE, TestCluster, wait_until};
+use crate::stopped_upgrades::{finish_upgrade, install_current_build, start_version_3_cluster};
+use crate::support::{TestCluster, wait_until};
 use crate::upgrades::replace_process;
 
-pub async fn start_released_cluster() -> TestCluster {
-    let arguments = [
-        "--no-restart",
-        "--compute",
-        "small=1",
-        "--page-servers",
-        "1",
-    ];
-    let mut cluster = TestCluster::new(&arguments, &[]);
-    cluster.install_executable(VERSION_3_TENURE);
-    cluster.start_again().await;
-    cluster
-}
-
-/// Upgrades the page server, and waits until the store has `object_count` objects under `prefix`.
-async fn upgrade_page_server(cluster: &mut TestCluster, prefix: &str, object_count: usize) {
-    cluster.install_executable(TENURE);
-    replace_process(cluster, "page-server-1", None).await;
+/// Upgrades the cluster without its records, and waits for `object_count` objects under `prefix`.
+async fn upgrade_without_records(cluster: &mut TestCluster, prefix: &str, object_count: usize) {
+    kill_all_nodes(cluster).await;
+    for prefix in ["branches", "created", "names"] {
+        let directory = get_store_path(cluster).join(prefix);
+        if directory.exists() {
+            fs::remove_dir_all(directory).unwrap();
+        }
+    }
+    install_current_build(cluster);
+    finish_upgrade(cluster).await;
     let directory = get_store_path(cluster).join(prefix);
     wait_until("the records are added", async || {
         directory.exists() && list_stored_ids(&directory).len() == object_count
@@ -38,30 +31,30 @@ async fn upgrade_page_server(cluster: &mut TestCluster, prefix: &str, object_cou
 }
 
 #[tokio::test]
-async fn name_reused_under_the_last_release_goes_to_its_last_database() {
-    let mut live = start_released_cluster().await;
+async fn name_reused_under_an_earlier_release_goes_to_its_last_database() {
+    let mut live = start_version_3_cluster(&["--page-servers", "1"]).await;
     let expected = delete_name_twice(&live).await;
-    upgrade_page_server(&mut live, "names", 2).await;
+    upgrade_without_records(&mut live, "names", 2).await;
     assert_last_database_has_name(&live, &expected).await;
 }
 
 #[tokio::test]
-async fn lost_database_of_the_last_release_keeps_no_page_server_out() {
-    let mut cluster = start_released_cluster().await;
+async fn lost_database_of_an_earlier_release_keeps_no_page_server_out() {
+    let mut cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
     Ledger::create(&cluster, "ledger")
         .await
         .stop(&cluster)
         .await;
     let directory = get_object_directory(&cluster, "ledger").await;
-    upgrade_page_server(&mut cluster, "created", 1).await;
+    upgrade_without_records(&mut cluster, "created", 1).await;
     fs::remove_dir_all(directory).unwrap();
     replace_process(&cluster, "page-server-1", None).await;
     expect_success(&cluster, &["db", "delete", "ledger", "--yes"]).await;
 }
 
 #[tokio::test]
-async fn restore_names_a_branch_of_the_last_release_that_has_lost_its_only_object() {
-    let mut cluster = start_released_cluster().await;
+async fn restore_names_a_branch_of_an_earlier_release_that_has_lost_its_only_object() {
+    let mut cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
     Ledger::create(&cluster, "ancestor")
         .await
         .stop(&cluster)
@@ -71,56 +64,10 @@ async fn restore_names_a_branch_of_the_last_release_that_has_lost_its_only_objec
         .create_database("branch", json!({"ancestor": {"name": "ancestor"}}))
         .await;
     let directory = get_object_directory(&cluster, "branch").await;
-    upgrade_page_server(&mut cluster, "created", 2).await;
+    upgrade_without_records(&mut cluster, "created", 2).await;
     fs::remove_dir_all(directory).unwrap();
     for role in ["controller", "acceptor"] {
         wipe_nodes(&cluster, role).await;
     }
     expect_restore_failure(&cluster, "but no index").await;
-}
-
-/// Loses the catalog while only the controllers are upgraded, and expects their restore to fail.
-async fn fail_restore_during_upgrade() -> (TestCluster, Ledger) {
-    let mut cluster = start_released_cluster().await;
-    let ledger = Ledger::create(&cluster, "ledger").await;
-    create_backup(&cluster).await;
-    cluster.install_executable(TENURE);
-    wipe_nodes(&cluster, "controller").await;
-    expect_restore_failure(&cluster, "upgrade it").await;
-    (cluster, ledger)
-}
-
-#[tokio::test]
-async fn restore_during_an_upgrade_succeeds_once_every_node_is_upgraded() {
-    let (cluster, mut ledger) = fail_restore_during_upgrade().await;
-    for node in cluster
-        .manifest
-        .nodes
-        .iter()
-        .filter(|node| node.role != "controller")
-    {
-        cluster.restart_node(&node.id).await;
-    }
-    restore_backup(&cluster, ACCEPTORS).await;
-    ledger.assert_complete(&cluster).await;
-}
-
-#[tokio::test]
-async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release() {
-    let (mut cluster, mut ledger) = fail_restore_during_upgrade().await;
-    for id in ["acceptor-1", "page-server-1"] {
-        cluster.restart_node(id).await;
-        wait_for_node_list(&cluster, &format!("{id}: ")).await;
-    }
-    cluster.install_executable(VERSION_3_TENURE);
-    wipe_nodes(&cluster, "controller").await;
-    restore_backup(&cluster, ACCEPTORS).await;
-    ledger.assert_complete(&cluster).await;
-    for id in ["acceptor-1", "page-server-1"] {
-        cluster.wait_for_node_state(id, "up").await;
-        assert!(
-            !cluster.read_log(id).contains("cannot encode"),
-            "{id} sent a request of cluster version 4"
-        );
-    }
 }

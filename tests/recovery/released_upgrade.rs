@@ -6,20 +6,15 @@ use serde_json::json;
 use tenure_bench::{Load, LoadOptions, Rate, Statements, Target, Workload};
 use tenure_protocol::ClusterVersion;
 
-use crate::disasters::{ACCEPTORS, create_backup, restore_backup};
+use crate::disasters::*;
 use crate::ledger::Ledger;
-use crate::operator::{expect_success, wait_for_log};
+use crate::operator::{expect_success, wait_for_log, wait_for_node_list};
+use crate::stopped_upgrades::{start_version_3_cluster, upgrade_stopped_cluster};
 use crate::support::{
     RELEASED_TENURE, TENURE, TestCluster, get_sqlstate, query_integer, stop_error_free_load,
     wait_until,
 };
 use crate::upgrades::replace_process;
-
-/// The release of cluster version 3.
-pub const VERSION_3_TENURE: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/target/test-clients/tenure-deaca46"
-);
 
 #[tokio::test]
 async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
@@ -72,9 +67,7 @@ async fn a_released_cluster_is_upgraded_under_load_without_a_client_error() {
 
 #[tokio::test]
 async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
-    let mut cluster = TestCluster::new(&["--no-restart", "--compute", "small=1"], &[]);
-    cluster.install_executable(VERSION_3_TENURE);
-    cluster.start_again().await;
+    let mut cluster = start_version_3_cluster(&[]).await;
     let mut ledger = Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
     let ids = cluster.list_node_ids("controller");
@@ -89,7 +82,7 @@ async fn disk_from_before_an_earlier_releases_restore_does_not_join() {
     let mut created = Ledger::create(&cluster, "created").await;
 
     // The peers first have not applied their logs, and then are running.
-    cluster.install_executable(TENURE);
+    upgrade_stopped_cluster(&mut cluster).await;
     for (index, restarted_ids) in [(0, &ids[..]), (1, &ids[1..2])] {
         for id in restarted_ids {
             cluster.kill_node(id).await;
@@ -156,13 +149,66 @@ async fn open_insert_with_a_before_trigger_survives_an_upgrade() {
     }
 }
 
-/// The last release continues above the id of the skipped row.
 #[tokio::test]
-#[should_panic(expected = "COMMIT got Some(\"40001\")")]
-async fn known_issue_transaction_with_a_corrected_result_survives_an_upgrade() {
+async fn open_insert_after_a_skipped_row_survives_an_upgrade() {
     assert_open_insert_survives_upgrade(
         "CREATE UNIQUE INDEX ON item (price) WHERE price = 0; INSERT INTO item VALUES (1, 0)",
         "BEGIN IMMEDIATE; INSERT INTO item VALUES (1000, 0) ON CONFLICT DO NOTHING",
     )
     .await;
+}
+
+/// Loses the catalog while only the controllers are upgraded, and expects their restore to fail.
+async fn fail_restore_during_upgrade() -> (TestCluster, Ledger) {
+    let arguments = [
+        "--no-restart",
+        "--compute",
+        "small=1",
+        "--page-servers",
+        "1",
+    ];
+    let mut cluster = TestCluster::new(&arguments, &[]);
+    cluster.install_executable(RELEASED_TENURE);
+    cluster.start_again().await;
+    let ledger = Ledger::create(&cluster, "ledger").await;
+    create_backup(&cluster).await;
+    cluster.install_executable(TENURE);
+    wipe_nodes(&cluster, "controller").await;
+    expect_restore_failure(&cluster, "upgrade it").await;
+    (cluster, ledger)
+}
+
+#[tokio::test]
+async fn restore_during_an_upgrade_succeeds_once_every_node_is_upgraded() {
+    let (cluster, mut ledger) = fail_restore_during_upgrade().await;
+    for node in cluster
+        .manifest
+        .nodes
+        .iter()
+        .filter(|node| node.role != "controller")
+    {
+        cluster.restart_node(&node.id).await;
+    }
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+}
+
+#[tokio::test]
+async fn restore_during_an_upgrade_succeeds_with_controllers_of_the_last_release() {
+    let (mut cluster, mut ledger) = fail_restore_during_upgrade().await;
+    for id in ["acceptor-1", "page-server-1"] {
+        cluster.restart_node(id).await;
+        wait_for_node_list(&cluster, &format!("{id}: ")).await;
+    }
+    cluster.install_executable(RELEASED_TENURE);
+    wipe_nodes(&cluster, "controller").await;
+    restore_backup(&cluster, ACCEPTORS).await;
+    ledger.assert_complete(&cluster).await;
+    for id in ["acceptor-1", "page-server-1"] {
+        cluster.wait_for_node_state(id, "up").await;
+        assert!(
+            !cluster.read_log(id).contains("cannot encode"),
+            "{id} sent a request of the newest cluster version"
+        );
+    }
 }

@@ -8,9 +8,11 @@ use crate::disasters::*;
 use crate::ledger::Ledger;
 use crate::operator::*;
 use crate::rehearsal::start_rehearsal;
-use crate::released_stores::start_released_cluster;
 use crate::start_cluster;
-use crate::support::{TENURE, TIMEOUT, TestCluster, get_sqlstate, wait_until};
+use crate::stopped_upgrades::{
+    install_current_build, start_version_3_cluster, upgrade_stopped_cluster,
+};
+use crate::support::{TIMEOUT, TestCluster, get_sqlstate, wait_until};
 
 const SURVIVORS: &str = "acceptor-1,acceptor-3";
 const REPLACEMENT_ERROR: &str = "was replaced by a process at";
@@ -200,22 +202,12 @@ async fn replacement_gets_no_commit_until_the_store_has_its_record() {
 
 #[tokio::test]
 async fn restore_refuses_a_disk_that_was_replaced_before_the_upgrade() {
-    let mut cluster = start_released_cluster().await;
+    let mut cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
     Ledger::create(&cluster, "ledger").await;
     create_backup(&cluster).await;
     swap_disks(&cluster).await;
     wait_for_second_recovery(&cluster, "acceptor-1").await;
-    kill_all_nodes(&cluster).await;
-    cluster.install_executable(TENURE);
-    (cluster.manifest.nodes.iter()).for_each(|node| cluster.start_node(&node.id));
-    wait_until("the cluster is upgraded", async || {
-        cluster
-            .run_cli(&["cluster", "upgrade"])
-            .await
-            .status
-            .success()
-    })
-    .await;
+    upgrade_stopped_cluster(&mut cluster).await;
     let path = get_store_path(&cluster).join("acceptors/acceptor-1");
     wait_until("the disk is recorded", async || path.exists()).await;
     wipe_nodes(&cluster, "controller").await;
@@ -223,9 +215,9 @@ async fn restore_refuses_a_disk_that_was_replaced_before_the_upgrade() {
     expect_refusal(&cluster, REPLACEMENT_ERROR).await;
 }
 
-/// Starts the last release with a backup that lacks acceptor-2, which is then added.
+/// Starts a cluster of version 3 with a backup that lacks acceptor-2, which is then added.
 async fn start_released_cluster_with_added_acceptor() -> TestCluster {
-    let cluster = start_released_cluster().await;
+    let cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
     expect_success(&cluster, &["db", "delete", "demo", "--yes"]).await;
     cluster.kill_node("acceptor-2").await;
     cluster.wait_for_node_state("acceptor-2", "down").await;
@@ -238,7 +230,7 @@ async fn start_released_cluster_with_added_acceptor() -> TestCluster {
 
 /// Upgrades every node but acceptor-2, and leaves the controllers empty.
 async fn upgrade_survivors(cluster: &mut TestCluster) {
-    cluster.install_executable(TENURE);
+    install_current_build(cluster);
     let nodes = cluster.manifest.nodes.iter();
     for node in nodes.filter(|node| node.role != "controller" && node.id != "acceptor-2") {
         cluster.restart_node(&node.id).await;
@@ -263,7 +255,7 @@ async fn assert_only_trusted_disks_are_restored(cluster: &TestCluster, mut ledge
 
 #[tokio::test]
 async fn restore_refuses_a_replaced_disk_before_cluster_version_4() {
-    let mut cluster = start_released_cluster().await;
+    let mut cluster = start_version_3_cluster(&["--page-servers", "1"]).await;
     let ledger = lose_catalog_after_disk_swap(&cluster).await;
     upgrade_survivors(&mut cluster).await;
     assert_only_trusted_disks_are_restored(&cluster, ledger).await;

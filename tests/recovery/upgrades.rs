@@ -1,7 +1,6 @@
-//! Rolling upgrades across cluster version 3, which adds a field to the message of every login, a
-//! request to gateways, and a command and a field to the catalog.
+//! Rolling upgrades from cluster version 4 to 5.
 //!
-//! The old build is this one with version 2 as its newest, so its decoders refuse all of those.
+//! The old build is this one with version 4 as its newest, so its decoders refuse all that version 5 adds.
 
 use std::num::NonZeroUsize;
 use std::pin::pin;
@@ -27,9 +26,9 @@ use crate::support::{
 /// A build's name, oldest version and newest version.
 type Build = (&'static str, u16, u16);
 
-const OLD_BUILD: Build = ("old", 2, 2);
-const NEW_BUILD: Build = ("new", 2, 3);
-const FUTURE_BUILD: Build = ("future", 3, 3);
+const OLD_BUILD: Build = ("old", 4, 4);
+const NEW_BUILD: Build = ("new", 4, 5);
+const FUTURE_BUILD: Build = ("future", 5, 5);
 const UPGRADE: &[&str] = &["cluster", "upgrade"];
 const SUSPEND: &[&str] = &["db", "suspend", "tenant"];
 
@@ -106,8 +105,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     switch_builds(&first_ids, NEW_BUILD).await;
     // After this restart, the old controller follows a new leader.
     switch_builds(&["controller-3"], OLD_BUILD).await;
-    expect_failure(cluster, UPGRADE, "gateway-1 (version 2)").await;
-    expect_failure(cluster, SUSPEND, "needs cluster version 3").await;
+    expect_failure(cluster, UPGRADE, "gateway-1 (version 4)").await;
     tenant.assert_complete(cluster).await;
     switch_builds(&first_ids, OLD_BUILD).await;
 
@@ -121,12 +119,11 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
     );
     switch_builds(&all_ids, NEW_BUILD).await;
     let status = cluster.get("/v1/cluster").await.expect_status(200);
-    assert_eq!([&status["version"], &status["available_version"]], [2, 3]);
-    expect_failure(cluster, SUSPEND, "needs cluster version 3").await;
+    assert_eq!([&status["version"], &status["available_version"]], [4, 5]);
     tenant.insert_rows(&tenant_session, 1).await;
     for id in &all_ids {
         assert!(
-            !cluster.read_log(id).contains("using cluster version 3"),
+            !cluster.read_log(id).contains("using cluster version 5"),
             "{id}"
         );
     }
@@ -139,7 +136,7 @@ async fn upgrade_cluster(cluster: &TestCluster, load: &Load) {
         Some("55000")
     );
     for id in &all_ids {
-        wait_for_log(cluster, id, "using cluster version 3").await;
+        wait_for_log(cluster, id, "using cluster version 5").await;
     }
     expect_success(cluster, &["db", "resume", "tenant"]).await;
     tenant.assert_complete(cluster).await;
@@ -209,25 +206,25 @@ async fn a_build_without_the_cluster_version_is_refused_with_the_reason() {
     }
 
     switch_build(cluster, "acceptor-1", OLD_BUILD).await;
-    let too_new = "too new: it supports cluster version 3, and the cluster has version 2";
+    let too_new = "too new: it supports cluster version 5, and the cluster has version 4";
     expect_refused_start(cluster, "acceptor-1", FUTURE_BUILD, too_new).await;
     cluster.wait_for_node_state("acceptor-1", "down").await;
     // The node list shows a refused node as down before the catalog records that.
     wait_until("the refusal names the node as down", async || {
-        let text = expect_failure(cluster, UPGRADE, "by acceptor-1 (version 2").await;
-        text.contains("by acceptor-1 (version 2, down).")
+        let text = expect_failure(cluster, UPGRADE, "by acceptor-1 (version 4").await;
+        text.contains("by acceptor-1 (version 4, down).")
     })
     .await;
     install_build(cluster, NEW_BUILD);
     cluster.start_node("acceptor-1");
     wait_for_build(cluster, "acceptor-1", NEW_BUILD).await;
     switch_build(cluster, "gateway-1", OLD_BUILD).await;
-    expect_failure(cluster, UPGRADE, "by gateway-1 (version 2).").await;
+    expect_failure(cluster, UPGRADE, "by gateway-1 (version 4).").await;
     switch_build(cluster, "gateway-1", NEW_BUILD).await;
     expect_success(cluster, UPGRADE).await;
     expect_failure(
         cluster,
-        &["cluster", "upgrade", "--to", "2"],
+        &["cluster", "upgrade", "--to", "4"],
         "cannot be lowered",
     )
     .await;
@@ -260,8 +257,8 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     expect_success(cluster, &["node", "replace", "gateway-1"]).await;
     expect_failure(
         cluster,
-        &["cluster", "upgrade", "--to", "3"],
-        "gateway-1 (version 2)",
+        &["cluster", "upgrade", "--to", "5"],
+        "gateway-1 (version 4)",
     )
     .await;
 
@@ -270,7 +267,7 @@ async fn a_replaced_gateway_counts_as_old_while_its_old_process_has_a_session() 
     wait_for_build(cluster, "gateway-1", NEW_BUILD).await;
 }
 
-/// Returns a cluster of version 2 whose nodes run `NEW_BUILD`, with `OLD_BUILD` installed.
+/// Returns a cluster of version 4 whose nodes run `NEW_BUILD`, with `OLD_BUILD` installed.
 async fn prepare_rollback() -> TestCluster {
     let cluster = start_old_cluster(&["--compute", "small=2"]).await;
     for node in &cluster.manifest.nodes {
@@ -334,8 +331,8 @@ async fn upgrade_is_refused_until_the_build_of_a_gateways_successor_is_known() {
     let request_upgrade = || cluster.post("/v1/cluster/upgrade", serde_json::json!({}));
     request_upgrade().await.expect_status(409);
 
-    // This build lacks version 2, so the replacement fails.
-    fifo.write_all(b"future 3 3").await.unwrap();
+    // This build lacks version 4, so the replacement fails.
+    fifo.write_all(b"future 5 5").await.unwrap();
     drop(fifo);
     wait_for_log(cluster, "gateway-1", "the replacement failed").await;
     request_upgrade().await.expect_status(200);

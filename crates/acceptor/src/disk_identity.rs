@@ -3,10 +3,9 @@
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::path::Path;
-use std::time::Duration;
 
 use tenure_node::Node;
-use tenure_protocol::{ClusterVersion, NodeId};
+use tenure_protocol::NodeId;
 
 use crate::Error;
 
@@ -17,7 +16,6 @@ const MOVED_FILE_NAME: &str = "moved.ids";
 const INCOMPLETE_FILE_NAME: &str = "logs.incomplete";
 /// An empty file. It exists from a replay that drops a torn tail until all of the node's logs count.
 const TORN_FILE_NAME: &str = "logs.torn";
-const VERSION_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Fails if `directory` has the logs of another node. Under `id` they would count for nobody.
 pub fn claim_directory(directory: &Path, id: &NodeId, has_logs: bool) -> Result<(), Error> {
@@ -72,21 +70,13 @@ pub fn mark_incomplete(directory: &Path) -> io::Result<()> {
     replace_file(directory, INCOMPLETE_FILE_NAME, "")
 }
 
-/// Names a directory that an earlier release wrote. Its logs may be listed for a peer as well, so they
-/// do not prove the id. The cluster's upgrade does, since each node must have started under its own.
-pub async fn record_id_after_upgrade(node: &Node, directory: &Path) {
+/// Names a directory that an earlier release wrote, unless it has taken the id from another address.
+pub async fn record_confirmed_id(node: &Node, directory: &Path) {
     if read_moved_ids(directory).contains(&format_node_id(&node.get_peer().id)) {
         return;
     }
-    wait_for_upgrade(node).await;
     let (directory, id) = (directory.to_owned(), node.get_peer().id.clone());
     let _ = tokio::task::spawn_blocking(move || record_node_id(&directory, &id)).await;
-}
-
-pub async fn wait_for_upgrade(node: &Node) {
-    while node.get_secret().get_cluster_version() < ClusterVersion(4) {
-        tokio::time::sleep(VERSION_POLL_INTERVAL).await;
-    }
 }
 
 pub fn mark_torn_tail(directory: &Path) -> io::Result<()> {

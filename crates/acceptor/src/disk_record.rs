@@ -9,14 +9,13 @@ use std::path::Path;
 use std::time::Duration;
 
 use tenure_node::Node;
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::acceptor_control::DiskStatus;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tokio::time::{sleep, timeout};
 
 use crate::acceptor::Acceptor;
 use crate::cluster_id::{format_id, parse_id};
-use crate::disk_identity::{replace_file, wait_for_upgrade};
+use crate::disk_identity::replace_file;
 
 const FILE_NAME: &str = "disk.id";
 const RETRY_DELAY: Duration = Duration::from_secs(1);
@@ -66,16 +65,14 @@ impl Acceptor {
     }
 }
 
-/// Runs `recover_logs`, and returns once that has ended and writers have full access. Before cluster
-/// version 4 the disk needs no record.
+/// Runs `recover_logs`, and returns once that has ended and writers have full access.
 pub async fn admit_writers(
     acceptor: &Acceptor,
     node: &Node,
     recover_logs: impl Future<Output = ()>,
 ) {
     let access = &acceptor.writer_access;
-    let needs_record = node.get_secret().get_cluster_version() >= ClusterVersion(4);
-    if needs_record && acceptor.is_disk_new.get() {
+    if acceptor.is_disk_new.get() {
         access.send_replace(WriterAccess::MetadataOnly);
     }
     let grant_full_access = async {
@@ -83,9 +80,7 @@ pub async fn admit_writers(
         _ = receiver
             .wait_for(|it| *it != WriterAccess::MetadataOnly)
             .await;
-        if needs_record {
-            record_disk(acceptor, node).await;
-        }
+        record_disk(acceptor, node).await;
         access.send_replace(WriterAccess::Full);
     };
     // A node that is `up` must be able to commit while the object store is down.
@@ -103,9 +98,8 @@ pub async fn wait_for_sole_ownership(acceptor: &Acceptor, node: &Node) {
     }
 }
 
-/// Waits for cluster version 4, and reports the disk to the leader.
+/// Reports the disk to the leader.
 async fn record_disk(acceptor: &Acceptor, node: &Node) -> ControllerResponse {
-    wait_for_upgrade(node).await;
     let (id, incarnation) = (acceptor.id.clone(), acceptor.node_incarnation.get());
     let request =
         ControllerRequest::RecordAcceptorDisk((id, incarnation, acceptor.describe_disk()));

@@ -149,7 +149,7 @@ async fn register_acceptor(
     loop {
         let catalog = cluster_id::join_cluster(node, directory, log_epoch).await;
         // Without logs, the node may be leaving a catalog, and the new one would not answer.
-        let has_moved = log_epoch.is_some() && node.has_other_registered_address(catalog).await;
+        let has_moved = log_epoch.is_some() && node.has_other_registered_address().await;
         if has_moved {
             disk_identity::record_moved_id(directory, &node.get_peer().id);
         }
@@ -195,7 +195,7 @@ async fn follow_catalog(
                 async {
                     disk_record::wait_for_sole_ownership(acceptor, node).await;
                     if is_id_confirmed {
-                        disk_identity::record_id_after_upgrade(node, directory).await
+                        disk_identity::record_confirmed_id(node, directory).await
                     }
                 },
             )

@@ -8,9 +8,9 @@ use std::time::Duration;
 use rustc_hash::FxHashMap;
 use tenure_consensus::log::LogMetadata;
 use tenure_node::Node;
+use tenure_protocol::DatabaseId;
 use tenure_protocol::messages::append::LogExtent;
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
-use tenure_protocol::{ClusterVersion, DatabaseId};
 use tenure_rpc::Backoff;
 
 use crate::acceptor::Acceptor;
@@ -30,7 +30,6 @@ pub async fn remove_obsolete_logs(acceptor: &Acceptor, node: &Node) -> bool {
         .map(|(id, it)| (*id, it.log.history.get_newest().term));
     let request = ControllerRequest::FindObsoleteLogs(terms.collect());
     if !logs.is_empty()
-        && node.get_secret().get_cluster_version() >= ClusterVersion(4)
         && let Ok(ControllerResponse::ObsoleteLogs(databases)) = client.call(&request).await
     {
         for (database, metadata) in databases.iter().filter_map(|it| logs.remove_entry(it)) {

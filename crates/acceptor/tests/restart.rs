@@ -247,9 +247,7 @@ async fn unlisted_log_is_dropped_only_if_the_directory_belongs_to_the_catalog() 
     cluster.controller.delete_log(DATABASE);
     // The first restart finds the file damaged, and writes it again.
     std::fs::write(cluster.get_data_path(0).join("cluster.id"), "1 0 damaged").unwrap();
-    // Before version 4, the leader cannot confirm that a log is obsolete.
-    let is_dropped = support::get_cluster_version().0 >= 4;
-    for expected_lsn in [Lsn(5), if is_dropped { Lsn::ZERO } else { Lsn(5) }] {
+    for expected_lsn in [Lsn(5), Lsn::ZERO] {
         assert!(cluster.crash_acceptor(0).await.is_none());
         cluster.start_acceptor(0).await;
         let mut writer = Writer::win_election(&cluster, listed, &[0]).await;

@@ -176,8 +176,7 @@ impl HostedWriter {
                 .candidacy
                 .report_outcome(CandidateMessage::Serving(route)),
             Action::Exit => {
-                let version = self.context.node.get_secret().get_cluster_version();
-                let message = self.handle.get_machine().build_exit_message(version);
+                let message = self.handle.get_machine().build_exit_message();
                 self.candidacy.report_outcome(message);
                 (self.context.scheduler).set_timer(self.handle.id, self.timer.take(), None);
                 self.has_exited.set(true);

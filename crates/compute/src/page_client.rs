@@ -14,7 +14,7 @@ use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService, ReadClass,
 };
 use tenure_protocol::page::{PageNumber, StartupImage};
-use tenure_protocol::{CatalogId, ClusterVersion, Lsn, NodeId, Peer, SqlError, SqlState};
+use tenure_protocol::{CatalogId, Lsn, NodeId, Peer, SqlError, SqlState};
 use tenure_rpc::{Backoff, ClientPool, ClusterSecret, RpcError};
 use tokio::sync::Notify;
 use tokio::time::Instant;
@@ -58,7 +58,6 @@ impl From<ReadError> for SqlError {
 }
 
 pub struct PageClient {
-    secret: ClusterSecret,
     links: Arc<Links>,
     read_failures: FailureTracker,
     get_catalog_id: Box<dyn Fn() -> Option<CatalogId>>,
@@ -80,7 +79,6 @@ impl PageClient {
         get_catalog_id: impl Fn() -> Option<CatalogId> + 'static,
     ) -> Self {
         Self {
-            secret: secret.clone(),
             links,
             read_failures: operator.track_failures("read pages"),
             get_catalog_id: Box::new(get_catalog_id),
@@ -98,8 +96,7 @@ impl PageClient {
         lsn: Lsn,
     ) -> Result<StartupImage, ReadError> {
         // A wake and a candidate load their image before their election.
-        let is_log_end = writer.get_machine().get_won_term().is_some()
-            && self.secret.get_cluster_version() >= ClusterVersion(4);
+        let is_log_end = writer.get_machine().get_won_term().is_some();
         if lsn == Lsn::ZERO && !is_log_end {
             return Ok(StartupImage::default());
         }

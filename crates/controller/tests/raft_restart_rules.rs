@@ -127,7 +127,7 @@ fn record_view(restart: &mut Restart, index: usize, processes: [u64; 3], is_new_
         ..MemberView::default()
     };
     let acceptance_count = restart.get_acceptance_count();
-    restart.record_probe(index, (create_state(1, 5), Some(view)), acceptance_count);
+    restart.record_probe(index, (create_state(1, 5), view), acceptance_count);
 }
 
 #[test]
@@ -160,6 +160,6 @@ fn peer_that_has_not_started_raft_may_be_unknown_to_the_other() {
         processes: vec![Some(ProcessId(10)), None, Some(ProcessId(22))],
         ..MemberView::default()
     };
-    restart.record_probe(2, (create_state(1, 5), Some(view)), 0);
+    restart.record_probe(2, (create_state(1, 5), view), 0);
     assert!(restart.plan_start(create_state(1, 5)).is_some());
 }

@@ -13,7 +13,6 @@ use tenure_node::Node;
 use tenure_protocol::messages::gateway_control::{
     CancelKey, GatewayControlService, GatewayRequest, GatewayResponse,
 };
-use tenure_protocol::version::ClusterVersion;
 use tenure_rpc::{Client, Endpoint};
 use tokio::sync::{mpsc, oneshot};
 use tokio::task::JoinSet;
@@ -52,12 +51,10 @@ pub(crate) async fn serve_cancel_requests<F: Future<Output = GatewayResponse> + 
             peers.entry(address.clone()).or_insert_with(create_client);
         }
         let local_response = ask_shards(GatewayRequest::CancelStatement(key));
-        let (peers, version) = (peers.clone(), node.get_secret().get_cluster_version());
+        let peers = peers.clone();
         tasks.spawn(async move {
             if local_response.await != GatewayResponse::Done {
-                let calls = peers
-                    .values()
-                    .map(|peer| forward_request(peer, key, version));
+                let calls = peers.values().map(|peer| forward_request(peer, key));
                 calls
                     .collect::<FuturesUnordered<_>>()
                     .any(std::future::ready)
@@ -69,18 +66,8 @@ pub(crate) async fn serve_cancel_requests<F: Future<Output = GatewayResponse> + 
 }
 
 /// Returns whether `peer` has the session.
-async fn forward_request(
-    peer: &Client<GatewayControlService>,
-    key: CancelKey,
-    version: ClusterVersion,
-) -> bool {
+async fn forward_request(peer: &Client<GatewayControlService>, key: CancelKey) -> bool {
     let call = async |request| peer.call(&request, FORWARD_TIMEOUT).await;
-    if version < ClusterVersion(4) {
-        return matches!(
-            call(GatewayRequest::CancelStatement(key)).await,
-            Ok(GatewayResponse::Done)
-        );
-    }
     let Ok(GatewayResponse::CancelTarget(target)) =
         call(GatewayRequest::FindCancelTarget(key)).await
     else {

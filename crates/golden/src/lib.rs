@@ -17,7 +17,24 @@ pub fn get_golden_path(name: &str, version: ClusterVersion) -> PathBuf {
 /// Panics unless `describe_version` returns the golden text of each supported version. If
 /// `UPDATE_GOLDEN` is set, it first writes the files that are missing or of an unreleased version.
 pub fn assert_golden(name: &str, describe_version: impl Fn(ClusterVersion) -> String) {
-    for version in VersionRange::SUPPORTED.iter() {
+    assert_golden_range(name, VersionRange::SUPPORTED, describe_version);
+}
+
+/// Like [`assert_golden`], and also for the unsupported versions that a stored catalog can have.
+pub fn assert_stored_golden(name: &str, describe_version: impl Fn(ClusterVersion) -> String) {
+    let versions = VersionRange {
+        oldest: ClusterVersion::FIRST_NEGOTIATED,
+        ..VersionRange::SUPPORTED
+    };
+    assert_golden_range(name, versions, describe_version);
+}
+
+fn assert_golden_range(
+    name: &str,
+    versions: VersionRange,
+    describe_version: impl Fn(ClusterVersion) -> String,
+) {
+    for version in versions.iter() {
         let (path, actual) = (get_golden_path(name, version), describe_version(version));
         let is_released = version <= ClusterVersion::LAST_RELEASED;
         if env::var_os("UPDATE_GOLDEN").is_some() && !(is_released && path.exists()) {

@@ -8,7 +8,7 @@ use tenure_protocol::messages::page_server::{
     LogSource, PageServerError, PageServerRequest, PageServerResponse, ReadClass,
 };
 use tenure_protocol::page::StartupImage;
-use tenure_protocol::{ClusterVersion, DatabaseId, Lsn};
+use tenure_protocol::{DatabaseId, Lsn};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -175,11 +175,7 @@ impl Handler {
             } => {
                 let database = self.open_for_upload(&source)?;
                 let result = (database.flush(generation, lsn, context.config.wait_timeout)).await;
-                if result.is_err()
-                    && is_log_end
-                    && database.has_damaged_index()
-                    && context.node.get_secret().get_cluster_version() >= ClusterVersion(4)
-                {
+                if result.is_err() && is_log_end && database.has_damaged_index() {
                     return Ok(PageServerResponse::DamagedIndex(()));
                 }
                 result?;
@@ -341,9 +337,6 @@ impl Handler {
                 }
                 storage.ensure_tombstone(database, &name).await?;
                 context.write_exchange.report_last_write().await;
-                if access_record.is_none() {
-                    storage.write_name_record(database, &name).await?;
-                }
             }
             PageServerRequest::Delete {
                 database,

@@ -15,7 +15,7 @@ use tenure_node::{Node, NodeListener};
 use tenure_protocol::messages::page_server::{
     PageServerError, PageServerRequest, PageServerResponse, PageServerService,
 };
-use tenure_protocol::{CatalogId, ClusterVersion, StoreOwner};
+use tenure_protocol::{CatalogId, StoreOwner};
 use tokio::sync::{Mutex, MutexGuard, watch};
 
 use crate::handler::Handler;
@@ -94,14 +94,8 @@ impl PageServer {
             PageServerRequest::FindProbe { owner, nonce } => {
                 let is_accepted = (self.handler.borrow().as_ref())
                     .is_some_and(|handler| handler.context.verifier.is_accepted());
-                let secret = self.node.get_secret();
-                let version = (secret.find_cluster_version(owner.catalog.cluster_id))
-                    .min(secret.get_cluster_version());
                 Ok(match self.storage.locate_probe(owner, nonce).await? {
-                    Some(location) if version >= ClusterVersion(4) => {
-                        PageServerResponse::FoundProbe(location)
-                    }
-                    Some(_) => PageServerResponse::Done,
+                    Some(location) => PageServerResponse::FoundProbe(location),
                     None => PageServerResponse::MissingProbe { is_accepted },
                 })
             }

@@ -38,7 +38,7 @@ enum ProbeResult {
     Found {
         location: (Epoch, u32),
     },
-    /// The peer has the probe at an unknown location, is not running, or has no store of that owner.
+    /// The peer is not running, or has no store of that owner.
     NoConflict,
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse, StoreEvidence};
 use tenure_protocol::messages::page_server::StoreStatus;
-use tenure_protocol::{CatalogId, ClusterVersion, Epoch, Peer, Revision, StoreOwner};
+use tenure_protocol::{CatalogId, Epoch, Peer, Revision, StoreOwner};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -187,8 +187,7 @@ impl Verifier {
             .storage
             .read_location_status(&evidence.locations)
             .await?;
-        let version = (self.node.get_secret()).find_cluster_version(self.owner.catalog.cluster_id);
-        if !self.is_verified() && version >= ClusterVersion(4) {
+        if !self.is_verified() {
             // Unlike a snapshot, a copy need not have the objects of a single moment.
             let includes_all = location.confirmation_path.is_some()
                 || self.storage.is_rollback_suspected.load(Ordering::SeqCst);

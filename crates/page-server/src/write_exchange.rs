@@ -9,7 +9,7 @@ use rustc_hash::FxHashMap;
 use tenure_node::{ControllerClient, Node};
 use tenure_protocol::messages::controller::{ControllerRequest, ControllerResponse};
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{ClusterVersion, NodeId, StoreOwner};
+use tenure_protocol::{NodeId, StoreOwner};
 use tokio::sync::Mutex;
 
 use crate::error::OwnershipError;
@@ -20,7 +20,6 @@ const EXCHANGE_INTERVAL: Duration = Duration::from_millis(500);
 #[derive(Debug)]
 pub struct WriteExchange {
     node: Node,
-    cluster_id: u64,
     controller: ControllerClient,
     storage: Arc<Storage>,
     /// `None` until the first exchange.
@@ -31,7 +30,6 @@ impl WriteExchange {
     pub fn new(node: &Node, storage: &Arc<Storage>, owner: StoreOwner) -> Self {
         Self {
             node: node.clone(),
-            cluster_id: owner.catalog.cluster_id,
             controller: node.create_controller_client().with_catalog(owner.catalog),
             storage: Arc::clone(storage),
             known_writes: Mutex::default(),
@@ -53,9 +51,6 @@ impl WriteExchange {
     }
 
     pub async fn exchange_writes(&self) -> Result<(), OwnershipError> {
-        if self.node.get_secret().find_cluster_version(self.cluster_id) < ClusterVersion(4) {
-            return Ok(());
-        }
         let last_write = self.storage.get_last_write();
         let report = last_write.map(|write| (self.node.get_peer().id.clone(), write));
         let request = ControllerRequest::ExchangeStoreWrites(report);

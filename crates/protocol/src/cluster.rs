@@ -188,7 +188,6 @@ pub struct TermGrant {
     pub consumed_seal: Option<ConsumedSeal>,
     /// Each acceptor's incarnation at `issued_at`. Its earlier processes do not count in this term,
     /// since the current one may have recovered without it.
-    #[serde(with = "FieldSince::<4>")]
     pub acceptor_incarnations: BTreeMap<NodeId, Revision>,
 }
 

@@ -24,6 +24,8 @@ pub struct ClusterVersion(pub u16);
 impl ClusterVersion {
     /// The first version whose handshake and catalog have version ranges.
     pub const FIRST_NEGOTIATED: Self = Self(2);
+    /// Earlier versions remain only in stored catalogs, which the leader upgrades.
+    pub const OLDEST_SUPPORTED: Self = Self(4);
     pub const NEWEST: Self = Self(5);
     /// The golden files of this version and earlier ones never change.
     pub const LAST_RELEASED: Self = Self(4);
@@ -43,7 +45,8 @@ pub struct VersionRange {
 }
 
 impl VersionRange {
-    pub const SUPPORTED: Self = Self::new(2, ClusterVersion::NEWEST.0);
+    pub const SUPPORTED: Self =
+        Self::new(ClusterVersion::OLDEST_SUPPORTED.0, ClusterVersion::NEWEST.0);
 
     pub const fn new(oldest: u16, newest: u16) -> Self {
         Self {
@@ -89,6 +92,14 @@ impl Build {
         Some(name) => name,
         None => env!("CARGO_PKG_VERSION"),
     };
+
+    /// Stands for the build of a node that has not registered in a cluster of `version` yet.
+    pub fn create_unknown(version: ClusterVersion) -> Self {
+        Self {
+            name: "unknown".into(),
+            versions: VersionRange::new(version.0, version.0),
+        }
+    }
 }
 
 impl Default for Build {
@@ -141,7 +152,7 @@ pub fn with_message_version<T>(version: ClusterVersion, codec: impl FnOnce() -> 
     result
 }
 
-/// `#[serde(with = "FieldSince::<3>")]` marks a field that version 3 added. Earlier versions do not
+/// `#[serde(with = "FieldSince::<5>")]` marks a field that version 5 added. Earlier versions do not
 /// encode it, and decode it as its default.
 pub struct FieldSince<const VERSION: u16>;
 
@@ -166,7 +177,7 @@ impl<const VERSION: u16> FieldSince<VERSION> {
     }
 }
 
-/// `#[serde(with = "VariantSince::<3>")]` marks a variant with one field that version 3 added.
+/// `#[serde(with = "VariantSince::<5>")]` marks a variant with one field that version 5 added.
 /// Earlier versions can neither encode nor decode it.
 pub struct VariantSince<const VERSION: u16>;
 

@@ -2,8 +2,8 @@
 //!
 //! A frame is a little-endian `u32` length and a `postcard` message. An empty frame is a keepalive.
 //! A version marker precedes the first frame of each newer cluster version. A node learns of a commit
-//! from such a marker, so it never answers in an older version than it was asked in. From version 4 on,
-//! a marker is followed by the id of the cluster that has committed the version.
+//! from such a marker, so it never answers in an older version than it was asked in.
+//! A marker is followed by the id of the cluster that has committed the version.
 //!
 //! The connection closes when its [`Receiver`] is dropped, on [`Sender::close`], when the peer is
 //! silent for five seconds, or when the peer leaves too much unread.
@@ -25,7 +25,7 @@ use tokio::task::yield_now;
 use tokio::time::MissedTickBehavior;
 
 use crate::frames::{Frames, LENGTH_SIZE, VERSION_FLAG};
-use crate::known_versions::{CommittedVersion, is_scoped};
+use crate::known_versions::CommittedVersion;
 use crate::socket::{ReadHalf, Socket, WriteHalf};
 use crate::{ClusterSecret, RpcError};
 
@@ -78,7 +78,7 @@ impl Shared {
                 frames: Frames::default(),
                 sent_marker: CommittedVersion::new(versions.oldest, 0),
                 // It can be sent back, and `versions.oldest` need not be committed.
-                received_marker: CommittedVersion::new(ClusterVersion::FIRST_NEGOTIATED, 0),
+                received_marker: CommittedVersion::INITIAL,
                 checked_update_count: None,
                 writing_size: 0,
                 is_closed: false,
@@ -400,15 +400,12 @@ impl<M: DeserializeOwned> Receiver<M> {
             )));
         }
         let mut rest = &self.buffer[LENGTH_SIZE..];
-        let Ok(cluster_id) = is_scoped(version)
-            .then(|| rest.try_get_u64_le())
-            .transpose()
-        else {
+        let Ok(cluster_id) = rest.try_get_u64_le() else {
             return Ok(false);
         };
         self.buffer.advance(self.buffer.len() - rest.len());
         self.version = version;
-        let marker = CommittedVersion::new(version, cluster_id.unwrap_or(0));
+        let marker = CommittedVersion::new(version, cluster_id);
         self.shared.secret.known_versions.record_commit(marker);
         let mut outbox = self.shared.outbox.lock();
         (outbox.received_marker, outbox.checked_update_count) = (marker, None);

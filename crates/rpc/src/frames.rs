@@ -9,7 +9,7 @@ use bytes::Bytes;
 use postcard::ser_flavors::Flavor;
 use serde::Serialize;
 
-use crate::known_versions::{CommittedVersion, is_scoped};
+use crate::known_versions::CommittedVersion;
 
 pub const LENGTH_SIZE: usize = size_of::<u32>();
 /// Set in a length that is instead the version of the following frames.
@@ -32,10 +32,8 @@ impl Frames {
     pub fn push_version(&mut self, committed: CommittedVersion) {
         let marker = VERSION_FLAG | u32::from(committed.version.0);
         self.buffer.extend_from_slice(&marker.to_le_bytes());
-        if is_scoped(committed.version) {
-            self.buffer
-                .extend_from_slice(&committed.cluster_id.to_le_bytes());
-        }
+        self.buffer
+            .extend_from_slice(&committed.cluster_id.to_le_bytes());
     }
 
     /// Appends a frame and returns its length, or leaves a partial frame if `message` has no encoding.

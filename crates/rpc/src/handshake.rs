@@ -19,7 +19,7 @@ use std::time::Duration;
 
 use hmac::{Hmac, Mac};
 use sha2::Sha256;
-use tenure_protocol::{ClusterVersion, Revision, Service, ServiceKind, VersionRange};
+use tenure_protocol::{Revision, Service, ServiceKind, VersionRange};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
@@ -30,8 +30,6 @@ use crate::{CallerId, ClusterSecret, Endpoint, ProcessIdentity, RpcError};
 
 pub(crate) const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAGIC: [u8; 4] = *b"TNUR";
-/// A server identifies itself if both ends support this version, even before it is committed.
-pub(crate) const IDENTITY_VERSION: ClusterVersion = ClusterVersion(4);
 
 /// One byte that is nonzero if the sender requires TLS, and a nonce.
 type Hello = [u8; 17];
@@ -60,15 +58,9 @@ async fn read_versions(socket: &mut TcpStream) -> io::Result<VersionRange> {
 fn negotiate_versions(
     secret: &ClusterSecret,
     peer: VersionRange,
-    service: ServiceKind,
 ) -> Result<VersionRange, RpcError> {
     let local = secret.versions;
-    let mut versions = (local.intersect(peer)).ok_or(RpcError::NoCommonVersion { local, peer })?;
-    // Controllers must identify each other before any of them has read the committed version.
-    if service == ServiceKind::Raft && versions.contains(IDENTITY_VERSION) {
-        versions.oldest = IDENTITY_VERSION;
-    }
-    Ok(versions)
+    (local.intersect(peer)).ok_or(RpcError::NoCommonVersion { local, peer })
 }
 
 /// What the proofs cover.
@@ -77,7 +69,7 @@ struct Transcript {
     server_versions: VersionRange,
     /// The client's, then the server's.
     hellos: [Hello; 2],
-    server: Option<ProcessIdentity>,
+    server: ProcessIdentity,
 }
 
 impl Transcript {
@@ -89,11 +81,7 @@ impl Transcript {
         let mac = secret.compute_mac(side, &self.preamble.encode());
         mac.chain_update(self.hellos.as_flattened())
             .chain_update(encode_versions(self.server_versions))
-            .chain_update(self.encode_server())
-    }
-
-    fn encode_server(&self) -> Vec<u8> {
-        self.server.map(ProcessIdentity::encode).unwrap_or_default()
+            .chain_update(self.server.encode())
     }
 
     fn compute_proof(&self, secret: &ClusterSecret, side: &str) -> Proof {
@@ -194,12 +182,9 @@ pub(crate) async fn connect_socket(
             .write_all(&[&preamble.encode()[..], &client_hello].concat())
             .await?;
         let server_versions = read_versions(&mut socket).await?;
-        let versions = negotiate_versions(secret, server_versions, service)?;
+        let versions = negotiate_versions(secret, server_versions)?;
         let hellos = [client_hello, read_array(&mut socket).await?];
-        let server = match versions.newest >= IDENTITY_VERSION {
-            true => Some(read_identity(&mut socket).await?),
-            false => None,
-        };
+        let server = read_identity(&mut socket).await?;
         let transcript = Transcript {
             preamble,
             server_versions,
@@ -207,13 +192,10 @@ pub(crate) async fn connect_socket(
             server,
         };
         verify_proof(&mut socket, transcript.compute_mac(secret, "server")).await?;
-        match server {
-            Some(server) => endpoint.check_server(server, service, preamble.cluster_id)?,
-            // Every current process supports the committed version.
-            None if endpoint.node.is_some() && secret.get_cluster_version() >= IDENTITY_VERSION => {
-                return Err(RpcError::OutdatedBuild(secret.get_cluster_version()));
-            }
-            None => {}
+        endpoint.check_server(server, service, preamble.cluster_id)?;
+        // Every current process supports the committed version.
+        if endpoint.node.is_some() && server_versions.newest < secret.get_cluster_version() {
+            return Err(RpcError::OutdatedBuild(secret.get_cluster_version()));
         }
         let mut socket = if transcript.requires_tls() {
             Socket::from_tls(
@@ -240,19 +222,18 @@ pub(crate) async fn authenticate_client(
         socket.set_nodelay(true)?;
         let server_hello = create_hello(&socket, secret)?;
         let hellos = [read_array(&mut socket).await?, server_hello];
-        let has_identity = preamble.versions.newest.min(secret.versions.newest) >= IDENTITY_VERSION;
         let transcript = Transcript {
             preamble,
             server_versions: secret.versions,
             hellos,
-            server: has_identity.then(|| secret.get_identity()),
+            server: secret.get_identity(),
         };
         let proof = transcript.compute_proof(secret, "server");
-        let (range, identity) = (encode_versions(secret.versions), transcript.encode_server());
+        let (range, identity) = (encode_versions(secret.versions), transcript.server.encode());
         socket
             .write_all(&[&range[..], &server_hello, &identity, &proof].concat())
             .await?;
-        let versions = negotiate_versions(secret, preamble.versions, preamble.service)?;
+        let versions = negotiate_versions(secret, preamble.versions)?;
         let expected = transcript.compute_mac(secret, "client");
         if !transcript.requires_tls() {
             verify_proof(&mut socket, expected).await?;

@@ -9,9 +9,6 @@ use std::sync::atomic::{AtomicU16, AtomicU64, Ordering};
 use parking_lot::Mutex;
 use tenure_protocol::ClusterVersion;
 
-/// From this version on, a version marker names the cluster that has committed it.
-const FIRST_SCOPED_VERSION: ClusterVersion = ClusterVersion(4);
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct CommittedVersion {
     pub version: ClusterVersion,
@@ -20,17 +17,15 @@ pub(crate) struct CommittedVersion {
 }
 
 impl CommittedVersion {
-    pub fn new(version: ClusterVersion, cluster_id: u64) -> Self {
-        let cluster_id = if is_scoped(version) { cluster_id } else { 0 };
+    /// What a process uses until it learns of a commit.
+    pub const INITIAL: Self = Self::new(ClusterVersion::OLDEST_SUPPORTED, 0);
+
+    pub const fn new(version: ClusterVersion, cluster_id: u64) -> Self {
         Self {
             version,
             cluster_id,
         }
     }
-}
-
-pub(crate) fn is_scoped(version: ClusterVersion) -> bool {
-    version >= FIRST_SCOPED_VERSION
 }
 
 #[derive(Default)]
@@ -51,7 +46,7 @@ impl State {
             .filter(|(id, _)| applies(**id))
             .map(|(id, version)| CommittedVersion::new(*version, *id))
             .max_by_key(|committed| committed.version)
-            .unwrap_or(CommittedVersion::new(ClusterVersion::FIRST_NEGOTIATED, 0))
+            .unwrap_or(CommittedVersion::INITIAL)
     }
 }
 
@@ -66,7 +61,7 @@ impl KnownVersions {
     pub fn new() -> Self {
         Self {
             state: Mutex::default(),
-            version: ClusterVersion::FIRST_NEGOTIATED.0.into(),
+            version: CommittedVersion::INITIAL.version.0.into(),
             update_count: AtomicU64::default(),
         }
     }
@@ -96,9 +91,13 @@ impl KnownVersions {
     }
 
     pub fn record_commit(&self, committed: CommittedVersion) {
+        // A controller passes through older versions while it applies its log.
+        if committed.version < ClusterVersion::OLDEST_SUPPORTED {
+            return;
+        }
         self.update_state(|state| {
             let version = (state.versions_by_cluster.entry(committed.cluster_id))
-                .or_insert(ClusterVersion::FIRST_NEGOTIATED);
+                .or_insert(committed.version);
             *version = committed.version.max(*version);
         });
     }

@@ -15,7 +15,7 @@ use bytes::BytesMut;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use smol_str::SmolStr;
-use tenure_protocol::version::{FieldSince, with_message_version};
+use tenure_protocol::version::with_message_version;
 use tenure_protocol::{NodeId, Revision, ServiceKind, VersionRange};
 use tokio::time::timeout;
 
@@ -33,9 +33,7 @@ struct Target {
     address: SmolStr,
     shard: u16,
     service: ServiceKind,
-    #[serde(with = "FieldSince::<4>")]
     node: Option<NodeId>,
-    #[serde(with = "FieldSince::<4>")]
     min_incarnation: Revision,
 }
 

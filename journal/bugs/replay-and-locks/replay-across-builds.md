@@ -19,4 +19,5 @@ every old bug until `cluster upgrade`. The released writer cannot be made to pos
 transactions and refuse it, but only inside the freeze, whose election has 1 s while replays may take 2 s. That was not implemented.
 
 **Test.** `open_insert_with_a_before_trigger_survives_an_upgrade` in `tests/recovery/released_upgrade.rs`, in both directions, and
-`known_issue_transaction_with_a_corrected_result_survives_an_upgrade`.
+`known_issue_transaction_with_a_corrected_result_survives_an_upgrade`. That issue ended with
+[rolling upgrades from deaca46](../../decisions/control-plane/stopped-upgrades.md).

@@ -85,9 +85,9 @@ pub struct MockController {
 }
 
 impl MockController {
-    pub async fn start(version: ClusterVersion) -> Self {
+    pub async fn start() -> Self {
         let secret = super::get_secret();
-        secret.raise_cluster_version(version);
+        secret.raise_cluster_version(ClusterVersion::NEWEST);
         let mut listener = Listener::bind("127.0.0.1:0", secret).await.unwrap();
         let controller = Self {
             address: listener.get_local_address().unwrap(),

@@ -21,9 +21,7 @@ use tenure_protocol::messages::log_feed::{FeedMessage, FeedRequest, LogFeedServi
 use tenure_protocol::messages::probe::{
     Probe, ProbeResponse, ProbeService, TrustDiskResponse, TrustDiskService,
 };
-use tenure_protocol::{
-    ClusterVersion, DatabaseId, Epoch, Lsn, Membership, Peer, Service, TermGrant,
-};
+use tenure_protocol::{DatabaseId, Epoch, Lsn, Membership, Peer, Service, TermGrant};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, Receiver, Sender};
 use tokio::sync::oneshot;
 
@@ -34,16 +32,6 @@ pub use self::writer::Writer;
 const SECRET: &str = "the secret of the acceptor tests";
 /// Only a failing test waits this long.
 pub const TIMEOUT: Duration = Duration::from_secs(60);
-
-/// `released_versions.rs` includes the tests again, in a module for each version.
-pub fn get_cluster_version() -> ClusterVersion {
-    (module_path!()
-        .split("::")
-        .find_map(|name| name.strip_prefix("version_")))
-    .map_or(ClusterVersion::NEWEST, |number| {
-        ClusterVersion(number.parse().unwrap())
-    })
-}
 
 pub fn get_secret() -> ClusterSecret {
     ClusterSecret::new(SECRET)
@@ -82,7 +70,7 @@ impl TestCluster {
         let directory = tempfile::tempdir().unwrap();
         std::fs::write(directory.path().join("secret"), SECRET).unwrap();
         let mut cluster = Self {
-            controller: MockController::start(get_cluster_version()).await,
+            controller: MockController::start().await,
             acceptors: (0..acceptor_count).map(|_| None).collect(),
             segment_size_kib,
             directory,

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 
 use tenure_protocol::messages::handoff::CandidateMessage;
-use tenure_protocol::{ClusterVersion, Term, WriterId};
+use tenure_protocol::{Term, WriterId};
 
 use super::Writer;
 
@@ -49,9 +49,9 @@ impl CandidateTerms {
 
 impl Writer {
     /// Returns what a candidate tells its predecessor at [`Action::Exit`](super::Action::Exit).
-    pub fn build_exit_message(&self, version: ClusterVersion) -> CandidateMessage {
+    pub fn build_exit_message(&self) -> CandidateMessage {
         // `flush` sets `won_term` before it sends the first announcement.
-        match self.won_term.is_some() || version < ClusterVersion(4) {
+        match self.won_term.is_some() {
             true => CandidateMessage::Gone,
             false => CandidateMessage::NeverElected(()),
         }

@@ -8,7 +8,7 @@ use tenure_protocol::messages::acceptor_control::CatalogLog;
 use tenure_protocol::messages::compute_control::WriterCommand;
 use tenure_protocol::messages::controller::{ControllerResponse, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
-use tenure_protocol::{ClusterVersion, DatabaseId, HandoffId, Revision, SessionStatePolicy, Term};
+use tenure_protocol::{DatabaseId, HandoffId, Revision, SessionStatePolicy, Term};
 
 use crate::handoff::PAST_ELECTION_TIMEOUT;
 use crate::host::*;
@@ -56,14 +56,9 @@ fn writer_renews_past_a_sent_term_only_on_the_word_of_its_candidate() {
         cluster.advance_time(PAST_ELECTION_TIMEOUT);
         cluster.run_command(NEW, WriterCommand::AbortCandidate);
         cluster.grant_term(OLD);
-        let messages = [3, 4].map(|it| {
-            cluster.hosts[NEW]
-                .writer
-                .build_exit_message(ClusterVersion(it))
-        });
         assert_eq!(
-            messages,
-            [CandidateMessage::Gone, CandidateMessage::NeverElected(())]
+            cluster.hosts[NEW].writer.build_exit_message(),
+            CandidateMessage::NeverElected(())
         );
         let (writer, candidate) = (&mut cluster.hosts[OLD].writer, build_location(NEW).id);
         FeedReport::Failed(error).deliver_to(writer, candidate, cluster.now);
@@ -81,10 +76,7 @@ fn candidate_that_has_won_never_reports_its_term_as_unused() {
     cluster.deliver_final_state();
     let writer = &mut cluster.hosts[NEW].writer;
     writer.fail("its engine failed".into());
-    assert_eq!(
-        writer.build_exit_message(ClusterVersion::NEWEST),
-        CandidateMessage::Gone
-    );
+    assert_eq!(writer.build_exit_message(), CandidateMessage::Gone);
 }
 
 /// Until then it could not renew past that term, which a restarting acceptor would promise.

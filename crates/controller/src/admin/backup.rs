@@ -75,7 +75,7 @@ pub(super) async fn create_backup(
                  the controllers have lost their disks, run `tenure catalog restore`",
             ));
         }
-        let version = catalog.get_version();
+        let version = catalog.get_format_version();
         let bytes = stored::encode_value(catalog, version);
         Ok((version, bytes, catalog.iter_by_name(None, |_| true).count()))
     })?;

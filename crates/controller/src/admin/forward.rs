@@ -11,7 +11,6 @@ use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use tenure_node::wait_at_failpoint;
-use tenure_protocol::ClusterVersion;
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, LeaderTime,
 };
@@ -22,7 +21,6 @@ use tower::ServiceExt;
 use super::error::build_body_size_error;
 use super::stop::STOP_TIMEOUT;
 use super::{ApiError, ApiResult, get_max_body_size};
-use crate::catalog::Catalog;
 use crate::driver::Controller;
 use crate::raft::Leadership;
 
@@ -32,7 +30,6 @@ const FORWARD_TIMEOUT: Duration = STOP_TIMEOUT.saturating_mul(2);
 const MIN_START_TIMEOUT: Duration = Duration::from_secs(1);
 /// Covers the drift between two clocks, and the time from a call's admission to its proposal.
 const DEADLINE_MARGIN: Duration = Duration::from_millis(100);
-const FIRST_VERSION_WITH_DEADLINES: ClusterVersion = ClusterVersion(4);
 
 pub(super) async fn forward_call(
     State(controller): State<Arc<Controller>>,
@@ -57,8 +54,7 @@ pub(super) async fn forward_call(
     };
     // Only the pages of an import are sent with PUT. They name its id, and may take long to arrive.
     let is_harmless = parts.method.is_safe() || parts.method == Method::PUT;
-    let version = controller.read_catalog(Catalog::get_version);
-    let result = match is_harmless || version < FIRST_VERSION_WITH_DEADLINES {
+    let result = match is_harmless {
         true => call_leader(&controller, &leader_address, build_request(None)).await,
         false => forward_change(&controller, &leader_address, build_request).await,
     };

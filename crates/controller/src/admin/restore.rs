@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tenure_protocol::messages::controller::Registration;
-use tenure_protocol::{Build, ClusterVersion, NodeId, Peer, Revision, Role, VersionRange};
+use tenure_protocol::{Build, ClusterVersion, NodeId, Peer, Revision, Role};
 use tokio::time::Instant;
 
 use super::backup::{Backup, require_leadership};
@@ -229,10 +229,7 @@ fn build_acceptor_registration(peer: Peer, version: ClusterVersion) -> Registrat
         replaced_incarnation: Revision::ZERO,
         store_location: None,
         previous_store_locations: Vec::new(),
-        build: Build {
-            name: "unknown".into(),
-            versions: VersionRange::new(version.0, version.0),
-        },
+        build: Build::create_unknown(version),
     }
 }
 

@@ -29,7 +29,7 @@ impl AcceptorRecords {
 }
 
 impl Catalog {
-    pub fn has_acceptor_records(&self) -> bool {
+    fn has_acceptor_records(&self) -> bool {
         self.get_version() >= ClusterVersion(4)
     }
 

@@ -36,7 +36,7 @@ impl Database {
 }
 
 impl Catalog {
-    pub fn has_access_records(&self) -> bool {
+    fn has_access_records(&self) -> bool {
         self.get_version() >= ClusterVersion(4)
     }
 

@@ -13,6 +13,36 @@ impl Catalog {
         self.version.unwrap_or(ClusterVersion::FIRST_NEGOTIATED)
     }
 
+    /// Returns the version in which commands, snapshots and backups are encoded.
+    pub fn get_format_version(&self) -> ClusterVersion {
+        self.get_version().max(ClusterVersion::OLDEST_SUPPORTED)
+    }
+
+    /// Returns whether the version is one that no node can register with.
+    pub fn is_outdated(&self) -> bool {
+        self.version
+            .is_some_and(|version| version < ClusterVersion::OLDEST_SUPPORTED)
+    }
+
+    /// Returns the next command that takes an [outdated](Self::is_outdated) catalog to the oldest
+    /// supported version. A process without that version cannot connect, so its build no longer counts.
+    pub fn plan_upgrade_step(&self) -> Option<Command> {
+        let version = self
+            .is_outdated()
+            .then_some(ClusterVersion::OLDEST_SUPPORTED)?;
+        let mut nodes = self.nodes.iter();
+        Some(
+            match nodes.find(|node| !node.registration.build.versions.contains(version)) {
+                Some(node) => Command::SetBuild {
+                    node: node.get_id().clone(),
+                    incarnation: node.incarnation,
+                    build: Build::create_unknown(version),
+                },
+                None => Command::RaiseVersion(version),
+            },
+        )
+    }
+
     /// Returns false while the next registration would choose the version.
     pub fn has_version(&self) -> bool {
         self.version.is_some()

@@ -140,9 +140,6 @@ impl Controller {
         inventory: &Inventory,
         backup: &Catalog,
     ) -> Result<(), InventoryError> {
-        if !self.read_catalog(Catalog::has_acceptor_records) {
-            return Ok(());
-        }
         let nodes = self.read_catalog(|catalog| catalog.get_nodes().clone());
         for peer in Vec::from_iter(iter_peers(nodes.iter(), Role::Acceptor)) {
             let before = inventory.get_record_limit();

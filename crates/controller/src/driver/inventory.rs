@@ -14,7 +14,7 @@ use tenure_protocol::messages::acceptor_control::{
 use tenure_protocol::messages::page_server::{AccessRecord, PageServerRequest, PageServerResponse};
 use tenure_protocol::messages::probe::{Probe, ProbeResponse};
 use tenure_protocol::{
-    CatalogId, ClusterVersion, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, StoreOwner,
+    CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, StoreOwner,
 };
 use tokio::time::{Instant, sleep};
 
@@ -73,8 +73,8 @@ pub(crate) enum InventoryError {
     )]
     ReplacedAcceptor(Peer, SmolStr),
     #[error(
-        "an acceptor is missing or empty, and the object store has no record of the disk of {}, as before \
-         cluster version 4. A disk that had been replaced would now lose commits. Start each acceptor \
+        "an acceptor is missing or empty, and the object store has no record of the disk of {}. \
+         A disk that had been replaced would now lose commits. Start each acceptor \
          that still exists on the disk that it last ran on, and repeat the restore with --trust-disks",
         .0.join(", ")
     )]
@@ -154,7 +154,7 @@ impl Controller {
     }
 
     async fn require_acceptors(self: &Arc<Self>, ids: Vec<NodeId>) -> Result<(), RequestError> {
-        if !ids.is_empty() && self.read_catalog(Catalog::has_acceptor_records) {
+        if !ids.is_empty() {
             self.propose_command(Command::RequireAcceptors(ids)).await?;
         }
         Ok(())
@@ -231,21 +231,17 @@ impl Controller {
             fenced_acceptors.push(id);
         }
         self.wait_for_registration(&store.page_server.id).await?;
-        if self.read_catalog(Catalog::has_acceptor_records) {
-            for id in &fenced_acceptors {
-                inventory
-                    .disks
-                    .insert(id.clone(), self.describe_disk(id).await?);
-            }
-            self.find_abandoned_epoch(store, backup, &mut inventory)
-                .await?;
+        for id in &fenced_acceptors {
+            inventory
+                .disks
+                .insert(id.clone(), self.describe_disk(id).await?);
         }
+        self.find_abandoned_epoch(store, backup, &mut inventory)
+            .await?;
         self.recover_bundles(store).await?;
         self.read_object_store(store, &mut inventory).await?;
-        if self.read_catalog(Catalog::get_version) >= ClusterVersion(4) {
-            self.read_restore_records(store, &mut inventory).await?;
-            self.describe_uploaded_records(&mut inventory).await?;
-        }
+        self.read_restore_records(store, &mut inventory).await?;
+        self.describe_uploaded_records(&mut inventory).await?;
         Ok((inventory, fenced_acceptors))
     }
 
@@ -345,17 +341,15 @@ impl Controller {
         let build_request = PageServerRequest::DescribeStoredDatabase;
         inventory.stored_databases =
             (self.query_databases(store, ids, build_request, extract_database)).await?;
-        if self.read_catalog(Catalog::has_access_records) {
-            let ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
-            let before = inventory.get_record_limit();
-            let build_request = |id| PageServerRequest::ReadAccessRecord((id, before));
-            let records =
-                (self.query_databases(store, ids, build_request, extract_access_record)).await?;
-            for (id, record) in records {
-                match record {
-                    Ok(record) => inventory.access_records.extend(record.map(|it| (id, *it))),
-                    Err(revision) => _ = inventory.corrupt_access_records.insert(id, revision),
-                }
+        let ids = list_ids(PageServerRequest::ListAccessRecords(())).await?;
+        let before = inventory.get_record_limit();
+        let build_request = |id| PageServerRequest::ReadAccessRecord((id, before));
+        let records =
+            (self.query_databases(store, ids, build_request, extract_access_record)).await?;
+        for (id, record) in records {
+            match record {
+                Ok(record) => inventory.access_records.extend(record.map(|it| (id, *it))),
+                Err(revision) => _ = inventory.corrupt_access_records.insert(id, revision),
             }
         }
         // Listed last, since a tombstone precedes the deletion of objects.

@@ -33,7 +33,7 @@ use parking_lot::Mutex;
 use rustc_hash::{FxHashMap, FxHashSet};
 use tenure_node::{Node, get_unix_time_us};
 use tenure_protocol::messages::page_server::StoreWrite;
-use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Revision};
+use tenure_protocol::{DatabaseId, NodeId, Revision};
 use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::Instant;
@@ -146,6 +146,7 @@ impl Controller {
                 });
                 *self.load_sample.lock() = Arc::default();
                 self.work_queue.request_scan();
+                tasks.spawn(versions::upgrade_outdated_catalog(Arc::clone(self)));
                 tasks.spawn(reconciler::reconcile_databases(Arc::clone(self)));
                 tasks.spawn(monitor::monitor_nodes(Arc::clone(self)));
                 tasks.spawn(collector::run_collections(Arc::clone(self)));
@@ -230,17 +231,14 @@ impl Controller {
         command: Command,
     ) -> Result<(Revision, Effect), RequestError> {
         self.admit_call()?;
-        let version = self.read_catalog(|catalog| {
-            (catalog.check_command_version(&command)).map(|()| catalog.get_version())
-        })?;
+        let version = self.choose_proposal_version(&command)?;
         let controller = Arc::clone(self);
         let task = tokio::spawn(async move {
             let proposal = Proposal {
                 command: command.clone(),
                 time: ProposalTime {
                     time_us: get_unix_time_us(),
-                    // This replica must apply what the others decode.
-                    uptime: (version >= ClusterVersion(4)).then(|| controller.get_uptime()),
+                    uptime: Some(controller.get_uptime()),
                 },
                 version,
             };

@@ -12,7 +12,7 @@ use tenure_rpc::Backoff;
 use tokio::time::{Instant, sleep};
 
 use super::{Controller, InventoryError};
-use crate::catalog::{Catalog, Command};
+use crate::catalog::Command;
 
 const MIN_SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 const SWEEP_BACKOFF: Backoff = Backoff::new(MIN_SWEEP_INTERVAL, Duration::from_hours(1));
@@ -61,9 +61,8 @@ impl Controller {
         for database in ids {
             // A deletion ends by removing this record, so this one is unfinished in this store.
             // A corrupt record may be that of a deletion.
-            if self.read_catalog(Catalog::has_access_records)
-                && (self.read_access_record(store, database).await?)
-                    .map_or(true, |record| record.is_some_and(|it| it.is_deleted))
+            if (self.read_access_record(store, database).await?)
+                .map_or(true, |record| record.is_some_and(|it| it.is_deleted))
             {
                 // A restore may have skipped an older database because a rehearsal had begun to delete it.
                 if self.read_catalog(|catalog| catalog.get_revision().get_epoch())

@@ -50,10 +50,7 @@ impl Controller {
         if let Some(abandoned_epoch) = inventory.abandoned_epoch {
             self.supersede_records(store, databases, epoch).await?;
             epochs.retain(|epoch| *epoch < abandoned_epoch);
-        } else if ignores_backup_nodes
-            && !inventory.has_original_acceptor
-            && self.read_catalog(Catalog::has_acceptor_records)
-        {
+        } else if ignores_backup_nodes && !inventory.has_original_acceptor {
             epochs.push(epoch);
         } else {
             return Ok(());

@@ -40,7 +40,7 @@ impl Payload for Proposal {
 
 impl Payload for Catalog {
     fn encode(&self) -> Vec<u8> {
-        stored::encode_value(self, self.get_version())
+        stored::encode_value(self, self.get_format_version())
     }
 
     fn decode(bytes: &[u8]) -> io::Result<Self> {

@@ -71,7 +71,7 @@ impl Controller {
 
     /// Returns `None` if it must be repeated.
     async fn record_term(self: &Arc<Self>, id: DatabaseId) -> Option<()> {
-        if self.read_database(id, |catalog, _| catalog.has_acceptor_records()) != Ok(true) {
+        if self.read_catalog(|catalog| catalog.get_database(id).is_none()) {
             return Some(());
         }
         let store = self.choose_store_endpoint()?;

@@ -1,18 +1,56 @@
-//! Passes the catalog's version to this controller's connections, from which it spreads to all nodes.
+//! Upgrades the catalog of a stopped cluster, and passes the catalog's version to this controller's
+//! connections, from which it spreads to all nodes.
 
+use std::convert::Infallible;
+use std::sync::Arc;
 use std::time::Duration;
 
-use tenure_node::get_build;
-use tenure_protocol::UnsupportedVersion;
+use tenure_node::{get_build, wait_at_failpoint};
 use tenure_protocol::messages::controller::{Refusal, Registration};
+use tenure_protocol::{ClusterVersion, UnsupportedVersion};
 
-use super::Controller;
-use crate::catalog::Catalog;
+use super::{Controller, PROPOSAL_RETRY_DELAY};
+use crate::catalog::{Catalog, Command};
 use crate::requests::RequestError;
 
 const FIRST_REGISTRATION_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// Each step depends only on the catalog, so the next leader continues an interrupted upgrade.
+pub(super) async fn upgrade_outdated_catalog(controller: Arc<Controller>) -> Infallible {
+    let operator = controller.node.get_operator_channel();
+    let mut failures = operator.track_failures("upgrade the catalog");
+    while let Some(command) = controller.read_catalog(Catalog::plan_upgrade_step) {
+        match controller.propose_command(command).await {
+            Ok(_) => {
+                failures.record_success();
+                wait_at_failpoint("after-upgrade-step").await;
+            }
+            Err(error) => {
+                failures.record_failure(error.to_string());
+                tokio::time::sleep(PROPOSAL_RETRY_DELAY).await;
+            }
+        }
+    }
+    std::future::pending().await
+}
+
 impl Controller {
+    /// Returns the version to encode `command` in, or fails if the catalog's version does not permit it.
+    pub(super) fn choose_proposal_version(
+        &self,
+        command: &Command,
+    ) -> Result<ClusterVersion, RequestError> {
+        self.read_catalog(|catalog| {
+            if catalog.is_outdated()
+                && !matches!(command, Command::SetBuild { .. } | Command::RaiseVersion(_))
+            {
+                return Err(RequestError::Timeout("the upgrade of the catalog"));
+            }
+            catalog.check_command_version(command)?;
+            Ok(catalog.get_format_version())
+        })
+    }
+
     /// Returns once the catalog is too new for this build.
     pub async fn follow_cluster_version(&self) -> UnsupportedVersion {
         let mut revisions = self.replica.watch_revision();
@@ -59,7 +97,7 @@ impl Controller {
                 .then_some(())
                 .ok_or(RequestError::Timeout("the leader's registration"));
         }
-        if let Err(error) = versions.check_version(self.read_catalog(Catalog::get_version)) {
+        if let Err(error) = versions.check_version(self.read_catalog(Catalog::get_format_version)) {
             self.refusals.record_refusal(Refusal {
                 peer: registration.peer.clone(),
                 role: registration.role,

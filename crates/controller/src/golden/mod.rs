@@ -4,7 +4,7 @@ mod commands;
 
 use std::collections::BTreeSet;
 
-use tenure_golden::{Schema, assert_golden};
+use tenure_golden::{Schema, assert_golden, assert_stored_golden};
 use tenure_protocol::messages::*;
 use tenure_protocol::{ClusterVersion, ServiceKind};
 
@@ -47,7 +47,7 @@ fn messages_have_the_encoding_of_their_version() {
 
 #[test]
 fn commands_have_the_effect_of_their_version() {
-    assert_golden("apply", |version| {
+    assert_stored_golden("apply", |version| {
         let mut effective_variants = BTreeSet::new();
         let lines = (0..SEED_COUNT).map(|seed| {
             let checksum = apply_random_commands(seed, version, &mut effective_variants);

@@ -37,7 +37,7 @@ pub use failure_detector::{
 };
 pub use ownership::{
     StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_record_times,
-    check_store, lacks_commit_times,
+    check_store,
 };
 pub use restoration::{Damage, DamagedDatabase, Inventory, Restoration, plan_restoration};
 

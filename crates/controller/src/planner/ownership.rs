@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
 };
-use tenure_protocol::{CatalogId, ClusterVersion, DatabaseId, Lsn, Revision, StoreOwner};
+use tenure_protocol::{CatalogId, DatabaseId, Lsn, Revision, StoreOwner};
 
 use crate::catalog::{Catalog, Command, Database};
 
@@ -119,14 +119,6 @@ pub fn check_commit_times(
         let results = sample.databases.iter().filter_map(compare_time);
         find_excess_mismatch(results).map(StoreProblem::ForeignDatabase)
     })
-}
-
-/// Returns whether the page server must send `status` again. Only cluster version 4 encodes its times,
-/// and a catalog of 0.1.0 has no version until its first registration.
-pub fn lacks_commit_times(catalog: &Catalog, status: &StoreStatus) -> bool {
-    let lacks_time = |(_, stored): &(DatabaseId, StoredDatabase)| matches!(stored, StoredDatabase::Indexed(it) if it.end_lsn > Lsn::ZERO && it.end_timestamp_us.is_none());
-    (!catalog.has_version() || catalog.get_version() >= ClusterVersion(4))
-        && matches!(status, StoreStatus::Unowned(sample) if sample.databases.iter().any(lacks_time))
 }
 
 /// An awake database has no seal to bound its commits, but its log does. `record_times` has the LSN and

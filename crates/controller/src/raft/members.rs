@@ -19,7 +19,7 @@ pub struct ProcessId(pub u64);
 
 pub struct Members {
     addresses: RwLock<Vec<String>>,
-    /// `None` if unknown, or for a build from before cluster version 4.
+    /// `None` if unknown.
     pub processes: Mutex<Vec<Option<ProcessId>>>,
     pub local_process: ProcessId,
 }

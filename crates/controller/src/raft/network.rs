@@ -13,7 +13,6 @@ use openraft::raft::{
     TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::{Deserialize, Serialize};
-use tenure_protocol::version::{FieldSince, VariantSince};
 use tenure_protocol::{Service, ServiceKind};
 use tenure_rpc::{Client, ClusterSecret, Endpoint, RpcError};
 
@@ -44,7 +43,7 @@ pub struct Envelope {
     pub recipient: MemberIdentity,
     pub sender: Member,
     pub request: Request,
-    #[serde(with = "FieldSince::<4>")]
+    /// A call without one is refused.
     pub binding: Option<CallBinding>,
 }
 
@@ -88,14 +87,13 @@ pub struct SnapshotChunk {
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
+    /// Never sent. It keeps the tags of the other variants.
     Probe(MemberState),
     Append(Result<Option<LogId>, StreamAppendError<Types>>),
     Vote(VoteResponse<Types>),
     /// Carries the recipient's vote once the last chunk is installed.
     SnapshotChunk(Option<SnapshotResponse<Types>>),
     TransferLeader(TransferLeaderResponse<Types>),
-    /// Answers a probe that has a [`CallBinding`].
-    #[serde(with = "VariantSince::<4>")]
     BoundProbe((MemberState, MemberView)),
 }
 
@@ -169,10 +167,9 @@ pub struct PeerClient {
 }
 
 impl PeerClient {
-    pub async fn probe_peer(&mut self) -> Result<(MemberState, Option<MemberView>), CallError> {
+    pub async fn probe_peer(&mut self) -> Result<(MemberState, MemberView), CallError> {
         match self.call_peer(Request::Probe, CALL_TIMEOUT).await? {
-            Response::Probe(state) => Ok((state, None)),
-            Response::BoundProbe((state, view)) => Ok((state, Some(view))),
+            Response::BoundProbe(response) => Ok(response),
             _ => Err(CallError::MismatchedResponse),
         }
     }

@@ -58,7 +58,6 @@ pub struct Restart {
     pub is_running: bool,
     /// The latest probe response of each member. The slot at `member_index` stays empty.
     peer_states: Vec<Option<MemberState>>,
-    /// `None` also for a build from before cluster version 4.
     peer_views: Vec<Option<MemberView>>,
     /// `None` if the local log started empty.
     local_origin: Option<LogOrigin>,
@@ -111,18 +110,18 @@ impl Restart {
     pub fn record_probe(
         &mut self,
         peer_index: usize,
-        (state, view): (MemberState, Option<MemberView>),
+        (state, view): (MemberState, MemberView),
         acceptance_count: usize,
     ) {
         let is_current = acceptance_count == self.acceptance_count;
-        if !self.is_running && view.as_ref().is_some_and(|view| view.is_new_sender) {
+        if !self.is_running && view.is_new_sender {
             self.acceptance_count += 1;
             self.peer_states.fill(None);
         }
         self.unreachable_peers.remove(&peer_index);
         if is_current {
             self.record_peer_state(peer_index, state);
-            self.peer_views[peer_index] = view;
+            self.peer_views[peer_index] = Some(view);
         }
     }
 
@@ -146,12 +145,6 @@ impl Restart {
                 .is_some_and(|view| view.is_running)
                 && (self.get_process(index, index)).is_some_and(|own| processes.any(|it| it != own))
         })
-    }
-
-    /// Returns whether every peer would store the origin of a new log.
-    pub fn supports_origin(&self) -> bool {
-        let view_count = self.peer_views.iter().flatten().count();
-        view_count > 0 && view_count + 1 == self.peer_views.len()
     }
 
     fn get_origin(&self, index: usize) -> Option<LogOrigin> {

@@ -61,8 +61,9 @@ pub async fn handle_call<S: StateMachine>(
             actual: shared.identity,
         });
     }
+    let binding = binding.ok_or(Refusal::NotRunning)?;
     let is_probe = matches!(request, Request::Probe);
-    let is_starting = is_probe && binding.is_none_or(|binding| binding.is_starting);
+    let is_starting = is_probe && binding.is_starting;
     check_sender(shared, &sender, is_starting).await?;
     let is_new_sender = check_process(shared, &sender, binding, is_starting)?;
     let get_raft = || shared.raft.get().ok_or(Refusal::NotRunning);
@@ -82,10 +83,7 @@ pub async fn handle_call<S: StateMachine>(
                 is_running: shared.raft.get().is_some(),
                 is_new_sender,
             };
-            Some(match binding {
-                Some(_) => Response::BoundProbe((state, view)),
-                None => Response::Probe(state),
-            })
+            Some(Response::BoundProbe((state, view)))
         }
         Request::Append(request) => {
             let result = get_raft()?.append_entries(request).await.ok();
@@ -152,16 +150,16 @@ async fn check_sender<S: StateMachine>(
 fn check_process<S: StateMachine>(
     shared: &Shared<S>,
     sender: &Member,
-    binding: Option<CallBinding>,
+    binding: CallBinding,
     is_starting: bool,
 ) -> Result<bool, Refusal> {
-    let process = binding.map(|binding| binding.sender);
+    let process = Some(binding.sender);
     let known = &mut shared.network.members.processes.lock()[sender.index];
     let expected_claim = Claim {
         recipient: Some(shared.network.members.local_process),
         replaced: *known,
     };
-    if is_starting && binding.is_some_and(|binding| binding.claim != Some(expected_claim)) {
+    if is_starting && binding.claim != Some(expected_claim) {
         return Ok(false);
     }
     // Before Raft runs, the restart rules decide which running process is the member.
@@ -179,17 +177,15 @@ fn check_process<S: StateMachine>(
 /// Refuses a call for another process or another log. An empty log takes the sender's origin.
 async fn check_recipient<S: StateMachine>(
     shared: &Shared<S>,
-    binding: Option<CallBinding>,
+    binding: CallBinding,
 ) -> Result<(), Refusal> {
     let (members, origin_file) = (&shared.network.members, &shared.network.origin_file);
-    let origin = binding.map(|binding| binding.origin);
-    let is_accepted = match binding.and_then(|binding| binding.recipient) {
+    let is_accepted = match binding.recipient {
         Some(process) if process != members.local_process => false,
-        _ if shared.log_reader.get_member_state().last_log_id.is_none() => origin_file
-            .save_origin(origin.unwrap_or_default())
-            .await
-            .is_ok(),
-        _ => origin.is_none_or(|origin| origin == origin_file.get_origin()),
+        _ if shared.log_reader.get_member_state().last_log_id.is_none() => {
+            origin_file.save_origin(binding.origin).await.is_ok()
+        }
+        _ => binding.origin == origin_file.get_origin(),
     };
     is_accepted.then_some(()).ok_or(Refusal::NotRunning)
 }

@@ -84,7 +84,7 @@ async fn probe_peer<S: StateMachine>(shared: &Shared<S>, peer_index: usize) {
         let acceptance_count = restart.as_ref().map_or(0, Restart::get_acceptance_count);
         client.is_starting = !is_accepted || restart.is_some_and(|restart| !restart.is_running);
         let mut result = client.probe_peer().await;
-        if let Ok((_, Some(view))) = &mut result
+        if let Ok((_, view)) = &mut result
             && client.is_starting
         {
             let get_process = |index: usize| view.processes.get(index).copied().flatten();
@@ -128,12 +128,7 @@ async fn start_raft<S: StateMachine>(
     state_store: StateStore<S>,
 ) -> Result<&Raft<S>, Failure> {
     if plan.should_initialize {
-        let is_supported = shared
-            .restart
-            .borrow()
-            .as_ref()
-            .is_some_and(Restart::supports_origin);
-        let origin = LogOrigin(if is_supported { rand::random() } else { 0 });
+        let origin = LogOrigin(rand::random());
         shared.network.origin_file.save_origin(origin).await?;
         log_store.initialize(shared.identity.count).await?;
     }

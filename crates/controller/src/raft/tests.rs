@@ -93,7 +93,7 @@ async fn late_probe_of_a_dead_process_does_not_replace_its_successor() {
                 replaced,
             }),
         );
-        client.probe_peer().await.unwrap().1.unwrap().processes[1]
+        client.probe_peer().await.unwrap().1.processes[1]
     };
     let [dead_id, live_id] = [&dead, &live].map(|it| Some(it.members.local_process));
     assert_eq!(send_claim(&dead, None).await, dead_id);

@@ -6,11 +6,10 @@ use std::time::Duration;
 use futures::future::join_all;
 use tenure_protocol::messages::acceptor_control::{AcceptorRequest, AcceptorResponse};
 use tenure_protocol::messages::page_server::{StoreStatus, StoredDatabase};
-use tenure_protocol::{ClusterVersion, DatabaseId, Lsn};
+use tenure_protocol::{DatabaseId, Lsn};
 
 use super::object_store::read_catalog_id;
 use super::{Decision, Leader, read_database, run_until};
-use crate::catalog::Catalog;
 use crate::planner::{Call, Reply, check_record_times};
 
 const RECORD_TIMEOUT: Duration = Duration::from_millis(500);
@@ -22,8 +21,7 @@ pub(super) async fn check_awake_commits(
     let StoreStatus::Unowned(sample) = status else {
         return Ok(());
     };
-    if sample.databases.is_empty() || leader.read_catalog(Catalog::get_version) < ClusterVersion(4)
-    {
+    if sample.databases.is_empty() {
         return Ok(());
     }
     let catalog_id = read_catalog_id(leader).await?;

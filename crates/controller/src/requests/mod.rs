@@ -19,7 +19,7 @@ use futures::future::{Either, select, try_join};
 use tenure_protocol::messages::controller::{
     ControllerError, ControllerRequest, ControllerResponse, Credentials,
 };
-use tenure_protocol::{ClusterVersion, DatabaseId, NodeId, Peer, Revision};
+use tenure_protocol::{DatabaseId, NodeId, Peer, Revision};
 
 pub use error::RequestError;
 pub(crate) use object_store::fetch_released_lsn;
@@ -28,7 +28,7 @@ pub use watchers::Watchers;
 pub(crate) use writers::list_sessions;
 
 use crate::catalog::{Catalog, CatalogError, Command, Database, Effect};
-use crate::planner::{Call, Reply, lacks_commit_times};
+use crate::planner::{Call, Reply};
 
 /// Below `tenure_node::ATTEMPT_TIMEOUT`, after which a caller takes this controller for dead.
 const REQUEST_TIMEOUT: Duration = Duration::from_secs(1);
@@ -97,12 +97,7 @@ pub async fn answer_request(
 
 async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Decision {
     match request {
-        ControllerRequest::Register(mut registration) => {
-            // This replica must apply what the others decode.
-            if leader.read_catalog(Catalog::get_version) < ClusterVersion(4) {
-                registration.store_location = None;
-                registration.previous_store_locations.clear();
-            }
+        ControllerRequest::Register(registration) => {
             let node = registration.peer.id.clone();
             let command = Command::Register(registration);
             let effect = leader.commit_command(command).await?;
@@ -116,11 +111,6 @@ async fn decide_request(leader: &impl Leader, request: ControllerRequest) -> Dec
             Ok(ControllerResponse::CatalogId(id))
         }
         ControllerRequest::CheckObjectStore(status) => {
-            if leader.read_catalog(|catalog| lacks_commit_times(catalog, &status)) {
-                return Err(RequestError::Timeout(
-                    "the page server to learn the cluster version",
-                ));
-            }
             let acceptance = object_store::check_object_store(leader, &status);
             let (response, ()) = try_join(
                 acceptance,

@@ -3,7 +3,7 @@
 use tenure_controller::catalog::{CatalogError, Command};
 use tenure_controller::planner::{
     StoreMismatch, StoreProblem, check_backup_store, check_commit_times, check_record_times,
-    check_store, lacks_commit_times,
+    check_store,
 };
 use tenure_protocol::messages::page_server::{
     StoreSample, StoreStatus, StoredDatabase, StoredIndex,
@@ -173,33 +173,6 @@ fn store_of_an_awake_database_must_agree_with_the_times_of_its_log() {
         let result = check_record_times(catalog, catalog.get_id().unwrap(), &status, &times);
         assert_eq!(result.is_ok(), expected, "LSN {lsn} at {time_us}");
     }
-}
-
-#[test]
-fn store_is_not_judged_by_a_sample_without_times() {
-    let script = Script::create_running();
-    for (end_lsn, end_timestamp_us, expected) in
-        [(7, None, true), (7, Some(1), false), (0, None, false)]
-    {
-        let index = StoredIndex {
-            end_lsn: Lsn(end_lsn),
-            end_timestamp_us,
-            ..StoredIndex::default()
-        };
-        let status = StoreStatus::Unowned(StoreSample {
-            databases: vec![(script.id, StoredDatabase::Indexed(index))],
-            ..StoreSample::default()
-        });
-        for catalog in [&script.catalog, &Default::default()] {
-            assert_eq!(lacks_commit_times(catalog, &status), expected, "{status:?}");
-        }
-    }
-}
-
-#[test]
-#[should_panic(expected = "the commit at second 9")]
-fn known_issue_store_of_an_identical_cluster_is_adopted_after_a_raft_snapshot() {
-    assert_commit_times_are_checked(true, &[(9, false), (10, true), (20, true), (21, false)]);
 }
 
 /// `cases` has the second of the last commit, and whether the store is accepted. A purged log keeps

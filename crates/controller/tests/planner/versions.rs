@@ -8,8 +8,8 @@ use tenure_protocol::{ClusterVersion, DatabaseId, UnsupportedVersion, VersionRan
 
 use crate::script::{Script, build_create_command, build_registration};
 
-const OLD: VersionRange = VersionRange::new(2, 2);
-const NEW: VersionRange = VersionRange::new(2, 3);
+const OLD: VersionRange = VersionRange::new(4, 4);
+const NEW: VersionRange = VersionRange::new(4, 5);
 
 fn apply_command(catalog: &mut Catalog, command: Command) -> Outcome {
     catalog.apply(catalog.get_revision().next(), command)
@@ -25,7 +25,7 @@ fn raise_version(catalog: &mut Catalog, version: u16) -> Outcome {
     apply_command(catalog, Command::RaiseVersion(ClusterVersion(version)))
 }
 
-/// Returns a catalog of version 2 in which only `gateway-1` has the old build.
+/// Returns a catalog of version 4 in which only `gateway-1` has the old build.
 fn create_mixed_catalog() -> Catalog {
     let mut catalog = Catalog::default();
     register_node(&mut catalog, "gateway-1", OLD).unwrap();
@@ -53,21 +53,21 @@ fn an_old_node_that_is_down_prevents_the_raise_until_it_is_removed() {
         health: Health::Expired,
     };
     apply_command(catalog, Command::SetHealth(vec![change])).unwrap();
-    let message = raise_version(catalog, 3).unwrap_err().to_string();
+    let message = raise_version(catalog, 5).unwrap_err().to_string();
     assert!(
-        message.contains("by gateway-1 (version 2, down)."),
+        message.contains("by gateway-1 (version 4, down)."),
         "{message}"
     );
 
     apply_command(catalog, Command::RemoveNode("gateway-1".into())).unwrap();
-    raise_version(catalog, 3).unwrap();
-    let expected = UnsupportedVersion::BuildTooOld(OLD, ClusterVersion(3));
+    raise_version(catalog, 5).unwrap();
+    let expected = UnsupportedVersion::BuildTooOld(OLD, ClusterVersion(5));
     assert_eq!(
         register_node(catalog, "gateway-1", OLD),
         Err(expected.into())
     );
     assert!(matches!(
-        raise_version(catalog, 2),
+        raise_version(catalog, 4),
         Err(CatalogError::VersionLowered { .. })
     ));
 }
@@ -78,23 +78,41 @@ fn a_rollback_that_precedes_the_raise_prevents_it() {
     register_node(catalog, "gateway-1", NEW).unwrap();
     register_node(catalog, "pages-1", OLD).unwrap();
     assert!(matches!(
-        raise_version(catalog, 3),
+        raise_version(catalog, 5),
         Err(CatalogError::NodesNotUpgraded { .. })
     ));
-    assert_eq!(catalog.get_version(), ClusterVersion(2));
+    assert_eq!(catalog.get_version(), ClusterVersion(4));
 }
 
 #[test]
-fn the_old_build_can_read_every_snapshot_and_command_until_the_raise() {
+fn the_old_build_can_read_every_snapshot_until_the_raise() {
     let catalog = &mut create_mixed_catalog();
     register_node(catalog, "gateway-1", NEW).unwrap();
     let decode_as_old =
         |catalog: &Catalog| stored::decode_value::<Catalog>(&catalog.encode(), OLD.newest);
-    let command = Command::Database(DatabaseId(1), DatabaseCommand::SetSuspended(true));
-    assert_eq!(decode_as_old(catalog).unwrap(), *catalog);
-    assert!(catalog.check_command_version(&command).is_err());
 
-    raise_version(catalog, 3).unwrap();
+    assert_eq!(decode_as_old(catalog).unwrap(), *catalog);
+
+    raise_version(catalog, 5).unwrap();
     assert!(decode_as_old(catalog).is_err());
+}
+
+#[test]
+fn an_outdated_catalog_is_upgraded_although_a_node_never_returns() {
+    let catalog = &mut Catalog::default();
+    for name in ["gateway-1", "acceptor-1"] {
+        register_node(catalog, name, VersionRange::new(2, 2)).unwrap();
+    }
+    let command = Command::Database(DatabaseId(1), DatabaseCommand::SetSuspended(true));
+    assert!(catalog.check_command_version(&command).is_err());
+    register_node(catalog, "gateway-1", NEW).unwrap_err();
+
+    while let Some(step) = catalog.plan_upgrade_step() {
+        apply_command(catalog, step).unwrap();
+    }
+    assert_eq!(catalog.get_version(), ClusterVersion::OLDEST_SUPPORTED);
     assert_eq!(catalog.check_command_version(&command), Ok(()));
+    register_node(catalog, "gateway-1", NEW).unwrap();
+    let message = raise_version(catalog, 5).unwrap_err().to_string();
+    assert!(message.contains("by acceptor-1 (version 4"), "{message}");
 }

@@ -8,7 +8,7 @@ use tenure_protocol::messages::controller::{
     ControllerRequest, ControllerResponse, IncarnationCheck, IncarnationStatus, Refusal,
     Registration,
 };
-use tenure_protocol::{CatalogId, ClusterVersion, Revision, Role};
+use tenure_protocol::{CatalogId, Revision, Role};
 
 use super::Node;
 use crate::{NodeError, get_build};
@@ -165,9 +165,6 @@ impl Node {
     }
 
     async fn fetch_incarnation_status(&self, incarnation: Revision) -> Option<IncarnationStatus> {
-        if self.shared.secret.get_cluster_version() < ClusterVersion(4) {
-            return None;
-        }
         let request = ControllerRequest::CheckIncarnation(IncarnationCheck {
             peer: self.shared.peer.clone(),
             role: self.shared.role,
@@ -179,11 +176,8 @@ impl Node {
         }
     }
 
-    /// Returns whether the catalog may have this node's id at another address. It needs cluster version 4.
-    pub async fn has_other_registered_address(&self, catalog: CatalogId) -> bool {
-        if self.shared.secret.find_cluster_version(catalog.cluster_id) < ClusterVersion(4) {
-            return false;
-        }
+    /// Returns whether the catalog may have this node's id at another address.
+    pub async fn has_other_registered_address(&self) -> bool {
         // The controllers may start over meanwhile, and then do not answer.
         let status = tokio::time::timeout(
             ADDRESS_CHECK_TIMEOUT,

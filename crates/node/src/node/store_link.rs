@@ -2,8 +2,8 @@
 
 use std::time::{Duration, Instant};
 
+use tenure_protocol::NodeId;
 use tenure_protocol::messages::links::{LinkStatus, OBJECT_STORE_PEER};
-use tenure_protocol::{ClusterVersion, NodeId};
 
 use super::Node;
 
@@ -17,8 +17,7 @@ impl Node {
 
     pub(super) fn list_abnormal_links(&self) -> Vec<(NodeId, LinkStatus)> {
         let mut links = self.get_links().list_abnormal_links();
-        if self.get_secret().get_cluster_version() >= ClusterVersion(4)
-            && let Some(answered_at) = *self.shared.store_answered_at.lock()
+        if let Some(answered_at) = *self.shared.store_answered_at.lock()
             && let Some(silence) = answered_at.elapsed().checked_sub(TOLERATED_SILENCE)
         {
             let status = LinkStatus {

@@ -4,7 +4,6 @@ use serde::{Deserialize, Serialize};
 
 use super::append::{LogExtent, LogPosition};
 use crate::service::define_service;
-use crate::version::VariantSince;
 use crate::{DatabaseId, Lsn, NodeId, Revision, Seal, Term};
 
 define_service! {
@@ -40,15 +39,11 @@ pub enum AcceptorRequest {
         term: Term,
     },
     /// A restore compares the record with the uploaded one.
-    #[serde(with = "VariantSince::<4>")]
     DescribeRecord((DatabaseId, Lsn)),
     /// A restore compares the disk with the one that the object store has recorded.
-    #[serde(with = "VariantSince::<4>")]
     DescribeDisk(()),
-    #[serde(with = "VariantSince::<4>")]
     GetLogExtent(DatabaseId),
     /// Drops the uncommitted records after the LSN, if the log is still fenced at the term.
-    #[serde(with = "VariantSince::<4>")]
     TruncateFencedLog((DatabaseId, Term, Lsn)),
 }
 
@@ -94,10 +89,7 @@ pub enum AcceptorResponse {
     LogStatus(Option<LogStatus>),
     Fenced(Vec<FencedLog>),
     Done,
-    #[serde(with = "VariantSince::<4>")]
     Record(RecordStatus),
-    #[serde(with = "VariantSince::<4>")]
     Disk(DiskStatus),
-    #[serde(with = "VariantSince::<4>")]
     LogExtent(LogExtent),
 }

@@ -16,7 +16,6 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
-use crate::version::FieldSince;
 use crate::{ConsumedSeal, DatabaseId, Lsn, Revision, Seal, Term};
 
 define_service! {
@@ -163,10 +162,8 @@ pub struct Vote {
     pub stored_size: u64,
     /// The process's newest registration, which its host fills in. `incarnation` is the log's own,
     /// and differs from it after a restore, or once the process has forgotten a removed log.
-    #[serde(with = "FieldSince::<4>")]
     pub node_incarnation: Revision,
     /// Whether the disk started empty and has not caught up since. The host fills it in.
-    #[serde(with = "FieldSince::<4>")]
     pub is_disk_new: bool,
 }
 

@@ -11,7 +11,6 @@ use super::acceptor_control::{CatalogLog, DiskStatus};
 use super::handoff::PhaseDurations;
 use super::page_server::{Pins, StoreStatus, StoreWrite};
 use crate::service::define_service;
-use crate::version::{FieldSince, VariantSince};
 use crate::{
     Build, CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, Role, Route, SessionId, Size,
     Term, TermGrant, WriterId,
@@ -44,10 +43,8 @@ pub struct Registration {
     pub replaced_incarnation: Revision,
     pub build: Build,
     /// A page server's epoch, and the checksum that tells its object store from a copy.
-    #[serde(with = "FieldSince::<4>")]
     pub store_location: Option<(Epoch, u32)>,
     /// `store_location` replaces these in the other page servers' entries, since the store has moved.
-    #[serde(with = "FieldSince::<4>")]
     pub previous_store_locations: Vec<(Epoch, u32)>,
 }
 
@@ -123,27 +120,20 @@ pub enum ControllerRequest {
         path_and_query: String,
         body: Bytes,
         /// A call that has not begun to act by then gets [`ControllerError::Unavailable`].
-        #[serde(with = "FieldSince::<4>")]
         deadline: Option<LeaderTime>,
     },
     /// The read is linearizable.
-    #[serde(with = "VariantSince::<4>")]
     CheckIncarnation(IncarnationCheck),
     /// Returns those of the logs, each with its last announced term, that an acceptor may drop.
-    #[serde(with = "VariantSince::<4>")]
     FindObsoleteLogs(Vec<(DatabaseId, Term)>),
-    #[serde(with = "VariantSince::<4>")]
     GetLeaderTime(()),
     /// Pages through the awake databases that follow this id, for a check of the object store.
     /// It includes the stopped ones whose last upload may have ended after this revision.
-    #[serde(with = "VariantSince::<4>")]
     ListReleasedLsns((Option<DatabaseId>, Revision)),
     /// Names the disk of an acceptor's incarnation. If it replaces another disk, the answer is
     /// [`ControllerError::Unavailable`] until the object store has recorded that.
-    #[serde(with = "VariantSince::<4>")]
     RecordAcceptorDisk((NodeId, Revision, DiskStatus)),
     /// Reports a page server's last write to the object store, if it has made any.
-    #[serde(with = "VariantSince::<4>")]
     ExchangeStoreWrites(Option<(NodeId, StoreWrite)>),
 }
 
@@ -226,7 +216,6 @@ pub struct Credentials {
     /// Set if the database is running, which saves the gateway a [`ControllerRequest::GetRoute`].
     pub route: Option<Route>,
     /// The gateway tells this only to a client that has authenticated.
-    #[serde(with = "FieldSince::<3>")]
     pub is_suspended: bool,
 }
 
@@ -262,7 +251,6 @@ pub enum ControllerResponse {
         /// Those of them that are down. Their sessions do not count toward `max_sessions`.
         down_gateways: Vec<Revision>,
         /// Those of `sessions` that have `SessionInfo::has_no_advisory_lock`.
-        #[serde(with = "FieldSince::<4>")]
         sessions_without_locks: Vec<SessionId>,
     },
     /// The HTTP response to a forwarded call.
@@ -272,20 +260,14 @@ pub enum ControllerResponse {
         body: Bytes,
     },
     Done,
-    #[serde(with = "VariantSince::<4>")]
     IncarnationStatus(IncarnationStatus),
-    #[serde(with = "VariantSince::<4>")]
     ObsoleteLogs(Vec<DatabaseId>),
-    #[serde(with = "VariantSince::<4>")]
     LeaderTime(LeaderTime),
     /// In id order, the LSN through which each log was sealed or trimmed. Empty after the last page.
-    #[serde(with = "VariantSince::<4>")]
     ReleasedLsns(ReleasedLsns),
     /// The last write that each page server has reported to this controller.
-    #[serde(with = "VariantSince::<4>")]
     StoreWrites(Vec<(NodeId, StoreWrite)>),
     /// The acceptor's disk is recorded, and is the current disk of another acceptor too.
-    #[serde(with = "VariantSince::<4>")]
     SharedDisk(()),
 }
 
@@ -303,16 +285,12 @@ pub struct StoreEvidence {
     pub recent_uploads: Vec<(DatabaseId, Lsn)>,
     pub page_servers: Vec<Peer>,
     /// Those of `page_servers` that get writes.
-    #[serde(with = "FieldSince::<4>")]
     pub up_page_servers: Vec<NodeId>,
     /// The databases whose tombstones were written last.
-    #[serde(with = "FieldSince::<4>")]
     pub recent_deletions: Vec<DatabaseId>,
     /// Each page server's last [`Registration::store_location`].
-    #[serde(with = "FieldSince::<4>")]
     pub locations: Vec<(Epoch, u32)>,
     /// A database whose last trim may be unknown, because too few of its acceptors have answered.
-    #[serde(with = "FieldSince::<4>")]
     pub unreachable_log: Option<DatabaseId>,
 }
 

@@ -5,7 +5,6 @@ use serde::{Deserialize, Serialize};
 
 use super::session::PinReason;
 use crate::service::define_service;
-use crate::version::{FieldSince, VariantSince};
 use crate::{DatabaseId, Route, SessionId};
 
 define_service! {
@@ -26,13 +25,10 @@ pub enum GatewayRequest {
     /// Starts a new process, and passes it the listeners and sessions.
     ReplaceProcess,
     /// Closes every session of a suspended database with `57P01`.
-    #[serde(with = "VariantSince::<3>")]
     TerminateAllSessions(DatabaseId),
     /// With the next one, replaces `CancelStatement` between gateways. That may arrive after its caller
     /// has given up, and the client has sent another statement.
-    #[serde(with = "VariantSince::<4>")]
     FindCancelTarget(CancelKey),
-    #[serde(with = "VariantSince::<4>")]
     CancelTarget(CancelTarget),
 }
 
@@ -55,7 +51,6 @@ pub struct SessionInfo {
     pub application_name: String,
     pub pins: Vec<PinReason>,
     /// Whether it has no session-level advisory lock, and awaits no reply that could grant one.
-    #[serde(with = "FieldSince::<4>")]
     pub has_no_advisory_lock: bool,
 }
 
@@ -67,7 +62,6 @@ pub enum GatewayResponse {
     Done,
     /// After an error, the old process serves on.
     Replaced(Result<Replacement, String>),
-    #[serde(with = "VariantSince::<4>")]
     CancelTarget(CancelTarget),
 }
 

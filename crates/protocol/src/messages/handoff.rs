@@ -13,7 +13,6 @@ use super::session::{LeaseHolder, Pins, TransactionVersion};
 use crate::page::{PageImage, PageNumber};
 use crate::service::define_service;
 use crate::statement::{StateId, TypeOid};
-use crate::version::VariantSince;
 use crate::{Lsn, Route, SessionId, Term, TermGrant, WriterId};
 
 define_service! {
@@ -76,7 +75,6 @@ pub enum StatePart {
         pages: Vec<PageImage>,
     },
     /// For each scanned legacy column: its identity, the first LSN for which the result holds, and the result.
-    #[serde(with = "VariantSince::<4>")]
     ScanResults(Vec<(String, Lsn, i64)>),
 }
 
@@ -140,6 +138,5 @@ pub enum CandidateMessage {
     /// The candidate is unknown or has given up.
     Gone,
     /// The candidate has given up, and no acceptor has had an announcement of its term.
-    #[serde(with = "VariantSince::<4>")]
     NeverElected(()),
 }

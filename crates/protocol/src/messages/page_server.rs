@@ -8,7 +8,6 @@ use super::append::TermHistory;
 use super::controller::ScramVerifier;
 use crate::page::{PageNumber, StartupImage};
 use crate::service::define_service;
-use crate::version::{FieldSince, VariantSince};
 use crate::{CatalogId, DatabaseId, Epoch, Lsn, NodeId, Peer, Revision, StoreOwner};
 
 define_service! {
@@ -45,7 +44,6 @@ pub enum PageServerRequest {
         source: LogSource,
         lsn: Lsn,
         /// The caller's election found that the log ends at `lsn`, so a later record is an error.
-        #[serde(with = "FieldSince::<4>")]
         is_log_end: bool,
     },
     /// Reads pages as of `lsn`. None of them changed after `last_written_lsn`, so the page server
@@ -78,7 +76,6 @@ pub enum PageServerRequest {
         generation: Revision,
         lsn: Lsn,
         /// The log is to be sealed at `lsn`, so the call fails if the page server has a later record.
-        #[serde(with = "FieldSince::<4>")]
         is_log_end: bool,
     },
     /// The database stopped or moved: stop following it, unless attached after `revision`.
@@ -99,7 +96,6 @@ pub enum PageServerRequest {
         released_lsn: Lsn,
         /// The leader's Unix time, without its recent forward steps. A state expires only by both this
         /// clock and the page server's.
-        #[serde(with = "FieldSince::<4>")]
         leader_time_us: Option<u64>,
     },
     /// Writes the first index of `database`, which refers to the objects of `ancestor` as of `lsn`.
@@ -148,7 +144,6 @@ pub enum PageServerRequest {
         database: DatabaseId,
         name: String,
         /// It names the database if the operator removes the tombstone from a copy of the store.
-        #[serde(with = "FieldSince::<4>")]
         access_record: Option<Box<AccessRecord>>,
     },
     /// Writes the tombstone, and removes the database's objects except those that branches pin.
@@ -165,38 +160,25 @@ pub enum PageServerRequest {
     ListBundles,
     /// Adds the records of the named bundle to their databases' indexes, for a restore.
     RecoverBundle(String),
-    #[serde(with = "VariantSince::<4>")]
     WriteAccessRecord(Box<AccessRecord>),
-    #[serde(with = "VariantSince::<4>")]
     ListAccessRecords(()),
     /// Returns the newest record before the revision.
-    #[serde(with = "VariantSince::<4>")]
     ReadAccessRecord((DatabaseId, Revision)),
-    #[serde(with = "VariantSince::<4>")]
     WriteAcceptorRecord((NodeId, AcceptorRecord)),
     /// Returns the newest record before the revision.
-    #[serde(with = "VariantSince::<4>")]
     ReadAcceptorRecord((NodeId, Revision)),
-    #[serde(with = "VariantSince::<4>")]
     ListBranchRecords(()),
     /// Returns what `CreateBranch` returned, even if the branch has lost its index.
-    #[serde(with = "VariantSince::<4>")]
     ReadBranchRecord(DatabaseId),
     /// Names the databases that were deleted without an access record, and now have no tombstone.
-    #[serde(with = "VariantSince::<4>")]
     ListUndeletedNames(()),
     /// Records the terms of a log, the newest of which has committed its start.
-    #[serde(with = "VariantSince::<4>")]
     WriteTermRecord((DatabaseId, TermHistory)),
-    #[serde(with = "VariantSince::<4>")]
     ReadTermRecord(DatabaseId),
     /// Replaces the list of the epochs that a rehearsal has started.
-    #[serde(with = "VariantSince::<4>")]
     WriteRehearsalEpochs(Vec<Epoch>),
-    #[serde(with = "VariantSince::<4>")]
     ReadRehearsalEpochs(()),
     /// Returns those of the databases that have objects of an import.
-    #[serde(with = "VariantSince::<4>")]
     FindImports(Vec<DatabaseId>),
 }
 
@@ -249,7 +231,6 @@ pub struct StoreSample {
     /// Only a store that had an owner has any.
     pub has_tombstones: bool,
     /// Whether it is on S3 or a network file system, where a cluster on any machine may use it.
-    #[serde(with = "FieldSince::<4>")]
     pub is_remote: bool,
 }
 
@@ -277,10 +258,8 @@ pub struct StoredIndex {
     pub end_epoch: Epoch,
     pub borrowed_objects: Vec<BorrowedObject>,
     /// The size of the database at `end_lsn`, if it has a commit.
-    #[serde(with = "FieldSince::<4>")]
     pub page_count: Option<u32>,
     /// The Unix time of the commit at `end_lsn`, by its writer's clock.
-    #[serde(with = "FieldSince::<4>")]
     pub end_timestamp_us: Option<u64>,
 }
 
@@ -345,23 +324,15 @@ pub enum PageServerResponse {
     /// The objects that a new branch refers to.
     Branched(Vec<BorrowedObject>),
     Done,
-    #[serde(with = "VariantSince::<4>")]
     AccessRecord(Option<Box<AccessRecord>>),
-    #[serde(with = "VariantSince::<4>")]
     CorruptAccessRecord(Revision),
-    #[serde(with = "VariantSince::<4>")]
     AcceptorRecord(AcceptorRecord),
-    #[serde(with = "VariantSince::<4>")]
     UndeletedNames(Vec<(DatabaseId, String)>),
-    #[serde(with = "VariantSince::<4>")]
     TermRecord(TermHistory),
-    #[serde(with = "VariantSince::<4>")]
     RehearsalEpochs(Vec<Epoch>),
     /// A `Flush` with `is_log_end` has uploaded nothing, because the index is corrupt or missing.
-    #[serde(with = "VariantSince::<4>")]
     DamagedIndex(()),
     /// The epoch and checksum of the location at which the page server has found a probe.
-    #[serde(with = "VariantSince::<4>")]
     FoundProbe((Epoch, u32)),
 }
 

@@ -6,7 +6,6 @@ use serde::{Deserialize, Serialize};
 
 use super::links::{LinkPlan, LinkStatus};
 use crate::service::define_service;
-use crate::version::FieldSince;
 use crate::{Build, NodeId, Revision};
 
 define_service! {
@@ -79,6 +78,5 @@ pub struct ProbeResponse {
     pub scheduling_delay: Duration,
     /// A gateway can replace its process without registering again.
     pub build: Build,
-    #[serde(with = "FieldSince::<4>")]
     pub is_disk_full: bool,
 }

@@ -13,7 +13,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::service::define_service;
 use crate::statement::{Output, Reply, Request, SessionState, StateId};
-use crate::version::FieldSince;
 use crate::{Revision, Route, SessionId, SqlError, WriterId, WriterLocation};
 
 define_service! {
@@ -39,7 +38,7 @@ pub struct Pins {
     pub has_pragma: bool,
     pub has_advisory_lock: bool,
     /// Names those locks, if the sender knows their id.
-    #[serde(default, with = "FieldSince::<4>")]
+    #[serde(default)]
     pub advisory_locks: Option<StateId>,
 }
 

@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use std::fs;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use tenure_golden::{assert_golden, get_golden_path};
+use tenure_golden::{assert_stored_golden, get_golden_path};
 
 use super::*;
 use crate::catalog::{Catalog, Command, ProposalTime, SettingsPatch};
@@ -78,7 +78,7 @@ fn golden_bytes_of_every_released_version_decode_to_the_samples() {
 
 #[test]
 fn samples_encode_to_the_golden_bytes_of_every_supported_version() {
-    assert_golden("catalog", |version| {
+    assert_stored_golden("catalog", |version| {
         let mut lines = String::new();
         for (name, sample) in iter_samples() {
             let bytes = sample.encode(version);

@@ -11,7 +11,7 @@ use tenure_protocol::messages::controller::{ControllerRequest, WriterRequest};
 use tenure_protocol::messages::handoff::CandidateMessage;
 use tenure_protocol::messages::page_server::LogSource;
 use tenure_protocol::messages::session::{Notice, SessionResponse, WriterMessage};
-use tenure_protocol::{ClusterVersion, DatabaseId, Lsn, Peer, WriterId};
+use tenure_protocol::{DatabaseId, Lsn, Peer, WriterId};
 
 use super::Compute;
 use super::engine::{Engine, Interrupt};
@@ -206,10 +206,7 @@ impl HostedWriter {
                 self.notify_predecessor(CandidateMessage::Serving(route));
             }
             Action::Exit => {
-                let message = self
-                    .machine
-                    .borrow()
-                    .build_exit_message(ClusterVersion::NEWEST);
+                let message = self.machine.borrow().build_exit_message();
                 self.notify_predecessor(message);
                 self.has_exited.set(true);
                 compute.remove_writer(self.id);
