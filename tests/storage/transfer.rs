@@ -260,3 +260,41 @@ async fn an_export_is_consistent_while_writes_go_on() {
     }
     assert_eq!(count_entries(directory.path()), 5);
 }
+
+#[tokio::test]
+async fn an_export_has_no_deleted_content() {
+    const SECRET: &[u8] = b"zqsecret";
+    let (cluster, _, client) = start_shop(&[], json!({})).await;
+    let secret_id = i64::from_be_bytes(SECRET.try_into().unwrap());
+    let sql = format!(
+        "CREATE TABLE notes (n int, body text, dropped text); CREATE INDEX ON notes (body); \
+         INSERT INTO notes SELECT n, replace(hex(zeroblob(n)), '00', 'zqsecret'), 'zqsecret' FROM generate_series(1, 600) n; \
+         CREATE TABLE zqsecret AS SELECT * FROM notes; ANALYZE; DROP TABLE zqsecret; \
+         CREATE VIRTUAL TABLE words USING fts5(body); CREATE VIRTUAL TABLE boxes USING rtree(id, low, high); \
+         INSERT INTO words VALUES ('kept'), ('zqsecret'); DELETE FROM words WHERE rowid = 2; \
+         INSERT INTO boxes VALUES (1, 2, 3), ({secret_id}, 4, 5); DELETE FROM boxes WHERE id > 1; \
+         ALTER TABLE notes DROP dropped; DELETE FROM notes WHERE n % 300 > 0; UPDATE notes SET body = 'kept'; \
+         CREATE TABLE sampled (body text UNIQUE); INSERT INTO sampled VALUES ('zqsecret'); \
+         ANALYZE sampled; DELETE FROM sampled; \
+         CREATE TABLE unindexed AS SELECT n FROM generate_series(1, 2) n; DELETE FROM unindexed WHERE n = 1"
+    );
+    client.batch_execute(&sql).await.unwrap();
+    create_with_cli(&cluster, &["branch", "shop", "copy"]).await;
+    let directory = tempfile::tempdir().unwrap();
+    for (name, flags) in [("shop", &[][..]), ("copy", &["--exact-schema"])] {
+        let path = directory.path().join(name);
+        export_database(&cluster, name, &path, flags).await;
+        let contents = fs::read(&path).unwrap();
+        let secret_count = contents
+            .windows(SECRET.len())
+            .filter(|it| *it == SECRET)
+            .count();
+        assert_eq!(secret_count, 0, "{name}");
+        let sql = "SELECT concat_ws(' ', (SELECT group_concat(rowid || body) FROM notes), (SELECT rowid FROM unindexed), \
+            (SELECT rowid FROM words('kept')), (SELECT high FROM boxes), (SELECT * FROM pragma_integrity_check))";
+        let connection = Connection::open(&path).unwrap();
+        tenure_engine::register_dialect_functions(&connection).unwrap();
+        let text: String = connection.query_row(sql, [], |row| row.get(0)).unwrap();
+        assert_eq!(text, "300kept,600kept 2 1 3.0 ok");
+    }
+}

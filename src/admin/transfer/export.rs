@@ -1,4 +1,4 @@
-//! Downloads every page at one LSN into a temporary file, which gets its name once it is complete.
+//! Downloads every page at one LSN, and copies their content to a file that gets its name once it is complete.
 
 use std::fs::File;
 use std::io::Write;
@@ -7,11 +7,12 @@ use std::path::Path;
 
 use anyhow::{Context, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
-use rusqlite::Connection;
 use serde_json::Value;
+use tempfile::NamedTempFile;
 use tenure_protocol::messages::page_server::MAX_PAGES_PER_REQUEST;
 use tenure_protocol::page::PAGE_SIZE;
 
+use super::live_content::copy_live_content;
 use super::portable_schema::convert_schema;
 use super::{
     EXPORT_STAMP, EXPORT_STAMP_OFFSET, WorkDirectory, create_progress_bar, run_in_thread,
@@ -62,17 +63,16 @@ async fn write_file(
         ".tenure-export-",
         directory,
     )?);
-    let mut file = tempfile::NamedTempFile::new_in(work_directory.get_path())?;
+    let mut pages = NamedTempFile::new_in(work_directory.get_path())?;
     let snapshot_path = ["databases", name, "snapshot"];
     let snapshot = cluster
         .client
         .get_with_page_timeout(&snapshot_path, &position.build_query())
         .await?;
-    download_pages(cluster, name, &snapshot, file.as_file_mut()).await?;
-    if snapshot["page_count"] == 0 {
-        // It writes the header, so that the file is recognizable.
-        Connection::open(file.path())?.execute_batch("VACUUM")?;
-    }
+    download_pages(cluster, name, &snapshot, pages.as_file_mut()).await?;
+    let file = NamedTempFile::new_in(work_directory.get_path())?;
+    let copy_path = file.path().to_owned();
+    run_in_thread(move || copy_live_content(pages.path(), &copy_path)).await?;
     if !is_schema_exact {
         let temporary_path = file.path().to_owned();
         let notes = run_in_thread(move || convert_schema(&temporary_path)).await;

@@ -5,6 +5,7 @@ mod import;
 mod imported_indexes;
 mod imported_schema;
 mod imported_values;
+mod live_content;
 mod old_parser;
 mod portable_schema;
 mod schema_edit;

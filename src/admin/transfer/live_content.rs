@@ -1,0 +1,66 @@
+//! Copies a SQLite file without the remains of its deleted rows.
+//!
+//! Those are in free pages and the unused bytes of other pages, in the unmerged segments of full-text
+//! indexes, in the unused cells of R-tree nodes, and in the samples of `ANALYZE`.
+
+use std::path::Path;
+
+use anyhow::Context;
+use rusqlite::Connection;
+use rusqlite::functions::FunctionFlags;
+use tenure_sql::portable::find_module_name;
+
+use super::schema_edit::{SchemaObject, list_objects, open_for_edits, quote_name};
+
+/// A node starts with its depth and its cell count, of two bytes each.
+const RTREE_HEADER_SIZE: usize = 4;
+
+/// Changes the file at `source_path`. Every row keeps its rowid.
+pub fn copy_live_content(source_path: &Path, output_path: &Path) -> anyhow::Result<()> {
+    let connection = open_for_edits(source_path)?;
+    for object in list_objects(&connection)? {
+        remove_deleted_entries(&connection, &object)
+            .with_context(|| format!("cannot remove the deleted entries of {object}"))?;
+    }
+    // A path need not be UTF-8.
+    let path_bytes = output_path.as_os_str().as_encoded_bytes();
+    connection.execute("VACUUM INTO CAST(?1 AS text)", [path_bytes])?;
+    Ok(())
+}
+
+fn remove_deleted_entries(connection: &Connection, object: &SchemaObject) -> rusqlite::Result<()> {
+    let table = quote_name(&object.name);
+    let module = find_module_name(&object.sql).unwrap_or_default();
+    match &*module.to_ascii_lowercase() {
+        "fts5" => connection.execute_batch(&format!(
+            "INSERT INTO {table} ({table}) VALUES ('optimize')"
+        )),
+        "rtree" | "rtree_i32" => clear_unused_cells(connection, &object.name),
+        _ if object.name == "sqlite_stat4" => connection.execute_batch("DELETE FROM sqlite_stat4"),
+        _ => Ok(()),
+    }
+}
+
+fn clear_unused_cells(connection: &Connection, table_name: &str) -> rusqlite::Result<()> {
+    // Both tables have the auxiliary columns. The first also has the id, and the second two other columns.
+    let sql = "SELECT (SELECT count(*) FROM pragma_table_info(?1)) + 1 \
+               - (SELECT count(*) FROM pragma_table_info(?1 || '_rowid'))";
+    let coordinate_count: u8 = connection.query_row(sql, [table_name], |row| row.get(0))?;
+    let cell_size = size_of::<i64>() + size_of::<f32>() * usize::from(coordinate_count);
+    connection.create_scalar_function(
+        "clear_cells",
+        1,
+        FunctionFlags::default(),
+        move |context| {
+            let mut node: Vec<u8> = context.get(0)?;
+            if let [_, _, high, low, ..] = node[..] {
+                let end =
+                    RTREE_HEADER_SIZE + cell_size * usize::from(u16::from_be_bytes([high, low]));
+                node.iter_mut().skip(end).for_each(|byte| *byte = 0);
+            }
+            Ok(node)
+        },
+    )?;
+    let nodes = quote_name(&format!("{table_name}_node"));
+    connection.execute_batch(&format!("UPDATE {nodes} SET data = clear_cells(data)"))
+}
