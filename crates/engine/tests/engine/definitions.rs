@@ -1,7 +1,7 @@
 //! How definitions and sequences behave across the steps of a session.
 
-use tenure_protocol::ConcurrencyControl;
 use tenure_protocol::statement::{Output, Step};
+use tenure_protocol::{ConcurrencyControl, SqlState};
 
 use crate::optimistic::create_fixture;
 use crate::support::*;
@@ -52,4 +52,42 @@ async fn a_definition_is_described_although_it_cannot_run_yet() {
         matches!(reply.outputs[..], [Output::Description(_), ..]),
         "{reply:?}"
     );
+}
+
+#[tokio::test]
+async fn key_that_references_a_row_is_never_generated() {
+    const PARENT: &str = "CREATE TABLE parent(id serial PRIMARY KEY, n int, UNIQUE (n, id));; \
+        INSERT INTO parent(n) VALUES (0);; CREATE TABLE source(n int)";
+    const TRIGGER: &str =
+        "CREATE TRIGGER g AFTER INSERT ON source BEGIN INSERT INTO child(n) VALUES (new.n); END";
+    for (columns, alteration) in [
+        ("id integer PRIMARY KEY REFERENCES parent, n int", ""),
+        (
+            "id integer PRIMARY KEY, n int, FOREIGN KEY (n, id) REFERENCES parent(n, id)",
+            "",
+        ),
+        ("id integer PRIMARY KEY REFERENCES child, n int", ""),
+        (
+            "id integer PRIMARY KEY, n int",
+            "ALTER TABLE child ADD FOREIGN KEY (id) REFERENCES parent",
+        ),
+    ] {
+        let schema = format!("{PARENT};; CREATE TABLE child({columns});; {TRIGGER};; {alteration}");
+        let [mut client] = Fixture::create(&schema).await.connect();
+        for insert in [
+            "INSERT INTO child(n) VALUES (0)",
+            "INSERT INTO child DEFAULT VALUES",
+            "INSERT INTO child VALUES (1, 0), (DEFAULT, 0)",
+            "INSERT INTO child(rowid, n) VALUES (NULL, 0)",
+            "INSERT INTO child(n) SELECT n FROM parent ON CONFLICT DO NOTHING",
+            "INSERT INTO source VALUES (0)",
+            "BEGIN;; INSERT INTO child(n) VALUES (0) RETURNING id",
+        ] {
+            client
+                .expect_error(insert, SqlState::NOT_NULL_VIOLATION)
+                .await;
+        }
+        let sql = "ROLLBACK;; INSERT INTO child VALUES (1, 0);; SELECT * FROM child";
+        assert_eq!(client.query(sql).await, ["1|0"]);
+    }
 }
