@@ -15,6 +15,7 @@
 //! - `connection` is a pooled SQLite connection with its statement cache.
 //! - `sqlite` wraps the C interface, and `coroutine` lets a call into it wait, on a `coroutine_stack`.
 //!   Only these and `caching_allocator`, the process's allocator, use `unsafe`.
+//! - `foreign_keys` orders the actions and checks of foreign keys.
 //! - `pages` is the file that SQLite sees.
 //! - `cpu_share`, `memory` and `release` divide the thread and the node between databases.
 
@@ -25,6 +26,7 @@ mod coroutine;
 mod coroutine_stack;
 mod cpu_share;
 mod database;
+mod foreign_keys;
 mod freeze;
 mod handoff;
 mod id_floors;
@@ -58,7 +60,7 @@ pub use prefetch::Prefetch;
 pub use release::ReleasedMemory;
 pub use sqlite::initialize_sqlite;
 pub use sqlite::{
-    confine_definition, convert_result, convert_value, keeps_stored_forms, load_schema_with_limits,
-    register_dialect_functions,
+    confine_definition, convert_result, convert_value, enable_key_queue, keeps_stored_forms,
+    load_schema_with_limits, register_dialect_functions,
 };
 pub use transfer::{TempExporter, TempImporter, TempPart, TransactionExporter};

@@ -126,10 +126,6 @@ pub struct Task {
     pub temp_sequence_use: RefCell<TempSequenceUse>,
     /// For each table, the largest value to which the running statement has raised a row's id.
     pub raised_ids: RefCell<FloorMap>,
-    /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
-    pub match_count: Cell<u64>,
-    /// Set during a write under `PRAGMA defer_foreign_keys`.
-    pub defers_foreign_keys: Cell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even if the private pages are dropped.
     pub has_changed_table_option: Cell<bool>,
     /// Bounds the size of the values that one instruction can process.
@@ -183,8 +179,6 @@ impl Task {
             temp_sequence_writes: RefCell::default(),
             temp_sequence_use: RefCell::default(),
             raised_ids: RefCell::default(),
-            match_count: Cell::new(0),
-            defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),
             step_time_us: Cell::new(None),
             interrupt: Cell::new(None),

@@ -114,10 +114,6 @@ pub fn is_transient(error: &SqlError) -> bool {
 pub fn map_error(extended_code: i32, message: &str) -> SqlError {
     let state = match (extended_code & 0xff, extended_code >> 8) {
         (code::ERROR, _) => return map_generic_error(message),
-        // SQLite implements the action `RESTRICT` as a trigger.
-        (code::CONSTRAINT, _) if message == "FOREIGN KEY constraint failed" => {
-            SqlState::FOREIGN_KEY_VIOLATION
-        }
         (code::CONSTRAINT, kind) => map_constraint_kind(kind),
         (code::PERM | code::AUTH, _) => SqlState::INSUFFICIENT_PRIVILEGE,
         (code::BUSY, code::BUSY_SNAPSHOT) | (code::SCHEMA, _) => SqlState::SERIALIZATION_FAILURE,

@@ -66,7 +66,6 @@ pub use functions::{
     AGGREGATES, Accumulator, Aggregate, COLLATIONS, Collation, FUNCTIONS, Function, FunctionResult,
     SERVER_VERSION,
 };
-pub use generate::COUNT_MATCH_FUNCTION;
 pub use identifier::LookupName;
 pub use insert::{
     CHOOSE_ROWID_FUNCTION, INITIAL_ROWID_FUNCTION, Insert, RowidTable, has_insert_into,
@@ -74,7 +73,6 @@ pub use insert::{
 pub use jiff::tz::TimeZone;
 pub use lexer::check_token_count;
 pub use parse::estimate_tree_size;
-pub use resolve::{ARE_KEYS_DEFERRED_FUNCTION, KEY_CHECK_TABLES};
 pub use session_state::{
     SESSION_PRAGMAS, apply_pragma_statement, find_session_pragma, may_create_temp_object,
     parse_pragma_value, set_session_pragma,

@@ -9,7 +9,6 @@ use rusqlite::{Connection, OptionalExtension};
 use tenure_sql::portable::{
     TypedTable, list_changed_names, remove_outdated_sources, restore_exported_sql,
 };
-use tenure_sql::schema::invalidate_foreign_keys;
 
 use super::imported_indexes::{count_orphans, list_full_text_indexes, list_stale_tables};
 use super::imported_values::{TableConversion, check_row_sizes};
@@ -69,14 +68,6 @@ impl Conversion {
                 .try_for_each(|table| table.check_literals(&objects))?;
             tables.retain(TableConversion::changes_rows);
             stale_table_names = list_stale_tables(connection, is_export)?;
-        }
-        // Plain SQLite may have written to an export, and by default it checks no foreign key.
-        for table in objects.iter_mut().filter(|it| it.kind == "table") {
-            if let Some(sql) = invalidate_foreign_keys(&table.sql)
-                && (!tables.is_empty() || !is_export && may_have_orphans(connection, &table.name))
-            {
-                table.sql = sql;
-            }
         }
         let changes = objects
             .into_iter()
@@ -141,12 +132,6 @@ impl Conversion {
             .into_iter()
             .try_for_each(|index| index.rebuild_if_changed(connection))
     }
-}
-
-fn may_have_orphans(connection: &Connection, table_name: &str) -> bool {
-    (connection.prepare("SELECT 1 FROM pragma_foreign_key_check(?1)"))
-        .and_then(|mut query| query.exists([table_name]))
-        .unwrap_or(true)
 }
 
 /// In an export, the substitute of a check can accept rows that the original refuses.

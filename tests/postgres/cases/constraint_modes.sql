@@ -42,9 +42,8 @@ ROLLBACK;
 BEGIN;
 INSERT INTO c (late) VALUES (6);
 SET CONSTRAINTS late DEFERRED;
--- refused
 SET CONSTRAINTS ALL DEFERRED;
-ROLLBACK;
+COMMIT;
 
 -- A rebuild runs no foreign key action, in either mode.
 CREATE TABLE p (id int PRIMARY KEY, n int);

@@ -168,7 +168,6 @@ SELECT * FROM independent;
 CREATE TABLE t (id int PRIMARY KEY, p int REFERENCES t ON UPDATE CASCADE, n numeric UNIQUE, at timestamptz UNIQUE);
 CREATE TABLE c (n numeric REFERENCES t (n) ON UPDATE SET NULL);
 INSERT INTO t VALUES (2, NULL, 1), (3, 2, NULL), (4, 3, NULL);
--- refused
 UPDATE t SET id = id - 1, p = 2;
 -- refused
 UPDATE t SET n = 1.0 WHERE n = 1;

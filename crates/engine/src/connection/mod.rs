@@ -4,7 +4,6 @@
 //! transaction. It keeps one only for temp objects, a streaming cursor or the write lock. Before each
 //! statement, the connection catches up with the schema of its snapshot and with the session's PRAGMAs.
 
-mod foreign_keys;
 mod later_writes;
 mod lock_targets;
 mod plan;
@@ -25,7 +24,6 @@ use tenure_protocol::statement::{PragmaSet, TypeOid};
 use tenure_protocol::{Lsn, SqlError, SqlState};
 use tenure_sql::{Template, Translation, is_schema_edit};
 
-use self::foreign_keys::PendingViolations;
 pub use self::later_writes::SCAN_RESULT_VERSION;
 pub use self::lock_targets::ScanTarget;
 use self::plan::StatementCache;
@@ -40,6 +38,7 @@ use self::temp::TempState;
 use self::templates::TemplateCache;
 use self::translation::translate_statement;
 use crate::config::create_limit_error;
+use crate::foreign_keys::{DeferredChecks, DeferredPosition};
 use crate::memory::Reservation;
 use crate::pages::{PageStore, PageView};
 use crate::sqlite::{Handle, TransactionState, check_pragma_change, format_pragma_changes};
@@ -55,9 +54,9 @@ pub struct Connection {
     pub handle: Rc<Handle>,
     pub view: Rc<PageView>,
     pub temp: TempState,
-    pub pending_violations: PendingViolations,
-    /// The transaction has set `defer_foreign_keys`, under which SQLite compiles no `RESTRICT`.
-    pub has_deferred_keys: bool,
+    /// Those of SQLite's open transaction, and their position at each of its savepoints.
+    pub deferred_checks: DeferredChecks,
+    pub deferred_positions: Vec<DeferredPosition>,
     plans: StatementCache<Rc<Plan>>,
     templates: TemplateCache,
     relations: Rc<RelationCache>,
@@ -92,8 +91,8 @@ impl Connection {
             handle: Handle::open(view.clone(), &limits)?,
             view,
             temp: TempState::default(),
-            pending_violations: PendingViolations::default(),
-            has_deferred_keys: false,
+            deferred_checks: DeferredChecks::default(),
+            deferred_positions: Vec::new(),
             plans: StatementCache::default(),
             templates: TemplateCache::default(),
             relations: Rc::default(),
@@ -136,13 +135,10 @@ impl Connection {
     /// Rolls back SQLite's transaction, if it has one, and releases the snapshot. No statement may be
     /// running. After a failure the connection must be closed.
     pub fn release_snapshot(&mut self) -> Result<(), SqlError> {
-        self.pending_violations = PendingViolations::default();
+        (self.deferred_checks, self.deferred_positions) = Default::default();
         self.discard_uncommitted_schema();
         self.has_uncommitted_schema = false;
         self.temp.may_have_new_objects = false;
-        if std::mem::take(&mut self.has_deferred_keys) {
-            (self.plans, self.templates) = Default::default();
-        }
         // A rollback reads only memory.
         if !self.handle.is_autocommit() {
             self.handle.execute_cached("ROLLBACK")?;
@@ -163,14 +159,12 @@ impl Connection {
 
     /// Commits SQLite's transaction to the private pages of the view's snapshot. Returns false if it
     /// violates a deferred foreign key. Runs on a coroutine.
-    pub fn commit_privately(&self) -> Result<bool, SqlError> {
-        match self.handle.execute_cached("COMMIT") {
-            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => {
-                self.handle.set_foreign_key_deferral(false)?;
-                self.handle.execute_cached("COMMIT").map(|()| false)
-            }
-            result => result.map(|()| self.pending_violations.is_empty()),
-        }
+    pub fn commit_privately(&mut self) -> Result<bool, SqlError> {
+        let is_valid = match self.deferred_checks.check_all(&*self.handle) {
+            Err(error) if error.state == SqlState::FOREIGN_KEY_VIOLATION => false,
+            result => result.map(|()| true)?,
+        };
+        self.handle.execute_cached("COMMIT").map(|()| is_valid)
     }
 
     /// Lets the pool open another connection, because a session keeps this one between requests.

@@ -14,7 +14,6 @@ use tenure_sql::schema::Schema;
 use tenure_sql::{Insert, ParameterSource, Translation, oid};
 
 use super::Connection;
-use super::foreign_keys::KeyEnforcement;
 use super::row_access::RowAccess;
 use crate::coroutine::with_current_task;
 use crate::id_floors::SEQUENCE_TABLE;
@@ -58,7 +57,6 @@ pub struct Plan {
     pub replay_exclusion_count: Cell<u8>,
     pub(super) is_running: Cell<bool>,
     pub(super) row_access: RowAccess,
-    pub(super) key_enforcement: KeyEnforcement,
 }
 
 impl Plan {
@@ -99,7 +97,7 @@ impl Plan {
             }
         }
         let is_read_only = statement.as_ref().is_none_or(Statement::is_read_only);
-        let mut plan = Self {
+        let plan = Self {
             needs_write_lock: translation.needs_write_lock
                 || (!is_read_only && effects.writes_main_database),
             translation,
@@ -118,12 +116,10 @@ impl Plan {
             replay_exclusion_count: Cell::new(0),
             is_running: Cell::new(false),
             row_access: RowAccess::default(),
-            key_enforcement: KeyEnforcement::default(),
         };
         let schema = Schema::new(connection, &connection.relations.schema);
         (plan.table_use.nested_names.iter())
             .try_for_each(|name| schema.check_stored_query(name))?;
-        plan.key_enforcement = connection.choose_key_enforcement(&plan, sql.unwrap_or_default())?;
         Ok(plan)
     }
 
@@ -151,14 +147,13 @@ impl Plan {
     }
 
     /// Returns whether its whole execution is one run of its SQLite statement. That excludes DDL, `COPY`,
-    /// explicit locks, `setval`, and foreign keys that the engine must check.
+    /// explicit locks and `setval`.
     pub fn is_plain_statement(&self) -> bool {
         self.statement.is_some()
             && self.translation.parameter_source != ParameterSource::CopyRows
             && !self.translation.needs_write_lock
             && self.translation.advisory_call.is_none()
             && !self.translation.is_definition
-            && matches!(self.key_enforcement, KeyEnforcement::None)
             && !(self.table_use.written_tables).contains(&TableKey::new(SEQUENCE_TABLE))
     }
 

@@ -10,7 +10,6 @@ use tenure_sql::schema::{
 };
 use tenure_sql::{RowidTable, Translation, has_insert_into};
 
-use super::foreign_keys::KeyCache;
 use super::plan::StatementCache;
 use super::table_scans::ScanCache;
 use crate::sqlite::{Handle, read_rows};
@@ -20,7 +19,6 @@ use crate::sqlite::{Handle, read_rows};
 pub(super) struct RelationCache {
     pub schema: SchemaCache,
     pub translations: RefCell<StatementCache<Rc<Translation>>>,
-    pub keys: KeyCache,
     /// By lowercase name.
     rowid_kinds: RefCell<HashMap<String, RowidKind>>,
     rowid_sources: OnceCell<RowidSources>,

@@ -382,6 +382,5 @@ impl RunningRequest<'_> {
 pub(super) fn is_replayable(plan: &Plan) -> bool {
     !plan.is_script()
         && !plan.effects.has_pragma
-        && !plan.invalidates_foreign_keys()
         && (plan.is_read_only || plan.is_row_change() && plan.effects.writes_main_database)
 }

@@ -25,7 +25,6 @@ impl RunningRequest<'_> {
         // These could make transactions fail, whichever rows they touch: DDL, `VACUUM`, which renumbers
         // rows, and a temp trigger, which bypasses rowid sequences.
         if plan.is_script()
-            || plan.invalidates_foreign_keys()
             || !plan.is_read_only && !plan.is_row_change()
             || plan.effects.has_nested_insert && self.session.temp_objects.is_some()
         {

@@ -286,7 +286,7 @@ pub(super) fn execute_plan(
         row_count = state.change_count;
         // A virtual table postpones some of its indirect changes, which would count for another session.
         let total_count = initial_change_count.wrapping_add(row_count);
-        if state.total_change_count != total_count || connection.handle.has_deferred_violations() {
+        if state.total_change_count != total_count {
             return Ok(None);
         }
     }

@@ -9,6 +9,7 @@ use super::RunningRequest;
 use super::replay::ReplayBase;
 use super::waits::MAX_COMMIT_WAIT_COUNT;
 use crate::coroutine;
+use crate::foreign_keys::DeferredChecks;
 use crate::locks::{LockMode, LockTarget};
 use crate::pages::Staleness;
 use crate::transaction::{Phase, Residence};
@@ -69,7 +70,7 @@ impl RunningRequest<'_> {
         }
         let result = match private_snapshot.filter(|it| it.get_private_page_count() > 0) {
             Some(snapshot) => coroutine::run(&self.task, || snapshot.commit()).await,
-            None => match self.check_pending_violations().await {
+            None => match self.run_deferred_checks(DeferredChecks::check_all).await {
                 Ok(()) => self.execute_if_attached("COMMIT").await,
                 failure => failure,
             },

@@ -18,7 +18,9 @@ impl RunningRequest<'_> {
         }
         self.control_savepoint("SAVEPOINT", index).await?;
         if let Some(connection) = &mut self.session.connection {
-            connection.pending_violations.create_savepoint(index);
+            let position = connection.deferred_checks.get_position();
+            connection.deferred_positions.truncate(index);
+            connection.deferred_positions.resize(index + 1, position);
         }
         let workspace = self.get_workspace()?;
         let undo_position = (workspace.snapshot.as_ref()).map(|it| it.create_savepoint());
@@ -61,8 +63,10 @@ impl RunningRequest<'_> {
             self.clear_generated_ids();
         }
         self.get_id_floors().restore_floors(self.id, index + 1);
-        if let Some(connection) = &mut self.session.connection {
-            connection.pending_violations.roll_back_to(index);
+        if let Some(connection) = &mut self.session.connection
+            && let Some(position) = connection.deferred_positions.get(index)
+        {
+            connection.deferred_checks.roll_back_to(position);
         }
         let (session, workspace) = (self.id, self.get_workspace()?);
         (workspace.temp_ids.floors).restore_floors(session, index + 1);

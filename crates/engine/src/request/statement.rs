@@ -17,6 +17,7 @@ use super::reservation::choose_plan;
 use crate::OutputSink;
 use crate::connection::{Connection, InsertForm, Plan, Progress, RunningPlan};
 use crate::coroutine::report_failure;
+use crate::foreign_keys::DeferredChecks;
 use crate::id_floors::SEQUENCE_TABLE;
 use crate::locks::TableKey;
 use crate::pages::Snapshot;
@@ -72,6 +73,10 @@ impl RunningRequest<'_> {
                 true => Some(Box::pin(self.start_temp_redefinition()).await?),
                 false => None,
             };
+            if plan.translation.is_definition {
+                self.run_deferred_checks(DeferredChecks::check_schema_change)
+                    .await?;
+            }
             let result = if plan.translation.constraint_mode.is_some()
                 && self.get_phase() == Some(Phase::ReadOnly)
             {
@@ -115,6 +120,10 @@ impl RunningRequest<'_> {
             } else {
                 self.start_plan(plan.clone(), execution).await?
             };
+            if plan.translation.is_definition {
+                self.run_deferred_checks(DeferredChecks::check_schema_change)
+                    .await?;
+            }
             if let Some(old_sequences) = old_temp_sequences {
                 Box::pin(self.finish_temp_redefinition(&old_sequences)).await?;
             }
@@ -270,12 +279,17 @@ impl RunningRequest<'_> {
                 result.inspect_err(|error| report_failure(error.clone()))
             })
         };
-        let defers_keys =
-            (self.session.transaction.as_ref()).is_some_and(|it| it.workspace.defers_foreign_keys);
         let run_plan = |connection: &mut Connection, task: &Task| {
-            connection.enforce_foreign_keys(task, &plan, defers_keys, |it| write(it, task))
+            if connection.handle.is_autocommit() || plan.translation.is_definition {
+                return write(connection, task);
+            }
+            let mut checks = std::mem::take(&mut connection.deferred_checks);
+            let result = (connection.handle)
+                .collect_deferred_checks(&mut checks, || write(connection, task));
+            connection.deferred_checks = checks;
+            result
         };
-        let effect = match plan.effects.changes_schema || plan.invalidates_foreign_keys() {
+        let effect = match plan.effects.changes_schema {
             true => Effect::SchemaChange,
             false => Effect::Write,
         };
@@ -376,8 +390,11 @@ impl RunningRequest<'_> {
         if self.session.write_guard.is_none() {
             return Ok(None);
         } else if self.session.transaction.is_some() {
-            let set_mode =
-                |connection: &mut Connection, _: &Task| connection.set_constraint_mode(mode);
+            let set_mode = |connection: &mut Connection, _: &Task| {
+                connection
+                    .deferred_checks
+                    .set_mode(&*connection.handle, mode)
+            };
             self.run_in_transaction(Effect::Write, set_mode).await?;
         }
         Ok(Some(Cursor::create_empty()))
@@ -387,23 +404,18 @@ impl RunningRequest<'_> {
         // SQLite does not apply some settings while a statement is running.
         self.buffer_cursors().await?;
         if let PragmaAssignment::DeferForeignKeys(is_deferred) = assignment {
-            if !is_deferred {
-                self.check_pending_violations().await?;
-            }
-            // SQLite would forget the violations, and commit them.
-            if !is_deferred
-                && (self.session.connection.as_ref())
-                    .is_some_and(|it| it.handle.has_deferred_violations())
-            {
-                let message = "cannot turn defer_foreign_keys off while a foreign key is violated";
-                return Err(SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message));
+            let (connection, task) = self.get_connection();
+            if !connection.handle.is_autocommit() {
+                let set_deferral = |it: &mut Connection| {
+                    it.deferred_checks
+                        .set_defers_all(&*it.handle, is_deferred)?;
+                    it.handle.set_foreign_key_deferral(is_deferred)
+                };
+                connection.run(task, set_deferral).await?;
             }
             if let Some(transaction) = &mut self.session.transaction {
                 transaction.workspace.defers_foreign_keys = is_deferred;
             }
-            self.get_connection().0.has_deferred_keys = true;
-            let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
-            self.execute_if_attached(&sql).await?;
         }
         let state = self.task.state.get();
         let pragmas = assignment.apply(state.pragmas, self.session.transaction.is_some())?;
@@ -442,16 +454,14 @@ pub(super) fn count_changes(
     let (handle, mut state) = (&connection.handle, task.state.get());
     handle.set_last_insert_rowid(state.last_insert_rowid);
     let previous_total = handle.get_total_change_count();
-    task.match_count.set(0);
     let result = write();
-    let match_count = task.match_count.get();
     if result != Ok(Progress::NeedsWriteLock) {
         let added_count = handle.get_total_change_count().wrapping_sub(previous_total);
         state.last_insert_rowid = handle.get_last_insert_rowid();
         state.total_change_count = state.total_change_count.wrapping_add(added_count);
         if is_row_change {
             // A statement that fails before it starts leaves another session's count in SQLite.
-            state.change_count = handle.get_change_count().max(match_count).min(added_count);
+            state.change_count = handle.get_change_count().min(added_count);
         }
         task.state.set(state);
     }

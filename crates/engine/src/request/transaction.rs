@@ -17,6 +17,8 @@ use super::waits::create_lock_timeout_error;
 use super::{RunningRequest, can_open_cursor};
 use crate::OutputSink;
 use crate::connection::{Connection, InsertForm};
+use crate::foreign_keys::DeferredChecks;
+use crate::sqlite::Handle;
 use crate::trace::{Footprint, Inputs, TraceOptions, is_stop_error};
 use crate::transaction::{
     Cost, LoggedStep, Phase, Residence, StepLog, Transaction, Workspace, WriteSet,
@@ -52,17 +54,18 @@ impl Workspace {
             return Ok(());
         }
         self.residence = Residence::Attached;
-        connection.pending_violations = Default::default();
-        connection.has_deferred_keys |= self.defers_foreign_keys;
+        connection.deferred_checks = Default::default();
         let handle = &connection.handle;
         let savepoint_count = if is_private { 0 } else { self.savepoints.len() };
+        connection.deferred_positions = vec![Default::default(); savepoint_count];
+        (connection.deferred_checks).set_defers_all(&**handle, self.defers_foreign_keys)?;
         let begin = || {
             handle.execute_cached("BEGIN")?;
             for index in 0..savepoint_count {
                 handle.execute_cached(&format!("SAVEPOINT s{index}"))?;
             }
             match self.defers_foreign_keys {
-                true => handle.execute_trusted("PRAGMA defer_foreign_keys = ON"),
+                true => handle.set_foreign_key_deferral(true),
                 false => Ok(()),
             }
         };
@@ -432,11 +435,14 @@ impl RunningRequest<'_> {
             && (connection.as_ref()).is_none_or(|connection| connection.handle.is_autocommit())
     }
 
-    /// Fails if a deferred foreign key has a violation that SQLite does not count.
-    pub(super) async fn check_pending_violations(&mut self) -> Result<(), SqlError> {
+    /// Runs `check` if SQLite's transaction has deferred checks.
+    pub(super) async fn run_deferred_checks(
+        &mut self,
+        check: fn(&mut DeferredChecks, &Handle) -> Result<(), SqlError>,
+    ) -> Result<(), SqlError> {
         match &mut self.session.connection {
-            Some(it) if !it.pending_violations.is_empty() && !it.handle.is_autocommit() => {
-                Box::pin(it.run(&self.task, |it| it.check_pending_violations())).await
+            Some(it) if !it.deferred_checks.is_empty() && !it.handle.is_autocommit() => {
+                Box::pin(it.run(&self.task, |it| check(&mut it.deferred_checks, &it.handle))).await
             }
             _ => Ok(()),
         }

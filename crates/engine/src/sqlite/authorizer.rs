@@ -124,8 +124,6 @@ impl Authorizer {
         schema: Option<&str>,
         trigger_or_view: Option<&str>,
     ) -> Result<Decision, SqlError> {
-        let trigger_or_view =
-            trigger_or_view.filter(|it| !tenure_sql::KEY_CHECK_TABLES.contains(it));
         let (origin, is_nested) = (self.origin.get(), trigger_or_view.is_some());
         if origin == Origin::Engine {
             return Ok(Decision::Allow);

@@ -95,14 +95,6 @@ pub(super) fn register_functions(
             Ok(with_current_task(|task| check_row(task, row)))
         })?;
     }
-    connection.create_scalar_function(tenure_sql::COUNT_MATCH_FUNCTION, 1, flags, |context| {
-        load_arguments(context)?;
-        with_current_task(|task| task.match_count.update(|count| count + 1));
-        context.get::<OwnedValue>(0)
-    })?;
-    connection.create_scalar_function(tenure_sql::ARE_KEYS_DEFERRED_FUNCTION, 0, flags, |_| {
-        Ok(with_current_task(|task| task.defers_foreign_keys.get()))
-    })?;
     connection.create_scalar_function(tenure_sql::INITIAL_ROWID_FUNCTION, 0, flags, |_| {
         Ok(with_current_task(|task| task.state.get().last_insert_rowid))
     })?;

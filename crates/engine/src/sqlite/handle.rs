@@ -9,14 +9,13 @@ use rusqlite::config::DbConfig;
 use rusqlite::limits::Limit;
 use rusqlite::{Connection, OpenFlags, StatementStatus, ffi};
 use tenure_protocol::{SqlError, SqlState};
-use tenure_sql::schema::Row;
-use tenure_sql::{Value, map_error};
+use tenure_sql::map_error;
 
 use super::authorizer::{Authorizer, Decision, Effects, Origin, TableUse};
 use super::functions::register_functions;
+use super::key_hook::enable_key_queue;
 use super::pager_cache::PagerCache;
 use super::row_hook::set_row_hook;
-use super::rows::read_rows;
 use super::statement::{Statement, convert_string};
 use super::text_functions::register_text_functions;
 use super::trees::TreeHook;
@@ -52,6 +51,7 @@ impl Handle {
         let connection = open_connection(main_file).map_err(convert_error)?;
         restrict_connection(&connection, limits).map_err(convert_error)?;
         register_functions(&connection, limits.max_value_size_bytes).map_err(convert_error)?;
+        enable_key_queue(&connection);
         let handle = Self {
             tree_hook: Rc::new(TreeHook::new(unsafe { connection.handle() })),
             connection,
@@ -94,14 +94,7 @@ impl Handle {
         self.authorizer.table_use.take()
     }
 
-    pub fn has_deferred_violations(&self) -> bool {
-        let (mut current, mut highest) = (0, 0);
-        let operation = ffi::SQLITE_DBSTATUS_DEFERRED_FKS;
-        unsafe { ffi::sqlite3_db_status(self.get_raw(), operation, &mut current, &mut highest, 0) };
-        current != 0
-    }
-
-    /// Turning the deferral off makes SQLite forget every violation, also those of deferred keys.
+    /// Sets the value that a client reads from `PRAGMA defer_foreign_keys`, which has no other effect.
     pub fn set_foreign_key_deferral(&self, is_deferred: bool) -> Result<(), SqlError> {
         // Compiling the PRAGMA has that effect. Running it would also expire every plan.
         let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
@@ -139,46 +132,12 @@ impl Handle {
 
     /// Runs the engine's own UPDATE of `sqlite_schema`. The caller must then make SQLite reload it.
     pub fn edit_schema(&self, sql: &str) -> Result<(), SqlError> {
-        self.run_with_writable_schema(|connection| connection.execute_batch(sql))
-    }
-
-    /// Replaces each table definition in the database `schema` for which `edit` returns a new text.
-    pub fn edit_tables(
-        &self,
-        schema: &str,
-        edit: fn(&str) -> Option<String>,
-    ) -> Result<(), SqlError> {
-        let query = format!("SELECT rowid, sql FROM {schema}.sqlite_master WHERE type = 'table'");
-        let edit_row = |row: Row| match &row[..] {
-            [Value::Integer(rowid), Value::Text(sql)] => Some((*rowid, edit(sql)?)),
-            _ => None,
-        };
-        let rows = self.run_trusted(|connection| read_rows(connection, &query, &[]))?;
-        let edits = Vec::from_iter(rows.into_iter().filter_map(edit_row));
-        if edits.is_empty() {
-            return Ok(());
-        }
-        self.run_with_writable_schema(|connection| {
-            let update = format!("UPDATE {schema}.sqlite_master SET sql = ?2 WHERE rowid = ?1");
-            for edit in edits {
-                connection.execute(&update, edit)?;
-            }
-            let pragma = format!("PRAGMA {schema}.schema_version");
-            let version: i32 = connection.query_row(&pragma, [], |row| row.get(0))?;
-            connection.execute_batch(&format!("{pragma} = {}", version.wrapping_add(1)))
-        })
-    }
-
-    fn run_with_writable_schema(
-        &self,
-        function: impl FnOnce(&Connection) -> rusqlite::Result<()>,
-    ) -> Result<(), SqlError> {
         self.run_trusted(|connection| {
             let set_writable = |is_writable: bool| {
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_DEFENSIVE, !is_writable)?;
                 connection.set_db_config(DbConfig::SQLITE_DBCONFIG_WRITABLE_SCHEMA, is_writable)
             };
-            let result = set_writable(true).and_then(|_| function(connection));
+            let result = set_writable(true).and_then(|_| connection.execute_batch(sql));
             set_writable(false).and(result)
         })
     }

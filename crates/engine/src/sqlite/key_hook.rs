@@ -1,187 +1,265 @@
-//! Records the values of foreign keys that a statement writes to a child or removes from a parent.
+//! Passes the foreign key events of `patches/foreign_keys/opcode.c` to [`crate::foreign_keys`].
 
-use std::ffi::{CStr, c_char, c_int, c_void};
-use std::sync::Arc;
+// SAFETY, for all of this file: a statement's queue is null or a box that `get_queue` created, and only
+// `tenure_free_key_queue` drops it. `Attachment` borrows whatever else a connection points to. Records
+// and key descriptions outlive each call, and no call enters SQLite.
+
+use std::borrow::Cow;
+use std::ffi::{c_char, c_int, c_void};
 use std::{ptr, slice};
 
-use rusqlite::ffi;
-use rusqlite::types::ValueRef;
-use serde::{Deserialize, Serialize};
+use rusqlite::{Connection, ffi};
 use tenure_protocol::SqlError;
-use tenure_sql::schema::{KeyCheck, KeyEnd};
 
 use super::Handle;
-use super::row_hook::{ColumnReader, handle_row_write, set_row_hook};
+use super::statement::convert_string;
 use crate::coroutine::report_failure;
-use crate::memory::{MemoryAccount, Reservation};
+use crate::foreign_keys::{
+    CheckKind, ChildWrite, DeferredChecks, Event, EventQueue, KeyChecker, KeyDescription,
+    NextEvent, Violation,
+};
 
-/// The values of one foreign key that may have orphans.
-pub struct ChangedKeys {
-    pub check: Arc<KeyCheck>,
-    /// A sequence of serialized `Vec<KeyValue>`.
-    keys: Vec<u8>,
-    last_key_offset: usize,
-    reservation: Reservation,
+unsafe extern "C" {
+    fn tenure_enable_key_queue(connection: *mut ffi::sqlite3);
+    fn tenure_set_deferred_checks(
+        connection: *mut ffi::sqlite3,
+        checks: *mut c_void,
+        events: *mut c_void,
+    );
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
-enum KeyValue<'a> {
-    Null,
-    Integer(i64),
-    Real(f64),
-    Text(&'a [u8]),
-    Blob(&'a [u8]),
+/// Makes a connection that has compiled no write yet enforce foreign keys in PostgreSQL's order. Outside
+/// the engine, it checks deferred keys at the end of each statement.
+pub fn enable_key_queue(connection: &Connection) {
+    unsafe { tenure_enable_key_queue(connection.handle()) };
 }
 
-impl ChangedKeys {
-    pub fn new(check: Arc<KeyCheck>, account: &Arc<MemoryAccount>) -> Self {
-        Self {
-            check,
-            keys: Vec::new(),
-            last_key_offset: 0,
-            reservation: Reservation::new(account, 0),
-        }
-    }
+/// Clears the connection's pointers when it is dropped.
+struct Attachment<'a>(&'a Handle);
 
-    pub fn has_orphan(&self, handle: &Handle) -> Result<bool, SqlError> {
-        if self.keys.is_empty() {
-            return Ok(false);
-        }
-        handle.run_trusted(|connection| {
-            let mut query = connection.prepare_cached(&self.check.orphan_query)?;
-            let mut keys = &self.keys[..];
-            while let Ok((key, rest)) = postcard::take_from_bytes::<Vec<KeyValue<'_>>>(keys) {
-                if query.exists(rusqlite::params_from_iter(key.iter().map(convert_value)))? {
-                    return Ok(true);
-                }
-                keys = rest;
-            }
-            Ok(false)
-        })
-    }
-
-    fn add_key(&mut self, key: &[KeyValue<'_>]) -> Result<(), SqlError> {
-        let mut bytes = Vec::new();
-        postcard::to_extend(key, &mut bytes).expect("a vector can grow");
-        if self.keys[self.last_key_offset..] == bytes {
-            return Ok(());
-        }
-        if self.keys.len() + bytes.len() > self.keys.capacity() {
-            (self.reservation).check_growth(self.keys.len() + bytes.len())?;
-            self.keys.reserve(bytes.len());
-            self.reservation.resize(self.keys.capacity());
-        }
-        self.last_key_offset = self.keys.len();
-        self.keys.extend(bytes);
-        Ok(())
+impl<'a> Attachment<'a> {
+    fn new(
+        handle: &'a Handle,
+        checks: Option<&'a mut DeferredChecks>,
+        events: Option<&'a mut EventQueue>,
+    ) -> Self {
+        let checks = checks.map_or(ptr::null_mut(), ptr::from_mut);
+        let events = events.map_or(ptr::null_mut(), ptr::from_mut);
+        unsafe { tenure_set_deferred_checks(handle.get_raw(), checks.cast(), events.cast()) };
+        Self(handle)
     }
 }
 
-fn convert_value<'a>(value: &KeyValue<'a>) -> ValueRef<'a> {
-    match *value {
-        KeyValue::Null => ValueRef::Null,
-        KeyValue::Integer(integer) => ValueRef::Integer(integer),
-        KeyValue::Real(real) => ValueRef::Real(real),
-        KeyValue::Text(text) => ValueRef::Text(text),
-        KeyValue::Blob(blob) => ValueRef::Blob(blob),
-    }
-}
-
-struct Recorder<'a> {
-    handle: &'a Handle,
-    changes: &'a mut [ChangedKeys],
-}
-
-impl Drop for Recorder<'_> {
+impl Drop for Attachment<'_> {
     fn drop(&mut self) {
-        set_row_hook(self.handle, true);
+        unsafe { tenure_set_deferred_checks(self.0.get_raw(), ptr::null_mut(), ptr::null_mut()) };
     }
 }
 
-/// Adds to `changes` what `write` changes.
-pub fn record_keys<T>(
-    handle: &Handle,
-    changes: &mut [ChangedKeys],
-    write: impl FnOnce() -> T,
-) -> T {
-    let mut recorder = Recorder { handle, changes };
-    let argument = (&raw mut recorder).cast();
-    // SAFETY: only the hook uses `recorder`, whose drop removes the hook.
-    unsafe { ffi::sqlite3_preupdate_hook(handle.get_raw(), Some(handle_key_write), argument) };
-    write()
+impl Handle {
+    /// Runs `write`, and adds the checks that it defers to `checks`. Any other statement checks deferred
+    /// keys at its end.
+    pub fn collect_deferred_checks<T>(
+        &self,
+        checks: &mut DeferredChecks,
+        write: impl FnOnce() -> T,
+    ) -> T {
+        let _attachment = Attachment::new(self, Some(checks), None);
+        write()
+    }
 }
 
-unsafe extern "C" fn handle_key_write(
-    recorder: *mut c_void,
-    connection: *mut ffi::sqlite3,
-    operation: c_int,
-    schema: *const c_char,
-    table: *const c_char,
-    old_rowid: i64,
-    new_rowid: i64,
-) {
-    // SAFETY: SQLite passes the argument of `record_keys` and C strings. It has an old row unless it
-    // inserts, and a new one unless it deletes.
-    let Recorder { handle, changes } = unsafe { &mut *recorder.cast::<Recorder<'_>>() };
-    let [schema_name, table_name] =
-        [schema, table].map(|it| unsafe { CStr::from_ptr(it) }.to_bytes());
-    let old =
-        (operation != ffi::SQLITE_INSERT).then_some(ffi::sqlite3_preupdate_old as ColumnReader);
-    let new =
-        (operation != ffi::SQLITE_DELETE).then_some(ffi::sqlite3_preupdate_new as ColumnReader);
-    let record_row = |changes: &mut ChangedKeys| {
-        let check = changes.check.clone();
-        for (end, image, other_image) in [(&check.child, new, old), (&check.parent, old, new)] {
-            let read_image = |image| unsafe { read_key(handle, end, image) };
-            if let Some(image) = image
-                && table_name.eq_ignore_ascii_case(end.table_name.as_bytes())
-                && schema_name == check.namespace.get_sqlite_name().as_bytes()
-            {
-                let (key, other_key) =
-                    (read_image(image)?, other_image.map(read_image).transpose()?);
-                let is_unchanged = !key.is_empty() && other_key.as_ref() == Some(&key);
-                if !is_unchanged && !key.contains(&KeyValue::Null) {
-                    changes.add_key(&key)?;
-                }
-            }
+impl KeyChecker for Handle {
+    fn check_key(&self, signature: &str, events: &mut EventQueue) -> Result<(), SqlError> {
+        let _attachment = Attachment::new(self, None, Some(events));
+        let signature = signature.replace('\'', "''");
+        self.execute_cached(&format!("PRAGMA tenure_check_key('{signature}')"))
+    }
+}
+
+#[repr(C)]
+struct RawKey {
+    signature: *const c_char,
+    table_name: *const c_char,
+    name: *const c_char,
+    index: u32,
+    is_deferrable: bool,
+    is_initially_deferred: bool,
+}
+
+impl RawKey {
+    /// Returns the key's description if `checks` defers its checks of this `kind`.
+    fn describe_if_deferred(
+        &self,
+        checks: &DeferredChecks,
+        kind: CheckKind,
+    ) -> Option<KeyDescription<'_>> {
+        if !self.is_deferrable && !checks.defers_all() {
+            return None;
         }
-        Ok(())
-    };
-    changes
-        .iter_mut()
-        .try_for_each(record_row)
-        .unwrap_or_else(report_failure);
-    let argument = ptr::null_mut();
-    unsafe {
-        handle_row_write(
-            argument, connection, operation, schema, table, old_rowid, new_rowid,
-        )
-    };
+        let convert_text = |text| unsafe { convert_string(text) }.map(Cow::Borrowed);
+        let key = KeyDescription {
+            signature: convert_text(self.signature)?,
+            table_name: convert_text(self.table_name)?,
+            name: convert_text(self.name),
+            index: self.index,
+            is_deferrable: self.is_deferrable,
+            is_initially_deferred: self.is_initially_deferred,
+        };
+        checks.is_deferred(&key, kind).then_some(key)
+    }
 }
 
-/// # Safety
-///
-/// `handle` must be in its preupdate hook, for an operation that `read_column` applies to. The values
-/// are valid until the hook returns.
-unsafe fn read_key<'a>(
-    handle: &Handle,
-    end: &KeyEnd,
-    read_column: ColumnReader,
-) -> Result<Vec<KeyValue<'a>>, SqlError> {
-    let read_value = |index: &usize| unsafe {
-        let mut value = ptr::null_mut();
-        handle.check_result(read_column(handle.get_raw(), *index as c_int, &mut value))?;
-        let read_bytes = || match ffi::sqlite3_value_blob(value) {
-            data if data.is_null() => &[][..],
-            data => slice::from_raw_parts(data.cast(), ffi::sqlite3_value_bytes(value) as usize),
-        };
-        Ok(match ffi::sqlite3_value_type(value) {
-            ffi::SQLITE_INTEGER => KeyValue::Integer(ffi::sqlite3_value_int64(value)),
-            ffi::SQLITE_FLOAT => KeyValue::Real(ffi::sqlite3_value_double(value)),
-            ffi::SQLITE_TEXT => KeyValue::Text(read_bytes()),
-            ffi::SQLITE_BLOB => KeyValue::Blob(read_bytes()),
-            _ => KeyValue::Null,
-        })
+#[repr(C)]
+struct RawEvent {
+    depth: u32,
+    handler: u32,
+    record_size: u32,
+    record: *const u8,
+}
+
+impl RawEvent {
+    fn as_event(&self) -> Event<'_> {
+        Event {
+            depth: self.depth as usize,
+            handler: self.handler,
+            record: unsafe { slice::from_raw_parts(self.record, self.record_size as usize) },
+        }
+    }
+}
+
+#[repr(C)]
+enum Dequeued {
+    None,
+    Event,
+    Violation,
+}
+
+fn get_queue(queue: &mut *mut EventQueue) -> &mut EventQueue {
+    if queue.is_null() {
+        *queue = Box::into_raw(Box::default());
+    }
+    unsafe { &mut **queue }
+}
+
+fn convert_check_kind(code: c_int) -> CheckKind {
+    match code {
+        0 => CheckKind::Deferrable,
+        1 => CheckKind::Immediate,
+        _ => CheckKind::Restrict,
+    }
+}
+
+/// The only failure is a lack of memory.
+fn convert_result(result: Result<(), SqlError>) -> c_int {
+    (result.map_err(report_failure)).map_or(ffi::SQLITE_NOMEM, |()| ffi::SQLITE_OK)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_enqueue_event(
+    queue: &mut *mut EventQueue,
+    event: RawEvent,
+    is_trigger: bool,
+) -> c_int {
+    convert_result(match is_trigger {
+        true => get_queue(queue).push_trigger(event.as_event()),
+        false => get_queue(queue).push_key_event(event.as_event()),
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_write_child(
+    queue: &mut *mut EventQueue,
+    checks: Option<&mut DeferredChecks>,
+    key: &RawKey,
+    old_row: RawEvent,
+    new_row: RawEvent,
+    has_new_value: bool,
+    is_tracked: bool,
+    can_lose_parent: bool,
+) -> c_int {
+    let write = ChildWrite {
+        check: new_row.as_event(),
+        old_identity: old_row.as_event().record,
+        has_new_value,
+        is_tracked,
+        can_lose_parent,
     };
-    end.column_indexes.iter().map(read_value).collect()
+    if let Some(checks) = checks
+        && let Some(key) = key.describe_if_deferred(checks, CheckKind::Deferrable)
+    {
+        return convert_result(checks.record_child_write(&key, &write));
+    }
+    convert_result(get_queue(queue).record_child_write(&write))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_is_check_deferred(
+    checks: Option<&DeferredChecks>,
+    key: &RawKey,
+    kind: c_int,
+) -> bool {
+    (checks.and_then(|checks| key.describe_if_deferred(checks, convert_check_kind(kind)))).is_some()
+}
+
+/// Also receives each deferred check of a removed parent, which has not searched for children.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_report_violation(
+    queue: &mut *mut EventQueue,
+    checks: Option<&mut DeferredChecks>,
+    key: &RawKey,
+    check: RawEvent,
+    kind: c_int,
+    is_child: bool,
+) -> c_int {
+    let (check, kind) = (check.as_event(), convert_check_kind(kind));
+    let violation = Violation {
+        check,
+        kind,
+        is_child,
+        is_deferred: checks.is_none() && key.is_initially_deferred && kind == CheckKind::Deferrable,
+    };
+    if let Some(checks) = checks.filter(|_| !is_child)
+        && let Some(key) = key.describe_if_deferred(checks, kind)
+    {
+        return convert_result(checks.record_parent_removal(&key, check.record));
+    }
+    match get_queue(queue).try_postpone(&violation) {
+        Ok(false) => ffi::SQLITE_CONSTRAINT,
+        result => convert_result(result.map(drop)),
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_start_dispatch(
+    queue: &mut EventQueue,
+    depth: u32,
+    is_statement_end: bool,
+    has_triggers: bool,
+) -> bool {
+    queue.start_dispatch(depth as usize, is_statement_end, has_triggers)
+}
+
+/// `output` has the depth. Its record is valid until the next call with `queue`.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_dequeue_event(queue: &mut EventQueue, output: &mut RawEvent) -> Dequeued {
+    match queue.pop_event(output.depth as usize) {
+        NextEvent::None => Dequeued::None,
+        NextEvent::Run(event) => {
+            output.handler = event.handler;
+            output.record_size = event.record.len() as u32;
+            output.record = event.record.as_ptr();
+            Dequeued::Event
+        }
+        NextEvent::Violation(handler) => {
+            output.handler = handler;
+            Dequeued::Violation
+        }
+    }
+}
+
+/// Returns whether an event has not run to its end.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_free_key_queue(queue: Box<EventQueue>) -> bool {
+    !queue.is_complete()
 }

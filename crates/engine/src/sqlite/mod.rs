@@ -37,10 +37,8 @@ pub use environment::{LockKeyEnvironment, SystemEnvironment};
 pub use functions::{convert_result, convert_value, register_dialect_functions};
 pub use handle::{Handle, TransactionState};
 pub use imported::{confine_definition, keeps_stored_forms, load_schema_with_limits};
-pub use key_hook::{ChangedKeys, record_keys};
-pub use pragma::{
-    PragmaAssignment, are_foreign_keys_enabled, check_pragma_change, format_pragma_changes,
-};
+pub use key_hook::enable_key_queue;
+pub use pragma::{PragmaAssignment, check_pragma_change, format_pragma_changes};
 pub use rows::read_rows;
 pub use statement::{Statement, StepResult};
 pub use temp_copy::{PageSet, TempCopy};

@@ -124,10 +124,6 @@ pub(super) fn check_pragma(
     Err(SqlError::new(SqlState::INSUFFICIENT_PRIVILEGE, message).with_hint(hint))
 }
 
-pub fn are_foreign_keys_enabled(pragmas: PragmaSet) -> bool {
-    pragmas.0 >> FOREIGN_KEYS_INDEX & 1 == 0
-}
-
 pub(super) fn is_like_case_sensitive(pragmas: PragmaSet) -> bool {
     pragmas.0 >> CASE_SENSITIVE_LIKE_INDEX & 1 == 1
 }

@@ -15,7 +15,7 @@ use crate::locks::{Key, RowKey, RowWrite, TableKey};
 /// A lock on a later column covers every write to its table.
 const MAX_IMAGE_COLUMN_COUNT: c_int = 32;
 
-pub(super) type ColumnReader =
+type ColumnReader =
     unsafe extern "C" fn(*mut ffi::sqlite3, c_int, *mut *mut ffi::sqlite3_value) -> c_int;
 
 pub(super) fn set_row_hook(handle: &Handle, is_enabled: bool) {
@@ -24,7 +24,7 @@ pub(super) fn set_row_hook(handle: &Handle, is_enabled: bool) {
     unsafe { ffi::sqlite3_preupdate_hook(handle.get_raw(), hook, ptr::null_mut()) };
 }
 
-pub(super) unsafe extern "C" fn handle_row_write(
+unsafe extern "C" fn handle_row_write(
     _: *mut c_void,
     connection: *mut ffi::sqlite3,
     operation: c_int,

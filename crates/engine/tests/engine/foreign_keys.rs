@@ -1,4 +1,4 @@
-//! An orphan that a write removes or repairs does not hide a new violation.
+//! Neither an existing orphan, nor a later write or schema change, hides a new violation of a foreign key.
 
 use tenure_protocol::SqlState;
 
@@ -121,8 +121,9 @@ async fn an_orphan_of_one_key_hides_no_violation_of_another() {
     ];
     let script = "BEGIN;; INSERT INTO t VALUES (1);; DELETE FROM c;; COMMIT";
     check_scripts(&setups, &[(script, VIOLATION)]).await;
-    let script = format!("BEGIN;; INSERT INTO t VALUES (1);; {add_key} NOT VALID");
-    check_scripts(&[tables], &[(&script, Some(SqlState::OBJECT_IN_USE))]).await;
+    let script =
+        format!("BEGIN;; INSERT INTO t VALUES (1);; {add_key} NOT VALID;; DELETE FROM c;; COMMIT");
+    check_scripts(&[tables], &[(&script, VIOLATION)]).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -144,20 +145,56 @@ async fn keys_match_with_the_affinity_and_collation_of_the_parent() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn validation_lasts_until_the_next_unchecked_write() {
-    const QUERY: &str = "SELECT count(*) FROM sqlite_schema WHERE sql LIKE '%\"validated\":true%'";
+async fn validation_finds_the_orphans_of_unchecked_writes() {
     const VALIDATE: &str = "ALTER TABLE t VALIDATE CONSTRAINT t_parent_fkey";
     let fixture = Fixture::create(&list_setups("")[0]).await;
     let [mut client] = fixture.connect();
-    assert_eq!(run_script(&mut client, VALIDATE, true).await, VIOLATION);
-    for (sql, expected_count) in [
-        ("DELETE FROM t WHERE id = 3", "0"),
-        (VALIDATE, "1"),
-        ("PRAGMA foreign_keys = OFF;; TABLE t;; VACUUM", "1"),
-        ("DELETE FROM t WHERE id = 1", "0"),
+    for (sql, expected) in [
+        ("SELECT 1", VIOLATION),
+        ("DELETE FROM t WHERE id = 3", None),
+        ("PRAGMA foreign_keys = OFF;; TABLE t;; VACUUM", None),
+        ("DELETE FROM t WHERE id = 1", VIOLATION),
     ] {
         client.query(sql).await;
-        assert_eq!(client.query(QUERY).await, [expected_count], "{sql}");
+        assert_eq!(
+            run_script(&mut client, VALIDATE, true).await,
+            expected,
+            "{sql}"
+        );
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_deferred_check_follows_its_row() {
+    #[rustfmt::skip]
+    let cases = [
+        ("BEGIN;; INSERT INTO t (id, parent) VALUES (4, 90);; DELETE FROM t WHERE id = 4;; COMMIT", None),
+        ("BEGIN;; INSERT INTO t (id, parent) VALUES (4, 1);; UPDATE t SET id = 5 WHERE id = 3;; COMMIT", None),
+        ("BEGIN;; INSERT INTO t (id, parent) VALUES (4, 91);; UPDATE t SET id = 5 WHERE id = 4;; UPDATE t SET id = 6 WHERE id = 5;; COMMIT", VIOLATION),
+    ];
+    check_scripts(&list_setups(DEFERRED), &cases).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_schema_change_cannot_hide_a_deferred_violation() {
+    const IN_USE: Option<SqlState> = Some(SqlState::OBJECT_IN_USE);
+    let setups = ["", "TEMP"].map(|kind| {
+        format!("CREATE {kind} TABLE p (id int PRIMARY KEY, n int);; CREATE {kind} TABLE t (id int REFERENCES p {DEFERRED}, n int)")
+    });
+    for (change, expected) in [
+        ("CREATE TABLE other (n int)", VIOLATION),
+        ("ALTER TABLE t ADD m int", VIOLATION),
+        ("ALTER TABLE t RENAME id TO parent", VIOLATION),
+        ("ALTER TABLE t ALTER n TYPE text", IN_USE),
+        ("ALTER TABLE p ALTER n TYPE text", IN_USE),
+        ("ALTER TABLE p RENAME TO q", IN_USE),
+        ("ALTER TABLE t DROP CONSTRAINT t_id_fkey", IN_USE),
+        ("DROP TABLE t", IN_USE),
+        ("TRUNCATE t", None),
+    ] {
+        let violated = format!("BEGIN;; INSERT INTO t VALUES (1);; {change};; COMMIT");
+        let repaired = violated.replace(change, &format!("INSERT INTO p VALUES (1);; {change}"));
+        check_scripts(&setups, &[(&violated, expected), (&repaired, None)]).await;
     }
 }
 

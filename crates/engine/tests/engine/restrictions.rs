@@ -1,4 +1,4 @@
-//! What exempts a write from the early check of `RESTRICT` keys.
+//! What exempts a write from the check of `RESTRICT` keys.
 
 use tenure_protocol::SqlState;
 

@@ -4,15 +4,12 @@ use tenure_protocol::SqlState;
 
 use super::queries::append_index_hint;
 use super::{Generator, Naming, append_clause, join_list};
-use crate::quoting::{quote_name, quote_string};
+use crate::quoting::quote_name;
 use crate::tree::{
     Action, Assignment, Change, ColumnReference, Expression, Query, QueryBody, SourceId, Target,
     Upsert,
 };
 use crate::value::Value;
-
-/// The engine's function that returns its argument, and adds one to the statement's row count.
-pub const COUNT_MATCH_FUNCTION: &str = "tenure_count_match";
 
 impl Generator<'_> {
     pub(super) fn render_change(&self, change: &Change) -> String {
@@ -44,41 +41,9 @@ impl Generator<'_> {
                 }
                 append_clause(&mut sql, "WHERE", &self.render_list(filter));
             }
-            Action::Delete {
-                filter,
-                counts_matches,
-                restriction_check,
-                postponed_keys,
-            } => {
+            Action::Delete { filter } => {
                 sql += &self.render_target("DELETE", " FROM", &change.target);
-                let mut condition = self.render_list(filter);
-                if let Some(check) = restriction_check {
-                    let (names, query) = self.render_key_query(source, &condition, "(");
-                    condition = format!(
-                        "({names}) IN (WITH tenure_matches AS MATERIALIZED ({query}) SELECT * FROM tenure_matches WHERE {check} IS NULL)"
-                    );
-                }
-                if *counts_matches {
-                    let (names, query) = self.render_key_query(
-                        source,
-                        &condition,
-                        &format!("{COUNT_MATCH_FUNCTION}("),
-                    );
-                    condition = format!("({names}) IN ({query})");
-                }
-                if !postponed_keys.is_empty() {
-                    // A patch to SQLite removes this call.
-                    condition = format!(
-                        "tenure_postpone_restrict(({}), {})",
-                        join_list(postponed_keys.as_flattened(), |it| quote_string(it)),
-                        if condition.is_empty() {
-                            "1"
-                        } else {
-                            &condition
-                        }
-                    );
-                }
-                append_clause(&mut sql, "WHERE", &condition);
+                append_clause(&mut sql, "WHERE", &self.render_list(filter));
             }
         }
         append_clause(
@@ -87,24 +52,6 @@ impl Generator<'_> {
             &join_list(&change.returning, |it| self.render_unconverted(it)),
         );
         sql
-    }
-
-    /// Returns the key's columns, and a query for the matches' keys that passes each through the call that `call_prefix` opens.
-    fn render_key_query(
-        &self,
-        source: SourceId,
-        condition: &str,
-        call_prefix: &str,
-    ) -> (String, String) {
-        let columns = self.sources[source].relation.list_identity_columns();
-        let names = columns.join(", ");
-        let (first, rest) = names.split_at(columns[0].len());
-        let mut query = format!(
-            "SELECT {call_prefix}{first}){rest} FROM {}",
-            self.render_relation_name(source)
-        );
-        append_clause(&mut query, "WHERE", condition);
-        (names, query)
     }
 
     /// The target has no alias, which SQLite supports neither in a trigger nor in `RETURNING`.
@@ -277,12 +224,7 @@ impl Generator<'_> {
         let key_assignment = self.render_legacy_key_assignment(source, &mut assignments);
         let others = assignments.iter().map(|assignment| {
             let names = self.render_column_names(source, &assignment.column_indexes);
-            let mut value = self.render_assigned_value(source, assignment);
-            if let Some(check) = &assignment.restriction_check {
-                let old = self.render_reference(crate::tree::ColumnReference { source, index: assignment.column_indexes[0] });
-                // With `OFFSET`, SQLite evaluates the value only once.
-                value = format!("(SELECT coalesce(iif({old} IS tenure_value, NULL, {check}), tenure_value) FROM (SELECT {value} AS tenure_value LIMIT -1 OFFSET 0))");
-            }
+            let value = self.render_assigned_value(source, assignment);
             match assignment.column_indexes.len() {
                 1 => format!("{names} = {value}"),
                 _ => format!("({names}) = {value}"),

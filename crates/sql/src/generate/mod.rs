@@ -14,7 +14,6 @@ use std::cell::{Cell, OnceCell};
 
 use tenure_protocol::{SqlError, SqlState};
 
-pub use self::changes::COUNT_MATCH_FUNCTION;
 pub(crate) use self::expressions::OMITTED_NULL_ORDER;
 pub(crate) use self::legacy_forms::render_stored_form;
 pub(crate) use self::queries::Naming;

@@ -57,7 +57,6 @@ impl Resolver<'_> {
                 assignments.push(Assignment {
                     column_indexes,
                     value,
-                    restriction_check: None,
                 });
                 continue;
             }
@@ -75,12 +74,11 @@ impl Resolver<'_> {
                 assignments.push(Assignment {
                     column_indexes: vec![index],
                     value,
-                    restriction_check: self
-                        .find_restriction_check(target, Some(index), None)?
-                        .check,
                 });
             }
         }
+        (assignments.iter().flat_map(|it| &it.column_indexes))
+            .try_for_each(|index| self.refuse_equal_key_change(target, *index))?;
         Ok(assignments)
     }
 

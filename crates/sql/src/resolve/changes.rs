@@ -5,7 +5,6 @@ use std::collections::HashSet;
 use sqlparser::ast::{self, Expr, SqliteOnConflict, TableFactor};
 use tenure_protocol::SqlState;
 
-use super::cascades::Event;
 use super::expressions::create_existence_test;
 use super::from::{create_relation_error, find_index_hint};
 use super::joins::create_cross_join;
@@ -42,8 +41,7 @@ impl Resolver<'_> {
                 }
             };
             let items = returning.as_deref().or(parsed.returning.as_deref());
-            let outputs =
-                resolver.resolve_returning(target.source, &action, items.unwrap_or_default())?;
+            let outputs = resolver.resolve_returning(target.source, items.unwrap_or_default())?;
             let (columns, returning) = split_outputs(outputs);
             Ok(Change {
                 common_tables,
@@ -154,13 +152,7 @@ impl Resolver<'_> {
         };
         let (mut from, filter) =
             self.resolve_search(target.source, tables, update.selection.as_ref())?;
-        let mut assignments = self.resolve_assignments(target.source, &update.assignments)?;
-        // `OR IGNORE` and `OR FAIL` can leave a row unchanged after its new values are computed.
-        if target.conflict_resolution.is_some() {
-            assignments
-                .iter_mut()
-                .for_each(|it| it.restriction_check = None);
-        }
+        let assignments = self.resolve_assignments(target.source, &update.assignments)?;
         // A subquery must not see the statement's own changes. With a FROM clause, SQLite computes
         // every new value before it changes the first row.
         if from.is_none()
@@ -197,21 +189,7 @@ impl Resolver<'_> {
             (None, filter) => filter,
             (Some(from), filter) => Some(self.create_semi_join(target.source, from, filter)),
         };
-        let restrictions = self.find_restriction_check(target.source, None, filter.as_ref())?;
-        let counts_matches = self.stored_in.is_none()
-            && !self.is_unique_search(target.source, filter.as_ref())
-            && self
-                .list_cascaded_events(target.source, vec![Event::Delete])?
-                .contains(&Event::Delete);
-        Ok((
-            target,
-            Action::Delete {
-                filter,
-                counts_matches,
-                restriction_check: restrictions.check,
-                postponed_keys: restrictions.postponed_keys,
-            },
-        ))
+        Ok((target, Action::Delete { filter }))
     }
 
     /// Returns the condition that a row of `target` has a match in `from`.
@@ -248,7 +226,6 @@ impl Resolver<'_> {
     fn resolve_returning(
         &mut self,
         target: SourceId,
-        action: &Action,
         items: &[ast::SelectItem],
     ) -> Result<Vec<Output>> {
         self.set_clause(Clause::Scalar("RETURNING"));
@@ -271,9 +248,7 @@ impl Resolver<'_> {
             output.column.data_type = output.value.data_type;
             outputs.push(output);
         }
-        self.check_cascades(target, action, &outputs)?;
-        let can_cascade = !matches!(action, Action::Insert { upserts, .. } if upserts.is_empty());
-        self.refuse_changed_reads(target, read_start, can_cascade, "RETURNING")?;
+        self.refuse_changed_reads(target, read_start, "RETURNING")?;
         Ok(outputs)
     }
 
@@ -283,11 +258,8 @@ impl Resolver<'_> {
         &self,
         target: SourceId,
         read_start: usize,
-        can_cascade: bool,
         clause: &str,
     ) -> Result<()> {
-        const ACTION_QUERY: &str = "SELECT 1 FROM pragma_foreign_key_list(?1, ?2) \
-            WHERE on_delete NOT IN ('NO ACTION', 'RESTRICT') OR on_update NOT IN ('NO ACTION', 'RESTRICT')";
         let target = &self.sources[target].relation;
         let mut seen_names = HashSet::new();
         for relation in &self.read_relations[read_start..] {
@@ -301,11 +273,7 @@ impl Resolver<'_> {
                     }
                     RelationKind::View { .. } => true,
                     RelationKind::Virtual => false,
-                    RelationKind::Table => {
-                        target.has_triggers
-                            || (can_cascade
-                                && !self.schema.query_rows(ACTION_QUERY, &name)?.is_empty())
-                    }
+                    RelationKind::Table => target.has_triggers,
                 };
             if can_change {
                 let feature = format!(

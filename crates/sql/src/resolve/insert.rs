@@ -188,7 +188,7 @@ impl Resolver<'_> {
         let assignments = self.resolve_assignments(target, &source.assignments)?;
         let filter = self.resolve_filter(source.filter.as_ref())?;
         if has_several_rows {
-            self.refuse_changed_reads(target, read_start, true, "ON CONFLICT")?;
+            self.refuse_changed_reads(target, read_start, "ON CONFLICT")?;
         }
         let refuses_duplicates = has_several_rows && !assignments.is_empty() && !keys.is_empty();
         if refuses_duplicates

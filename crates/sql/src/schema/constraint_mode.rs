@@ -1,17 +1,26 @@
 //! `SET CONSTRAINTS`.
 
+use serde::{Deserialize, Serialize};
 use tenure_protocol::{SqlError, SqlState};
 
 use super::definition::{Parser, QualifiedName, TableDefinition};
-use super::{KeyCheck, Schema, split_stored_name, truncate_name};
+use super::{Schema, split_stored_name, truncate_name};
 use crate::quoting::quote_name;
 
 /// When some deferrable foreign keys are checked, for the rest of a transaction.
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ConstraintMode {
-    /// The names of each key's table and of the key. `None` is `ALL`.
-    keys: Option<Vec<(String, String)>>,
+    /// `None` is `ALL`.
+    keys: Option<Vec<NamedKey>>,
     pub is_deferred: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct NamedKey {
+    table_name: String,
+    name: String,
+    /// Its position among the foreign keys of its table, unless it is another kind of constraint.
+    index: Option<usize>,
 }
 
 impl ConstraintMode {
@@ -33,11 +42,21 @@ impl ConstraintMode {
         })
     }
 
-    pub fn applies_to(&self, check: &KeyCheck) -> bool {
-        let is_match = |(table, name): &(String, String)| {
-            *table == check.child.table_name && *name == check.name
+    /// Returns whether it names the foreign key at `index` of its table. `name` is `None` if the stored
+    /// definition has none.
+    pub fn applies_to(&self, table_name: &str, name: Option<&str>, index: u32) -> bool {
+        let is_match = |key: &NamedKey| {
+            key.table_name == table_name
+                && name.map_or(key.index == Some(index as usize), |name| key.name == name)
         };
-        check.is_deferrable && (self.keys.as_ref()).is_none_or(|keys| keys.iter().any(is_match))
+        (self.keys.as_ref()).is_none_or(|keys| keys.iter().any(is_match))
+    }
+
+    /// Returns the bytes that it occupies.
+    pub fn get_size(&self) -> usize {
+        let measure_key =
+            |key: &NamedKey| size_of::<NamedKey>() + key.table_name.len() + key.name.len();
+        size_of::<Self>() + self.keys.iter().flatten().map(measure_key).sum::<usize>()
     }
 }
 
@@ -45,7 +64,7 @@ fn find_constraints(
     schema: Schema<'_>,
     name: &QualifiedName,
     must_be_deferrable: bool,
-) -> Result<Vec<(String, String)>, SqlError> {
+) -> Result<Vec<NamedKey>, SqlError> {
     let mut namespace = name.namespace;
     let (schema_name, name) = split_stored_name(truncate_name(&name.name));
     let mut keys = Vec::new();
@@ -63,7 +82,13 @@ fn find_constraints(
                 let message = format!("constraint \"{name}\" is not deferrable");
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
             }
-            keys.push((object.name, name.to_owned()));
+            let mut foreign_keys =
+                (table.constraints.iter()).filter(|it| it.get_foreign_key().is_some());
+            keys.push(NamedKey {
+                table_name: object.name,
+                name: name.to_owned(),
+                index: foreign_keys.position(|it| it.name == name),
+            });
         }
     }
     if keys.is_empty() {

@@ -8,7 +8,6 @@ mod constraint_mode;
 pub(crate) mod definition;
 mod foreign_keys;
 mod forms;
-pub(crate) mod key_actions;
 mod legacy_view;
 mod load;
 mod outdated;
@@ -25,7 +24,6 @@ use tenure_protocol::SqlError;
 
 pub use self::constraint_mode::ConstraintMode;
 use self::definition::{Marker, Parser};
-pub use self::foreign_keys::{KeyCheck, KeyEnd, invalidate_foreign_keys};
 pub(crate) use self::forms::render_assumption;
 pub use self::forms::{FormQuery, FormRecord, STORED_FORMS_STAMP, ScanResult, StoredColumn};
 pub(crate) use self::outdated::may_have_star;
@@ -99,7 +97,6 @@ pub struct SchemaCache {
     outdated: outdated::OutdatedCache,
     forms: forms::FormCache,
     /// For each [`Namespace`].
-    keys: [OnceCell<key_actions::KeysByParent>; 2],
     max_creation_number: OnceCell<u32>,
 }
 

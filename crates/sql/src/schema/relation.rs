@@ -10,7 +10,6 @@ use super::{Namespace, StoredColumn, matches_name, split_stored_name};
 use crate::identifier::{Identifier, LookupName};
 use crate::portable::list_readable_names;
 use crate::quoting::quote_name;
-use crate::tree::ROWID_NAMES;
 use crate::types::Type;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -326,38 +325,6 @@ impl Relation {
     pub(crate) fn has_provisional_key(&self) -> bool {
         self.get_primary_key()
             .is_some_and(|key| key.name == PROVISIONAL_KEY_NAME)
-    }
-
-    /// Returns operands in SQLite's dialect that tell all rows apart: the rowid, or else the primary key.
-    pub(crate) fn list_identity_columns(&self) -> Vec<String> {
-        let Some(key) = self
-            .get_primary_key()
-            .filter(|it| !self.has_rowid && !it.plain_column_indexes.is_empty())
-        else {
-            let is_free = |name: &&str| {
-                !self
-                    .columns
-                    .iter()
-                    .any(|it| it.get_stored_name().eq_ignore_ascii_case(name))
-            };
-            return vec![
-                ROWID_NAMES
-                    .into_iter()
-                    .find(is_free)
-                    .unwrap_or_default()
-                    .to_owned(),
-            ];
-        };
-        // The key's collation may be stricter than its column's.
-        let suffix = if key.target_sql.contains(" COLLATE ") {
-            " COLLATE BINARY"
-        } else {
-            ""
-        };
-        key.plain_column_indexes
-            .iter()
-            .map(|it| quote_name(self.columns[*it].get_stored_name()) + suffix)
-            .collect()
     }
 
     pub fn get_primary_key(&self) -> Option<&UniqueKey> {

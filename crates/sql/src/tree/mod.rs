@@ -243,19 +243,11 @@ pub(crate) enum Action {
     },
     Delete {
         filter: Option<Expression>,
-        /// A cascade can delete a matching row before the statement does, and SQLite would not count it.
-        counts_matches: bool,
-        /// An expression in SQLite's dialect that must yield NULL before any of `tenure_matches` is deleted.
-        restriction_check: Option<String>,
-        /// The child and parent tables whose `RESTRICT` keys SQLite checks only at the statement's end.
-        postponed_keys: Vec<[String; 2]>,
     },
 }
 
 #[derive(Debug)]
 pub(crate) struct Assignment {
-    /// An expression in SQLite's dialect that must yield NULL for a row in which the column changes.
-    pub restriction_check: Option<String>,
     /// Several if `value` is a subquery with as many columns.
     pub column_indexes: Vec<usize>,
     pub value: Expression,

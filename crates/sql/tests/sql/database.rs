@@ -51,22 +51,7 @@ impl Database {
             connection.set_db_config(option, false).unwrap();
         }
         tenure_engine::register_dialect_functions(&connection).unwrap();
-        connection
-            .create_scalar_function(
-                tenure_sql::ARE_KEYS_DEFERRED_FUNCTION,
-                0,
-                FunctionFlags::SQLITE_UTF8,
-                |_| Ok(false),
-            )
-            .unwrap();
-        connection
-            .create_scalar_function(
-                tenure_sql::COUNT_MATCH_FUNCTION,
-                1,
-                FunctionFlags::SQLITE_UTF8,
-                |context| context.get::<StoredValue>(0),
-            )
-            .unwrap();
+        tenure_engine::enable_key_queue(&connection);
         // These replace the engine's registrations, which read the real clock.
         for function in FUNCTIONS.iter() {
             let mut flags = FunctionFlags::SQLITE_UTF8 | FunctionFlags::SQLITE_INNOCUOUS;

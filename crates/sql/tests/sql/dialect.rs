@@ -259,10 +259,6 @@ fn refuses_with_a_hint() {
             "Add",
         ),
         (
-            "CREATE TABLE tree (id int PRIMARY KEY, parent int REFERENCES tree ON DELETE CASCADE); DELETE FROM tree RETURNING id",
-            "Select",
-        ),
-        (
             "INSERT INTO t (id) VALUES (1), (2) ON CONFLICT (id) DO UPDATE SET id = 2",
             "one row",
         ),
@@ -270,10 +266,6 @@ fn refuses_with_a_hint() {
         (
             "CREATE TABLE excluded (n int UNIQUE); INSERT INTO excluded AS e VALUES (1) ON CONFLICT (n) DO UPDATE SET n = 1",
             "Rename",
-        ),
-        (
-            "CREATE TABLE chain (id int PRIMARY KEY, p int REFERENCES chain ON UPDATE CASCADE); UPDATE chain SET id = id + 9 RETURNING p",
-            "separate",
         ),
         ("SELECT t FROM t", "List the columns"),
         ("SELECT 1 FROM t GROUP BY random()", "subquery"),

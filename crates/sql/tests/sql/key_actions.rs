@@ -1,4 +1,4 @@
-//! The early checks of foreign keys: their cost, their exemptions, and actions whose order matters.
+//! Foreign key actions and checks whose order matters, and their cost.
 
 use crate::database::Database;
 use crate::definitions::{check_steps, get_outcome};
@@ -106,25 +106,6 @@ fn an_ignored_row_is_not_restricted() {
 }
 
 #[test]
-fn a_check_uses_the_index_of_a_column_that_was_analyzed_as_null() {
-    let database = Database::new("CREATE TABLE t (id int PRIMARY KEY, up int REFERENCES t ON DELETE CASCADE); CREATE INDEX ON t (up);
-        CREATE TABLE c (a int UNIQUE REFERENCES t ON DELETE CASCADE, b int UNIQUE REFERENCES t ON DELETE RESTRICT);
-        INSERT INTO t SELECT n FROM generate_series(1, 2000) n; ANALYZE");
-    let sql = database
-        .translate("DELETE FROM t WHERE id <= 100", &[])
-        .unwrap()
-        .statements
-        .concat();
-    // SQLite's own check of `up` scans the table too, so only the added steps count.
-    let [checked_count, plain_count] = [&*sql, "DELETE FROM t WHERE id <= 200"].map(|sql| {
-        let mut statement = database.connection.prepare(sql).unwrap();
-        assert_eq!(statement.execute([]), Ok(100));
-        statement.get_status(rusqlite::StatementStatus::VmStep)
-    });
-    assert!(checked_count - plain_count < 100 * 2000);
-}
-
-#[test]
 fn restrict_allows_a_child_that_the_statement_deletes_too() {
     let sql = "CREATE TABLE c (id int PRIMARY KEY, root int REFERENCES c ON DELETE RESTRICT, up int REFERENCES c ON DELETE CASCADE);
         INSERT INTO c VALUES (1, NULL, NULL), (2, 1, 1); DELETE FROM c";
@@ -132,7 +113,7 @@ fn restrict_allows_a_child_that_the_statement_deletes_too() {
 }
 
 #[test]
-fn two_keys_to_the_deleted_table_need_no_early_check() {
+fn the_older_of_two_keys_to_the_deleted_table_decides() {
     for (actions, expected) in [
         (["CASCADE", "RESTRICT"], ""),
         (["RESTRICT", "CASCADE"], "23503"),
@@ -198,15 +179,13 @@ fn a_deferred_key_restricts_at_once() {
 }
 
 #[test]
-#[should_panic(expected = "actual:   23503")]
-fn known_issue_a_deferred_key_allows_deleting_a_restricted_tree() {
+fn a_deferred_key_allows_deleting_a_restricted_tree() {
     let sql = TREE.replace("RESTRICT", "RESTRICT DEFERRABLE INITIALLY DEFERRED");
     check_steps("", &[(&format!("{sql}; DELETE FROM tree"), "")]);
 }
 
 #[test]
-#[should_panic(expected = "actual:   23503")]
-fn known_issue_an_earlier_releases_cascade_precedes_restrict_at_the_same_depth() {
+fn an_earlier_releases_cascade_precedes_restrict_at_the_same_depth() {
     let schema = "CREATE TABLE orgs (id int PRIMARY KEY); CREATE TABLE projects (id int PRIMARY KEY REFERENCES orgs ON DELETE CASCADE);
         CREATE TABLE users (id int PRIMARY KEY REFERENCES orgs ON DELETE CASCADE);
         CREATE TABLE tasks (project int REFERENCES projects ON DELETE CASCADE, author int REFERENCES users ON DELETE RESTRICT);
@@ -215,8 +194,7 @@ fn known_issue_an_earlier_releases_cascade_precedes_restrict_at_the_same_depth()
 }
 
 #[test]
-#[should_panic(expected = "expected: NULL|1|NULL")]
-fn known_issue_the_nearer_of_two_actions_on_a_shared_column_runs_first() {
+fn the_nearer_of_two_actions_on_a_shared_column_runs_first() {
     let sql = "CREATE TABLE users (org int, id int, PRIMARY KEY (org, id));
         CREATE TABLE tasks (org int, board int, assignee int, FOREIGN KEY (org, assignee) REFERENCES users ON DELETE SET NULL);
         CREATE TABLE boards (org int, id int, PRIMARY KEY (org, id), FOREIGN KEY (org, id) REFERENCES users ON DELETE CASCADE);

@@ -400,11 +400,11 @@ const DATE_PARENT: &str = "PRAGMA foreign_keys = ON; CREATE TABLE p (at timestam
 
 #[test]
 fn a_new_foreign_key_does_not_become_legacy_after_unchecked_writes() {
-    let table = tenure_sql::schema::invalidate_foreign_keys(
-        r#"CREATE TABLE c (at timestamp, CONSTRAINT f FOREIGN KEY (at) /*tenure {"validated":true}*/ REFERENCES p)"#,
-    );
+    // 48f26e56 emptied the marker at a write with `foreign_keys` off.
+    let table =
+        "CREATE TABLE c (at timestamp, CONSTRAINT f FOREIGN KEY (at) /*tenure {}*/ REFERENCES p)";
     check_steps(
-        &format!("{DATE_PARENT}; {}", table.unwrap()),
+        &format!("{DATE_PARENT}; {table}"),
         &[("INSERT INTO c VALUES ('2024-05-06')", "23503")],
     );
 }
@@ -458,7 +458,8 @@ fn columns_with_other_forms_can_be_converted_under_a_foreign_key() {
             ("SELECT id, quote(d.other), (SELECT count(*) FROM log) FROM c JOIN d INDEXED BY i ON c.at = d.other", "5|'2024-05-06 00:00:00'|0"),
             (&changes.join("; "), ""),
             ("INSERT INTO d (other) VALUES ('2024-05-07')", "23503"),
-            ("DELETE FROM p; TABLE log", "7"),
+            ("DELETE FROM p", "23503"),
+            ("UPDATE d SET other = NULL; DELETE FROM p; TABLE log", "7"),
         ]);
     }
     let text_child =

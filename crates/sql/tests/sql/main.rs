@@ -10,6 +10,7 @@ mod dialect;
 mod errors;
 mod inference;
 mod key_actions;
+mod key_events;
 mod legacy_assumptions;
 mod legacy_forms;
 mod legacy_numbers;

@@ -360,8 +360,7 @@ fn restrict_applies_before_a_distant_cascade() {
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_no_action_applies_before_a_later_cascade() {
+fn no_action_applies_before_a_later_cascade() {
     let database = Database::new("PRAGMA foreign_keys = ON; CREATE TABLE p (id int PRIMARY KEY);
         CREATE TABLE c (a int REFERENCES p, b int REFERENCES p ON DELETE CASCADE); INSERT INTO p VALUES (1); INSERT INTO c VALUES (1, 1)");
     check_cases(&[("DELETE FROM p", "23503")], |sql| {

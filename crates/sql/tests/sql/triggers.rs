@@ -296,8 +296,7 @@ fn known_issue_an_earlier_releases_star_is_refused_after_its_tables_were_copied(
 }
 
 #[test]
-#[should_panic(expected = "expected: 23503")]
-fn known_issue_restrict_applies_before_a_cascade_in_a_trigger() {
+fn restrict_applies_before_a_cascade_in_a_trigger() {
     let sql = "CREATE TABLE g (id int PRIMARY KEY); CREATE TABLE p (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE);
         CREATE TABLE q (id int PRIMARY KEY REFERENCES g ON DELETE CASCADE); CREATE TABLE e (n int);
         CREATE TABLE c (a int REFERENCES p ON DELETE RESTRICT, b int REFERENCES q ON DELETE CASCADE);

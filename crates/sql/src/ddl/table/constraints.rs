@@ -68,9 +68,7 @@ impl TableEditor<'_, '_> {
             }
             ConstraintKind::Foreign(key) => {
                 key.is_validated = Some(checks_rows);
-                if key.on_delete != "NO ACTION" {
-                    key.creation_number = Some(self.choose_creation_number()?);
-                }
+                key.creation_number = Some(self.choose_creation_number()?);
                 let relation = self.build_relation();
                 self.resolve_foreign_key(key, &relation)?;
                 self.script.schema.check_cascaded_forms(&relation, key)?

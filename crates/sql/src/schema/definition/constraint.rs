@@ -64,11 +64,12 @@ pub(crate) struct ForeignKey {
     pub on_delete: &'static str,
     pub is_deferrable: bool,
     pub is_deferred: bool,
-    /// True if no row is an orphan, false after `NOT VALID`, and `None` if rows were written unchecked.
+    /// False after `NOT VALID`. An imported key, or one of an earlier release, may have `None`.
     pub is_validated: Option<bool>,
     /// The stored text has a marker. It keeps one without `is_validated`, so the key never becomes legacy.
     pub has_marker: bool,
-    /// It is larger for a newer key of any table. Keys without an `ON DELETE` action and those of earlier releases have none.
+    /// It is larger for a newer key of any table. An imported key, or one of an earlier release, may have none.
+    /// The engine reads it from the stored text, directly after `CONSTRAINT name FOREIGN KEY`.
     pub creation_number: Option<u32>,
 }
 
