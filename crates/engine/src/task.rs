@@ -82,8 +82,6 @@ pub struct Task {
     pub state: Cell<SessionState>,
     pub inputs: RefCell<StepInputs>,
     pub progress: StepProgress,
-    /// The calls of [`tenure_sql::COUNT_MATCH_FUNCTION`] in the running statement.
-    pub match_count: Cell<u64>,
     /// Set during a write under `PRAGMA defer_foreign_keys`.
     pub defers_foreign_keys: Cell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even after a rollback.
@@ -124,7 +122,6 @@ impl Task {
             state: Cell::new(state),
             inputs: RefCell::default(),
             progress: StepProgress::default(),
-            match_count: Cell::new(0),
             defers_foreign_keys: Cell::new(false),
             has_changed_table_option: Cell::new(false),
             interrupt: Cell::new(None),

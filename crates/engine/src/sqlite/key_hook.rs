@@ -1,0 +1,265 @@
+//! Passes the foreign key events of `patches/foreign_keys/opcode.c` to [`crate::foreign_keys`].
+
+// SAFETY, for all of this file: a statement's queue is null or a box that `get_queue` created, and only
+// `tenure_free_key_queue` drops it. `Attachment` borrows whatever else a connection points to. Records
+// and key descriptions outlive each call, and no call enters SQLite.
+
+use std::borrow::Cow;
+use std::ffi::{c_char, c_int, c_void};
+use std::{ptr, slice};
+
+use rusqlite::{Connection, ffi};
+use tenure_protocol::SqlError;
+
+use super::Handle;
+use super::statement::convert_string;
+use crate::coroutine::report_failure;
+use crate::foreign_keys::{
+    CheckKind, ChildWrite, DeferredChecks, Event, EventQueue, KeyChecker, KeyDescription,
+    NextEvent, Violation,
+};
+
+unsafe extern "C" {
+    fn tenure_enable_key_queue(connection: *mut ffi::sqlite3);
+    fn tenure_set_deferred_checks(
+        connection: *mut ffi::sqlite3,
+        checks: *mut c_void,
+        events: *mut c_void,
+    );
+}
+
+/// Makes a connection that has compiled no write yet enforce foreign keys in PostgreSQL's order. Outside
+/// the engine, it checks deferred keys at the end of each statement.
+pub fn enable_key_queue(connection: &Connection) {
+    unsafe { tenure_enable_key_queue(connection.handle()) };
+}
+
+/// Clears the connection's pointers when it is dropped.
+struct Attachment<'a>(&'a Handle);
+
+impl<'a> Attachment<'a> {
+    fn new(
+        handle: &'a Handle,
+        checks: Option<&'a mut DeferredChecks>,
+        events: Option<&'a mut EventQueue>,
+    ) -> Self {
+        let checks = checks.map_or(ptr::null_mut(), ptr::from_mut);
+        let events = events.map_or(ptr::null_mut(), ptr::from_mut);
+        unsafe { tenure_set_deferred_checks(handle.get_raw(), checks.cast(), events.cast()) };
+        Self(handle)
+    }
+}
+
+impl Drop for Attachment<'_> {
+    fn drop(&mut self) {
+        unsafe { tenure_set_deferred_checks(self.0.get_raw(), ptr::null_mut(), ptr::null_mut()) };
+    }
+}
+
+impl Handle {
+    /// Runs `write`, and adds the checks that it defers to `checks`. Any other statement checks deferred
+    /// keys at its end.
+    pub fn collect_deferred_checks<T>(
+        &self,
+        checks: &mut DeferredChecks,
+        write: impl FnOnce() -> T,
+    ) -> T {
+        let _attachment = Attachment::new(self, Some(checks), None);
+        write()
+    }
+}
+
+impl KeyChecker for Handle {
+    fn check_key(&self, signature: &str, events: &mut EventQueue) -> Result<(), SqlError> {
+        let _attachment = Attachment::new(self, None, Some(events));
+        let signature = signature.replace('\'', "''");
+        self.execute_cached(&format!("PRAGMA tenure_check_key('{signature}')"))
+    }
+}
+
+#[repr(C)]
+struct RawKey {
+    signature: *const c_char,
+    table_name: *const c_char,
+    name: *const c_char,
+    index: u32,
+    is_deferrable: bool,
+    is_initially_deferred: bool,
+}
+
+impl RawKey {
+    /// Returns the key's description if `checks` defers its checks of this `kind`.
+    fn describe_if_deferred(
+        &self,
+        checks: &DeferredChecks,
+        kind: CheckKind,
+    ) -> Option<KeyDescription<'_>> {
+        if !self.is_deferrable && !checks.defers_all() {
+            return None;
+        }
+        let convert_text = |text| unsafe { convert_string(text) }.map(Cow::Borrowed);
+        let key = KeyDescription {
+            signature: convert_text(self.signature)?,
+            table_name: convert_text(self.table_name)?,
+            name: convert_text(self.name),
+            index: self.index,
+            is_deferrable: self.is_deferrable,
+            is_initially_deferred: self.is_initially_deferred,
+        };
+        checks.is_deferred(&key, kind).then_some(key)
+    }
+}
+
+#[repr(C)]
+struct RawEvent {
+    depth: u32,
+    handler: u32,
+    record_size: u32,
+    record: *const u8,
+}
+
+impl RawEvent {
+    fn as_event(&self) -> Event<'_> {
+        Event {
+            depth: self.depth as usize,
+            handler: self.handler,
+            record: unsafe { slice::from_raw_parts(self.record, self.record_size as usize) },
+        }
+    }
+}
+
+#[repr(C)]
+enum Dequeued {
+    None,
+    Event,
+    Violation,
+}
+
+fn get_queue(queue: &mut *mut EventQueue) -> &mut EventQueue {
+    if queue.is_null() {
+        *queue = Box::into_raw(Box::default());
+    }
+    unsafe { &mut **queue }
+}
+
+fn convert_check_kind(code: c_int) -> CheckKind {
+    match code {
+        0 => CheckKind::Deferrable,
+        1 => CheckKind::Immediate,
+        _ => CheckKind::Restrict,
+    }
+}
+
+/// The only failure is a lack of memory.
+fn convert_result(result: Result<(), SqlError>) -> c_int {
+    (result.map_err(report_failure)).map_or(ffi::SQLITE_NOMEM, |()| ffi::SQLITE_OK)
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_enqueue_event(
+    queue: &mut *mut EventQueue,
+    event: RawEvent,
+    is_trigger: bool,
+) -> c_int {
+    convert_result(match is_trigger {
+        true => get_queue(queue).push_trigger(event.as_event()),
+        false => get_queue(queue).push_key_event(event.as_event()),
+    })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_write_child(
+    queue: &mut *mut EventQueue,
+    checks: Option<&mut DeferredChecks>,
+    key: &RawKey,
+    old_row: RawEvent,
+    new_row: RawEvent,
+    has_new_value: bool,
+    is_tracked: bool,
+    can_lose_parent: bool,
+) -> c_int {
+    let write = ChildWrite {
+        check: new_row.as_event(),
+        old_identity: old_row.as_event().record,
+        has_new_value,
+        is_tracked,
+        can_lose_parent,
+    };
+    if let Some(checks) = checks
+        && let Some(key) = key.describe_if_deferred(checks, CheckKind::Deferrable)
+    {
+        return convert_result(checks.record_child_write(&key, &write));
+    }
+    convert_result(get_queue(queue).record_child_write(&write))
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_is_check_deferred(
+    checks: Option<&DeferredChecks>,
+    key: &RawKey,
+    kind: c_int,
+) -> bool {
+    (checks.and_then(|checks| key.describe_if_deferred(checks, convert_check_kind(kind)))).is_some()
+}
+
+/// Also receives each deferred check of a removed parent, which has not searched for children.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_report_violation(
+    queue: &mut *mut EventQueue,
+    checks: Option<&mut DeferredChecks>,
+    key: &RawKey,
+    check: RawEvent,
+    kind: c_int,
+    is_child: bool,
+) -> c_int {
+    let (check, kind) = (check.as_event(), convert_check_kind(kind));
+    let violation = Violation {
+        check,
+        kind,
+        is_child,
+        is_deferred: checks.is_none() && key.is_initially_deferred && kind == CheckKind::Deferrable,
+    };
+    if let Some(checks) = checks.filter(|_| !is_child)
+        && let Some(key) = key.describe_if_deferred(checks, kind)
+    {
+        return convert_result(checks.record_parent_removal(&key, check.record));
+    }
+    match get_queue(queue).try_postpone(&violation) {
+        Ok(false) => ffi::SQLITE_CONSTRAINT,
+        result => convert_result(result.map(drop)),
+    }
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_start_dispatch(
+    queue: &mut EventQueue,
+    depth: u32,
+    is_statement_end: bool,
+    has_triggers: bool,
+) -> bool {
+    queue.start_dispatch(depth as usize, is_statement_end, has_triggers)
+}
+
+/// `output` has the depth. Its record is valid until the next call with `queue`.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_dequeue_event(queue: &mut EventQueue, output: &mut RawEvent) -> Dequeued {
+    match queue.pop_event(output.depth as usize) {
+        NextEvent::None => Dequeued::None,
+        NextEvent::Run(event) => {
+            output.handler = event.handler;
+            output.record_size = event.record.len() as u32;
+            output.record = event.record.as_ptr();
+            Dequeued::Event
+        }
+        NextEvent::Violation(handler) => {
+            output.handler = handler;
+            Dequeued::Violation
+        }
+    }
+}
+
+/// Returns whether an event has not run to its end.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_free_key_queue(queue: Box<EventQueue>) -> bool {
+    !queue.is_complete()
+}
