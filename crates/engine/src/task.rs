@@ -82,7 +82,7 @@ pub struct Task {
     pub state: Cell<SessionState>,
     pub inputs: RefCell<StepInputs>,
     pub progress: StepProgress,
-    /// Set during a write under `PRAGMA defer_foreign_keys`.
+    /// The transaction's `PRAGMA defer_foreign_keys`, for a statement that reads it.
     pub defers_foreign_keys: Cell<bool>,
     /// FTS5 has stored an option. It keeps that in the connection even after a rollback.
     pub has_changed_table_option: Cell<bool>,

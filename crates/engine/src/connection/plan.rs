@@ -73,6 +73,14 @@ impl Plan {
         if statement.as_ref().is_some_and(Statement::is_explain) {
             effects = Effects::default();
         }
+        // That setting belongs to the transaction, and not to the connection.
+        if effects.has_pragma
+            && (statement.as_ref())
+                .is_some_and(|it| it.list_column_names() == ["defer_foreign_keys"])
+            && with_current_task(|task| task.defers_foreign_keys.get()) == Some(true)
+        {
+            (statement, _) = handle.prepare_client_statement("SELECT 1 AS defer_foreign_keys")?;
+        }
         let sqlite_columns = statement
             .as_ref()
             .map(Statement::list_column_names)

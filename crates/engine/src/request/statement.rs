@@ -66,6 +66,7 @@ pub async fn prepare_plan(
     choose_snapshot(scope)?;
     close_outdated_streams(scope).await?;
     let (task, snapshot) = (&scope.context.task, scope.get_snapshot());
+    (task.defers_foreign_keys).set(scope.transaction.deferred_checks.defers_all());
     let result = scope
         .open_connection(&snapshot)
         .await?

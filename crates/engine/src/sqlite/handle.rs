@@ -98,13 +98,6 @@ impl Handle {
         self.authorizer.table_use.take()
     }
 
-    /// Sets the value that a client reads from `PRAGMA defer_foreign_keys`, which has no other effect.
-    pub fn set_foreign_key_deferral(&self, is_deferred: bool) -> Result<(), SqlError> {
-        // Compiling the PRAGMA has that effect. Running it would also expire every plan.
-        let sql = format!("PRAGMA defer_foreign_keys = {is_deferred}");
-        self.run_trusted(|connection| connection.prepare(&sql).map(drop))
-    }
-
     /// Makes SQLite drop its copy of the schema and disconnect its virtual tables.
     pub fn reset_schema(&self) -> Result<(), SqlError> {
         self.execute_trusted("PRAGMA writable_schema = RESET")

@@ -11,6 +11,7 @@ mod functions;
 mod handle;
 mod id_hook;
 mod imported;
+mod key_hook;
 mod pager_cache;
 mod pattern;
 mod pragma;
