@@ -27,6 +27,8 @@ enum CursorOperation {
   MERGE_FIRST, MERGE_LAST, MERGE_NEXT, MERGE_PREVIOUS, MERGE_RESTORE, MERGE_CLEAR, MERGE_FINISH_SEEK,
   MERGE_TEST_EMPTY, MERGE_LARGEST_ROWID, MERGE_DELETE, MERGE_CHECK_DUPLICATE, MERGE_REPORT_READS
 };
+enum FilterHint { FILTER_START, FILTER_EQUAL, FILTER_LESS, FILTER_AT_MOST, FILTER_GREATER, FILTER_AT_LEAST };
+#define MAX_FILTER_VALUE_COUNT 1024
 enum HookMode { HOOK_NONE, HOOK_BUFFER, HOOK_PAGES };
 
 int tenure_open_cursor(void *pHook, Pgno, int isWrite, BtCursor *pStored, void **ppState);
@@ -35,6 +37,9 @@ int tenure_operate_cursor(void *pState, int eOperation, MergedEntry*);
 int tenure_seek_rowid(void *pState, i64, int hints, MergedEntry*);
 int tenure_seek_fields(void *pState, UnpackedRecord*, int nField, int iBias, int hints, MergedEntry*);
 int tenure_insert_entry(void *pState, i64, const void*, int nData, int nZero, MergedEntry*);
+void tenure_set_filter_fields(void *pState, u64 fields, int isUnvalidated);
+int tenure_start_filter_condition(void *pState, int iField);
+void tenure_add_filter_bound(void *pState, int eHint, UnpackedRecord *pRegisters, int iRegister);
 int tenure_count_added_entries(void *pState, i64*);
 int tenure_prepare_page_write(void *pHook, Pgno);
 void tenure_begin_statement(void *pHook, int iSavepoint);
@@ -175,6 +180,19 @@ static int hookedIndexMoveto(BtCursor *pCur, UnpackedRecord *pKey, int *pRes){
   pKey->eqSeen = (u8)pMerged->entry.isPresent;
   *pRes = pMerged->entry.isPresent ? pKey->default_rc : -1;
   return acceptEntry(pCur, rc);
+}
+
+static void setFilterFields(BtCursor *pCur, u64 fields, int isUnvalidated){
+  if( pCur->pMerged ) tenure_set_filter_fields(pCur->pMerged->pState, fields, isUnvalidated);
+}
+
+/* iOperand is the field of a new condition, or else the register of its next bound. Returns false if the
+** engine does not need the condition. */
+static int applyFilterHint(BtCursor *pCur, enum FilterHint eHint, int iOperand, Mem *aRegister){
+  UnpackedRecord registers = { .aMem = aRegister };
+  if( eHint==FILTER_START ) return pCur->pMerged && tenure_start_filter_condition(pCur->pMerged->pState, iOperand);
+  tenure_add_filter_bound(pCur->pMerged->pState, eHint, &registers, iOperand);
+  return 1;
 }
 
 /* Follows a lookup for a uniqueness constraint that has found an entry. */

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{FieldFormat, KeyRange, RecordFields, RowWrite, encode_field};
+use crate::{FieldFormat, Key, KeyRange, KeyValue, RecordFields, RowWrite, encode_field};
 
 /// A set of a record's fields. The last bit stands for all further fields.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -33,20 +33,23 @@ impl FieldSet {
 /// Holds for a record whose field, encoded in the default [`FieldFormat`], is in one of `ranges`.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct FieldCondition {
-    pub field_index: usize,
+    /// `None` is the rowid.
+    pub field_index: Option<usize>,
     pub ranges: Vec<KeyRange>,
 }
 
 impl FieldCondition {
     /// A record lacks the field if it is truncated, or older than the column.
-    fn may_hold_for(&self, record: &[u8]) -> bool {
-        RecordFields::new(record)
-            .nth(self.field_index)
-            .is_none_or(|value| {
-                let mut key = Vec::new();
-                encode_field(&mut key, value, FieldFormat::default());
-                self.ranges.iter().any(|range| range.contains(&key))
-            })
+    fn may_hold_for(&self, key: &Key, record: &[u8]) -> bool {
+        let value = match self.field_index {
+            Some(index) => RecordFields::new(record).nth(index),
+            None => key.to_rowid().map(KeyValue::Integer),
+        };
+        value.is_none_or(|value| {
+            let mut key = Vec::new();
+            encode_field(&mut key, value, FieldFormat::default());
+            self.ranges.iter().any(|range| range.contains(&key))
+        })
     }
 }
 
@@ -56,7 +59,7 @@ pub struct RowFilter {
     /// The fields that the statement reads, those of `conditions` included.
     pub fields: FieldSet,
     /// The statement ignores a row unless all of these hold.
-    pub conditions: Option<Arc<[FieldCondition]>>,
+    pub conditions: Option<Arc<Vec<FieldCondition>>>,
 }
 
 impl Default for RowFilter {
@@ -78,8 +81,11 @@ impl RowFilter {
             return false;
         }
         self.conditions.as_ref().is_none_or(|conditions| {
-            (write.old_record.iter().chain(&write.new_record))
-                .any(|record| conditions.iter().all(|it| it.may_hold_for(record)))
+            (write.old_record.iter().chain(&write.new_record)).any(|record| {
+                conditions
+                    .iter()
+                    .all(|it| it.may_hold_for(&write.key, record))
+            })
         })
     }
 

@@ -15,7 +15,7 @@ use futures::FutureExt;
 use tenure_protocol::statement::{Execution, Output, Reply, Request, SessionState, Step};
 use tenure_protocol::{SessionId, SqlError};
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, LockMode, LockRequest, Read, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
 
 use super::commit_batch::{MAX_BATCH_BUFFER_SIZE, is_commit, run_commits, try_commit_changes};
@@ -315,7 +315,11 @@ impl TreeAccess for BatchAccess<'_> {
         true
     }
 
-    fn record_read(&self, _: TreeId, _: KeyRange) {}
+    fn records_reads(&self) -> bool {
+        false
+    }
+
+    fn record_read(&self, _: Read) {}
 
     fn lock_found_key(
         &self,

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tenure_protocol::{Lsn, SessionId, SqlError, SqlState};
 use tenure_transaction::{
-    Key, KeyRange, LockMode, LockRequest, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
+    Key, LockMode, LockRequest, Read, ReadSet, RowWrite, TreeId, TreeSchema, WriteBuffer,
 };
 
 use crate::coroutine::{block_on, record_work};
@@ -186,9 +186,13 @@ impl TreeAccess for StatementAccess<'_> {
             .is_empty()
     }
 
-    fn record_read(&self, tree: TreeId, range: KeyRange) {
-        if self.options.records_reads && (tree != SCHEMA_TREE || self.options.is_query) {
-            self.outcome.borrow_mut().reads.add_range(tree, range);
+    fn records_reads(&self) -> bool {
+        self.options.records_reads
+    }
+
+    fn record_read(&self, read: Read) {
+        if self.options.records_reads && (read.tree != SCHEMA_TREE || self.options.is_query) {
+            self.outcome.borrow_mut().reads.add_read(read);
         }
     }
 

@@ -48,8 +48,8 @@ impl ModelRead {
                 KeyValue::Integer(value.into()),
                 FieldFormat::default(),
             );
-            [FieldCondition {
-                field_index: 0,
+            vec![FieldCondition {
+                field_index: Some(0),
                 ranges: vec![KeyRange::with_prefix(&key)],
             }]
             .into()

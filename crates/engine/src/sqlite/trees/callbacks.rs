@@ -10,12 +10,13 @@ use std::ptr;
 
 use rusqlite::ffi::{SQLITE_MISUSE, SQLITE_OK};
 use tenure_sql::map_error;
-use tenure_transaction::{Direction, KeyRange, Position, TreeId};
+use tenure_transaction::{Direction, FieldFormat, FieldSet, KeyRange, Position, Read, TreeId};
 
 use super::cursor::{TreeCursor, report_access_error};
 use super::ffi::{
     BtCursor, CursorOperation, KEY_SHARE_HINT, MergedEntry, SEEK_EQUAL_HINT, UnpackedRecord,
 };
+use super::filter::FilterHint;
 use super::hook::TreeHook;
 use super::stored::{CodeResult, SearchFields, StoredTree, borrow_bytes};
 use super::{KeyLookup, SCHEMA_TREE, TreeAccess};
@@ -73,7 +74,7 @@ unsafe extern "C" fn tenure_open_cursor<'a>(
                 .prepare_page_write(tree)
                 .map_err(report_access_error)?;
         }
-        access.record_read(tree, KeyRange::all());
+        access.record_read(Read::new(tree, KeyRange::all()));
         Ok(())
     })
 }
@@ -147,6 +148,47 @@ unsafe extern "C" fn tenure_seek_fields(
         _ if hints & SEEK_EQUAL_HINT != 0 => cursor.start_equality_scan(access, &fields, direction),
         _ => cursor.seek_bound(access, &fields, direction).map(drop),
     })
+}
+
+#[unsafe(no_mangle)]
+extern "C" fn tenure_set_filter_fields(
+    state: &mut CursorState<'_>,
+    fields: u64,
+    is_unvalidated: c_int,
+) {
+    let filter = &mut state.cursor.filter;
+    (filter.rows.fields, filter.is_unvalidated) = (FieldSet(fields), is_unvalidated != 0);
+}
+
+/// A negative `field_index` is the rowid. Returns zero if the statement needs no conditions.
+#[unsafe(no_mangle)]
+extern "C" fn tenure_start_filter_condition(
+    state: &mut CursorState<'_>,
+    field_index: c_int,
+) -> c_int {
+    let is_needed = state.hook.with_access(|access| access.records_reads()) == Some(true);
+    if is_needed {
+        state
+            .cursor
+            .filter
+            .start_condition(field_index.try_into().ok());
+    }
+    is_needed.into()
+}
+
+#[unsafe(no_mangle)]
+unsafe extern "C" fn tenure_add_filter_bound(
+    state: &mut CursorState<'_>,
+    hint: FilterHint,
+    registers: *mut UnpackedRecord,
+    index: c_int,
+) {
+    let (registers, mut key) = (
+        unsafe { SearchFields::new(registers, index as usize + 1) },
+        Vec::new(),
+    );
+    registers.encode_field(&mut key, index as usize, FieldFormat::default());
+    state.cursor.filter.add_bound(hint, key[..].into());
 }
 
 /// The record is `data`, followed by `zero_count` zeros.

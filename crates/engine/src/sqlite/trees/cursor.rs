@@ -8,9 +8,10 @@ use bytes::Bytes;
 use rusqlite::ffi::SQLITE_LOCKED;
 use tenure_protocol::SqlError;
 use tenure_transaction::{
-    Direction, Key, KeyRange, MergingCursor, Position, RowWrite, Scan, TreeWrites,
+    Direction, FieldSet, Key, KeyRange, MergingCursor, Position, RowWrite, Scan, TreeWrites,
 };
 
+use super::filter::CursorFilter;
 use super::stored::{CodeResult, SearchFields, StoredTree};
 use super::{KeyLookup, TreeAccess};
 use crate::coroutine::report_failure;
@@ -28,6 +29,7 @@ pub struct TreeCursor {
     scan: Option<Scan>,
     /// The statement ignores the entries whose keys do not start with this.
     prefix: Key,
+    pub filter: CursorFilter,
 }
 
 impl TreeCursor {
@@ -37,6 +39,7 @@ impl TreeCursor {
             merged: MergingCursor::default(),
             scan: None,
             prefix: Key::default(),
+            filter: CursorFilter::default(),
         }
     }
 
@@ -66,7 +69,8 @@ impl TreeCursor {
             // If the key is unreadable, the range extends to the end of the tree.
             let last_key = self.merged.read_key(&mut self.stored).ok().flatten();
             if let Some(range) = scan.finish(last_key, &self.prefix) {
-                access.record_read(self.stored.schema.id, range);
+                self.filter
+                    .record_read(access, self.stored.schema.id, range);
             }
         }
     }
@@ -98,7 +102,8 @@ impl TreeCursor {
     pub fn test_emptiness(&mut self, access: &dyn TreeAccess) -> CodeResult<()> {
         self.peek_end(access, Direction::Forward)?;
         if !self.merged.has_entry() {
-            access.record_read(self.stored.schema.id, KeyRange::all());
+            self.filter
+                .record_read(access, self.stored.schema.id, KeyRange::all());
         }
         Ok(())
     }
@@ -122,7 +127,10 @@ impl TreeCursor {
 
     /// Returns the number of entries minus that of the stored ones.
     pub fn count_added_entries(&mut self, access: &dyn TreeAccess) -> i64 {
-        access.record_read(self.stored.schema.id, KeyRange::all());
+        self.filter.rows.fields = FieldSet::NONE;
+        // An update can move an index entry, but does not change the count.
+        self.filter
+            .record_read(access, self.stored.schema.table, KeyRange::all());
         self.with_writes(access, |_, writes| writes.count_added_keys())
     }
 
@@ -176,7 +184,8 @@ impl TreeCursor {
         if is_parent_lookup && self.merged.has_entry() {
             return self.lock_entry(access, KeyLookup::ForeignKeyParent);
         }
-        access.record_read(self.stored.schema.id, KeyRange::with_prefix(key));
+        self.filter
+            .record_read(access, self.stored.schema.id, KeyRange::with_prefix(key));
         Ok(())
     }
 

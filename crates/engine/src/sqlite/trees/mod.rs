@@ -8,6 +8,7 @@ mod apply;
 mod callbacks;
 mod cursor;
 mod ffi;
+mod filter;
 mod hook;
 mod stored;
 #[cfg(test)]
@@ -16,7 +17,7 @@ mod tests;
 use std::cell::RefCell;
 
 use tenure_protocol::SqlError;
-use tenure_transaction::{Key, KeyRange, LockMode, RowWrite, TreeId, TreeSchema, WriteBuffer};
+use tenure_transaction::{Key, LockMode, Read, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
 pub(super) use self::hook::TreeHook;
 
@@ -53,7 +54,10 @@ pub trait TreeAccess {
     /// read of all its keys.
     fn must_merge_tree(&self, tree: TreeId) -> bool;
 
-    fn record_read(&self, tree: TreeId, range: KeyRange);
+    /// Returns false if [`Self::record_read`] does nothing.
+    fn records_reads(&self) -> bool;
+
+    fn record_read(&self, read: Read);
 
     /// Follows a lookup that has found the entry whose lock key is `key`.
     fn lock_found_key(

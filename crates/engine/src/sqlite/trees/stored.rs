@@ -9,7 +9,9 @@ use std::{ptr, slice};
 use rusqlite::ffi::{
     SQLITE_BLOB, SQLITE_CORRUPT, SQLITE_DONE, SQLITE_FLOAT, SQLITE_INTEGER, SQLITE_OK, SQLITE_TEXT,
 };
-use tenure_transaction::{Direction, Key, KeyValue, StoredCursor, TreeSchema, encode_field};
+use tenure_transaction::{
+    Direction, FieldFormat, Key, KeyValue, StoredCursor, TreeSchema, encode_field,
+};
 
 use super::ffi::{self, BtCursor, KeyField, UnpackedRecord};
 
@@ -51,6 +53,24 @@ impl SearchFields {
     pub unsafe fn new(raw: *mut UnpackedRecord, count: usize) -> Self {
         Self { raw, count }
     }
+
+    pub fn encode_field(&self, output: &mut Vec<u8>, index: usize, format: FieldFormat) {
+        assert!(index < self.count);
+        let mut field = KeyField::default();
+        unsafe { ffi::tenure_read_key_field(self.raw, index as c_int, &mut field) };
+        let mut bytes = Cow::from(unsafe { borrow_bytes(field.data, field.size as usize) });
+        if field.zero_count > 0 {
+            (bytes.to_mut()).resize(field.size as usize + field.zero_count as usize, 0);
+        }
+        let value = match field.value_type {
+            SQLITE_INTEGER => KeyValue::Integer(field.integer),
+            SQLITE_FLOAT => KeyValue::Real(field.real),
+            SQLITE_TEXT => KeyValue::Text(&bytes),
+            SQLITE_BLOB => KeyValue::Blob(&bytes),
+            _ => KeyValue::Null,
+        };
+        encode_field(output, value, format);
+    }
 }
 
 // SAFETY, for all its methods: `raw` is open, by the contract of `new`. SQLite copies what it is given.
@@ -80,20 +100,7 @@ impl StoredTree {
     pub fn encode_search_key(&mut self, fields: &SearchFields) -> Key {
         self.key_bytes.clear();
         for (index, format) in self.schema.key_fields[..fields.count].iter().enumerate() {
-            let mut field = KeyField::default();
-            unsafe { ffi::tenure_read_key_field(fields.raw, index as c_int, &mut field) };
-            let mut bytes = Cow::from(unsafe { borrow_bytes(field.data, field.size as usize) });
-            if field.zero_count > 0 {
-                (bytes.to_mut()).resize(field.size as usize + field.zero_count as usize, 0);
-            }
-            let value = match field.value_type {
-                SQLITE_INTEGER => KeyValue::Integer(field.integer),
-                SQLITE_FLOAT => KeyValue::Real(field.real),
-                SQLITE_TEXT => KeyValue::Text(&bytes),
-                SQLITE_BLOB => KeyValue::Blob(&bytes),
-                _ => KeyValue::Null,
-            };
-            encode_field(&mut self.key_bytes, value, *format);
+            fields.encode_field(&mut self.key_bytes, index, *format);
         }
         Key::from(&self.key_bytes[..])
     }

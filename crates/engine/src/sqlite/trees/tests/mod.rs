@@ -9,7 +9,7 @@ use rand::rngs::StdRng;
 use rand::{RngExt, SeedableRng};
 use tenure_protocol::SqlError;
 use tenure_sql::schema::{Row, SchemaSource};
-use tenure_transaction::{Key, KeyRange, RowWrite, TreeId, TreeSchema, WriteBuffer};
+use tenure_transaction::{Key, Read, RowWrite, TreeId, TreeSchema, WriteBuffer};
 
 use self::workload::{SCHEMA, TABLES, Workload};
 use super::{KeyLookup, TreeAccess};
@@ -25,7 +25,7 @@ type Outcome = (Result<Vec<Row>, SqlError>, u64);
 struct RecordingAccess {
     buffer: RefCell<WriteBuffer>,
     visible_length: Option<usize>,
-    reads: RefCell<Vec<(TreeId, KeyRange)>>,
+    reads: RefCell<Vec<Read>>,
 }
 
 impl TreeAccess for RecordingAccess {
@@ -45,8 +45,12 @@ impl TreeAccess for RecordingAccess {
         true
     }
 
-    fn record_read(&self, tree: TreeId, range: KeyRange) {
-        self.reads.borrow_mut().push((tree, range));
+    fn records_reads(&self) -> bool {
+        true
+    }
+
+    fn record_read(&self, read: Read) {
+        self.reads.borrow_mut().push(read);
     }
 
     fn lock_found_key(&self, _: &TreeSchema, _: Key, _: KeyLookup) -> Result<(), SqlError> {
@@ -223,7 +227,7 @@ async fn prefix_of_a_buffer_is_its_earlier_state() {
 }
 
 #[tokio::test]
-async fn result_changes_only_with_a_key_that_its_query_has_read() {
+async fn result_changes_only_with_an_entry_that_its_query_has_read() {
     run_with_seeds(|comparison| {
         let (mut changed_count, mut unaffected_count) = (0, 0);
         for _ in 0..200 {
@@ -239,17 +243,16 @@ async fn result_changes_only_with_a_key_that_its_query_has_read() {
             comparison.compare_statements(5);
             let changes = comparison.apply_buffer();
             for (outcome, reads, sql) in queries {
-                let is_read = |change: &RowWrite| {
-                    (reads.iter())
-                        .any(|(tree, range)| *tree == change.tree && range.contains(&change.key))
-                };
+                let is_read =
+                    |change: &RowWrite| (reads.iter()).any(|read| read.is_affected_by(change));
                 let is_affected = changes.iter().any(is_read);
                 let is_changed = comparison.run_buffered(&sql) != outcome;
                 assert!(
                     is_affected || !is_changed,
                     "{sql} read {reads:?}, and missed {changes:?}"
                 );
-                let has_read_tree = |change: &RowWrite| reads.iter().any(|it| it.0 == change.tree);
+                let has_read_tree =
+                    |change: &RowWrite| reads.iter().any(|it| it.tree == change.tree);
                 changed_count += u32::from(is_changed);
                 unaffected_count += u32::from(!is_affected && changes.iter().any(has_read_tree));
             }
@@ -258,6 +261,41 @@ async fn result_changes_only_with_a_key_that_its_query_has_read() {
             changed_count > 100 && unaffected_count > 100,
             "{changed_count}, {unaffected_count}"
         );
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn scan_ignores_other_rows_and_columns() {
+    run_with_seeds(|comparison| {
+        drop(comparison.run_buffered(
+            "INSERT INTO cell_copy VALUES (1, 1, 1, '1'), (2, 2, 2, '2'), (3, 3, 3, '3')",
+        ));
+        comparison.apply_buffer();
+        for (query, assignment, expected) in [
+            ("count(*) FROM cell_copy", "y = 9", false),
+            ("amount FROM cell_copy", "x = 9", false),
+            ("amount FROM cell_copy", "amount = '9'", true),
+            ("* FROM cell_copy WHERE y = '1'", "y = 9", false),
+            ("* FROM cell_copy WHERE y = '9'", "y = 9", true),
+            ("* FROM cell_copy WHERE y IN (1, 3)", "y = 9", false),
+            ("* FROM cell_copy WHERE y IS NULL", "y = 9", false),
+            ("* FROM cell_copy WHERE id < 2", "y = 9", false),
+            ("* FROM cell_copy WHERE x < 2", "x = 9", false),
+            ("* FROM cell_copy WHERE x <= 2", "x = 9", true),
+        ] {
+            comparison.access.reads.take();
+            drop(comparison.run_buffered(&format!("SELECT {query}")));
+            let reads = comparison.access.reads.take();
+            drop(
+                comparison.run_buffered(&format!("UPDATE cell_copy SET {assignment} WHERE id = 2")),
+            );
+            let buffer = comparison.access.buffer.take();
+            let is_affected = buffer
+                .iter_changes()
+                .any(|change| reads.iter().any(|it| it.is_affected_by(&change)));
+            assert_eq!(is_affected, expected, "{query} and {assignment}: {reads:?}");
+        }
     })
     .await;
 }

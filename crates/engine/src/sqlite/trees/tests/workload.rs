@@ -109,6 +109,19 @@ SELECT item.id, pair.name FROM item LEFT JOIN pair USING (kind) WHERE item.id BE
 SELECT cell.id, other.id FROM cell RIGHT JOIN cell_copy AS other ON (cell.x, cell.y) = (other.y, other.x) WHERE other.id < $k
 SELECT count(*) FROM event, cell, cell_copy AS other WHERE cell.id = event.kind AND other.id = cell.y
 SELECT DISTINCT x FROM cell
+SELECT rank FROM item NOT INDEXED WHERE code $c $v AND kind BETWEEN $k AND '$k'
+SELECT code FROM item NOT INDEXED WHERE label $c $v OR label IS NULL
+SELECT kind FROM item NOT INDEXED WHERE label $c $v AND payload $c $v
+SELECT id FROM item NOT INDEXED WHERE $v $c code AND label COLLATE NOCASE IN ($t, $t, $t)
+SELECT label FROM item NOT INDEXED WHERE kind IN ($k, '$k', $k.0) AND code IS NULL
+SELECT tag FROM pair WHERE number $c $k AND payload $c $v
+SELECT id FROM cell_copy WHERE amount $c $m AND (y = $k OR y = $k)
+SELECT code, tripled FROM event WHERE kind $c $k
+SELECT item.id, cell.x FROM item LEFT JOIN cell ON cell.id = item.id AND cell.y $c $k AND item.kind $c $k
+SELECT item.id FROM item LEFT JOIN event USING (id) WHERE event.code IS NULL AND item.id < $k
+SELECT id, (SELECT count(*) FROM event WHERE event.kind $c item.kind) FROM item WHERE id < $k
+SELECT (SELECT count(*) FROM cell_copy AS a, event WHERE event.kind = a.y AND event.id $c item.id) FROM item WHERE id < 4
+SELECT id FROM item WHERE id < $k AND EXISTS (SELECT 1 FROM event WHERE kind = item.kind AND code $c $i)
 SELECT * FROM cell WHERE y = $k
 SELECT * FROM cell WHERE x IN ($k, $k) AND y IN (SELECT kind FROM item) ORDER BY x $d
 SELECT id FROM cell WHERE amount $c $m ORDER BY amount $d LIMIT 4

@@ -1,0 +1,69 @@
+//! Builds the filter of a cursor's reads from what `patches/scan_filters.h` reports.
+
+use std::sync::Arc;
+
+use tenure_transaction::{FieldCondition, Key, KeyRange, Read, RowFilter, TreeId};
+
+use super::TreeAccess;
+
+/// A condition with more values accepts every row. The C side has the same constant.
+const MAX_FILTER_VALUE_COUNT: usize = 1024;
+
+/// Mirrors the C enum.
+#[repr(C)]
+#[derive(Clone, Copy)]
+#[expect(dead_code, reason = "SQLite constructs the variants")]
+pub enum FilterHint {
+    Start,
+    Equal,
+    Less,
+    AtMost,
+    Greater,
+    AtLeast,
+}
+
+#[derive(Default)]
+pub struct CursorFilter {
+    pub rows: RowFilter,
+    /// The cursor serves `SKIP LOCKED`, whose result is incomplete on purpose.
+    pub is_unvalidated: bool,
+}
+
+impl CursorFilter {
+    pub fn record_read(&self, access: &dyn TreeAccess, tree: TreeId, range: KeyRange) {
+        if !self.is_unvalidated {
+            access.record_read(Read {
+                tree,
+                range,
+                filter: self.rows.clone(),
+            });
+        }
+    }
+
+    /// `field_index` is `None` for the rowid.
+    pub fn start_condition(&mut self, field_index: Option<usize>) {
+        let conditions = Arc::make_mut(self.rows.conditions.get_or_insert_default());
+        conditions.push(FieldCondition {
+            field_index,
+            ranges: Vec::new(),
+        });
+    }
+
+    /// Lets the last condition also accept the values that compare with `value` as `hint` says.
+    pub fn add_bound(&mut self, hint: FilterHint, value: Key) {
+        let (start, end) = match hint {
+            FilterHint::Start | FilterHint::Equal => (value.clone(), Some(value.to_prefix_end())),
+            FilterHint::Less => (Key::default(), Some(value)),
+            FilterHint::AtMost => (Key::default(), Some(value.to_prefix_end())),
+            FilterHint::Greater => (value.to_prefix_end(), None),
+            FilterHint::AtLeast => (value, None),
+        };
+        let conditions = self.rows.conditions.as_mut().map(Arc::make_mut);
+        if let Some(FieldCondition { ranges, .. }) = conditions.and_then(|it| it.last_mut()) {
+            match ranges.len() < MAX_FILTER_VALUE_COUNT {
+                true => ranges.push(KeyRange { start, end }),
+                false => ranges[0] = KeyRange::all(),
+            }
+        }
+    }
+}
